@@ -12,7 +12,6 @@ earlier `Void` can touch.
 
 **Test.** `checks/bugs/tests/whole/late-void-spares-a-landed-change.py`.
 
-**Still open.** The lease does not cover a pause between signing and saving the `Publish`, a second lapse, a change that another process resumes, a node as driver, a
-decision, or a change with a condition. To close those, a node would have to save its suspicion before its `Void`, which is a new kind of operation.
+The lease did not cover a pause just before the `Publish`, a second lapse, a resumed change, a node as driver, a decision or a condition. [A later fix](stalled-publish-meets-no-late-void.md) does.
 
 **Cost.** A lapse costs one more attempt, at most once for a change. Not measured.

@@ -10,4 +10,4 @@ Area: Whole changes
 
 **Test.** `checks/bugs/tests/whole/winner-of-a-cut-is-not-voided.py`.
 
-**Cost.** A change stays split until every region is back. If each of two changes loses one file to the other, both are still held.
+**Cost.** A change stayed split [until every region was back](change-is-whole-while-a-third-region-is-down.md). If each of two changes lost one file to the other, [both were held](one-of-two-rivals-survives-a-heal.md). Both were mended later.

@@ -1,6 +1,5 @@
-# Known issue: With `regional` placement, a change that loses at a heal stays partly in the tree for as long as any replica group is down. Start or replace that group's nodes. [wrong answer]
 # Input: `regional` placement. East and west each land a change to two files during a cut, and both have `x`. North is down when the cut heals.
-# Wrong: half of Bob's change stays in the tree for as long as north is down. Right: it is held whole, as in 0.2.0. CONTROL=1 leaves north up.
+# Without the fix: half of Bob's change stays in the tree for as long as north is down. Right: it is held whole, as in 0.2.0. CONTROL=1 leaves north up.
 from clusterlab import *
 
 c = Cluster("--placement", "regional")

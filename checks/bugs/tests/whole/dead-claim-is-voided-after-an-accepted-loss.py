@@ -1,6 +1,5 @@
-# Known issue: In a cluster that has ever accepted a loss, a change that a node's crash interrupts stays a `pending_change`. Decide it with `ogv decide`. [broken promise]
 # Input: a lone node accepted a loss some time ago. Later the machine goes down between a claim and its `Publish`, and its client does not return.
-# Wrong: the change stays `pending_change` for good. Right: a node voids it, and it is held. CONTROL=1 leaves out the earlier loss.
+# Without the fix: the change stays `pending_change` for good. Right: a node voids it, and it is held. CONTROL=1 leaves out the earlier loss.
 import threading
 
 threading.excepthook = lambda _: None  # The relay finds the node down.

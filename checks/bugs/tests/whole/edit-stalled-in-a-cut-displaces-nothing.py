@@ -1,9 +1,9 @@
-# Known issue: With `global` placement, an HTTP edit that stalls in a cut displaces a later one at the heal. Watch with `--mine`. [wrong answer, race]
+# Known issue: An edit that stalls in a cut, a freeze or a crash displaces a later one for a moment when it is saved, until a node holds it. Read the file again. [wrong answer, race]
 """Input: default (global) placement. North is cut off. An HTTP program posts an edit to its node there, and is told
 that it is not confirmed. Ten seconds later, Ada lands an edit of the same line in east. Ten seconds after that the
 cut heals.
 Happens: north's node had sealed the edit just after the cut. At the heal it is saved with no new check, and pushes
-Ada's edit out of the tree, however long the cut was.
+Ada's edit out of the tree until another node has held it, which takes about a round trip.
 Right: Lasting. Ada's edit stays, and the late one is held. The docs allow late displacement only for `regional`."""
 
 from clusterlab import *

@@ -1,8 +1,7 @@
-# Known issue: A stale edit that was not confirmed, and then landed when sent again, can be held after all when the first node comes back. [wrong answer]
 """Input: default (global) placement. Ada deletes `f` by mistake. East is cut off, just as Bob posts an edit of `f` there. It is stale,
 so east seals it with a Hold, but cannot save that, and tells him to send it again. Ada undoes her delete. Bob sends the same
 operation to the west, where it lands. Cy lands a change to two files, on top of Bob's line. The cut heals seconds later.
-Happens: east's pack is saved now, with its Hold. Bob's edit leaves the tree with no rival, and Cy's change is split for good.
+Without the fix: east's pack is saved now, with its Hold. Bob's edit leaves the tree with no rival, and Cy's change is split for good.
 Right: what has landed stays, and Cy's change is whole. CONTROL=1: Bob's first post is left out."""
 
 from clusterlab import *

@@ -1,7 +1,6 @@
-# Known issue: With `global` placement in only two regions, both sides of a cut take edits, and a stale one can displace landed work at the heal. Use three regions. [wrong answer]
 """Input: `global` placement in two regions of three nodes, and a cut between them. Ada lands an edit in east. Five seconds later Bob
 lands a stale edit of the same line in west.
-Happens: each side has most seats of one group, so both are told that they have landed. At the heal Bob's pushes Ada's out.
+Without the fix: each side has most seats of one group, so both are told that they have landed. At the heal Bob's pushes Ada's out.
 Right: with `global` placement, a stale edit is held or refused, and pushes nothing out."""
 
 from clusterlab import *

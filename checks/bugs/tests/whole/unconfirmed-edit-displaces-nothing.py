@@ -1,8 +1,7 @@
-# Known issue: With `global` placement, an unconfirmed edit can displace one that landed long before the heal. Watch with `--mine`. [wrong answer, race]
 """With `global` placement, Ada sends an edit just as her region is cut off. It is not confirmed, and she does not retry.
 Bob reads the file elsewhere, and his edit of the same line lands. Ten seconds later the cut heals.
 
-What happens: Ada's edit is saved at the heal, unchecked, and pushes out Bob's, which had landed ten seconds before.
+Without the fix: Ada's edit is saved at the heal, unchecked, and pushes out Bob's, which had landed ten seconds before.
 What is right: an edit that lands so much later is held, and Bob's stays in the tree.
 """
 

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use ogv_core::api::Request;
 use ogv_core::{
-    Code, Cut, Error, FileId, OpId, Position, PublicKey, RepoPath, Result, ShardSet, SignedLayout, StreamId,
-    Token, codec, limits,
+    Code, Cut, Error, FileId, Held, OpId, Position, PublicKey, RepoPath, Result, ShardSet, SignedLayout,
+    StreamId, Token, codec, limits,
 };
 use ogv_view::Sought;
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,12 @@ pub enum PeerCall {
     Awaited(OpId),
     /// All that the node's store holds or its view has applied.
     Reached,
+    /// The caller is about to seal a `Publish` of this claim.
+    Publishing(OpId),
+    /// The same for a `Void` of each of these.
+    Voiding(Vec<OpId>),
+    /// The same for a `Hold` of these edits.
+    Holding(Vec<Held>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

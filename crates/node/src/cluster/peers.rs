@@ -1,5 +1,8 @@
 //! Calls between nodes. Whoever holds the cluster's certificate is trusted.
 
+mod intents;
+mod quorum;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -56,6 +59,7 @@ pub struct Peers {
     suspects: RwLock<BTreeSet<NodeId>>,
     other_layouts: Mutex<BTreeMap<NodeId, u64>>,
     layouts_differ: Notify,
+    pub intents: intents::Intents,
 }
 
 impl Peers {
@@ -71,6 +75,7 @@ impl Peers {
             suspects: RwLock::default(),
             other_layouts: Mutex::default(),
             layouts_differ: Notify::new(),
+            intents: Default::default(),
         }
     }
 

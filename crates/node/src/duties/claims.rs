@@ -6,14 +6,13 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use ogv_core::api::{Answer, Call, Query, Reply};
-use ogv_core::{Body, Code, Cut, OpId, Placement, Position, Result, Step, Token, fail};
+use ogv_core::{Code, OpId, Position, Result, Step, Token, fail};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use crate::duties::Duties;
 use crate::duties::tuning::{IDLE, REGION_TURN, ROUND, TIMEOUT, VOIDS};
-use crate::feed::Wait;
-use crate::ingest::Posted;
+use crate::ingest::{Endings, Posted};
 use crate::views::LiveView;
 
 type Watched = BTreeMap<OpId, Watch>;
@@ -27,24 +26,6 @@ struct Watch {
     /// Its pack, and whether that is history. `None` until that has been asked.
     origin: Option<(Position, bool)>,
     is_awaited: bool,
-}
-
-/// The packs that may be older than an accepted loss. The `Publish` of a claim in one may be waiting to be saved again,
-/// so that claim is treated as history.
-#[derive(Default)]
-struct Doubted {
-    packs: Cut,
-    /// When the view was opened, and how many losses there were.
-    noted_for: Option<(Instant, usize)>,
-}
-
-impl Doubted {
-    fn review(&mut self, live: &LiveView, losses: usize) {
-        let now = Some((live.began, losses));
-        if losses > 0 && self.noted_for != now {
-            *self = Self { packs: Cut::clone(&live.view.cut()), noted_for: now };
-        }
-    }
 }
 
 impl Duties {
@@ -82,27 +63,23 @@ impl Duties {
     }
 
     pub(super) async fn keep_voiding(self: Arc<Self>) {
-        let (mut watched, mut doubted) = (Watched::new(), Doubted::default());
+        let mut watched = Watched::new();
         loop {
             sleep(ROUND).await;
             for claim in std::mem::take(&mut *self.awaited.lock()) {
                 watched.entry(claim).and_modify(|it| it.is_awaited = true);
             }
-            let voided = match self.views.any() {
-                Ok(live) => {
-                    doubted.review(&live, self.peers.topology().layout().losses().count());
-                    self.void_idle(&live, &mut watched, &doubted.packs).await
-                }
-                Err(error) => Err(error),
-            };
             // Drivers could not be heard either, so each gets its full time again.
-            if voided.is_err() {
+            if self.void_idle(&mut watched).await.is_err() {
                 watched.clear();
             }
         }
     }
 
-    async fn void_idle(&self, live: &LiveView, watched: &mut Watched, doubted: &Cut) -> Result<()> {
+    async fn void_idle(&self, watched: &mut Watched) -> Result<()> {
+        // The `Publish` of a claim from before a loss may be waiting to be saved again, so that is treated as history.
+        let doubted = self.feeds.before_loss().await?;
+        let live = &*self.views.any()?;
         let topology = self.peers.topology();
         let own = &topology.layout().node(self.peers.me).region;
         let turn = topology.layout().regions().iter().position(|region| region == own).unwrap_or(0);
@@ -119,37 +96,23 @@ impl Duties {
         if !watched.values().any(|it| is_idle(it, patience) && it.origin.is_some()) {
             return Ok(());
         }
-        let latest = self.feeds.latest(Wait::Briefly).await;
+        let endings = Endings { signer: &self.signer, query: &self.query, feeds: &self.feeds, live };
+        let unheard = endings.look().await?.unheard;
         // With regional placement a region that is cut off ends its own claims, once their drivers have had more time.
-        let layout = topology.layout();
-        let is_own = |group: usize| {
-            layout.placement == Placement::Regional
-                && layout.groups.get(group).is_some_and(|it| topology.is_near(it.seats[0]))
+        let patience = if unheard.is_empty() { patience } else { patience + IDLE };
+        let is_abroad = |it: &&mut Watch| {
+            let group_of = |pack: Position| topology.layout().group_of(pack.stream);
+            !unheard.is_empty()
+                && it
+                    .origin
+                    .is_some_and(|(pack, _)| group_of(pack).is_none_or(|group| endings.is_abroad(group)))
         };
-        let is_cut_off = layout.placement == Placement::Regional
-            && !latest.unheard.is_empty()
-            && !latest.unheard.iter().any(|&group| is_own(group));
-        if is_cut_off {
-            let is_abroad = |it: &&mut Watch| {
-                it.origin.is_some_and(|(pack, _)| !layout.group_of(pack.stream).is_some_and(is_own))
-            };
-            watched.values_mut().filter(is_abroad).for_each(|it| it.since = Instant::now());
-        } else {
-            latest.require_complete()?;
-        }
-        let (cut, patience) =
-            (live.reach(&latest.cut).await?, if is_cut_off { patience + IDLE } else { patience });
+        watched.values_mut().filter(is_abroad).for_each(|it| it.since = Instant::now());
         watch(live, watched);
         let idle = watched.iter().filter(|(_, it)| is_idle(it, patience) && it.origin.is_some());
-        let idle = Vec::from_iter(idle.map(|(claim, _)| *claim));
-        let void = async |claim| {
-            let (void, _) = self.signer.sign(live, Body::Step { claim, step: Step::Void }, &[]).await?;
-            self.signer.vitals.voided_claims.add(1);
-            self.signer.save(live, void, (*cut).clone()).await
-        };
         // The rest get a look of their own, since this one grows old.
-        let outcomes = join_all(idle.into_iter().take(VOIDS).map(void)).await;
-        outcomes.into_iter().collect()
+        let idle = Vec::from_iter(idle.map(|(claim, _)| *claim).take(VOIDS));
+        if idle.is_empty() { Ok(()) } else { endings.void(idle, &unheard).await }
     }
 
     /// If it fails, it is asked again in the next round.

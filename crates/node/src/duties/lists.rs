@@ -9,10 +9,10 @@ use ogv_core::api::{ConflictFilter, Notice, NoticeCursor, Subject, Subscription}
 use ogv_core::{Fate, FileId, Level, OpId, Placement, RepoPath, Result, Shard, ShardSet};
 use ogv_repo::{Client, RULES_PATH, Rules};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::duties::Duties;
-use crate::duties::tuning::{LIST_FAILURES, LISTEN, ROUND};
+use crate::duties::tuning::{LIST_FAILURES, LISTEN, ROUND, TIMEOUT};
 
 /// The files that are being decided, each with whether a conflict has opened in it since it was read.
 #[derive(Default)]
@@ -152,6 +152,10 @@ impl Duties {
         }
         let client = self.client(&live, self.signer.grant(&live).await?);
         drop(live);
+        let began = Instant::now();
+        while began.elapsed() < TIMEOUT && self.has_entry_in_doubt(&client, file).await? {
+            sleep(ROUND).await;
+        }
         let decided = client.decide_by_rules(file, path).await?;
         // One that came too late met an edit that is about to be in the view.
         if decided.as_ref().is_some_and(|landed| !landed.saved) {

@@ -4,6 +4,7 @@
 mod claims;
 mod grants;
 mod history;
+mod late;
 mod lists;
 mod splits;
 mod tuning;
@@ -73,6 +74,7 @@ impl Duties {
         tokio::spawn(duties.clone().keep_voiding());
         tokio::spawn(duties.clone().keep_grants());
         tokio::spawn(duties.clone().keep_lists());
+        tokio::spawn(duties.clone().keep_holding_late_edits());
         if duties.peers.topology().layout().placement == Placement::Regional {
             tokio::spawn(duties.clone().keep_changes_whole());
         }

@@ -5,111 +5,173 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{ConflictFilter, Target};
-use ogv_core::{Body, Conflict, ConflictKind, Contender, Cut, FileId, FileView, OpId, Position, Result};
-use ogv_core::{Shard, Step, Token, Wanted, WantedConflicts};
-use ogv_repo::Client;
+use ogv_core::api::{ConflictFilter, SetFacts, Target};
+use ogv_core::{Age, Body, Conflict, ConflictKind, Contender, Cut, FileId, FileView, OpId, Position, Result};
+use ogv_core::{Placement, Shard, Step, Token, Wanted, WantedConflicts, fail};
+use ogv_repo::{Client, Outcome};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::duties::Duties;
-use crate::duties::tuning::{CUT_OFF, MENDED_AT_ONCE, ROUND, SWEEP, SWEEPS};
+use crate::duties::tuning::{CUT_OFF, MENDED_AT_ONCE, PATCHES, ROUND, SWEEP, SWEEPS, TIMEOUT};
 use crate::feed::Wait;
 use crate::views::LiveView;
 
-/// The files in which a change may be split. Each stays until it has been looked at.
 #[derive(Default)]
-pub struct Splits(Mutex<BTreeSet<FileId>>);
+pub struct Splits {
+    /// The files in which a change may be split. Each stays until it has been looked at.
+    suspects: Mutex<BTreeSet<FileId>>,
+    /// The groups whose changes have met the others', and whose losers have been voided.
+    met: Mutex<BTreeSet<usize>>,
+}
 
 impl Splits {
     pub fn suspect(&self, file: FileId) {
-        self.0.lock().insert(file);
+        self.suspects.lock().insert(file);
     }
 }
 
 /// A claim that is published and not voided.
 struct Firm {
     claim: OpId,
+    age: Age,
     /// Where its `Publish` is, and the cut that it was tried on.
     published_at: Position,
     tried_on: Arc<Cut>,
-}
-
-impl Firm {
-    /// A decision or an undo may knowingly take a path or delete lines. Only across a cut does neither see the other.
-    fn is_blind_to(&self, other: &Firm) -> bool {
-        !self.tried_on.contains(other.published_at) && !other.tried_on.contains(self.published_at)
-    }
 }
 
 impl Duties {
     /// Notices can be missed, and a lost path gives none. So after a start or a heal, every conflict is looked at.
     pub(super) async fn keep_changes_whole(self: Arc<Self>) {
         let (mut sweeps, mut swept_at) = (SWEEPS, Instant::now());
+        let (mut unheard, mut changed_at) = (Vec::new(), Instant::now());
         loop {
             sleep(ROUND).await;
-            if !self.feeds.has_heard_all_within(CUT_OFF) {
-                sweeps = SWEEPS;
-            } else if sweeps > 0 && swept_at.elapsed() >= SWEEP {
-                sweeps -= usize::from(self.sweep().await.is_ok());
-                swept_at = Instant::now();
+            let now = self.feeds.unheard_for(CUT_OFF);
+            if now != unheard {
+                (unheard, changed_at, sweeps) = (now, Instant::now(), SWEEPS);
+                self.splits.met.lock().retain(|group| !unheard.contains(group));
             }
-            if self.splits.0.lock().is_empty() || self.catch_up().await.is_err() {
+            // Groups come back one by one. Those that have not by then are taken to be down.
+            if !unheard.is_empty() && changed_at.elapsed() < CUT_OFF {
                 continue;
             }
-            let files = std::mem::take(&mut *self.splits.0.lock());
-            let mend = async |file| {
-                if let Err(error) = self.void_split(file).await {
+            if sweeps > 0 && swept_at.elapsed() >= SWEEP {
+                // A `Void` may split the next change, perhaps by a path.
+                match self.sweep(&unheard).await {
+                    Ok(true) if changed_at.elapsed() < TIMEOUT => sweeps = sweeps.max(2) - 1,
+                    swept => sweeps -= usize::from(swept.is_ok()),
+                }
+                swept_at = Instant::now();
+            }
+            if self.splits.suspects.lock().is_empty() {
+                if sweeps == 0 {
+                    let groups = 0..self.peers.topology().layout().groups.len();
+                    self.splits.met.lock().extend(groups.filter(|group| !unheard.contains(group)));
+                }
+                continue;
+            }
+            if self.catch_up(&unheard).await.is_err() {
+                continue;
+            }
+            let files = std::mem::take(&mut *self.splits.suspects.lock());
+            let mend = async |file| match self.void_split(file).await {
+                Ok(has_voided) => has_voided,
+                Err(error) => {
                     tracing::debug!(%error, "cannot tell yet whether a change is split");
-                    self.splits.0.lock().extend(error.retryable().then_some(file));
+                    self.splits.suspects.lock().extend(error.retryable().then_some(file));
+                    false
                 }
             };
-            stream::iter(Vec::from_iter(files.into_iter().map(mend)))
-                .buffer_unordered(MENDED_AT_ONCE)
-                .count()
-                .await;
+            let mended =
+                stream::iter(Vec::from_iter(files.into_iter().map(mend))).buffer_unordered(MENDED_AT_ONCE);
+            if mended.collect::<Vec<_>>().await.contains(&true) {
+                sweeps = sweeps.max(1);
+            }
         }
     }
 
-    /// A `Void` is for good, and a change may seem to lose while only part of its side's work has come.
-    async fn catch_up(&self) -> Result<()> {
-        let latest = self.feeds.latest(Wait::WhileAlive).await;
-        latest.require_complete()?;
-        self.views.any()?.reach(&latest.cut).await.map(drop)
+    /// Whether a claim that may yet be voided for a split has an entry waiting in this list. To keep the entry is to
+    /// copy it, and the copy would stay.
+    pub(super) async fn has_entry_in_doubt(&self, client: &Client, file: FileId) -> Result<bool> {
+        let topology = self.peers.topology();
+        let layout = topology.layout();
+        let unmet = Vec::from_iter((0..layout.groups.len()).filter(|group| {
+            !topology.is_near(layout.groups[*group].seats[0]) && !self.splits.met.lock().contains(group)
+        }));
+        if layout.placement == Placement::Global || unmet.is_empty() {
+            return Ok(false);
+        }
+        let view = client.read(Target::File(file), outline()).await?;
+        let is_unmet = |it: &Contender| {
+            layout
+                .group_of(view.source(it.source).receipt.position.stream)
+                .is_some_and(|it| unmet.contains(&it))
+        };
+        let conflicts = view
+            .conflicts
+            .iter()
+            .filter(|it| it.kind.track().is_some() && it.contenders.iter().any(is_unmet));
+        for waiting in Vec::from_iter(conflicts.flat_map(|it| &it.contenders).filter(|it| !it.in_tree)) {
+            if client.set(view.source(waiting.source).edit.op).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
-    async fn sweep(&self) -> Result<()> {
+    /// A `Void` is for good, and a change may seem to lose while only part of its side's work has come.
+    /// The groups that are `down` are waited for only while more of their work arrives.
+    async fn catch_up(&self, down: &[usize]) -> Result<()> {
+        let (latest, live) = (self.feeds.latest(Wait::WhileAlive).await, self.views.any()?);
+        if latest.unheard.is_empty() || latest.unheard != down {
+            latest.require_complete()?;
+        }
+        let (before, known) = (live.reach(&latest.cut).await?, self.feeds.known());
+        match live.reach(&known).await {
+            Err(behind) if live.view.cut().meet(&known) != before.meet(&known) => Err(behind),
+            _ if self.feeds.unheard_for(CUT_OFF) != down => {
+                fail!(Behind, "a group has just come or gone"; "try again")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Says whether a change is plainly split, in any node's files.
+    async fn sweep(&self, down: &[usize]) -> Result<bool> {
+        self.catch_up(down).await?;
         let live = self.views.any()?;
-        live.reach(&self.feeds.known()).await?;
-        let (client, shards) = (self.client(&live, OpId::default()), live.shards);
+        let (client, shards, mut is_split) = (self.client(&live, OpId::default()), live.shards, false);
         drop(live);
         let mut conflicts =
             client.open_conflicts(ConflictFilter { skips_closed: true, ..ConflictFilter::default() });
         while let Some(conflict) = conflicts.try_next().await? {
+            let mut each = conflict.files.iter().flat_map(|view| &view.conflicts);
+            is_split |= each.any(|it| ogv_repo::splitting(it).next().is_some());
             let files = conflict.files.iter().map(|view| view.file);
-            self.splits.0.lock().extend(files.filter(|&file| shards.contains(Shard::of_file(file))));
+            self.splits.suspects.lock().extend(files.filter(|&file| shards.contains(Shard::of_file(file))));
         }
-        Ok(())
+        Ok(is_split)
     }
 
-    async fn void_split(&self, file: FileId) -> Result<()> {
+    /// Says whether it has voided any.
+    async fn void_split(&self, file: FileId) -> Result<bool> {
         let live = self.views.any()?;
         let token = Token::clone(&live.view.now()?.token);
         let client = self.client(&live, OpId::default()).at(token.clone());
-        let wanted = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
-        let (view, mut split) = (client.read(Target::File(file), wanted).await?, BTreeSet::new());
+        let (view, mut split) = (client.read(Target::File(file), outline()).await?, BTreeSet::new());
         for conflict in &view.conflicts {
             split.extend(self.split_by(&live, &client, &view, conflict).await?);
         }
         if split.is_empty() || self.ends_in_history(&live, file).await? {
-            return Ok(());
+            return Ok(false);
         }
         for claim in split {
             let (void, _) = self.signer.sign(&live, Body::Step { claim, step: Step::Void }, &[]).await?;
             self.signer.vitals.voided_claims.add(1);
             self.signer.save(&live, void, token.packs.clone()).await?;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// The published claims of which `conflict` keeps a part out of the tree.
@@ -126,24 +188,82 @@ impl Duties {
             )
         };
         let of_side = |in_tree| conflict.contenders.iter().filter(move |each| each.in_tree == in_tree);
-        let (losers, winners) = match conflict.kind {
+        let losers = match conflict.kind {
             ConflictKind::PathTaken | ConflictKind::DeletedAndEdited => {
-                (ops_of(&mut of_side(false)), Some(ops_of(&mut of_side(true))))
+                let winners = firm_claims(live, client, ops_of(&mut of_side(true))).await?;
+                // Nothing says what a delete that is not claimed has seen.
+                if winners.is_empty() && conflict.kind == ConflictKind::DeletedAndEdited {
+                    return Ok(Vec::new());
+                }
+                return self.bereft(live, client, view, &winners).await;
             }
-            ConflictKind::HeldChange => {
-                (ops_of(&mut of_side(false).filter(|each| !each.builds_on.is_empty())), None)
-            }
-            _ => (ops_of(&mut ogv_repo::splitting(conflict)), None),
+            ConflictKind::HeldChange => ops_of(&mut of_side(false).filter(|each| !each.builds_on.is_empty())),
+            _ => ops_of(&mut ogv_repo::splitting(conflict)),
         };
-        let mut losers = firm_claims(live, client, losers).await?;
-        if let Some(winners) = winners.filter(|_| !losers.is_empty()) {
-            let winners = firm_claims(live, client, winners).await?;
-            losers.retain(|loser| {
-                winners.iter().any(|winner| winner.claim != loser.claim && loser.is_blind_to(winner))
-            });
+        let losers = firm_claims(live, client, losers).await?;
+        // If each of two rivals has won a file, only the younger goes.
+        if let Some(oldest) = losers.iter().map(|it| it.age).min().filter(|_| conflict.kind.track().is_some())
+        {
+            for winner in firm_claims(live, client, ops_of(&mut of_side(true))).await? {
+                if winner.age > oldest && has_lost_a_file(client, winner.claim).await? {
+                    return Ok(vec![winner.claim]);
+                }
+            }
         }
         Ok(losers.into_iter().map(|firm| firm.claim).collect())
     }
+
+    /// The firm claims that left a file in the tree, which it has since lost to `winners` that had not seen them. A
+    /// decision or an undo may knowingly take a path or delete lines, and may name a file at a path that is taken.
+    async fn bereft(
+        &self,
+        live: &LiveView,
+        client: &Client,
+        view: &FileView,
+        winners: &[Firm],
+    ) -> Result<Vec<OpId>> {
+        let is_seen = |pack: Position| winners.iter().any(|winner| winner.tried_on.contains(pack));
+        let (target, now) = (Target::File(view.file), live.snapshot(&client.token(), true).await?);
+        let patches = live.watch(live.view.history(&target, u64::MAX, PATCHES, &now))?;
+        // A winner may have seen a claim while that was pending.
+        let waiting =
+            view.conflicts.iter().flat_map(|it| &it.contenders).filter(|it| it.claimed && !it.in_tree);
+        let unseen = patches.into_iter().filter(|(.., pack)| !is_seen(*pack)).map(|(op, ..)| op);
+        let ops = unseen.chain(waiting.map(|it| view.source(it.source).edit.op)).collect();
+        let (naming, mut losers) = (view.source(view.named_by).edit, Vec::new());
+        for Firm { claim, published_at, tried_on, .. } in firm_claims(live, client, ops).await? {
+            if is_seen(published_at) || self.is_history(published_at).await.unwrap_or(false) {
+                continue;
+            }
+            let published =
+                Token { packs: tried_on.iter().chain([published_at]).collect(), ..client.token() };
+            let no_lines = Wanted { lines: Some(0..0), ..Wanted::default() };
+            let then = client.at(published).read(target.clone(), no_lines).await?;
+            // One that left it at another path is whole if the file goes back there.
+            let is_same_name = view.entry.is_none() || then.source(then.named_by).edit == naming;
+            // Its `Publish` may have been saved just after the heal, and so have a cut with the winner.
+            let has_met_late =
+                winners.iter().any(|it| it.claim != claim && !tried_on.contains(it.published_at));
+            if is_same_name && (then.in_tree || has_met_late) && winners.iter().all(|it| it.claim != claim) {
+                losers.push(claim);
+            }
+        }
+        // Without the claim that gave it this path, the file has its earlier one, and the others may be whole.
+        let namers = firm_claims(live, client, [naming.op].into()).await?;
+        let namer = namers.iter().map(|it| it.claim).find(|claim| losers.contains(claim));
+        Ok(namer.map_or(losers, |claim| vec![claim]))
+    }
+}
+
+async fn has_lost_a_file(client: &Client, claim: OpId) -> Result<bool> {
+    Ok(client.outcome_then(claim).await?.files.iter().any(|Outcome { view, .. }| {
+        let mut waiting = view.conflicts.iter().flat_map(ogv_repo::splitting);
+        waiting.any(|it| view.fates.iter().any(|(own, _)| *own == view.source(it.source).edit))
+    }))
+}
+
+fn outline() -> Wanted {
+    Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() }
 }
 
 /// The firm claims that have edits of `ops`.
@@ -153,7 +273,7 @@ async fn firm_claims(live: &LiveView, client: &Client, ops: BTreeSet<OpId>) -> R
         claims.extend(client.set(op).await?.into_iter().flat_map(|facts| facts.claims));
     }
     for claim in claims {
-        let steps = client.set(claim).await?.map(|facts| facts.steps).unwrap_or_default();
+        let Some(SetFacts { steps, age: Some(age), .. }) = client.set(claim).await? else { continue };
         if let Some(&(_, publish)) =
             steps.first().filter(|_| steps.iter().all(|(step, _)| *step == Step::Publish))
         {
@@ -161,7 +281,7 @@ async fn firm_claims(live: &LiveView, client: &Client, ops: BTreeSet<OpId>) -> R
                 // An imported one names packs of another cluster.
                 let packs = publish.op.rests_on.meet(&live.view.cut());
                 let tried_on = live.snapshot(&Token { packs, ..client.token() }, true).await?.cut;
-                firm.push(Firm { claim, published_at: receipt.position, tried_on });
+                firm.push(Firm { claim, age, published_at: receipt.position, tried_on });
             }
         }
     }

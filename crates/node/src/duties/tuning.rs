@@ -23,3 +23,11 @@ pub const SWEEPS: usize = 3;
 pub const SWEEP: Duration = Duration::from_secs(2);
 /// Files that are looked at together for split changes.
 pub const MENDED_AT_ONCE: usize = 8;
+/// How often the view is looked at for packs that were saved late. Their edits displace others for that long.
+pub const GLANCE: Duration = Duration::from_millis(40);
+/// An edit that was in the view this long before its rival was saved is put back. Closer ones have raced.
+pub const STOOD: Duration = Duration::from_millis(1500);
+/// After this long, the late edit has stood too.
+pub const LATELY: Duration = Duration::from_secs(5);
+/// So many of a file's last patches are searched for the changes that have lost it.
+pub const PATCHES: usize = 1 << 16;

@@ -53,6 +53,8 @@ pub struct Feeds {
     /// A sample of the pieces that this node's views have been sent, by shard.
     pub(super) piece_counts: Mutex<BTreeMap<Shard, u64>>,
     pub losses: Losses,
+    /// Read from the disk when it is first needed.
+    pub(super) before_loss: tokio::sync::Mutex<Option<(usize, Arc<Cut>)>>,
     pub places: Arc<super::Places>,
     /// This node's views. Each is kept by its tasks.
     pub(super) followed: Mutex<Vec<Weak<ViewFeed>>>,
@@ -96,6 +98,7 @@ impl Feeds {
             borrowed: Mutex::default(),
             piece_counts: Mutex::default(),
             losses,
+            before_loss: Default::default(),
             followed,
             places: Arc::default(),
             last_view,
@@ -159,9 +162,9 @@ impl Feeds {
         }
     }
 
-    /// Whether it has had word of every group so lately.
-    pub fn has_heard_all_within(&self, time: Duration) -> bool {
-        self.machine.lock().as_of().is_some_and(|as_of| as_of.elapsed() < time)
+    /// The groups of which it has had no word for so long.
+    pub fn unheard_for(&self, time: Duration) -> Vec<usize> {
+        self.machine.lock().unheard_for(time)
     }
 
     /// Whether there is another node to hand operations to.

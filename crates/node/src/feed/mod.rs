@@ -4,6 +4,7 @@
 //! own packs, and `view` takes what it delivers. A view that has missed some fetches them from a holder's `supply`.
 //! `v1` lets all that work beside nodes of the first release.
 
+mod before_loss;
 mod driver;
 mod feeds;
 mod inbox;
@@ -24,7 +25,7 @@ mod view;
 mod wire;
 
 pub use feeds::{Feeds, Handed};
-pub use machine::{LinkId, Wait};
+pub use machine::{Latest, LinkId, Wait};
 pub use message::Entrant;
 pub use places::{Places, bytes_of, label_of};
 pub use tuning::Tuning;

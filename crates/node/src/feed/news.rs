@@ -5,18 +5,14 @@
 
 use std::sync::Arc;
 
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::future::try_join;
 use ogv_core::api::Health;
-use ogv_core::{Code, Cut, Group, Placement, Result, fail};
-use ogv_net::hedged;
+use ogv_core::{Cut, Position, Result, fail};
 use tokio::time::Instant;
 
 use crate::cluster::PeerCall;
-use crate::feed::tuning::{FAR_ANSWER, FRESH, OVERDUE};
+use crate::feed::tuning::{FRESH, OVERDUE};
 use crate::feed::{Feeds, Wait};
-
-/// If none of so many groups answers, this node is the one that is cut off.
-const GROUPS_ASKED: usize = 3;
 
 impl Feeds {
     /// All that each group in reach had acknowledged 750 ms ago. As a rule it is applied already.
@@ -36,50 +32,25 @@ impl Feeds {
             return Ok(heard.cut.into());
         }
         let Ok(_turn) = tokio::time::timeout(OVERDUE, self.asking_seats.lock()).await else {
-            return too_few_seats();
+            fail!(NoMajority, "too few seats answer for this node to check the write"; "try again, or another node");
         };
         if let Some(cut) = at_hand() {
             return Ok(cut);
         }
-        heard.cut.join(&Box::pin(self.ask_seats()).await?);
+        heard.cut.join(&Box::pin(try_join(self.ask_seats(), self.peers.check_side())).await?.0);
         let (cut, mut news) = (Arc::new(self.losses.without_void(heard.cut)), self.news.lock());
         news.retain(|(at, _)| began < *at + FRESH);
         news.push_back((began, cut.clone()));
         Ok(cut)
     }
 
-    pub(super) async fn ask_seats(&self) -> Result<Cut> {
-        let topology = self.peers.topology();
-        let mut groups = Vec::from_iter(topology.layout().groups.iter().filter(|group| !group.retired));
-        let first = usize::from(self.peers.me.0) % groups.len();
-        groups.rotate_left(first);
-        let is_regional = topology.layout().placement == Placement::Regional;
-        groups.sort_by_cached_key(|group| {
-            let stopped = group.seats.iter().filter(|&&seat| self.peers.has_stopped(seat)).count();
-            (
-                group.seats.len() - stopped < group.majority(),
-                is_regional && !topology.is_near(group.seats[0]),
-                stopped,
-            )
-        });
-        hedged(0..groups.len().min(GROUPS_ASKED), FAR_ANSWER / 2, |index| self.ask_group(groups[index])).await
+    /// Whether `pack` is known to have been saved in the last 750 ms.
+    pub fn is_fresh(&self, pack: Position) -> bool {
+        self.news.lock().iter().any(|(at, cut)| at.elapsed() < FRESH && !cut.contains(pack))
     }
 
-    async fn ask_group(&self, group: &Group) -> Result<Cut> {
-        let ask = |&seat| self.peers.call_within::<Cut>(OVERDUE, seat, &PeerCall::Reached);
-        let mut answers = FuturesUnordered::from_iter(group.seats.iter().map(ask));
-        let (mut cut, mut answered) = (Cut::default(), 0);
-        while answered < group.majority() {
-            match answers.next().await {
-                Some(Ok(theirs)) => cut.join(&theirs),
-                // An older release shows only that this node is not cut off.
-                Some(Err(error)) if error.code == Code::Malformed => {}
-                Some(Err(_)) => continue,
-                None => return too_few_seats(),
-            }
-            answered += 1;
-        }
-        Ok(cut)
+    pub async fn ask_seats(&self) -> Result<Cut> {
+        Ok(self.peers.ask_a_group::<Cut>(&PeerCall::Reached).await?.iter().flat_map(Cut::iter).collect())
     }
 
     /// All that this node's store holds or its view has applied.
@@ -91,8 +62,4 @@ impl Feeds {
         self.views.newest().inspect(|live| cut.join(&live.view.cut()));
         Ok(cut)
     }
-}
-
-fn too_few_seats<T>() -> Result<T> {
-    fail!(NoMajority, "too few seats answer for this node to check the write"; "try again, or another node")
 }

@@ -15,6 +15,7 @@ use tokio::sync::{Mutex, MutexGuard};
 
 use crate::cluster::Peers;
 use crate::feed::{Entrant, Feeds, Wait};
+use crate::ingest::endings::Endings;
 use crate::ingest::keys::Keys;
 use crate::ingest::packer::{Packer, bad_signature, missing_parents};
 use crate::ingest::parents::{Finder, Parents};
@@ -53,6 +54,8 @@ struct Candidate {
     parents: Parents,
     /// Its receipt for a claim shows that it is that claim's driver, so there is nothing to look up.
     drives: bool,
+    /// That receipt is so new that no node can find the claim idle before this is saved.
+    is_prompt: bool,
     /// `None` until it has been vetted.
     finding: Option<Finding>,
 }
@@ -218,7 +221,7 @@ impl Admission {
     ) -> Result<Candidate> {
         let (op, is_import) = (&signed.op, batch.if_stale == IfStale::Ignore);
         let (key, granted_at) = self.rights.of_author(batch.live, &signed, is_import).await?;
-        let (mut parents, mut drives) = (Parents::default(), false);
+        let (mut parents, mut drives, mut is_prompt) = (Parents::default(), false, false);
         parents.needs.add(granted_at);
         for (&parent, receipt) in
             op.parents.iter().zip(receipts.iter().map(Some).chain(std::iter::repeat(None)))
@@ -228,7 +231,10 @@ impl Admission {
                     parents.needs.add(receipt.position)
                 }
                 Some(receipt) if self.claim_receipts.accepts(as_driven_by(parent, op.author), receipt) => {
-                    drives |= matches!(op.body, Body::Step { claim, step: Step::Publish | Step::Renew } if claim == parent);
+                    if matches!(op.body, Body::Step { claim, step: Step::Publish | Step::Renew } if claim == parent)
+                    {
+                        (drives, is_prompt) = (true, self.feeds.is_fresh(receipt.position));
+                    }
                     parents.needs.add(receipt.position);
                 }
                 _ => parents.missing.push(parent),
@@ -243,7 +249,7 @@ impl Admission {
             }
         }
         parents.earlier = self.packer.take_known(&mut parents.missing);
-        Ok(Candidate { signed, key, parents, drives, finding: None })
+        Ok(Candidate { signed, key, parents, drives, is_prompt, finding: None })
     }
 
     /// Looks up parents, and vets together the operations that lack none, so that they enter in the call's order.
@@ -281,12 +287,35 @@ impl Admission {
             {
                 *finding = Err(error);
             } else if let Body::Step { claim, step: Step::Publish } = candidate.signed.op.body
-                && batch.has_tested
+                && !context.is_import
             {
-                *finding = Box::pin(self.checker.check_condition(claim, context)).await;
+                *finding = Box::pin(self.vet_publish(batch, candidate, claim, context)).await;
             }
         }
         findings
+    }
+
+    async fn vet_publish(
+        &self,
+        batch: &Batch<'_>,
+        publish: &Candidate,
+        claim: OpId,
+        context: Context<'_>,
+    ) -> Result<Finding> {
+        if !publish.is_prompt && !batch.ops.contains_key(&claim) {
+            let endings = Endings {
+                signer: &self.checker.signer,
+                query: &self.query,
+                feeds: &self.feeds,
+                live: batch.live,
+            };
+            endings.before_publish(claim, &context.token.packs).await?;
+        }
+        if batch.has_tested {
+            self.checker.check_condition(claim, context).await
+        } else {
+            Ok(Finding::Current)
+        }
     }
 
     async fn enter(&self, batch: &Batch<'_>, mut candidate: Candidate, ends_pack: bool) -> Result<Saved> {
@@ -305,7 +334,7 @@ impl Admission {
             Some(finding) => finding,
             None => Box::pin(self.vet(batch, &[&candidate])).await.remove(0)?,
         };
-        let Candidate { signed, key, parents: Parents { mut needs, earlier, .. }, .. } = candidate;
+        let Candidate { signed, key, parents: Parents { mut needs, earlier, .. }, is_prompt, .. } = candidate;
         if let Body::Revoke(revoked) = signed.op.body
             && batch.live.view.catalog().author(self.repository).is_some_and(|it| it.grant.key == revoked)
         {
@@ -323,7 +352,12 @@ impl Admission {
                 riders
             }
         };
-        let seen = batch.live.reach(&needs).await?;
+        let mut seen = batch.live.reach(&needs).await?;
+        // No cut may have a `Publish` without the `Void` that this node has just saved for it.
+        if matches!(signed.op.body, Body::Step { step: Step::Publish, .. }) && !is_prompt {
+            seen = batch.live.view.cut();
+            needs.join(&seen);
+        }
         let (Signed { id: op, signature, .. }, bytes, body) =
             (&*signed, signed.bytes.clone(), &signed.op.body);
         let (op, signature, is_chunk) = (*op, *signature, matches!(body, Body::Chunk(_)));

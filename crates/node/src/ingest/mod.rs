@@ -2,6 +2,7 @@
 
 mod admit;
 mod copies;
+mod endings;
 mod keys;
 mod node_keys;
 mod packer;
@@ -14,6 +15,7 @@ mod throttle;
 mod tuning;
 
 pub use admit::{Admission, Posted};
+pub use endings::Endings;
 pub use keys::Keys;
 pub use node_keys::{NodeKeys, node_grant, node_grants, node_key};
 pub use packer::Packer;

@@ -1,12 +1,16 @@
 //! The node's check: an edit of lines or names that someone else has changed must not displace their work.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use ogv_core::api::{Hindrance, IfStale};
-use ogv_core::{Body, Cut, Edit, FileId, Held, Level, Manner, OpId, Position, Result, Signed, fail};
+use ogv_core::{Body, Cut, Edit, FileId, Held, Level, Manner, NodeId, OpId, Placement, Position};
+use ogv_core::{Result, Shard, Signed, Step, fail};
 use ogv_view::Checked;
 
+use crate::cluster::PeerCall;
 use crate::feed::{Feeds, Wait};
 use crate::ingest::rights::{Context, fetch};
 use crate::ingest::signer::Signer;
@@ -15,6 +19,8 @@ use crate::views::LiveView;
 
 /// The most edits that one `Hold` names.
 const HELD_EDITS: usize = 16_384;
+/// How long a view is waited for that is told of a `Hold`.
+const TELLING: Duration = Duration::from_millis(400);
 
 /// What becomes of an operation.
 #[derive(Clone)]
@@ -90,7 +96,12 @@ impl Checker {
         let latest = self.feeds.latest(Wait::WhileAlive).await;
         latest.require_complete()?;
         live.reach(&latest.cut).await?;
-        let obstacles = self.query.trial(claim, None, &live.view.now()?.token).await?.obstacles.into_iter();
+        let verdict = self.query.trial(claim, None, &live.view.now()?.token).await?;
+        // A node has ended it. With a `Publish` it could not be withdrawn, and would stay as a conflict.
+        if !verdict.steps.is_empty() && verdict.steps.iter().all(|(step, _)| *step != Step::Publish) {
+            return Ok(Finding::Stale(Vec::new()));
+        }
+        let obstacles = verdict.obstacles.into_iter();
         let changed =
             Vec::from_iter(obstacles.filter(|(_, it)| *it == Hindrance::Changed).map(|(file, _)| file));
         Ok(if changed.is_empty() { Finding::Current } else { Finding::Stale(changed) })
@@ -136,6 +147,7 @@ impl Checker {
         op: OpId,
         edits: Vec<Held>,
     ) -> Result<(Vec<Bytes>, Position)> {
+        self.announce_holds(&edits).await?;
         let (mut holds, mut granted_at) = (Vec::new(), Position::default());
         for edits in edits.chunks(HELD_EDITS) {
             let hold;
@@ -143,6 +155,26 @@ impl Checker {
             holds.push(hold.bytes);
         }
         Ok((holds, granted_at))
+    }
+
+    /// The `Hold` may be saved late, and would bar a copy that had landed meanwhile. So the views that would check that
+    /// copy are told to find it stale too. If some do not answer, this node must at least be able to save at once.
+    async fn announce_holds(&self, edits: &[Held]) -> Result<()> {
+        let (peers, topology) = (&self.query.peers, self.query.peers.topology());
+        let is_regional = topology.layout().placement == Placement::Regional;
+        let tell = async |node: NodeId| {
+            let shards = topology.layout().node(node).shards;
+            let own =
+                Vec::from_iter(edits.iter().copied().filter(|it| shards.contains(Shard::of_file(it.file))));
+            own.is_empty()
+                || !peers.has_stopped(node)
+                    && peers.call_within::<()>(TELLING, node, &PeerCall::Holding(own)).await.is_ok()
+        };
+        let nodes = topology.layout().members().filter(|&node| !is_regional || topology.is_near(node));
+        if join_all(Vec::from_iter(nodes.map(tell))).await.contains(&false) {
+            self.feeds.ask_seats().await?;
+        }
+        Ok(())
     }
 }
 

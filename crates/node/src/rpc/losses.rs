@@ -95,6 +95,7 @@ impl Service {
         let latest = self.feeds.latest(Wait::WhileAlive).await;
         latest.require_complete()?;
         live.reach(&latest.cut).await?;
+        self.feeds.before_loss().await?;
         Ok(held.iter().flat_map(Cut::iter).collect())
     }
 

@@ -81,6 +81,12 @@ impl Service {
                 reply(Ok(()))
             }
             PeerCall::Reached => reply(self.feeds.reached()),
+            PeerCall::Publishing(claim) => reply(Ok(self.peers.intents.note_publish(claim))),
+            PeerCall::Voiding(claims) => reply(Ok(self.peers.intents.note_voids(claims))),
+            PeerCall::Holding(edits) => {
+                self.peers.intents.note_holds(&edits);
+                reply(Ok(()))
+            }
             PeerCall::GetLayout => reply(Ok(self.membership.layout())),
             PeerCall::PutLayout(layout) => reply(self.membership.adopt(*layout).await),
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use ogv_core::api::Ack;
-use ogv_core::{OpId, Step};
+use ogv_core::{Signed, Step};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -24,23 +24,32 @@ pub struct Lease(Mutex<State>);
 
 struct State {
     claim: Ack,
+    stamp: u64,
     /// No node can have found it idle before this. `None` once it is no longer renewed.
     safe_until: Option<Instant>,
 }
 
 impl Lease {
     /// For a claim that is about to be sent.
-    pub fn new(claim: OpId) -> Self {
-        let claim = Ack { op: claim, receipt: Default::default() };
-        Self(Mutex::new(State { claim, safe_until: Some(Instant::now() + IDLE) }))
+    pub fn new(signed: &Signed) -> Self {
+        let (claim, stamp) = (Ack { op: signed.id, receipt: Default::default() }, signed.op.stamp);
+        Self(Mutex::new(State { claim, stamp, safe_until: Some(Instant::now() + IDLE) }))
     }
 
-    pub fn start_again(&self, claim: OpId) {
+    pub fn start_again(&self, claim: &Signed) {
         *self.0.lock() = Self::new(claim).0.into_inner();
     }
 
     pub fn claim(&self) -> Ack {
         self.0.lock().claim
+    }
+
+    /// A node takes a new receipt to show that the claim cannot have been idle. But one that was signed a while ago may
+    /// have an older copy, so it goes without.
+    pub fn claim_to_end(&self, client: &Client) -> Ack {
+        let State { claim, stamp, .. } = *self.0.lock();
+        let is_new = Duration::from_millis(client.cluster().now().saturating_sub(stamp)) < IDLE / 2;
+        if is_new { claim } else { Ack { receipt: Default::default(), ..claim } }
     }
 
     pub fn acknowledged(&self, claim: Ack) {

@@ -152,7 +152,7 @@ impl Client {
     pub async fn drive(&self, claim: &Signed) -> Result<Step> {
         let Some(body) = claim.op.claim() else { fail!(Invalid, "{} is not a claim", claim.id.short()) };
         let (client, tolerant) = (self.live(), BTreeSet::new());
-        let lease = Lease::new(claim.id);
+        let lease = Lease::new(claim);
         let packs = Some(claim.op.rests_on.clone()).filter(|cut| !cut.is_empty());
         let seen = packs.map(|packs| Token { cluster: self.cluster().layout().layout.cluster, packs });
         let mut driver = Driver {
@@ -188,7 +188,7 @@ impl Client {
         let (signed, notes) = (sealed.claim().ok_or_else(wrong_reply)?, read_back.notes);
         let body = signed.op.claim().ok_or_else(wrong_reply)?;
         let known = self.session.claims.take(signed.id, Instant::now().checked_add(self.timeout())).await;
-        let (known, lease) = (known.map_err(unconfirmed)?, Lease::new(signed.id));
+        let (known, lease) = (known.map_err(unconfirmed)?, Lease::new(signed));
         let mut driver = Driver {
             client: self,
             first: signed.id,
@@ -212,7 +212,7 @@ impl Client {
             driver.rights = Rights::All;
         }
         let (reads, mut is_saved) = (read_back.prepare(self), false);
-        lease.start_again(signed.id);
+        lease.start_again(signed);
         let driving = async {
             let (acks, replies) = match self.save_and(saving, driver.look_calls()).await? {
                 Ok(saved) => saved,
@@ -519,7 +519,7 @@ impl Driver<'_> {
         let ops = last.iter().chain(&void).map(|outgoing| with_receipts(outgoing, &receipts)).collect();
         // The look makes the check.
         let saving = Saving { ops, checked_ms_ago: Some(0), ..Saving::default() };
-        self.lease.start_again(next.op);
+        self.lease.start_again(next.claim().ok_or_else(wrong_reply)?);
         let (acks, replies) = client.save_and(saving, self.look_calls()).await?.map_err(|_| wrong_reply())?;
         self.lease.acknowledged(acks[0]);
         self.look(replies).await
@@ -564,7 +564,7 @@ impl Driver<'_> {
         let has_moved = obstacles.iter().any(|(_, it)| matches!(it, Hindrance::Moved(_)));
         let missed_since = self.seen.as_ref().filter(|_| has_moved);
         let ops =
-            vec![self.client.sign_step_after(self.lease.claim(), step, None, missed_since)?.submission()];
+            vec![self.client.sign_step_after(self.lease.claim_to_end(self.client), step, None, missed_since)?.submission()];
         // To say how old its test of the condition is asks the node for another.
         let checked_ms_ago = self.is_conditional.then(|| self.sent.elapsed().as_millis() as u32);
         let saving = Saving { ops, checked_ms_ago, ..Saving::default() };

@@ -65,6 +65,11 @@ impl Machine {
         self.listed_groups().iter().map(|group| group.as_of).min().flatten()
     }
 
+    pub fn unheard_for(&self, time: Duration) -> Vec<usize> {
+        let is_unheard = |&group: &usize| self.groups[group].as_of.is_none_or(|at| at.elapsed() >= time);
+        (0..self.routes.groups.len()).filter(is_unheard).collect()
+    }
+
     /// Whether a caller that began to wait at `began`, for all that was acknowledged `before`, is to be answered.
     pub fn is_answer_due(&self, before: Instant, began: Instant, wait: Wait) -> bool {
         let is_done = |group: &Group| {

@@ -1,0 +1,87 @@
+//! What nodes have said that they are about to seal.
+//!
+//! A sealed pack may be saved much later, when its node is back from a crash or a cut. A `Void` or a `Hold` in it would
+//! then take out of the tree what had landed meanwhile. So its node first tells those whom any other would ask.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ogv_core::{FileId, Held, OpId};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// A `Publish` that is not saved in this time has stalled, and its claim may be voided.
+const PUBLISHING: Duration = Duration::from_secs(2);
+/// So many claims are remembered, and so many files with edits that are to be held.
+const REMEMBERED: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct Intents {
+    claims: Mutex<Latest<OpId, Ending>>,
+    holds: Mutex<Latest<(FileId, OpId), Vec<Held>>>,
+}
+
+#[derive(Default)]
+struct Ending {
+    is_voided: bool,
+    published: Option<Instant>,
+}
+
+/// A map that forgets its oldest keys.
+struct Latest<K, V> {
+    values: BTreeMap<K, V>,
+    order: VecDeque<K>,
+}
+
+impl<K, V> Default for Latest<K, V> {
+    fn default() -> Self {
+        Self { values: BTreeMap::new(), order: VecDeque::new() }
+    }
+}
+
+impl<K: Ord + Copy, V: Default> Latest<K, V> {
+    fn entry(&mut self, key: K) -> &mut V {
+        if !self.values.contains_key(&key) {
+            self.order.push_back(key);
+        }
+        for oldest in self.order.drain(..self.order.len().saturating_sub(REMEMBERED)) {
+            self.values.remove(&oldest);
+        }
+        self.values.entry(key).or_default()
+    }
+}
+
+impl Intents {
+    /// Says whether some node has meant to void the claim first.
+    pub fn note_publish(&self, claim: OpId) -> bool {
+        let mut claims = self.claims.lock();
+        let ending = claims.entry(claim);
+        if !ending.is_voided {
+            ending.published = Some(Instant::now());
+        }
+        ending.is_voided
+    }
+
+    /// Gives those of them whose `Publish` may be on its way.
+    pub fn note_voids(&self, mut voided: Vec<OpId>) -> Vec<OpId> {
+        let mut claims = self.claims.lock();
+        voided.retain(|&claim| {
+            let ending = claims.entry(claim);
+            ending.is_voided = true;
+            ending.published.is_some_and(|at| at.elapsed() < PUBLISHING)
+        });
+        voided
+    }
+
+    /// `held` are ascending.
+    pub fn note_holds(&self, held: &[Held]) {
+        let mut holds = self.holds.lock();
+        for same in held.chunk_by(|a, b| (a.file, a.edit.op) == (b.file, b.edit.op)) {
+            same.clone_into(holds.entry((same[0].file, same[0].edit.op)));
+        }
+    }
+
+    pub fn holds(&self, file: FileId, op: OpId) -> Vec<Held> {
+        self.holds.lock().values.get(&(file, op)).cloned().unwrap_or_default()
+    }
+}

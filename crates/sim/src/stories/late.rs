@@ -1,0 +1,198 @@
+//! A pack that is sealed just before a cut or a crash, and saved long after.
+
+use futures::TryStreamExt;
+use ogv_client::{Change, Parcel, Wish};
+use ogv_core::api::Saving;
+use ogv_core::{Basis, Body, Level, Step};
+
+use super::*;
+use crate::scenario::found_at;
+
+/// Files `f` and `g`, and an admin in each region who talks to one node there.
+fn start(nodes: usize, regions: usize, placement: Placement) -> (World, Vec<Client>) {
+    let (mut world, admins) =
+        cluster(nodes, regions, placement, |world| found_at(world, Level::SUPPORTED, 0).unwrap());
+    ["f", "g"].into_iter().for_each(|path| drop(world.create(0, &admins[0], path)));
+    world.run_for(4000);
+    let own = |(admin, node): (&Client, u16)| {
+        admin.cluster().client_for(admin.signer().key.clone(), admin.signer().author).on_node(NodeId(node))
+    };
+    (world, admins.iter().zip(0..).map(own).collect())
+}
+
+async fn writing(client: &Client, paths: &[&str], text: &str) -> Result<Draft> {
+    let mut draft = Draft::new();
+    client.latest().await?;
+    for &path in paths {
+        match client.has(&path.into()).await? {
+            true => draft.write(&client.read_path(path).await?, format!("{text}\n"))?,
+            false => draft.create(Entry { path: path.into(), mode: Mode::File }, format!("{text}\n"))?,
+        }
+    }
+    Ok(draft)
+}
+
+impl World {
+    fn sign(&mut self, region: usize, client: &Client, paths: &'static [&str], text: &'static str) -> Parcel {
+        let client = client.clone();
+        self.wait(region, async move { Ok(client.sign(writing(&client, paths, text).await?, "")?) })
+    }
+
+    /// Sends its operations once, and says whether they were acknowledged. Nobody drives a claim.
+    fn post(&mut self, region: usize, client: &Client, parcel: &Parcel) -> bool {
+        let (client, ops) = (client.without_retries(), parcel.sealed.submissions().concat());
+        let saving = Saving { ops, ..Saving::default() };
+        self.wait(region, async move { Ok(client.save(saving).await.iter().all(Result::is_ok)) })
+    }
+
+    /// Says whether it is held.
+    fn deliver(&mut self, region: usize, client: &Client, parcel: &Parcel) -> bool {
+        let (client, parcel) = (client.clone(), parcel.clone());
+        self.wait(region, async move { Ok(client.deliver(&parcel).await?.held) })
+    }
+
+    fn text(&mut self, region: usize, client: &Client, path: &'static str) -> String {
+        let client = client.clone();
+        self.wait(region, async move {
+            client.latest().await?;
+            Ok(String::from_utf8(client.cat(path).await?.into())?)
+        })
+    }
+
+    /// Ends node 0 with what is on its way from there.
+    fn crash_first_node(&mut self) {
+        self.cut_power(NodeId(0)).unwrap();
+        self.network.reset(2.0);
+        self.network.blocked.clear();
+    }
+
+    fn come_back(&mut self) {
+        self.mend().unwrap();
+        self.run_for(4000);
+    }
+}
+
+#[test]
+fn an_edit_that_is_saved_late_gives_way_to_one_that_has_landed_meanwhile() {
+    for (paths, crashes) in [(&["f"], false), (&["f"], true), (&["new"], false)] {
+        let (mut world, clients) = start(3, 3, Placement::Global);
+        let [late, landed] = ["late", "landed"].map(|text| world.sign(0, &clients[0], paths, text));
+        world.cut_off("r0");
+        assert!(!world.post(0, &clients[0], &late));
+        if crashes {
+            world.crash_first_node();
+        }
+        assert!(!world.deliver(1, &clients[1], &landed));
+        world.run_for(8000);
+        world.come_back();
+        assert_eq!(world.text(1, &clients[1], paths[0]), "landed\n", "{paths:?} {crashes}");
+        assert!(world.deliver(1, &clients[1], &late));
+    }
+}
+
+#[test]
+fn an_edit_that_is_saved_late_stays_if_another_copy_has_landed() {
+    let (mut world, clients) = start(3, 3, Placement::Global);
+    let (first, second) =
+        (world.sign(0, &clients[0], &["f"], "first"), world.sign(0, &clients[0], &["f"], "second"));
+    world.cut_off("r0");
+    assert!(!world.post(0, &clients[0], &first));
+    assert!(!world.deliver(1, &clients[1], &first));
+    assert!(world.deliver(1, &clients[1], &second));
+    world.run_for(8000);
+    world.come_back();
+    assert_eq!(world.text(1, &clients[1], "f"), "first\n");
+}
+
+#[test]
+fn of_two_regions_with_global_placement_only_one_writes_in_a_cut() {
+    let (mut world, clients) = start(6, 2, Placement::Global);
+    let edits = [0, 1].map(|side| world.sign(side, &clients[side], &["f"], "new"));
+    world.cut_off("r1");
+    world.run_for(2000);
+    assert_eq!([0, 1].map(|side| world.post(side, &clients[side], &edits[side])), [true, false]);
+}
+
+/// Node 0 is cut off at each moment from before it takes a stale edit until after it has sealed the `Hold`.
+#[test]
+fn a_hold_that_is_saved_late_takes_out_no_copy_that_has_landed() {
+    let mut outcomes = Vec::new();
+    for delay in (0..200).step_by(20) {
+        let (mut world, clients) = start(3, 3, Placement::Global);
+        let (edit, other) = (world.sign(0, &clients[0], &["f"], "edit"), clients[1].clone());
+        let delete = world.wait(1, async move {
+            let file = other.read_path("f").await?.into();
+            Ok(other.land(other.plan(vec![Change::To(file, Wish::Delete)]).await?, "").await?.op)
+        });
+        world.run_for(2000);
+        let (client, first) = (clients[0].without_retries(), edit.clone());
+        world.spawn(0, async move { client.deliver(&first).await });
+        world.run_for(delay);
+        world.cut_off("r0");
+        let other = clients[1].clone();
+        world.wait(1, async move {
+            let undo = ogv_client::Undo { op: Some(delete.to_string()), ..Default::default() };
+            Ok(other.land(other.plan_undo(&undo).await?, "").await?)
+        });
+        let held = world.deliver(1, &clients[1], &edit);
+        world.run_for(4000);
+        world.come_back();
+        assert_eq!(world.text(1, &clients[1], "f"), if held { "text\n" } else { "edit\n" }, "{delay} ms");
+        outcomes.push(held);
+    }
+    assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
+}
+
+/// Node 0 crashes with a `Void` that it has just sealed, and then the claim's `Publish` comes to another.
+#[test]
+fn a_void_that_is_saved_late_takes_out_no_change_that_has_landed() {
+    let (mut world, clients) = start(3, 3, Placement::Global);
+    // The nodes' grant is saved when it is first needed.
+    for (paths, text) in [(&["a", "b"], "idle"), (&["f", "g"], "stalled")] {
+        let (claim, voided) =
+            (world.sign(1, &clients[1], paths, text), world.metric(0, "voided_claims_total"));
+        assert!(world.post(1, &clients[1], &claim));
+        assert!(world.run_until(5000, |world| world.metric(0, "voided_claims_total") > voided));
+        if text == "idle" {
+            world.run_for(2000);
+            continue;
+        }
+        world.cut_off("r0");
+        world.run_for(60);
+        world.crash_first_node();
+        let driver = clients[1].clone();
+        world.wait(1, async move {
+            let about = About {
+                after: vec![Ack { op: claim.op(), receipt: Default::default() }],
+                ..driver.about("")
+            };
+            let publish =
+                driver.signer().sign(Body::Step { claim: claim.op(), step: Step::Publish }, &about)?;
+            Ok(driver.submit(vec![publish.submission()]).await?)
+        });
+    }
+    let before = world.text(1, &clients[1], "f");
+    world.run_for(8000);
+    world.come_back();
+    assert_eq!(world.text(1, &clients[1], "f"), before);
+}
+
+#[test]
+fn a_dead_drivers_change_is_withdrawn_if_its_condition_has_failed_and_else_held() {
+    for (changed, conflicts) in [(&["g"], 0), (&["other"], 1)] {
+        let (mut world, clients) = start(3, 3, Placement::Global);
+        let client = clients[0].clone();
+        let claim = world.wait(0, async move {
+            let mut draft = writing(&client, &["f"], "tested").await?;
+            draft.claiming.read = Some(Basis { cut: client.token().packs, paths: vec!["g".into()] });
+            Ok(client.sign(draft, "")?)
+        });
+        let edit = world.sign(1, &clients[1], changed, "changed");
+        assert!(world.post(0, &clients[0], &claim) && !world.deliver(1, &clients[1], &edit));
+        world.run_for(6000);
+        let client = clients[0].clone();
+        let open: Vec<_> =
+            world.wait(0, async move { Ok(client.list_conflicts(Default::default()).try_collect().await?) });
+        assert_eq!((open.len(), &*world.text(0, &clients[0], "f")), (conflicts, "text\n"));
+    }
+}

@@ -1,0 +1,26 @@
+# An edit that is saved late gives way
+
+Area: Whole changes
+
+**Found by** a tester of clusters, and one of clients' records. With `global` placement, an edit was sealed just before a cut. At the heal it displaced one that had landed 10 s before.
+
+**Cause.** The check comes before the seal, and the late edit has the earlier stamp.
+
+**Fix.** Each node remembers its cuts of the last seconds (`duties/late.rs`). When a pack comes that was sealed without work which the node had 1.5 s before the pack was saved, it looks at the files that
+changed. An edit of that pack which has taken the lines, name or path of such work gets a `Hold`, unless another copy of it was saved in time. The writer is not asked, so it works after a crash too.
+
+**Tests.** `checks/bugs/tests/whole/unconfirmed-edit-displaces-nothing.py`, `late-edit-gives-way-after-a-heal.py` beside it, and the simulator's stories in `stories/late.rs`.
+
+**Still open.** The late edit is in the tree until that `Hold` is saved, which `edit-stalled-in-a-cut-displaces-nothing.py` can see. It stays there if every node of the file has restarted meanwhile,
+if it is the `Publish` of a claim, or if the file is a list, where both are kept as a rule.
+
+**Why the moment remains.** These were thought through, and not built.
+
+- The writer cannot drop the pack. From its side, a push that was lost looks like an answer that was lost, and in the second case the pack is saved and others have built on it.
+- For the same reason it cannot seal a `Hold` behind the pack during the cut. Nor can it hold the pack back until it has checked again: a push that waits in TCP arrives at the heal all the same.
+- A seat cannot refuse an old pack, since it may be the repair of one that was acknowledged.
+- No ranking helps. A stamp is the time of signing, so the same two operations arise with either as the late one, and reduction sees only the set.
+
+So whether a stalled pack counts would have to be agreed before any seat reads it, which is a second round for every write, or a leader.
+
+**Cost.** Each node compares two cuts every 40 ms. While a group is out of reach, an idle node also asks seats for news. Not measured.

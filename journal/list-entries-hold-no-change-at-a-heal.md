@@ -6,7 +6,7 @@ Area: Whole changes
 
 **Cause.** `land` marked entries as loose only by rules that the session happened to have read.
 
-**Fix.** It reads the rules before it signs a claim that only inserts in some file.
+**Fix.** With `regional` placement it reads the rules before it signs a claim that only inserts in some file. Doing so everywhere changed the order of entries, as a loose one that is stale is kept by a node and not made again.
 
 **Test.** `checks/bugs/tests/whole/list-entries-hold-no-change-at-a-heal.py`.
 

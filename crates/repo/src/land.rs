@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use ogv_core::api::{Ack, Call, IfStale, Reply, Saved, Saving, Submission};
-use ogv_core::{Body, EditId, FileId, Grant, Hash, Level, OpId, PublicKey, Receipt, Result};
+use ogv_core::{Body, EditId, FileId, Grant, Hash, Level, OpId, Placement, PublicKey, Receipt, Result};
 use ogv_edit::{About, Draft, Outgoing, Sealed};
 use rustc_hash::FxHashMap;
 
@@ -74,8 +74,10 @@ impl Client {
             self.live().without_retries().call(Call::Authors { grants: Vec::new() }).await.ok();
         }
         self.claim_if_moved(&mut plan).await?;
-        // An entry in a list must not hold its change up, now or at a heal.
-        if plan.draft.is_claimed(self.level()) && plan.draft.files().any(|file| plan.draft.only_inserts(file))
+        // A stale entry in a list is made again, but nothing can be at a heal. There it must not hold its change up.
+        if self.cluster().layout().layout.placement == Placement::Regional
+            && plan.draft.is_claimed(self.level())
+            && plan.draft.files().any(|file| plan.draft.only_inserts(file))
         {
             Box::pin(self.rules()).await?;
         }

@@ -16,6 +16,9 @@ ada, bob = c.client("ada"), c.client("bob", "west-1")
 ada.latest(), bob.latest()
 if not CONTROL:
     c.admin("cut", "west")
+    time.sleep(
+        5.5
+    )  # Each side gives up on the other. A call that waited for that might move to the other side.
     if not until(lambda: all(it.latest() and not it.complete for it in (ada, bob)), 30):
         unset("the regions still hear each other")
 ada_then = ada.at(ada.latest())

@@ -17,7 +17,10 @@ c.admin("cut", "north")
 answers = ThreadPoolExecutor().map(lambda bot, draft: bot("operations", draft, wait=4), bots, drafts)
 if not all("error" in answer for answer in answers):
     unset("north took a write")
-if any(ada.land(edit, message="landed").held for edit in (ada.read("f").write("ada\n"), ogv.create("new", "ada\n"))):
+if any(
+    ada.land(edit, message="landed").held
+    for edit in (ada.read("f").write("ada\n"), ogv.create("new", "ada\n"))
+):
     unset("Ada's work was held")
 time.sleep(5)
 c.admin("heal")

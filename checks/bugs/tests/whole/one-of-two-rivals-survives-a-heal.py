@@ -9,6 +9,7 @@ c.fill(dict.fromkeys("xy", "old\n2\n3\n4\n"))
 ada, bob = c.client("ada"), c.client("bob", "west-1")
 ada.latest(), bob.latest()
 c.admin("cut", "west")
+time.sleep(5.5)  # Each side gives up on the other. A call that waited for that might move to the other side.
 if not until(lambda: all(it.latest() and not it.complete for it in (ada, bob)), 30):
     unset("the regions still hear each other")
 for repo, path in [(ada, "x"), (bob, "y")][: 1 if CONTROL else 2]:
@@ -19,7 +20,12 @@ for repo, name in ((ada, "ada"), (bob, "bob")):
         unset("a change was held during the cut")
 c.admin("heal")
 firsts = lambda: [text.split()[0] for text in tree(ada).values()]
-if not until(lambda: ada.latest() and ada.complete and any(kind == "held_change" for kind, _ in listed(ada)), 30):
+if not until(
+    lambda: ada.latest() and ada.complete and any(kind == "held_change" for kind, _ in listed(ada)), 30
+):
     unset("no change was voided")
 until(lambda: firsts() == ["old", "old"], 3)
-verdict(until(lambda: firsts() in (["ada"] * 2, ["bob"] * 2), 10), f"x and y start with {firsts()}, conflicts {listed(ada)}")
+verdict(
+    until(lambda: firsts() in (["ada"] * 2, ["bob"] * 2), 10),
+    f"x and y start with {firsts()}, conflicts {listed(ada)}",
+)

@@ -9,6 +9,7 @@ use ogv_core::api::Target;
 use ogv_core::{Body, Edit, EditId, Fate, FileId, OpId, Placement, Signed, Step, Wanted};
 use ogv_reduce::Repository;
 
+use super::whole::is_drop;
 use super::{Truth, is_decision_or_undo};
 use crate::history::{Counts, History};
 use crate::process::Time;
@@ -46,8 +47,14 @@ pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Count
                 _ => None,
             };
             let cause = Vec::from_iter(ops.iter().map(|signed| (signed.id, &signed.op, followed(signed))));
+            // An edit that changes nothing, or whose twin is in the tree, needs no conflict.
+            let own = truth.signed(edit.op).map(|signed| &signed.op.edits()[edit.index as usize]);
+            let is_accounted_for = match fate {
+                Some(Fate::Quiet(by)) => by != edit || own.is_some_and(is_drop),
+                fate => matches!(fate, Some(Fate::Open(_) | Fate::Settled(_))),
+            };
             ensure!(
-                kind.is_some() && matches!(fate, Some(Fate::Open(_) | Fate::Settled(_))),
+                kind.is_some() && is_accounted_for,
                 "Kept: {edit:?} landed at {landed} ms, and is {fate:?} after what was first sent at {sent} ms.\n  {:?}\n  {cause:?}",
                 truth.signed(edit.op).map(|signed| &signed.op)
             );

@@ -35,7 +35,7 @@ impl Attempt<'_> {
     }
 }
 
-fn is_drop(edit: &Edit) -> bool {
+pub fn is_drop(edit: &Edit) -> bool {
     matches!(edit, Edit::Name { change: None, .. })
         || matches!(edit, Edit::Content { hunks, .. } if hunks.is_empty())
 }
@@ -135,8 +135,15 @@ impl<'a> Scene<'a> {
                         "Nothing dropped: nobody withdrew {id:?}"
                     );
                 }
-                // Both sides of a cut may drop the same edit, and either drop does all that the other would.
-                let is_done = is_drop(edit) && !edit.settles().is_empty() && matches!(fate, Fate::Quiet(_));
+                // Both sides of a cut may make the same decision. Or one decides a change that the other lands.
+                let is_done = match fate {
+                    Fate::Quiet(_) => !edit.settles().is_empty(),
+                    Fate::Settled(_) => !attempt
+                        .edits
+                        .iter()
+                        .any(|(id, edit)| !is_drop(edit) && self.fates.get(id) == Some(&Fate::Applied)),
+                    _ => false,
+                };
                 let is_out = fate != Fate::Applied
                     && edit.terms().manner != Manner::Loose
                     && !(is_done && self.placement == Placement::Regional);

@@ -98,7 +98,11 @@ impl World {
     }
 
     /// Long enough for the sides to give up on each other, and to land rival changes if they may.
-    fn long_cut(&mut self) -> Result<()> {
+    pub fn perhaps_cut_for_long(&mut self) -> Result<()> {
+        let chance = if self.layout().placement == Placement::Regional { 0.6 } else { 0.2 };
+        if self.layout().regions().len() == 1 || !self.rng.gen_bool(chance) {
+            return Ok(());
+        }
         if self.rng.gen_bool(0.7) {
             self.mend()?;
             self.run_for(1500);
@@ -183,10 +187,6 @@ impl Nemesis {
         }
         let calm = world.rng.gen_range(0..1500);
         world.run_for(calm);
-        let is_regional = world.layout().placement == Placement::Regional;
-        if world.layout().regions().len() > 1 && world.rng.gen_bool(if is_regional { 0.6 } else { 0.2 }) {
-            world.long_cut()?;
-        }
         Ok(())
     }
 

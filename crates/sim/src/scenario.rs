@@ -67,6 +67,9 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
     let (calm, idle) = if cast == Cast::Users { (2000, IDLE) } else { (0, 0) };
     world.run_for(calm);
     nemesis.strike(world)?;
+    if cast == Cast::Users {
+        world.perhaps_cut_for_long()?;
+    }
     nemesis.heal(world)?;
     world.run_for(300 + calm);
     world.history.lock().is_closing = true;

@@ -563,8 +563,11 @@ impl Driver<'_> {
     ) -> Result<Result<Option<Result<Reply>>, Vec<FileId>>> {
         let has_moved = obstacles.iter().any(|(_, it)| matches!(it, Hindrance::Moved(_)));
         let missed_since = self.seen.as_ref().filter(|_| has_moved);
-        let ops =
-            vec![self.client.sign_step_after(self.lease.claim_to_end(self.client), step, None, missed_since)?.submission()];
+        let ops = vec![
+            self.client
+                .sign_step_after(self.lease.claim_to_end(self.client), step, None, missed_since)?
+                .submission(),
+        ];
         // To say how old its test of the condition is asks the node for another.
         let checked_ms_ago = self.is_conditional.then(|| self.sent.elapsed().as_millis() as u32);
         let saving = Saving { ops, checked_ms_ago, ..Saving::default() };

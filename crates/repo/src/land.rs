@@ -172,8 +172,8 @@ impl Client {
         draft.claiming.each_file |= each_file && staged.iter().all(|part| !part.is_claimed);
         draft.claiming.by_node = self.session.is_proxy;
         self.loosen(&mut draft);
-        // The node that drives it has no other way to learn which moves of directories its author has seen.
-        if let Some(seen) = seen.as_ref().filter(|_| self.session.is_proxy && draft.is_claimed(about.level)) {
+        // The node that saves it has no other way to learn which moves of directories its author has seen.
+        if let Some(seen) = seen.as_ref().filter(|_| self.session.is_proxy && about.level >= Level::CLAIMS) {
             about.rests_on.join(&seen.packs);
         }
         let notes = Notes {

@@ -139,7 +139,9 @@ impl Client {
     /// The same at this client's cut, if it reads exactly at one.
     pub async fn outcome_then(&self, op: OpId) -> Result<Landed> {
         let (change, notes) = (self.change_of(op).await?, Notes::default());
-        let mut landed = self.outcome_now(ReadBack::new(change.id, &change.operations, &notes)).await?;
+        let mut read_back = ReadBack::new(change.id, &change.operations, &notes);
+        read_back.obstacles = Box::pin(self.missed_moves(&change.operations)).await?;
+        let mut landed = self.outcome_now(read_back).await?;
         landed.left.extend(Box::pin(self.left_behind(&change)).await?);
         Ok(landed)
     }
@@ -192,7 +194,7 @@ impl Client {
     /// As [`Client::outcome`], for a caller that has the change's last operation in hand.
     pub async fn outcome_of(&self, last: &Signed) -> Result<Landed> {
         match last.op.body {
-            ogv_core::Body::Edits(_) => {
+            ogv_core::Body::Edits(_) if last.op.drafted_at().is_none() => {
                 self.live().outcome_now(ReadBack::new(last.id, [last], &Notes::default())).await
             }
             _ => Box::pin(self.outcome(last.id)).await,

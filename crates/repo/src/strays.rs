@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use ogv_core::api::{Answer, Call, FILES_PER_READ, Listed, Query, Reply, Target};
+use ogv_core::api::{Answer, Call, FILES_PER_READ, Hindrance, Listed, Query, Reply, Target};
 use ogv_core::{
-    DirectoryMove, Driver, EditId, FileId, Hash, Level, RepoPath, Result, Step, Token, Wanted, limits,
+    DirectoryMove, Driver, EditId, FileId, Hash, Level, RepoPath, Result, Signed, Step, Token, Wanted, limits,
 };
 use ogv_edit::{Draft, Left, Sealed};
 use tokio::time::timeout;
@@ -131,6 +131,25 @@ impl Client {
             }
         }
         Ok(left)
+    }
+
+    /// The files that a node has drafted in directories which have been moved since.
+    pub(crate) async fn missed_moves(&self, operations: &[Signed]) -> Result<BTreeMap<FileId, Hindrance>> {
+        let mut obstacles = BTreeMap::new();
+        for (signed, drafted) in operations.iter().filter_map(|it| Some((it, it.op.drafted_at()?))) {
+            let edits = files_of(signed).zip(signed.op.edits());
+            let (files, paths): (Vec<_>, _) =
+                edits.filter_map(|(file, edit)| Some((file, edit.entry()?.path.clone()))).unzip();
+            let (cut, token) = self.cut().await?;
+            // If it came in a bundle, those packs are another cluster's.
+            if cut.covers(drafted) {
+                let moved = self.moved(paths, Token { packs: drafted.clone(), ..token }).await?;
+                obstacles.extend(
+                    files.into_iter().zip(moved).filter_map(|(file, to)| Some((file, Hindrance::Moved(to?)))),
+                );
+            }
+        }
+        Ok(obstacles)
     }
 
     /// Has an undo of these moves record each directory that it empties by moving files back.

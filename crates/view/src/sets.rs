@@ -388,11 +388,6 @@ impl Sets {
         Ok(Some(files))
     }
 
-    /// Whether any claim's move of any directory passes.
-    pub fn has_move(&self, passes: impl Fn(&Move) -> bool) -> Result<bool> {
-        Ok(self.storage.rows.all(Key::Move(&[], OpId::default()))?.iter().any(passes))
-    }
-
     /// The claims in `snapshot` that move `directory`.
     pub fn moves_of(&self, directory: &RepoPath, snapshot: &Snapshot) -> Result<Vec<Move>> {
         let mut moves = Vec::new();

@@ -15,7 +15,6 @@ use crate::{Snapshot, View};
 
 /// A trial with more files than this takes long.
 const FEW_FILES: usize = 32;
-const MANY_FILES: usize = 256;
 
 struct Trial<'a> {
     view: &'a View,
@@ -103,6 +102,25 @@ impl View {
                 .moved_by_import(&directory, since, snapshot)?
                 .map(|to| path.moved(&directory, &to))),
         }
+    }
+
+    /// [`View::moved`] for many paths, which works out each directory once.
+    pub fn all_moved<'p>(
+        &self,
+        paths: impl IntoIterator<Item = &'p RepoPath>,
+        since: &Snapshot,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<Option<RepoPath>>> {
+        let mut known = BTreeMap::<RepoPath, Option<RepoPath>>::new();
+        let moved = |path: &RepoPath| {
+            let Some(from) = path.directories().last() else { return Ok(None) };
+            if !known.contains_key(&from) {
+                let to = self.moved(path, since, snapshot)?.and_then(|it| it.directories().last());
+                known.insert(from.clone(), to);
+            }
+            Ok(known[&from].as_ref().map(|to| path.moved(&from, to)))
+        };
+        paths.into_iter().map(moved).collect()
     }
 
     /// The pending claims that move a directory above any of `paths`.
@@ -252,28 +270,21 @@ impl Trial<'_> {
 
     /// Whether it puts a file in a directory that another claim moves.
     fn try_moves_of_others(&mut self, seen: Option<&Snapshot>) -> Result<()> {
-        let (view, named) = (self.view, self.named(true));
-        // Going through every move is then quicker than working out each file's path.
-        let matters = |moved: &Move| {
-            let is_new =
-                seen.is_some_and(|seen| !moved.is_published(seen)) && moved.is_published(self.snapshot);
-            is_new || moved.claim != self.claim && moved.steps(self.snapshot).next().is_none()
-        };
-        if named.len() > MANY_FILES && !view.sets.has_move(matters)? {
-            return Ok(());
+        let (view, mut placed) = (self.view, Vec::new());
+        for ix in self.named(true).into_iter().filter(|&ix| self.is_asked(ix)) {
+            placed.extend(self.paths_of(ix, self.claim)?.into_iter().map(|path| (ix, path)));
         }
-        for ix in named.into_iter().filter(|&ix| self.is_asked(ix)).collect::<Vec<_>>() {
-            for path in self.paths_of(ix, self.claim)? {
-                for (_, moved) in view.moves_above(&path, self.snapshot)? {
-                    let is_rival = moved.steps(self.snapshot).next().is_none() && moved.claim != self.claim;
-                    self.rivals.extend(is_rival.then_some((moved.age, moved.claim)));
-                }
-                if let Some(moved) =
-                    seen.map(|seen| view.moved(&path, seen, self.snapshot)).transpose()?.flatten()
-                {
-                    self.hinder(view.files.get(ix).id, Hindrance::Moved(moved));
-                }
+        let one_each = BTreeMap::from_iter(placed.iter().map(|(_, path)| (path.directories().last(), path)));
+        for path in one_each.into_values() {
+            for (_, moved) in view.moves_above(path, self.snapshot)? {
+                let is_rival = moved.steps(self.snapshot).next().is_none() && moved.claim != self.claim;
+                self.rivals.extend(is_rival.then_some((moved.age, moved.claim)));
             }
+        }
+        let Some(seen) = seen else { return Ok(()) };
+        let moved = view.all_moved(placed.iter().map(|(_, path)| path), seen, self.snapshot)?;
+        for ((ix, _), to) in placed.iter().zip(moved) {
+            to.into_iter().for_each(|to| self.hinder(view.files.get(*ix).id, Hindrance::Moved(to)));
         }
         Ok(())
     }

@@ -169,3 +169,19 @@ fn with_each_file_a_move_is_held_with_the_edit_of_its_file() {
         assert_eq!(world.tree().await, "g: a@A | h: a@A");
     })
 }
+
+#[test]
+fn with_each_file_a_delete_is_held_while_a_change_to_its_file_is_landing() {
+    run(async |world| {
+        let [f, g, h] = world.start_with([("f", "1"), ("g", "1"), ("h", "1")]).await;
+        let change = world.by('A').sign(world.plan('A', [put(&f, "a"), put(&g, "a")]).await, "").unwrap();
+        for ops in change.sealed.submissions() {
+            world.by('A').submit(ops).await.unwrap();
+        }
+        let mut plan = world.plan('B', [to(&f, Wish::Delete), put(&h, "b")]).await;
+        plan.each_file = true;
+        assert!(world.by('B').land(plan, "").await.unwrap().held);
+        world.by('A').deliver(&change).await.unwrap();
+        assert_eq!(world.tree().await, "f: a@A | g: a@A | h: b@B");
+    })
+}

@@ -105,13 +105,8 @@ impl Query {
             Moved { paths, since } => {
                 self.check_token(&since)?;
                 let since = live.snapshot(&since, true).await?;
-                let moved = move |view: &View| {
-                    paths
-                        .iter()
-                        .take(FILES_PER_READ)
-                        .map(|path| view.moved(path, &since, &snapshot))
-                        .collect()
-                };
+                let moved =
+                    move |view: &View| view.all_moved(paths.iter().take(FILES_PER_READ), &since, &snapshot);
                 Answer::Moved(live.slowly(moved).await?)
             }
         };

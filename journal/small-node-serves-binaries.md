@@ -11,7 +11,7 @@ against it.
 
 **On the way.** The first design spared the outermost kind. Reading showed that downloads, which hold the lease of an answer, would then keep out the reads of
 their own chunks. The older test of the budget expected a first small request to be refused beside a huge one, so it now holds one before it tries the same
-boundary.
+boundary. A reviewer found that right, as that refusal was the bug, and made the test hold just a sixteenth, so that a wider exemption fails it.
 
 **Test.** [`small-node-serves-binaries.py`](../checks/bugs/tests/limits/small-node-serves-binaries.py), and `a_call_does_not_keep_out_its_own_next_lease` in
 `net/src/budget.rs`.

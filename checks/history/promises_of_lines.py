@@ -193,28 +193,49 @@ def halves(history: History) -> Iterator[tuple[Json, Json]]:
     return ((act, scene) for act, scene, found in whole_changes(history) if len(found) > 1)
 
 
-def is_split_by_a_decision(history: History, act: Json, scene: Json) -> bool:
-    """A decision or an undo may put a file at a path that is taken. Then all that is missing is in that conflict."""
-    books, missing = account(history), written(act) - in_tree(scene)
-    for conflict in filter(lambda conflict: conflict["kind"] == "path_taken", scene["conflicts"]):
-        if any(
-            books.acts.get(each["mark"], act)["kind"] in ("decide", "undo") for each in conflict["contenders"]
+def splits(history: History) -> Iterator[tuple[Json, Json]]:
+    """Each change that is first seen in part, unless a heal or a late void has split it and it is about to be held."""
+    reported = set[str]()
+    for act, scene in halves(history):
+        is_apart = history.wrote_apart(act["start"], scene["end"])
+        waiting, shown = in_conflicts(scene)
+        is_waiting = not scene["final"] and (act["mark"] in waiting or missing(history, act, scene) <= shown)
+        if act["mark"] not in reported and not (
+            is_waiting and (is_apart or act.get("op") in history.voided_late)
         ):
-            missing -= {line for each in conflict["contenders"] for line in each["lines"]}
-    return all(books.may_be_gone(line, scene) for line in missing)
+            reported.add(act["mark"])
+            yield act, scene
+
+
+def missing(history: History, act: Json, scene: Json) -> set[str]:
+    return {line for line in written(act) - in_tree(scene) if not account(history).may_be_gone(line, scene)}
+
+
+def is_split_by_a_decision(history: History, act: Json, scene: Json) -> bool:
+    """Whether the rest of a change is in a file that was brought back to a taken path, or the change was voided late
+    and a decision on a later one has put all that is there of it in the tree."""
+    kinds = {mark: each["kind"] for mark, each in account(history).acts.items()}
+    placed, pathless = set[str](), set[str]()
+    for conflict in scene["conflicts"]:
+        deciders = [it for it in conflict["contenders"] if kinds.get(it["mark"]) in ("decide", "undo")]
+        placed |= {line for each in deciders if each["in_tree"] for line in each["lines"]}
+        if deciders and conflict["kind"] == "path_taken":
+            pathless |= {line for each in conflict["contenders"] for line in each["lines"]}
+    is_held = act.get("op") in history.voided_late and act["mark"] in in_conflicts(scene)[0]
+    return missing(history, act, scene) <= pathless or (is_held and written(act) & in_tree(scene) <= placed)
 
 
 def changes_land_whole(history: History) -> Found:
-    """A change that a heal or a late void has split must be in a conflict, and whole again at the end."""
-    reported = set[str]()
-    for act, scene in halves(history):
-        met_exception = act.get("op") in history.voided_late or history.wrote_apart(
-            act["start"], scene["end"]
-        )
-        is_being_held = met_exception and not scene["final"] and act["mark"] in in_conflicts(scene)[0]
-        if not (is_being_held or is_split_by_a_decision(history, act, scene) or act["mark"] in reported):
-            reported.add(act["mark"])
+    for act, scene in splits(history):
+        if not is_split_by_a_decision(history, act, scene):
             yield violation("one cut has part of a change to several files", act, scene)
+
+
+def decisions_split_no_change(history: History) -> Found:
+    """The splits that `changes_land_whole` leaves out."""
+    for act, scene in splits(history):
+        if is_split_by_a_decision(history, act, scene):
+            yield violation("a decision or an undo has left part of a change in the tree", act, scene)
 
 
 def seen_in_the_tree(history: History) -> Iterator[tuple[Json, Json, Json]]:

@@ -411,6 +411,21 @@ def one_file_of_a_change_is_held(history, events):
     hold(history, act(history, "edit"))
 
 
+@lie("decisions_split_no_change")
+def a_decision_takes_part_of_a_voided_change(history, events):
+    edit = act(history, "edit")
+    history.events("pack")[-1]["ops"].append({"op": "void", "sequel": ["void", [edit["op"]]]})
+    one_file_of_a_change_is_held(history, events)
+    events.append(edit | {"mark": "keep", "kind": "decide", "how": "all", "adds": [], "removes": []})
+    placed = {
+        "mark": "keep",
+        "in_tree": True,
+        "lines": [it for each in edit["adds"] for it in each],
+        "around": [],
+    }
+    history.events("scene")[-1]["conflicts"][-1]["contenders"].append(placed)
+
+
 @lie("later_edits_displace_nothing")
 def a_stale_author_pushes_out_an_old_edit(history, events):
     take_out(history, act(history, "append")["adds"][0])

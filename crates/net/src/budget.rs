@@ -149,8 +149,10 @@ async fn bulk_waits_its_turn_and_leaves_room_for_small_requests() {
     let huge = budget.lease(Need::Bulk, 700).await.attach(Bytes::from_static(b"answer"));
     let mut next = std::pin::pin!(budget.lease(Need::Bulk, 100));
     assert!(futures::poll!(&mut next).is_pending());
-    let small = budget.try_lease(Need::Small, 100).unwrap();
-    assert!(budget.try_lease(Need::Small, 200).is_some() && budget.try_lease(Need::Small, 201).is_none());
+    assert!(budget.try_lease(Need::Small, 300).is_some());
+    // The first lease of a kind is let in whatever its size. From a sixteenth of the room on, all others count.
+    let small = budget.try_lease(Need::Small, 1000 / 16).unwrap();
+    assert!(budget.try_lease(Need::Small, 238).is_some() && budget.try_lease(Need::Small, 239).is_none());
     drop((huge, small));
     let _next = next.await;
     assert_eq!(budget.used(), 100);

@@ -38,5 +38,11 @@ stop(*nodes.values())
 shutil.rmtree(f"{ROOT}/machines")
 os.rename(f"{ROOT}/snapshots", f"{ROOT}/machines")
 stop(start_all()["west-1"])
-status, answer = run("cluster", "replace", "cluster", "west-1", address())
+place = address()
+for _ in range(
+    3
+):  # Status 75 asks for that, and a busy machine can cause it. The bug is a refusal that lasts.
+    status, answer = run("cluster", "replace", "cluster", "west-1", place)
+    if status != 75:
+        break
 verdict(status == 0, f"replace exits {status}: {answer}")

@@ -60,4 +60,9 @@ status, answer = server.admin("accept-loss", "--yes")
 status and unset(answer)
 ended.set(), thread.join(30)
 is_revoked = [it["revoked"] for it in cli("key", "list")["keys"] if it["name"] == "rogue"]
-verdict(not did and is_revoked == [True], did[-3:], f"revoked: {is_revoked}; the tree has {who('ada').read('r').text!r}", answer)
+verdict(
+    not did and is_revoked == [True],
+    did[-3:],
+    f"revoked: {is_revoked}; the tree has {who('ada').read('r').text!r}",
+    answer,
+)

@@ -35,8 +35,8 @@ slow = [
     "-einject=fdatasync:delay_enter=100000",
 ]
 cluster.start("west-1", under=["prlimit", f"--data={512 << 20}", *slow])
-node, most = cluster.process["west-1"], 0
-while node.poll() is None and cluster.health("west-1") != "ready" and time.time() < BEGAN + 160:
+node, most, end = cluster.process["west-1"], 0, time.time() + 160
+while node.poll() is None and cluster.health("west-1") != "ready" and time.time() < end:
     most = max(most, cluster.metrics("west-1").get("resident_bytes", 0))
     time.sleep(0.1)
 with open(f"{cluster.dir}/nodes/west-1/node.log") as log:

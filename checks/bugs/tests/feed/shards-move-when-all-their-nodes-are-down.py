@@ -14,4 +14,6 @@ calls, passed_on = count("client_calls_total"), count("forwards_total")
 search()
 calls, passed_on = count("client_calls_total") - calls, count("forwards_total") - passed_on
 is_served = until(lambda: search()[0] == 0, 50, 1)
-verdict(is_served and passed_on < calls / 4, f"{passed_on} of {calls} calls were passed on; served: {is_served}")
+verdict(
+    is_served and passed_on < calls / 4, f"{passed_on} of {calls} calls were passed on; served: {is_served}"
+)

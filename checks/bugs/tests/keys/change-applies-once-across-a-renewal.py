@@ -27,4 +27,8 @@ c.wires.blocked.clear()
 text = lambda: admin.at(admin.latest()).read("LOG").text
 until(lambda: text() != "old\nada\n", 8)
 copies = [it.op[:12] for it in admin.log() if it.message == "once"]
-verdict(text() == "old\nada\n" and len(copies) == 1, f"landed {landed.op[:12]}; the log has {copies};", repr(text()))
+verdict(
+    text() == "old\nada\n" and len(copies) == 1,
+    f"landed {landed.op[:12]}; the log has {copies};",
+    repr(text()),
+)

@@ -7,7 +7,15 @@ c.fill({"a": "old\n"})
 os.environ["OGV_URL"] = c.url()
 as_bob, bot = ("--key", c.key("bob")), ("--name", "bot", "--agent")
 cli("key", "new", "bot.key", *bot, "--expires", "1h", *as_bob)
-run("key", "grant", json.loads(get(ROOT / "bot.key"))["public"], *bot, "--expires", "8h", *(as_bob if CONTROL else ()))
+run(
+    "key",
+    "grant",
+    json.loads(get(ROOT / "bot.key"))["public"],
+    *bot,
+    "--expires",
+    "8h",
+    *(as_bob if CONTROL else ()),
+)
 own = run("key", "revoke", "--sponsor", "bob", *as_bob)
 cli("key", "revoke", "bob")
 try:

@@ -1,3 +1,0 @@
-"""Another name for `scene`."""
-
-from scene import *

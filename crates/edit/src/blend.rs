@@ -486,7 +486,9 @@ fn keep_blocks<'a: 'v, 'v>(
     let mut kept = Vec::with_capacity(now.len());
     for at in 0..=now.len() {
         kept.extend(blocks.remove(&at).into_iter().flatten());
-        kept.extend(now.get(at).filter(|line| line.id().is_none_or(|id| !removed.contains(&id))).cloned());
+        kept.extend(now.get(at).cloned());
     }
+    // One may have replaced a line that another only brings back.
+    kept.retain(|line| line.id().is_none_or(|id| !removed.contains(&id)));
     kept
 }

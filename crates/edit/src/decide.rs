@@ -17,7 +17,7 @@ use crate::contest::{
 };
 use crate::draft::has_lines;
 use crate::hunks::require_whole;
-use crate::line::{Line, LineId, ids, join, lines_of, own_lines};
+use crate::line::{Line, LineId, ids, join, line_ids, lines_of, own_lines};
 use crate::replacement::Replacement;
 use crate::rewrite::Rewrite;
 use crate::version::{Version, families, versions_of};
@@ -49,18 +49,32 @@ pub struct Versions {
     pub theirs: Bytes,
 }
 
-/// The file before the contest, as it is, and with the change of one group of [`edits_to_merge`].
-pub fn versions(view: &FileView, group: &[EditId]) -> Result<Versions> {
+/// For each group of [`edits_to_merge`]: the file before the contest, as it is, and with that group's change.
+///
+/// A tool goes by text, and a lost decision has lines that the winner has placed too. So no line is offered that the
+/// tree has been given already, or that an earlier group has offered.
+pub fn versions(view: &FileView, groups: &[Vec<EditId>]) -> Result<Vec<Versions>> {
     require_whole(view)?;
+    let winners = contenders(view).filter(|each| each.in_tree && !each.settles.is_empty());
+    let placed = winners.flat_map(|each| lines_by(view, each)).filter_map(|line| line.id());
+    let mut given = FxHashSet::from_iter(line_ids(view, &view.lines).chain(placed));
+    groups.iter().map(|group| versions_with(view, group, &mut given)).collect()
+}
+
+fn versions_with(view: &FileView, group: &[EditId], given: &mut FxHashSet<LineId>) -> Result<Versions> {
     let known = || contenders(view).filter(|each| each.track == TrackKind::Content);
     let ends = group.iter().map(|&edit| find_contender(view, known(), edit)).collect::<Result<Vec<_>>>()?;
     let is_blob = |side: &Side| side.base.blob.is_some() || side.lines.blob.is_some();
     if view.lines.blob.is_some() || ends.iter().flat_map(|end| sides(end)).any(is_blob) {
         fail!(Invalid, "the file is too large to merge"; "keep one contender");
     }
-    let stretches = versions_of(view, &ends, |_| true)?;
+    let mut stretches = versions_of(view, &ends, |_| true)?;
     if stretches.iter().any(|version| version.is_torn) {
         fail!(Ambiguous, "two edits that are built on one held edit change the same lines of it"; "keep one, keep all, or give the merged file");
+    }
+    let old = FxHashSet::from_iter(stretches.iter().flat_map(|version| ids(&version.base)));
+    for Version { lines, .. } in &mut stretches {
+        lines.retain(|line| line.id().is_none_or(|id| old.contains(&id) || given.insert(id)));
     }
     let now = Vec::from_iter(split_lines(&view.lines.text));
     let [base, theirs] = [false, true].map(|is_changed| {

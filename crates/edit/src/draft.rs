@@ -246,8 +246,11 @@ impl Draft {
         let makers = BTreeSet::from_iter(spans.map(|span| span.edit));
         let is_under = |each: &Contender| !each.in_tree && makers.contains(&now.source(each.source).edit);
         let on_lines = now.conflicts.iter().filter(|it| it.kind.track() == Some(TrackKind::Content));
+        // What the two are built on may have been decided.
+        let is_beside =
+            |each: &Contender| each.builds_on.iter().any(|it| makers.contains(&now.source(*it).edit));
         let met = on_lines
-            .filter(|conflict| conflict.contenders.iter().any(is_under))
+            .filter(|conflict| conflict.contenders.iter().any(|each| is_under(each) || is_beside(each)))
             .flat_map(|it| &it.contenders);
         let had = BTreeSet::from_iter(view.gaps.iter().map(|run| view.source(run.edit).edit));
         let kept =

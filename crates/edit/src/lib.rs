@@ -53,6 +53,7 @@ pub use contest::{chosen_by, is_written_merge, only_adds};
 pub use decide::{Decision, Versions, edits_to_merge, kept_with, lines_needed, versions};
 pub use diff::{Change, diff, diff_lines, substituted};
 pub use draft::Draft;
+pub use line::BYTE_ORDER_MARK;
 pub use markers::{has_markers, merge_with_markers};
 pub use merge::{Grain, merge};
 pub use moves::{Sketch, likeliest_sources, pair_moves};

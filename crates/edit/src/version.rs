@@ -124,7 +124,9 @@ fn joined<'a>(
     let (mut removers, mut contested) = (FxHashMap::default(), FxHashSet::default());
     for Branch { end, under } in family {
         let sides = Vec::from_iter(require_sides(end)?.iter().map(|side| Version::of(view, side)));
-        let writers = FxHashSet::<EditId>::from_iter(under.iter().map(|&source| view.source(source).edit));
+        // Of an edit that has been settled it has only the hunks that it is built on, and those are in its base.
+        let open = under.iter().filter(|source| known.contains_key(source));
+        let writers = FxHashSet::<EditId>::from_iter(open.map(|&source| view.source(source).edit));
         let copied =
             under.iter().filter_map(|source| known.get(source)).flat_map(|it| copied_lines(view, it));
         let had = written.iter().copied().filter(|id| writers.contains(&id.0));

@@ -246,6 +246,20 @@ impl Client {
         let is_seen = |it: &ogv_edit::Loss| {
             was.get(&(&it.path, it.source.edit.op)).is_some_and(|&lines| it.lines <= lines)
         };
+        // A held line that stood in the tree, between an undo's two steps, may be in no file by now.
+        let dropped = |draft: &Draft| {
+            let mut lines = BTreeMap::<_, u32>::new();
+            draft
+                .account
+                .dropped
+                .iter()
+                .for_each(|it| *lines.entry(it.source.edit.op).or_default() += it.lines);
+            lines
+        };
+        let were_omitted = contenders(then).any(|(_, each)| each.proposal == Proposal::Omitted);
+        let meant = dropped(&plan.draft);
+        let drops_more =
+            !were_omitted && dropped(&draft).iter().any(|(op, lines)| lines > meant.get(op).unwrap_or(&0));
         // A rival that has come since may have only deleted, and then no removed line shows it.
         let is_new = |(source, each): (&Source, &ogv_core::Contender)| {
             each.in_tree && !known.contains_key(&source.edit)
@@ -255,7 +269,7 @@ impl Client {
             || renames_unseen(&draft, then, &now)
             || place(&now) == Some(false) && contenders(&now).any(is_new)
             || !matches!(decision, Decision::All | Decision::Merge(_))
-                && !draft.account.removed.iter().all(is_seen)
+                && (drops_more || !draft.account.removed.iter().all(is_seen))
         {
             return Ok(false);
         }
@@ -526,5 +540,5 @@ pub(crate) fn sides_to_merge(view: &FileView, conflict: &Conflict) -> Result<Vec
     if held.is_empty() {
         fail!(Invalid, "this conflict has no lines for a tool to merge"; "keep a side, or give the file");
     }
-    held.into_iter().map(|group| versions(view, &group)).collect()
+    versions(view, &held)
 }

@@ -135,9 +135,13 @@ impl Outcome {
                 (.., Some(TrackKind::Name)) => Why::Renamed,
                 (.., Some(TrackKind::Content)) => Why::Contested,
                 _ if view.entry.is_none() && !view.gaps.is_empty() => Why::Deleted,
-                // A new file that waits by itself has no claim.
+                // A new file that waits by itself has no claim, nor has an edit that is built on a dropped change.
                 _ if conflict.and_then(|it| it.change.as_ref()).is_some_and(|it| it.attempts.is_empty()) => {
-                    Why::PathTaken
+                    if view.gaps.is_empty() {
+                        Why::PathTaken
+                    } else {
+                        Why::Contested
+                    }
                 }
                 (Some(ConflictKind::HeldChange | ConflictKind::PendingChange), None, _) => Why::WithChange,
                 _ => Why::Contested,

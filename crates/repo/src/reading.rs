@@ -99,10 +99,13 @@ impl Client {
     }
 
     async fn read_around(&self, view: FileView, id: ConflictId, wanted: WantedConflicts) -> Result<Reading> {
-        let attempts = open(&view, id)?
-            .change
-            .as_ref()
-            .map(|change| BTreeSet::from_iter(change.attempts.iter().copied()));
+        let conflict = open(&view, id)?;
+        let attempts = conflict.change.as_ref().map(|change| {
+            let is_first = |each: &ogv_core::Contender| view.source(each.source).edit.op == change.age.first;
+            // Edits that are built on a dropped change wait under its id, in any of its files.
+            let is_dropped = change.attempts.is_empty() && !conflict.contenders.iter().any(is_first);
+            BTreeSet::from_iter(change.attempts.iter().copied().chain(is_dropped.then_some(change.age.first)))
+        });
         let mut reading = Reading {
             id,
             view,

@@ -242,10 +242,14 @@ impl Existing {
     fn new(own: Own, lineage: Lineage, now: Option<FileView>, change: &Local) -> Result<Self> {
         let (mut footing, mut is_on_held_change) = (Footing::default(), false);
         if let Some(now) = &now {
-            let versions =
-                [Some((own.entry, own.hash)), change.now.as_ref().map(|(entry, hash)| (entry, *hash))];
-            footing.caught_up = versions.iter().any(|&version| is_version(now, version));
             let (view, held) = (lineage.view(&mut BTreeSet::new())?, held_in(now));
+            // A change to lines that were held may copy what became of them. Any other that the tree has is someone's equal edit.
+            let was_held =
+                |edit: &EditId| now.fates.iter().any(|(it, fate)| it == edit && *fate != Fate::Applied);
+            let changed = change.now.as_ref().map(|(entry, hash)| (entry, *hash));
+            footing.caught_up = is_version(now, Some((own.entry, own.hash)))
+                || is_version(now, changed)
+                    && (changed.is_none() || change.built_on(own, &view).iter().any(was_held));
             if view.last_entry.path != own.entry.path {
                 fail!(
                     Corrupt, "nothing has landed, as this copy takes {:?} for {:?}", own.entry.path, view.last_entry.path;

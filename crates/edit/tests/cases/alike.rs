@@ -87,10 +87,9 @@ fn a_held_block_that_its_author_went_on_changing_is_taken_as_they_last_had_it() 
             block.splice(at, lines);
         }
         let (block, view) = (block.concat(), read(&story.all, "f"));
-        let [group] = &edits_to_merge(&view, view.conflicts[0].id).unwrap()[..] else {
-            panic!("seed {seed}")
-        };
-        assert_eq!(versions(&view, group).unwrap().theirs, format!("head\n{block}tail\n"), "seed {seed}");
+        let groups = edits_to_merge(&view, view.conflicts[0].id).unwrap();
+        let [three] = &versions(&view, &groups).unwrap()[..] else { panic!("seed {seed}") };
+        assert_eq!(three.theirs, format!("head\n{block}tail\n"), "seed {seed}");
         story.decide("C", &story.latest(), last, Decision::All);
         let now = String::from_utf8(story.bytes("f")).unwrap();
         assert_eq!(now, format!("head\nrival\n{block}tail\n"), "seed {seed}");

@@ -225,7 +225,7 @@ fn a_merge_tool_is_given_a_held_chain_once_and_whole() {
         s.write("B", &[], "f", "b c q r s u");
         let view = read(&s.all, "f");
         let [end] = &edits_to_merge(&view, view.conflicts[0].id).unwrap()[..] else { panic!("one edit") };
-        let three = versions(&view, end).unwrap();
+        let three = versions(&view, std::slice::from_ref(end)).unwrap().remove(0);
         assert_eq!(
             [three.base, three.ours, three.theirs],
             ["p q r s t", "a2 q r s t", "b c q r s u"].map(text)

@@ -92,7 +92,7 @@ async fn a_line_that_git_takes_out_and_brings_back_is_not_mistaken_for_one_that_
     let view = world.conflicted().await.remove(0);
     let mut contenders = view.conflicts.iter().flat_map(|conflict| &conflict.contenders);
     let own = contenders.find(|each| view.source(each.source).vouched.as_deref() == Some("cy")).unwrap();
-    let versions = ogv_edit::versions(&view, &[view.source(own.source).edit]).unwrap();
+    let versions = ogv_edit::versions(&view, &[vec![view.source(own.source).edit]]).unwrap().remove(0);
     assert_eq!(versions.theirs, lines("cy b back c"));
 }
 

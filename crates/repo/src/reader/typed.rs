@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use ogv_core::{FileView, Mode, Result, fail, split_lines};
-use ogv_edit::{diff_lines, is_binary};
-
-const BYTE_ORDER_MARK: &str = "\u{feff}";
+use ogv_edit::{BYTE_ORDER_MARK, diff_lines, is_binary};
 
 /// UTF-16 has no NUL if its text has no Latin letters and no line ends.
 pub fn is_shown_as_text(view: &FileView) -> bool {

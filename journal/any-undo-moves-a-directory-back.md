@@ -8,7 +8,7 @@ Area: Undo
 
 **Fix.** Every undo records it, also across a chain of moves. And a move no longer counts once most of the directory's files are back, however they came there.
 
-The first attempt missed a directory of one file, whose claim the log shows as a plain edit.
+The first attempt missed a directory of one file, whose claim the log shows as a plain edit. It also took a directory that was newer than the cut to have stayed, since the one above it had. A test of MCP showed that.
 
 **Test.** [`new-file-ignores-a-move-undone-by-author.py`](../checks/bugs/tests/whole/new-file-ignores-a-move-undone-by-author.py), `crates/client/tests/lines/paths.rs`.
 

@@ -40,7 +40,13 @@ impl Client {
         let stale = Vec::from_iter(files.iter().filter(|file| file.is_held()).map(|file| file.view.file));
         if !stale.is_empty() {
             if plan.decides.is_empty() {
-                self.remake(&mut plan, &stale).await?;
+                // With no claim, an entry that is built on a held edit waits with that.
+                let is_claimed = plan.draft.is_claimed(self.level());
+                let waits = |edit: &&Edit| !edit.hunks().is_empty() && !edit.keeps().is_empty();
+                let edits = plan.draft.edits().filter(waits).map(|edit| edit.file(EditId::default()));
+                let tied = BTreeSet::from_iter(edits.filter(|_| !is_claimed));
+                let free = Vec::from_iter(stale.iter().copied().filter(|file| !tied.contains(file)));
+                self.remake(&mut plan, &free).await?;
             } else if !self.decide_again(&mut plan).await? {
                 return Ok((self.too_late(&plan, &stale).await?, None));
             }

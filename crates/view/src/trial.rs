@@ -95,7 +95,13 @@ impl View {
         let Some(directory) = path.directories().last() else { return Ok(None) };
         // However the files have come back, the move no longer counts.
         match self.moved_by_claims(path, since, snapshot)? {
-            Some(moved) => Ok((!self.namespace.has_stayed(&directory, since, snapshot)?).then_some(moved)),
+            Some(moved) => {
+                let Some(stayed) = self.namespace.stayed(&directory, since, snapshot)? else {
+                    return Ok(Some(moved));
+                };
+                let within = RepoPath::new([stayed.as_bytes(), b"/-"].concat());
+                Ok(self.moved_by_claims(&within, since, snapshot)?.is_none().then_some(moved))
+            }
             None if since.cut.covers(&snapshot.cut) => Ok(None),
             None => Ok(self
                 .namespace

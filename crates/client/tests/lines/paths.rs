@@ -59,6 +59,18 @@ fn a_move_does_not_count_once_its_files_are_back() {
 }
 
 #[test]
+fn a_file_follows_a_directory_that_was_made_after_its_authors_cut() {
+    run(async |world| {
+        world.start_with([("top/f", "1")]).await;
+        let seen = world.now().await;
+        world.land('A', [create("top/old/g", "a\n")]).await;
+        world.land('A', [moving("top/old", "top/new")]).await;
+        add_as_of(&world, seen, "top/old/h").await;
+        assert_eq!(world.tree().await, "top/f: 1 | top/new/g: a@A | top/new/h: b@B");
+    })
+}
+
+#[test]
 fn moving_the_last_file_of_a_directory_does_not_move_the_directory() {
     run(async |world| {
         let [job] = world.start_with([("todo/1", "1")]).await;

@@ -10,7 +10,7 @@ use ogv_edit::{About, Draft, Sealed};
 use sha2::{Digest, Sha256};
 
 use super::blame::{Blame, Line, Text, has_lost, has_text, is_text, recall, trace};
-use super::combine::{Outcome, Snapshot, combine, holds};
+use super::combine::{Outcome, Snapshot, combine, has_part, holds};
 use super::files::Known;
 use super::stretch::{Touched, path_of};
 use super::{DRAFT_BYTES, Importer, rival};
@@ -40,12 +40,19 @@ impl Importer<'_> {
         for (file, after) in work.chain(new.iter().map(|new| (None, Some(new)))) {
             if let Some(file) = file {
                 let outcome = match self.outcome(file, after)? {
-                    Ok(outcome) => outcome,
+                    Ok(outcome) => match self.send_on_held(file, after, part).await? {
+                        false => outcome,
+                        true => {
+                            clashed.push((file, None));
+                            Outcome::unchanged(&self.stretch.files[&file].start.view)
+                        }
+                    },
                     Err([Some(before), None]) if self.is_in_lfs_as(file, &before).await? => {
                         Outcome::exactly(&None)
                     }
                     Err([before, after]) => {
-                        clashed.push((file, self.send_rival(file, &before, &after, part).await?));
+                        let drafts = self.rivals(file, &before, &after, false).await?;
+                        clashed.push((file, self.send_rivals(file, drafts, &before, &after, part).await?));
                         Outcome::unchanged(&self.stretch.files[&file].start.view)
                     }
                 };
@@ -260,21 +267,51 @@ impl Importer<'_> {
         Ok(Text { blame: Blame::of(&lines), ..text })
     }
 
-    /// Returns the file that stands for Git's from now on, if the rival had to be a new one.
-    async fn send_rival(
+    /// The tree may seem to have some of Git's change only because the lines that it removes are held. It then waits
+    /// with those. Returns whether so.
+    async fn send_on_held(&mut self, id: FileId, after: Option<&Version>, about: &About) -> Result<bool> {
+        let file = &self.stretch.files[&id];
+        if !file.is_diverged || file.start.view.open_conflicts == 0 || after.is_none() {
+            return Ok(false);
+        }
+        let (before, after) = (file.shared(self.git)?, self.git.snapshot(after)?);
+        if !has_part(&file.start.view, &before, &after) {
+            return Ok(false);
+        }
+        let drafts = self.rivals(id, &before, &after, true).await?;
+        if drafts.is_empty() {
+            return Ok(false);
+        }
+        self.send_rivals(id, drafts, &before, &after, about).await.map(|_| true)
+    }
+
+    /// See [`rival::drafts`].
+    async fn rivals(
         &mut self,
         id: FileId,
         before: &Snapshot,
         after: &Snapshot,
-        about: &About,
-    ) -> Result<Option<(FileId, RepoPath)>> {
+        only_on_held: bool,
+    ) -> Result<Vec<Draft>> {
         self.outbox.settle().await?;
         let export = match self.newest_export()? {
             Some(cut) => Some(self.client.at(cut).cut().await?.0),
             None => None,
         };
-        let mut drafts = rival::drafts(self.client, id, export.as_ref(), before, after).await?;
+        let mut drafts = rival::drafts(self.client, id, export.as_ref(), before, after, only_on_held).await?;
         drafts.retain(|draft| !draft.is_empty());
+        Ok(drafts)
+    }
+
+    /// Returns the file that stands for Git's from now on, if the rival had to be a new one.
+    async fn send_rivals(
+        &mut self,
+        id: FileId,
+        drafts: Vec<Draft>,
+        before: &Snapshot,
+        after: &Snapshot,
+        about: &About,
+    ) -> Result<Option<(FileId, RepoPath)>> {
         let path = after.as_ref().or(before.as_ref()).map(|(entry, _)| entry.path.clone());
         if drafts.is_empty() {
             self.report.not_deleted.extend(path.filter(|_| after.is_none()));

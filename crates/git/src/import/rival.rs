@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use ogv_client::Client;
 use ogv_core::api::{Summary, Target};
 use ogv_core::{
-    Body, Code, Cut, EditId, Fate, FileId, FileView, Level, Result, Signed, Step, Wanted, WantedConflicts,
+    Body, Code, Cut, Edit, EditId, Fate, FileId, FileView, Level, Result, Signed, Step, Wanted,
+    WantedConflicts,
 };
 use ogv_edit::{About, Draft, Sealed, Signer, apply_signed};
 
@@ -22,13 +23,14 @@ const LATER: usize = 256;
 
 /// Drafts that reduction will set against the edits that Git's author had not seen. Each must travel as an
 /// operation of its own: any newer parent would lend it the depth to displace them. `export` is the cut of the
-/// newest export that Git has.
+/// newest export that Git has. With `only_on_held`, there are none unless the change is to lines of Git's that are held.
 pub(super) async fn drafts(
     client: &Client,
     file: FileId,
     export: Option<&Cut>,
     before: &Snapshot,
     after: &Snapshot,
+    only_on_held: bool,
 ) -> Result<Vec<Draft>> {
     let history = remote::history(client, file).await?;
     let packs = Vec::from_iter(history.chunk_by(|a, b| a.position == b.position));
@@ -40,6 +42,21 @@ pub(super) async fn drafts(
         .read(Target::File(file), Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() })
         .await?;
     let (mut draft, mut untouched, held) = (Draft::new(), None, held_imports(client, &now).await?);
+    if only_on_held && held.is_empty() {
+        return Ok(Vec::new());
+    }
+    let made_on = |view: &FileView, outcome: Outcome| {
+        let mut draft = Draft::new();
+        outcome.draft(&mut draft, view)?;
+        let mut spent = draft.edits().flat_map(Edit::hunks).flat_map(|hunk| &hunk.spends);
+        let is_wanted = !only_on_held || spent.any(|span| held.iter().any(|(edit, _)| *edit == span.edit));
+        drop(spent);
+        // Keeping it then takes Git's earlier commits in that conflict too.
+        if client.level() >= Level::FORMAT_2 {
+            draft.wait_with_held(view, &now);
+        }
+        Ok(Vec::from_iter(is_wanted.then_some(draft)))
+    };
     let mut oldest = None;
     for (age, pack) in packs.iter().enumerate() {
         if age > RECENT && !age.is_power_of_two() && age + 1 < packs.len() && !shared.contains(&age) {
@@ -57,10 +74,10 @@ pub(super) async fn drafts(
         // the version that Git built on, and then it is Git that goes back to it.
         for view in with_held(&view, &held).iter().chain([&view]) {
             if let Some(outcome) = combine(view, before, after)
-                && (shared.first().is_none_or(|last| age <= *last) || !has_part(view, before, after))
+                && (!only_on_held && shared.first().is_none_or(|last| age <= *last)
+                    || !has_part(view, before, after))
             {
-                outcome.draft(&mut draft, view)?;
-                return Ok(vec![draft]);
+                return made_on(view, outcome);
             }
         }
         let is_gits = view.entry.is_some() && view.sources.iter().all(|edit| edit.vouched.is_some());
@@ -80,8 +97,10 @@ pub(super) async fn drafts(
         && let Some(outcome) = combine(&view, before, after)
         && !has_part(&view, before, after)
     {
-        outcome.draft(&mut draft, &view)?;
-        return Ok(vec![draft]);
+        return made_on(&view, outcome);
+    }
+    if only_on_held {
+        return Ok(Vec::new());
     }
     // No view fits, as when the change builds on one that people have decided.
     if now.gaps.is_empty() && before.is_some() {

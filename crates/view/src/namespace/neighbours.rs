@@ -13,10 +13,10 @@ use crate::timeline::Snapshot;
 const SAMPLE: usize = 32;
 
 impl Namespace {
-    /// Whether most of the files that were nearest to `directory` at `since` are in their own directory now.
-    pub fn has_stayed(&self, directory: &RepoPath, since: &Snapshot, now: &Snapshot) -> Result<bool> {
-        let Some(nearest) = self.nearest(directory, since)? else { return Ok(false) };
-        Ok(self.destination(&nearest, since, now)?.is_some_and(|(to, _)| to == nearest))
+    /// The nearest directory to this one that had files at `since`, if most of those are in it now.
+    pub fn stayed(&self, directory: &RepoPath, since: &Snapshot, now: &Snapshot) -> Result<Option<RepoPath>> {
+        let Some(nearest) = self.nearest(directory, since)? else { return Ok(None) };
+        Ok(self.destination(&nearest, since, now)?.map(|(to, _)| to).filter(|to| *to == nearest))
     }
 
     /// Where `directory` is now, if an import has taken all that was there at `since` to a new directory. An import

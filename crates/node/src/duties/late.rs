@@ -115,13 +115,15 @@ impl Duties {
 
     /// Puts back what `late` has displaced in a file. To hold one edit may let in another that is as late.
     async fn restore(&self, live: &LiveView, file: FileId, late: &Late) -> Result<()> {
-        let client = self.client(live, OpId::default());
+        let (client, mut done) = (self.client(live, OpId::default()), BTreeSet::new());
         loop {
             let now = live.view.now()?;
             let wanted =
                 Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
             let view = client.at(Token::clone(&now.token)).read(Target::File(file), wanted).await?;
-            let held = intruders(&client.at(Token::clone(&late.without)), &view, late).await?;
+            let mut held = intruders(&client.at(Token::clone(&late.without)), &view, late).await?;
+            // A `Hold` does nothing to a claim's loose edit.
+            held.retain(|it| done.insert(*it));
             // Every entry of a list is kept anyway, by a decision that builds on the late one.
             if held.is_empty() || client.rules().await?.keeps_all(&view.last_entry.path) {
                 return Ok(());

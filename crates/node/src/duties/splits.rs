@@ -43,6 +43,12 @@ struct Firm {
 impl Duties {
     /// Notices can be missed, and a lost path gives none. So after a start or a heal, every conflict is looked at.
     pub(super) async fn keep_changes_whole(self: Arc<Self>) {
+        let first_cut = loop {
+            match self.feeds.first_cut().await {
+                Ok(cut) => break cut,
+                Err(_) => sleep(ROUND).await,
+            }
+        };
         let (mut sweeps, mut swept_at) = (SWEEPS, Instant::now());
         let (mut unheard, mut changed_at) = (Vec::new(), Instant::now());
         loop {
@@ -75,7 +81,7 @@ impl Duties {
                 continue;
             }
             let files = std::mem::take(&mut *self.splits.suspects.lock());
-            let mend = async |file| match self.void_split(file).await {
+            let mend = async |file| match self.void_split(file, &first_cut).await {
                 Ok(has_voided) => has_voided,
                 Err(error) => {
                     tracing::debug!(%error, "cannot tell yet whether a change is split");
@@ -155,13 +161,19 @@ impl Duties {
     }
 
     /// Says whether it has voided any.
-    async fn void_split(&self, file: FileId) -> Result<bool> {
+    async fn void_split(&self, file: FileId, first_cut: &Cut) -> Result<bool> {
         let live = self.views.any()?;
         let token = Token::clone(&live.view.now()?.token);
         let client = self.client(&live, OpId::default()).at(token.clone());
         let (view, mut split) = (client.read(Target::File(file), outline()).await?, BTreeSet::new());
         for conflict in &view.conflicts {
-            split.extend(self.split_by(&live, &client, &view, conflict).await?);
+            for Firm { claim, published_at, .. } in self.split_by(&live, &client, &view, conflict).await? {
+                // An earlier release, or another cluster, has left it split. Any amount of work may be built on it.
+                let is_old = self.is_history(published_at).await.unwrap_or(false)
+                    || first_cut.contains(published_at)
+                        && was_open(&client, first_cut.meet(&live.view.cut()), file, conflict).await?;
+                split.extend((!is_old).then_some(claim));
+            }
         }
         if split.is_empty() || self.ends_in_history(&live, file).await? {
             return Ok(false);
@@ -181,7 +193,7 @@ impl Duties {
         client: &Client,
         view: &FileView,
         conflict: &Conflict,
-    ) -> Result<Vec<OpId>> {
+    ) -> Result<Vec<Firm>> {
         let ops_of = |contenders: &mut dyn Iterator<Item = &Contender>| {
             BTreeSet::from_iter(
                 contenders.filter(|each| each.claimed).map(|each| view.source(each.source).edit.op),
@@ -206,11 +218,11 @@ impl Duties {
         {
             for winner in firm_claims(live, client, ops_of(&mut of_side(true))).await? {
                 if winner.age > oldest && has_lost_a_file(client, winner.claim).await? {
-                    return Ok(vec![winner.claim]);
+                    return Ok(vec![winner]);
                 }
             }
         }
-        Ok(losers.into_iter().map(|firm| firm.claim).collect())
+        Ok(losers)
     }
 
     /// The firm claims that left a file in the tree, which it has since lost to `winners` that had not seen them. A
@@ -221,7 +233,7 @@ impl Duties {
         client: &Client,
         view: &FileView,
         winners: &[Firm],
-    ) -> Result<Vec<OpId>> {
+    ) -> Result<Vec<Firm>> {
         let is_seen = |pack: Position| winners.iter().any(|winner| winner.tried_on.contains(pack));
         let (target, now) = (Target::File(view.file), live.snapshot(&client.token(), true).await?);
         let patches = live.watch(live.view.history(&target, u64::MAX, PATCHES, &now))?;
@@ -231,8 +243,9 @@ impl Duties {
         let unseen = patches.into_iter().filter(|(.., pack)| !is_seen(*pack)).map(|(op, ..)| op);
         let ops = unseen.chain(waiting.map(|it| view.source(it.source).edit.op)).collect();
         let (naming, mut losers) = (view.source(view.named_by).edit, Vec::new());
-        for Firm { claim, published_at, tried_on, .. } in firm_claims(live, client, ops).await? {
-            if is_seen(published_at) || self.is_history(published_at).await.unwrap_or(false) {
+        for firm in firm_claims(live, client, ops).await? {
+            let Firm { claim, published_at, ref tried_on, .. } = firm;
+            if is_seen(published_at) {
                 continue;
             }
             let published =
@@ -245,14 +258,19 @@ impl Duties {
             let has_met_late =
                 winners.iter().any(|it| it.claim != claim && !tried_on.contains(it.published_at));
             if is_same_name && (then.in_tree || has_met_late) && winners.iter().all(|it| it.claim != claim) {
-                losers.push(claim);
+                losers.push(firm);
             }
         }
         // Without the claim that gave it this path, the file has its earlier one, and the others may be whole.
         let namers = firm_claims(live, client, [naming.op].into()).await?;
-        let namer = namers.iter().map(|it| it.claim).find(|claim| losers.contains(claim));
-        Ok(namer.map_or(losers, |claim| vec![claim]))
+        let namer = namers.into_iter().find(|namer| losers.iter().any(|it| it.claim == namer.claim));
+        Ok(namer.map_or(losers, |namer| vec![namer]))
     }
+}
+
+async fn was_open(client: &Client, packs: Cut, file: FileId, conflict: &Conflict) -> Result<bool> {
+    let then = client.at(Token { packs, ..client.token() }).read(Target::File(file), outline()).await?;
+    Ok(then.conflicts.iter().any(|it| (it.id, it.kind) == (conflict.id, conflict.kind)))
 }
 
 async fn has_lost_a_file(client: &Client, claim: OpId) -> Result<bool> {

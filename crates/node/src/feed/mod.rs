@@ -4,11 +4,11 @@
 //! own packs, and `view` takes what it delivers. A view that has missed some fetches them from a holder's `supply`.
 //! `v1` lets all that work beside nodes of the first release.
 
-mod before_loss;
 mod driver;
 mod feeds;
 mod inbox;
 mod intake;
+mod landmarks;
 mod losses;
 mod machine;
 mod message;

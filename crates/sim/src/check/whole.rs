@@ -155,7 +155,10 @@ impl<'a> Scene<'a> {
                         );
                     };
                     let is_named = matches!(fate, Fate::Applied | Fate::Open(_) | Fate::Settled(_));
-                    ensure!(is_named || is_drop(edit), "Whole: {id:?} is {fate:?}, and so in no conflict");
+                    ensure!(
+                        is_named || is_done || is_drop(edit),
+                        "Whole: {id:?} is {fate:?}, and so in no conflict"
+                    );
                     exceptions.insert((kind, claim));
                 }
             }

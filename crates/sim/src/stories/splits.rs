@@ -3,10 +3,11 @@
 use futures::TryStreamExt;
 use ogv_client::report::Conflict;
 use ogv_client::{Choice, Client, Listing};
-use ogv_core::{ConflictKind, Level, Placement};
+use ogv_core::{ConflictKind, Level, NodeId, Placement};
+use ogv_disk::Disk;
 use ogv_edit::Draft;
 
-use super::cluster;
+use super::{cluster, creating};
 use crate::scenario::found_at;
 
 async fn tree(client: &Client) -> anyhow::Result<String> {
@@ -54,4 +55,37 @@ fn of_two_changes_that_meet_at_the_heal_one_is_held_whole() {
         Ok([before, tree(&client).await?])
     });
     assert!(trees == ["0 0 text ", "0 1 1 "] || trees == ["text 1 1 ", "0 0 1 "], "{trees:?}");
+}
+
+/// Nodes stop during the cut, and start after the heal. Without their notes they are as if just upgraded.
+#[test]
+fn a_change_that_was_split_before_the_nodes_first_cut_is_left_alone() {
+    for (is_upgrade, kind) in [(false, ConflictKind::HeldChange), (true, ConflictKind::PathTaken)] {
+        let (mut world, clients) =
+            cluster(2, 2, Placement::Regional, |world| found_at(world, Level::SUPPORTED, 0).unwrap());
+        ["f", "g"].into_iter().for_each(|path| drop(world.create(0, &clients[0], path)));
+        world.converge().unwrap();
+        world.cut_off("r1");
+        world.run_for(8000);
+        for (side, path) in ["f", "g"].into_iter().enumerate() {
+            let client = clients[side].clone();
+            world.wait(side, async move {
+                let mut draft = creating("new");
+                draft.write(&client.read_path(path).await?, "changed\n")?;
+                Ok(client.land(draft, "").await?)
+            });
+        }
+        for node in [NodeId(0), NodeId(1)] {
+            world.kill(node).unwrap();
+            if is_upgrade {
+                world.machine(node).disk.remove("first-cut").unwrap();
+            }
+        }
+        world.mend().unwrap();
+        world.run_for(10_000);
+        let client = clients[0].clone();
+        let open: Vec<Conflict> =
+            world.wait(0, async move { Ok(client.list_conflicts(Listing::default()).try_collect().await?) });
+        assert_eq!(Vec::from_iter(open.iter().map(|it| it.kind)), [kind]);
+    }
 }

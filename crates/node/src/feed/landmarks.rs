@@ -1,0 +1,58 @@
+//! Cuts that a node notes once and keeps on its disk, to tell old work from new. If a note is gone it makes a later one.
+
+use std::sync::Arc;
+
+use ogv_core::{Cut, Result, codec};
+use ogv_disk::blocking;
+
+use crate::feed::{Feeds, Wait};
+
+const BEFORE_LOSS: &str = "before-loss";
+const FIRST_CUT: &str = "first-cut";
+
+impl Feeds {
+    /// The packs that may be older than an accepted loss. What followed them may be waiting to be saved again.
+    pub async fn before_loss(&self) -> Result<Arc<Cut>> {
+        let losses = self.peers.topology().layout().losses().count();
+        if losses == 0 {
+            return Ok(Arc::default());
+        }
+        let mut noted = self.before_loss.lock().await;
+        if noted.is_none() {
+            *noted =
+                self.read_note::<(usize, Cut)>(BEFORE_LOSS)?.map(|(losses, packs)| (losses, Arc::new(packs)));
+        }
+        if let Some((_, packs)) = noted.as_ref().filter(|(count, _)| *count == losses) {
+            return Ok(packs.clone());
+        }
+        let latest = self.latest(Wait::Briefly).await;
+        if !latest.is_complete {
+            return Ok(self.known().into());
+        }
+        self.write_note(BEFORE_LOSS, codec::encode(&(losses, &latest.cut))).await;
+        Ok(noted.insert((losses, latest.cut.into())).1.clone())
+    }
+
+    /// The packs that there were when this node first served with a release that keeps this note.
+    pub async fn first_cut(&self) -> Result<Cut> {
+        if let Some(cut) = self.read_note(FIRST_CUT)? {
+            return Ok(cut);
+        }
+        let mut cut = Cut::clone(&self.views.any()?.view.cut());
+        cut.join(&self.latest(Wait::Briefly).await.cut);
+        cut.join(&self.known());
+        self.write_note(FIRST_CUT, codec::encode(&cut)).await;
+        Ok(cut)
+    }
+
+    fn read_note<T: serde::de::DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        Ok(self.membership.disk.read(name)?.and_then(|bytes| codec::decode(&bytes).ok()))
+    }
+
+    async fn write_note(&self, name: &'static str, bytes: Vec<u8>) {
+        let disk = self.membership.disk.clone();
+        if let Err(error) = blocking(move || disk.replace(name, &bytes)).await {
+            tracing::warn!(%error, "cannot write the file {name}");
+        }
+    }
+}

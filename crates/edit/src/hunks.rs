@@ -231,11 +231,17 @@ impl FileDraft {
         Ok(())
     }
 
-    /// Makes its delete one that has seen this edit too.
-    pub fn see(&mut self, maker: EditId) {
+    /// Makes its delete one that has seen this edit too, unless that takes over the gaps of one that it has not.
+    pub fn see(&mut self, id: EditId, made: &Edit) {
         for edit in &mut self.edits {
-            if let Edit::Name { change: Some(rename), .. } = edit {
-                rename.seen.insert(rename.seen.partition_point(|seen| *seen < maker), maker);
+            if let Edit::Name { change: Some(Rename { seen, .. }), .. } = edit
+                && made
+                    .hunks()
+                    .iter()
+                    .flat_map(|hunk| &hunk.spends)
+                    .all(|span| seen.binary_search(&span.edit).is_ok())
+            {
+                seen.insert(seen.partition_point(|it| *it < id), id);
             }
         }
     }

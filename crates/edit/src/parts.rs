@@ -160,7 +160,7 @@ impl Draft {
             let first = first.seal_as(signer, about, if is_claimed { Kind::Claimed } else { Kind::Alone })?;
             for (id, edit) in first.edits() {
                 listed.extend(is_claimed.then_some(id));
-                self.changed.entry(edit.file(id)).or_default().see(id);
+                self.changed.entry(edit.file(id)).or_default().see(id, edit);
             }
             stages.extend(first.stages);
         }

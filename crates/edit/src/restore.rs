@@ -1,5 +1,6 @@
 //! Turns the ledger's verdict into an edit: which lines go, where the others come back, and what has to be left.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{EditId, FileView, Gone, OpId, Piece, Signed, Source, SourceIx, Trace, split_lines};
@@ -11,6 +12,9 @@ use crate::rewrite::Rewrite;
 use crate::voids::{Earlier, Voids};
 use crate::witnesses::disturbed;
 use crate::{Left, is_binary};
+
+/// How many lines one that comes back may pass, to be in order with its old neighbours.
+const NEAR: usize = 256;
 
 /// What an undo does to one file's lines.
 pub(crate) struct Restored<'a> {
@@ -121,12 +125,20 @@ pub(crate) fn restore(request: Request) -> Restored {
             hunk.old.iter().filter(|id| work.is_decided(id, &after)).filter_map(|id| ledger.standing.get(id)),
         );
     }
+    // Its writer is no longer undone, and nobody has chosen to be without it.
+    for (id, _) in after.votes.iter().filter(|(id, vote)| vote.is_inherited && !is_there(id)) {
+        if voids_before.undone_at(id.0.op).is_some() && voids.undone_at(id.0.op).is_none() {
+            let gap = work.ghosts_of.get(id).map(|all| work.ghosts[work.last(all)].1.at);
+            notes.push((gap, "a line stays out, as what had replaced it has been removed".into(), None));
+        }
+    }
     work.left.extend(notes);
     for &at in &spared {
         let reason = format!("line {} stays, as it is also there for another reason", at + 1);
         work.left.insert((Some(at as u32), reason, None));
     }
 
+    let placed = work.in_order();
     let (makers, Restoring { ghosts, ghosts_of, stays, coming, left, .. }) = (gap_makers(view), work);
     for at in (0..stays.len() as u32).filter(|&at| !stays[at as usize]) {
         rewrite.put(at..at + 1, Vec::new());
@@ -135,12 +147,12 @@ pub(crate) fn restore(request: Request) -> Restored {
     for &at in counted_on.iter().filter(|&&at| stays[at]) {
         rewrite.spend(at as u32..at as u32 + 1);
     }
-    for (line, gone) in coming.iter().map(|&at| &ghosts[at]) {
+    for (line, gap) in placed.into_iter().map(|(at, gap)| (&ghosts[at].0, gap)) {
         // Another undo may be putting the line in another place that it has had.
         for &other in line.id().iter().flat_map(|id| &ghosts_of[id]) {
             rewrite.spend(ghosts[other].1.at..ghosts[other].1.at);
         }
-        rewrite.put(gone.at..gone.at, vec![line.clone()]);
+        rewrite.put(gap..gap, vec![line.clone()]);
     }
     let left = left.into_iter().map(|(line, reason, by)| {
         (Left { path: view.last_entry.path.clone(), line, reason }, by.map(|by| view.source(by).clone()))
@@ -219,6 +231,63 @@ impl<'a, 'l> Restoring<'a, 'l> {
                 self.coming.insert(place);
             }
         }
+    }
+
+    /// Each ghost that comes back, with its gap. That is its own, unless a decision has put one of its old neighbours
+    /// back on the wrong side of that. It then passes that line, and others that it has never stood beside.
+    fn in_order(&self) -> Vec<(usize, u32)> {
+        let (coming, mut gaps) = (Vec::from_iter(self.coming.iter().copied()), Vec::new());
+        let removal = |at: &usize| (self.ghosts[*at].1.at as usize, self.ghosts[*at].1.by);
+        // How a standing line was placed to a ghost: one writer's lines by their numbers, and others by their ghosts.
+        let order = |at: usize, own: usize| {
+            let (line, other) = self.standing[at].id().zip(self.ghosts[own].0.id())?;
+            if line.0 == other.0 {
+                Some(line.1.cmp(&other.1))
+            } else {
+                Some(self.last(self.ghosts_of.get(&line)?).cmp(&own))
+            }
+        };
+        for stretch in coming.chunk_by(|a, b| removal(a) == removal(b)) {
+            let (gap, by) = removal(&stretch[0]);
+            let came_since = |&at: &usize| {
+                let entered = self.standing[at].id().and_then(|id| self.entered.get(&id));
+                entered.zip(self.moments.get(&by)).is_some_and(|(entered, removed)| entered >= removed)
+            };
+            let back = |lines: &mut dyn Iterator<Item = usize>| {
+                let staying = lines.take(NEAR).filter(|&at| self.stays[at]);
+                Vec::from_iter(staying.take_while(came_since))
+            };
+            let (above, below) = (back(&mut (0..gap).rev()), back(&mut (gap..self.stays.len())));
+            gaps.extend(stretch.iter().map(|&own| {
+                let up = above.iter().copied().rfind(|&at| order(at, own) == Some(Ordering::Greater));
+                let down = below.iter().rfind(|&&at| order(at, own) == Some(Ordering::Less)).map(|at| at + 1);
+                up.or(down).unwrap_or(gap) as u32
+            }));
+        }
+        // They keep their order among themselves, so each takes along those in its way.
+        let own = |at: usize| self.ghosts[coming[at]].1.at;
+        for at in (1..gaps.len()).rev() {
+            if gaps[at] < own(at) {
+                gaps[at - 1] = gaps[at - 1].min(gaps[at]);
+            }
+        }
+        (1..gaps.len()).for_each(|at| gaps[at] = gaps[at].max(gaps[at - 1]));
+        // Where a line has had several places, its writer's order counts among those that come into one gap.
+        let (mut placed, mut slots) =
+            (Vec::from_iter(coming.iter().copied().zip(gaps)), FxHashMap::<_, Vec<_>>::default());
+        let id = |ghost: usize| self.ghosts[ghost].0.id().expect("a ghost has a writer");
+        for (slot, &(ghost, gap)) in placed.iter().enumerate() {
+            slots.entry((gap, id(ghost).0)).or_default().push(slot);
+        }
+        for slots in slots.into_values() {
+            let mut ghosts = Vec::from_iter(slots.iter().map(|&slot| coming[slot]));
+            let is_one_removal = ghosts.iter().all(|it| removal(it).1 == removal(&ghosts[0]).1);
+            if !is_one_removal && ghosts.iter().any(|&it| self.ghosts_of[&id(it)].len() > 1) {
+                ghosts.sort_by_key(|&it| id(it));
+                slots.into_iter().zip(ghosts).for_each(|(slot, ghost)| placed[slot].0 = ghost);
+            }
+        }
+        placed
     }
 
     /// Whether a decision may be what brought a line back.

@@ -209,23 +209,23 @@ impl Draft {
         exposed.extend(undo.closed_edits());
         // A file goes with its creator's lines, and so does one that a decision made of them.
 
-        let is_theirs = undo.is_undone(0) || !rewrite.is_empty() && view.carried.iter().any(|it| it.by == 0);
+        let is_uncreated = postponed.contains(&view.file.0.op) && !undo.is_undone(0) && is_emptied;
+        left.extend(
+            is_uncreated
+                .then(|| (undo.left(None, "the file stays deleted, as its creation is undone".into()), None)),
+        );
+        let is_theirs = is_uncreated
+            || undo.is_undone(0)
+            || !rewrite.is_empty() && view.carried.iter().any(|it| it.by == 0);
         let goes = is_theirs && is_emptied;
-        // One change cannot both bring lines back and delete their file, and they must not be lost with it.
-        let is_contested = delete.is_some_and(|delete| !delete.unseen.is_empty());
-        let stays = view.entry.clone().filter(|_| entry.is_none() && is_contested && !goes && restores);
-        left.extend(stays.iter().map(|_| {
-            (undo.left(None, "the file stays, as it has lines back that a delete would lose".into()), None)
-        }));
-        let writer = delete.filter(|_| stays.is_none() && !goes).and_then(|delete| undo.later_writer(delete));
+        let writer = delete.filter(|_| !goes).and_then(|delete| undo.later_writer(delete));
         left.extend(writer.map(|by| {
             (
                 undo.left(None, "the file stays, as it has since been changed".into()),
                 Some(view.source(by).clone()),
             )
         }));
-        let stays = stays.or(writer.and(view.entry.clone()));
-        let entry = entry.or(stays).filter(|_| !goes);
+        let entry = entry.or(writer.and(view.entry.clone())).filter(|_| !goes);
         let mut took_lines = entry.is_some();
         match entry {
             Some(mut entry) => {
@@ -268,9 +268,8 @@ impl Draft {
                 exposed.retain(|maker| !goes && !unseen.contains(maker));
                 let standing = rewrite.standing.clone();
                 // Whoever restores the file would otherwise restore what is undone, too.
-                let is_uncontested = unseen.is_empty() && exposed.is_empty();
                 let changes_lines = !rewrite.is_empty() && !goes;
-                let replacements = (changes_lines && view.entry.is_some() && is_uncontested)
+                let replacements = (changes_lines && view.entry.is_some())
                     .then(|| rewrite.replacements(self.file(view)).ok());
                 if view.entry.is_some()
                     || !own.is_empty()
@@ -307,6 +306,10 @@ impl Draft {
             }
         }
         self.account.left.extend(left);
+        if view.entry.is_none() && !took_lines {
+            // Its stamp says that it came after the delete.
+            self.not_before = self.not_before.max(view.source(view.named_by).stamp.saturating_add(1));
+        }
         if let Some(listed) = self.targets.get_mut(&view.file).filter(|_| took_lines) {
             *listed = (&listed.0 | &postponed, true);
         }
@@ -369,15 +372,20 @@ impl<'a> Undo<'a> {
         hunks.iter().any(|hunk| hunk.spends.iter().map(|span| span.count).sum::<u32>() > 1)
     }
 
-    /// An undo that deletes a file may leave its lines as they are. These are the targets of such a one that has
-    /// deleted this file, whose lines are taken back when it returns.
+    /// The undos that deleted this file, or found it deleted, may have left its lines as they were. These are their
+    /// targets, whose lines are taken back when it returns.
     fn postponed(&self) -> BTreeSet<OpId> {
         let deletes = self.trace.names.rsplit(|named| !named.deletes).next().unwrap_or_default();
-        // Deleting it again only closes a conflict.
-        let standing = deletes.iter().take(1).filter(|named| !self.stands_undone(named.source));
-        let deleters = BTreeSet::from_iter(standing.map(|named| self.view.source(named.source).edit.op));
-        let undos = self.earlier.iter().filter(|undo| !undo.took_lines && !undo.ops.is_disjoint(&deleters));
+        let Some(delete) = deletes.first().map(|named| self.view.source(named.source)) else {
+            return BTreeSet::new();
+        };
+        let is_since = |undo: &&Earlier| undo.ops.contains(&delete.edit.op) || undo.stamp > delete.stamp;
+        let undos = self.earlier.iter().filter(|undo| !undo.took_lines && self.stands(undo)).filter(is_since);
         undos.flat_map(|undo| &undo.targets).copied().collect()
+    }
+
+    fn stands(&self, undo: &Earlier) -> bool {
+        undo.ops.iter().all(|&op| self.voids.undone_at(op).is_none())
     }
 
     /// The name edits that are passed over: the undone ones, the decisions that only took those, and each earlier
@@ -396,6 +404,7 @@ impl<'a> Undo<'a> {
         let mut void = BTreeSet::from_iter(edits_of(&|op| self.targets.contains(op)));
         let first = self.trace.names.iter().position(|named| void.contains(&named.source));
         let later = &self.trace.names[first.unwrap_or(self.trace.names.len())..];
+        let undone = Vec::from_iter(self.earlier.iter().filter(|it| !it.ops.is_disjoint(&self.targets)));
         for undo in self.earlier {
             let own = later.iter().find(|named| undo.ops.contains(&self.view.source(named.source).edit.op));
             let taken_back = edits_of(&|op| undo.targets.contains(op));
@@ -405,6 +414,15 @@ impl<'a> Undo<'a> {
                 && taken_back.iter().any(is_naming)
             {
                 void.extend(taken_back.into_iter().chain([own.source]));
+            } else if own.is_none() && self.stands(undo) {
+                // It found its work done by an undo that is now taken back.
+                let forerunners = undone.iter().filter(|it| it.stamp < undo.stamp);
+                void.extend(edits_of(&|op| {
+                    undo.targets.contains(op) && forerunners.clone().any(|it| it.targets.contains(op))
+                }));
+                // Or its targets were undos that cancel out.
+                let undos = edits_of(&|op| undo.targets.contains(op) && self.voids.is_undo(*op));
+                void.extend(undos.into_iter().filter(|it| later.iter().any(|named| named.source == *it)));
             }
         }
         void

@@ -11,8 +11,9 @@ use crate::Client;
 
 /// An undo that came after an operation may have a stamp this much lower, in milliseconds.
 const SKEW: u64 = 3_600_000;
-/// A trace is read again for the undos and the witnesses, for what those settled, and once to spare.
-const ROUNDS: usize = 3;
+/// A trace is read again for the undos and the witnesses, for what those settled, for the undos of that, and
+/// once to spare.
+const ROUNDS: usize = 4;
 
 /// An undo that has been saved. It may be held.
 #[derive(Default)]
@@ -31,6 +32,8 @@ pub(crate) struct Undos {
     all: Vec<Saved>,
     /// Which of them took something back in each file.
     by_file: BTreeMap<FileId, Vec<usize>>,
+    /// Those that each operation is a part of, or has been taken back by.
+    by_op: BTreeMap<OpId, Vec<usize>>,
 }
 
 impl Undos {
@@ -44,12 +47,31 @@ impl Undos {
     }
 
     pub fn has(&self, op: OpId) -> bool {
-        self.all.iter().any(|undo| undo.ops.contains(&op))
+        self.by_op.get(&op).is_some_and(|all| all.iter().any(|&index| self.all[index].ops.contains(&op)))
     }
 
     /// The operations of those that took something back in a file.
     pub fn ops_in(&self, file: FileId) -> impl Iterator<Item = OpId> {
         self.of(file).flat_map(|undo| undo.ops.iter().copied())
+    }
+
+    /// Adds to `found` the undos in a file that a view of it names, or whose targets it does, and so on from those.
+    /// The others have left no mark, and a file may have had thousands.
+    fn bearing_on(&self, view: &FileView, asked: &BTreeSet<OpId>, found: &mut BTreeSet<usize>) {
+        let mut known =
+            BTreeSet::from_iter(view.sources.iter().map(|it| it.edit.op).chain(asked.iter().copied()));
+        known.extend(
+            view.fates.iter().filter_map(|it| if let Fate::Settled(by) = it.1 { Some(by.op) } else { None }),
+        );
+        let mut todo = Vec::from_iter(known.iter().copied());
+        while let Some(op) = todo.pop() {
+            for &index in self.by_op.get(&op).into_iter().flatten() {
+                let Saved { ops, targets, .. } = &self.all[index];
+                if let Some(targets) = targets.get(&view.file).filter(|_| found.insert(index)) {
+                    todo.extend(ops.iter().chain(targets).filter(|op| known.insert(**op)));
+                }
+            }
+        }
     }
 
     fn of(&self, file: FileId) -> impl Iterator<Item = &Saved> {
@@ -113,6 +135,8 @@ impl Client {
         let mut undos = Undos { all: found.into_values().collect(), ..Undos::default() };
         for (index, undo) in undos.all.iter().enumerate() {
             undo.targets.keys().for_each(|&file| undos.by_file.entry(file).or_default().push(index));
+            let ops = BTreeSet::from_iter(undo.targets.values().flatten().chain(&undo.ops));
+            ops.into_iter().for_each(|&op| undos.by_op.entry(op).or_default().push(index));
         }
         Ok(undos)
     }
@@ -149,16 +173,18 @@ impl Client {
     ) -> Result<Vec<(FileView, Vec<Earlier>)>> {
         let mut files = BTreeMap::from_iter(views.iter().map(|view| {
             let asked = view.fates.iter().map(|(edit, _)| edit.op);
-            (view.file, (view.clone(), BTreeSet::from_iter(asked)))
+            (view.file, (view.clone(), BTreeSet::from_iter(asked), BTreeSet::new()))
         }));
         let mut growing = Vec::from_iter(files.keys().copied());
         for _ in 0..ROUNDS {
             let mut reads = Vec::new();
             for file in growing {
-                let (view, asked) = files.get_mut(&file).expect("it is one of them");
+                let (view, asked, found) = files.get_mut(&file).expect("it is one of them");
+                undos.bearing_on(view, asked, found);
+                let bearing = found.iter().map(|&index| &undos.all[index]);
                 let targets =
-                    BTreeSet::from_iter(undos.of(file).flat_map(|undo| &undo.targets[&file]).copied());
-                let (count, own) = (asked.len(), undos.of(file).flat_map(|undo| &undo.ops));
+                    BTreeSet::from_iter(bearing.clone().flat_map(|undo| &undo.targets[&file]).copied());
+                let (count, own) = (asked.len(), bearing.flat_map(|undo| &undo.ops));
                 asked.extend(witnesses(view, |op| undone.contains_key(&op) || targets.contains(&op)));
                 asked.extend(own.chain(&targets));
                 reads.extend(
@@ -167,18 +193,21 @@ impl Client {
             }
             growing = reads.iter().map(|(file, ..)| *file).collect();
             for view in self.traces(reads).await? {
-                files.entry(view.file).and_modify(|(known, _)| *known = view);
+                files.entry(view.file).and_modify(|(known, ..)| *known = view);
             }
         }
-        let applied_elsewhere = self.applied_elsewhere(files.keys().copied(), undos).await?;
+        let bearing =
+            files.iter().flat_map(|(&file, (.., found))| found.iter().map(move |&at| (file, &undos.all[at])));
+        let applied_elsewhere = self.applied_elsewhere(bearing.collect()).await?;
         let mut fuller = Vec::new();
-        for (first, (mut view, _)) in
+        for (first, (mut view, _, found)) in
             views.iter().filter_map(|first| Some((first, files.remove(&first.file)?)))
         {
             keep_unseen(first, &mut view);
-            let earlier = undos.of(view.file).filter_map(|undo| {
+            let applied = applied(&view);
+            let earlier = found.iter().map(|&index| &undos.all[index]).filter_map(|undo| {
                 let ops = match undo.edited.contains(&view.file) {
-                    true => applied(&view, undo),
+                    true => &undo.ops & &applied,
                     false if applied_elsewhere.contains(&undo.ops) || undo.edited.is_empty() => {
                         undo.ops.clone()
                     }
@@ -208,10 +237,10 @@ impl Client {
     /// Of the undos that had no need to change one of these files, those that have applied in another.
     async fn applied_elsewhere<'a>(
         &self,
-        files: impl Iterator<Item = FileId>,
-        undos: &'a Undos,
+        undos: Vec<(FileId, &'a Saved)>,
     ) -> Result<BTreeSet<&'a BTreeSet<OpId>>> {
-        let silent = files.flat_map(|file| undos.of(file).filter(move |undo| !undo.edited.contains(&file)));
+        let silent =
+            undos.into_iter().filter(|(file, undo)| !undo.edited.contains(file)).map(|(_, undo)| undo);
         let silent =
             BTreeMap::from_iter(silent.filter_map(|undo| Some((&undo.ops, (*undo.edited.first()?, undo)))));
         let read = |(file, undo): &(FileId, &Saved)| {
@@ -219,23 +248,21 @@ impl Client {
             (Target::File(*file), Wanted { lines: Some(0..0), fates, ..Wanted::default() })
         };
         let mut found = BTreeSet::new();
-        for (view, (ops, (_, undo))) in
+        for (view, (ops, _)) in
             self.read_each(silent.values().map(read).collect()).await?.into_iter().zip(silent)
         {
             match view {
                 Err(error) if error.code == Code::NotFound => {}
-                view => found.extend((!applied(&view?, undo).is_empty()).then_some(ops)),
+                view => found.extend((!applied(&view?).is_empty()).then_some(ops)),
             }
         }
         Ok(found)
     }
 }
 
-/// The operations of an undo that have an applied edit in a file.
-fn applied(view: &FileView, undo: &Saved) -> BTreeSet<OpId> {
-    let applied =
-        view.fates.iter().filter(|(edit, fate)| *fate == Fate::Applied && undo.ops.contains(&edit.op));
-    applied.map(|(edit, _)| edit.op).collect()
+/// Of the operations whose fates were read, those that have an applied edit in the file.
+fn applied(view: &FileView) -> BTreeSet<OpId> {
+    view.fates.iter().filter(|(_, fate)| *fate == Fate::Applied).map(|(edit, _)| edit.op).collect()
 }
 
 /// What a delete has not seen is told without the traced edits. Only the undo's own targets may be left out of that.

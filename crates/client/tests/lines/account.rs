@@ -2,7 +2,7 @@
 //!
 //! `OGV_CASES` and `OGV_SEED` make a longer run.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -13,8 +13,11 @@ use ogv_core::*;
 use proptest::test_runner::{Config, RngAlgorithm, TestCaseError, TestRng, TestRunner};
 
 use crate::actions::{Action, Deed, How, Step, history};
-use crate::model::{Model, Record, State, Verdict, Words, new_lines, shown, struck, words};
+use crate::model::{
+    BRACE, Model, Record, State, Verdict, Words, new_lines, removed_by, shown, struck, words,
+};
 use crate::require;
+use crate::undone::{Taking, listed_in};
 use crate::world::{NAMES, World, create, run_at, write};
 
 const PATHS: [&str; 5] = ["f", "g", "h", "i", "h/x"];
@@ -69,14 +72,29 @@ struct Play {
     words: usize,
     /// The last change, to be made again.
     last: Option<(Vec<Change>, Record)>,
+    /// How many records there were at the last look.
+    seen: usize,
+    /// If the last record was made from the newest cut, and is alone in its step: the state before it.
+    before_last: Option<(OpId, Arc<State>)>,
     story: Vec<String>,
 }
 
 impl Play {
     async fn through(world: World, endings: u8, history: &[Step]) -> Verdict {
-        let (model, states, last, story) = Default::default();
+        let (model, states, last, before_last, story) = Default::default();
         let ending = if endings & 1 == 0 { "\n" } else { "\r\n" };
-        let mut play = Self { world, model, states, ending, knows_ending: true, words: 0, last, story };
+        let mut play = Self {
+            world,
+            model,
+            states,
+            ending,
+            knows_ending: true,
+            words: 0,
+            last,
+            seen: 0,
+            before_last,
+            story,
+        };
         let outcome = play.all(endings & 2 == 0, history).await;
         outcome.map_err(|why| format!("{why}\n{}", play.story.join("\n")))
     }
@@ -112,9 +130,20 @@ impl Play {
         let state = Arc::new(State::read(&self.world).await);
         let file = |view: &Arc<FileView>| format!("{}={:?}", view.last_entry.path, view.lines.text);
         self.story.push(format!("      {}", Vec::from_iter(state.files.iter().map(file)).join(" ")));
-        for conflict in &state.conflicts {
-            self.story.push(format!("      {}", describe(conflict)));
+        let conflicts = |state: &State| Vec::from_iter(state.conflicts.iter().map(describe));
+        let known = self.states.last().map(|it| conflicts(it)).unwrap_or_default();
+        for told in conflicts(&state) {
+            let end = if known.contains(&told) { told.find(": ") } else { None };
+            self.story.push(format!("      {}", &told[..end.unwrap_or(told.len())]));
         }
+        let (was, is) = (self.states.last().map(|it| it.in_tree()).unwrap_or_default(), state.in_tree());
+        for record in &mut self.model.records[self.seen..] {
+            (record.took, record.gave) = (&was - &is, &is - &was);
+            let files = self.states.last().into_iter().flat_map(|it| &it.files).map(|view| view.file);
+            record.deleted = files.filter(|file| state.files.iter().all(|it| it.file != *file)).collect();
+        }
+        self.seen = self.model.records.len();
+        self.model.observe(&state);
         self.states.push(state.clone());
         // Once a file has had no line with an ending, nothing says which it should be given.
         self.knows_ending &=
@@ -126,6 +155,16 @@ impl Play {
         self.story.push(format!("{} {}: {step:?}", self.states.len(), NAMES[step.who]));
         self.world.clock.store(self.world.clock.load(Relaxed).saturating_add_signed(step.tick), Relaxed);
         let read = self.states[self.states.len().saturating_sub(1 + step.age)].clone();
+        let (before, count) = (self.state(), self.model.records.len());
+        self.act(step, read).await?;
+        if let [own @ .., last] = &self.model.records[count..] {
+            let is_fresh = own.is_empty() && step.age == 0 && !matches!(step.action, Action::Repeat);
+            self.before_last = is_fresh.then_some((last.op, before));
+        }
+        Ok(())
+    }
+
+    async fn act(&mut self, step: &Step, read: Arc<State>) -> Verdict {
         let recent = |back: usize| self.model.records.iter().rev().cycle().nth(back).map(|record| record.op);
         let of_op = |op: OpId| Undo { op: Some(op.to_string()), ..Undo::default() };
         match &step.action {
@@ -183,6 +222,11 @@ impl Play {
         (lines.join(self.ending) + if is_finished && !lines.is_empty() { self.ending } else { "" }).into()
     }
 
+    /// Writing it with one kind of ending would rewrite lines that have another.
+    fn has_other_endings(&self, text: &[u8]) -> bool {
+        self.ending == "\r\n" && split_lines(text).any(|it| it.ends_with(b"\n") && !it.ends_with(b"\r\n"))
+    }
+
     /// Each file is changed at most once.
     fn changes(&mut self, read: &State, parts: &[(usize, Deed)]) -> (Vec<Change>, Record) {
         let (mut changes, mut record, mut used) = (Vec::new(), Record::default(), BTreeSet::new());
@@ -196,10 +240,7 @@ impl Play {
             let Some(view) = read.files.iter().cycle().nth(*file).filter(|it| used.insert(it.file)) else {
                 continue;
             };
-            // Writing it with one kind of ending would rewrite lines that have another.
-            if self.ending == "\r\n"
-                && split_lines(&view.lines.text).any(|it| it.ends_with(b"\n") && !it.ends_with(b"\r\n"))
-            {
+            if self.has_other_endings(&view.lines.text) {
                 continue;
             }
             let (old, is_link) = (words(&view.lines.text), view.last_entry.mode == Mode::Symlink);
@@ -229,6 +270,16 @@ impl Play {
                     changes.push(to(Wish::Splice(end..end, self.text(&lines, true))));
                     new.extend(lines);
                 }
+                Deed::Braces(at, removed, braces) => {
+                    let at = at % (new.len() + 1);
+                    let lines =
+                        braces.iter().map(|&it| if it { BRACE.into() } else { self.fresh(1).remove(0) });
+                    let (lines, end) = (Vec::from_iter(lines), new.len().min(at + removed));
+                    changes.push(to(Wish::Splice(at as u32..end as u32, self.text(&lines, true))));
+                    record.braces += braces.iter().filter(|&&it| it).count();
+                    record.brought.extend(lines.iter().cloned());
+                    record.gone.extend(new.splice(at..end, lines));
+                }
                 _ => changes.push(write(view, self.text(&new, !is_finished))),
             }
             record.brought.extend(new.iter().filter(|word| !old.contains(word)).cloned());
@@ -248,9 +299,13 @@ impl Play {
         Ok(landed)
     }
 
-    fn note(&mut self, who: usize, op: OpId, record: Record, written: &Words) {
-        written.iter().for_each(|word| self.model.writers.entry(word.clone()).or_default().push(NAMES[who]));
-        self.model.records.push(Record { op, who, ..record });
+    fn note(&mut self, who: usize, landed: &Landed, record: Record, wrote: &Words) {
+        let more = std::iter::repeat_n(BRACE.into(), record.braces.saturating_sub(1));
+        for word in wrote.iter().cloned().chain(more) {
+            self.model.writers.entry(word).or_default().push(NAMES[who]);
+        }
+        let (op, was_held) = (landed.op, landed.held);
+        self.model.records.push(Record { op, who, was_held, wrote: wrote.clone(), ..record });
     }
 
     async fn change(
@@ -269,13 +324,14 @@ impl Play {
         };
         plan.each_file = each_file;
         let landed = self.land(step, plan).await?;
-        self.note(step.who, landed.op, record.clone(), &record.brought);
+        self.note(step.who, &landed, record.clone(), &record.brought);
         self.last = Some((changes, record));
         self.look().await.map(drop)
     }
 
     async fn decide(&mut self, step: &Step, conflict: &Conflict, how: &How) -> Verdict {
         let (before, mut written, mut wanted) = (self.state(), Words::new(), Words::new());
+        let mut unwanted = Words::new();
         let held = Vec::from_iter(conflict.contenders.iter().filter(|each| !each.in_tree));
         let own_lines = |contender: &&ogv_client::report::Contender| {
             let record = self.model.records.iter().find(|record| record.op == contender.edit.op);
@@ -291,6 +347,9 @@ impl Play {
                 if conflict.kind == ConflictKind::DeletedAndEdited {
                     wanted.retain(|word| tree.contains(word));
                 }
+                let is_plain = !kept.in_tree && kept.settles.is_empty() && conflict.kind.name() == "content";
+                let standing = kept.sides.iter().flat_map(|side| &side.now).flat_map(|now| words(now));
+                unwanted.extend(&removed_by(kept) & &standing.filter(|_| is_plain).collect());
                 Choice::Keep(kept.edit.to_string())
             }
             How::Drop => Choice::Drop,
@@ -300,6 +359,9 @@ impl Play {
                 wanted.retain(|word| self.model.records.iter().all(|record| !record.gone.contains(word)));
                 gone = struck(conflict);
                 if matches!(how, How::All) { Choice::All } else { Choice::Merge(Grain::Lines) }
+            }
+            How::Hand { .. } if self.has_other_endings(conflict.text.as_deref().unwrap_or_default()) => {
+                return Ok(());
             }
             How::Hand { lines, writes } => {
                 let first = held.iter().flat_map(|each| &each.sides).find(|side| side.path == conflict.path);
@@ -347,6 +409,9 @@ impl Play {
         let is_fresh = before.token == conflict.seen.token;
         let plan = match self.world.authors[step.who].plan_decision(&conflict.seen, choice).await {
             Err(error) if self.may_refuse(conflict, how, &error) => return Ok(()),
+            Err(error) if error.message.starts_with("this would bring back") => {
+                return if is_fresh { self.make_room(step, &error).await } else { Ok(()) };
+            }
             plan => plan.map_err(|error| format!("a listed conflict cannot be decided: {error}"))?,
         };
         let landed = self.land(step, plan).await?;
@@ -354,8 +419,13 @@ impl Play {
             let returned = before.returned(&State::read(&self.world).await);
             self.note(
                 step.who,
-                landed.op,
-                Record { brought: &written | &returned, gone, ..Record::default() },
+                &landed,
+                Record {
+                    brought: &written | &returned,
+                    gone,
+                    decided: contenders(conflict).collect(),
+                    ..Record::default()
+                },
                 &written,
             );
         }
@@ -366,6 +436,8 @@ impl Play {
         require!(landed.saved, "a decision on the conflict as it stands was not saved");
         let (was, is) = (before.reachable(), after.reachable());
         require!(wanted.is_subset(&is), "a decision lacks {:?}, which it was to keep", &wanted - &is);
+        unwanted.retain(|word| self.model.writers[word].len() == 1 && after.in_tree().contains(word));
+        require!(unwanted.is_empty() || landed.held, "a kept side's removal of {unwanted:?} was not made");
         let named =
             BTreeSet::from_iter(landed.removed.iter().chain(&landed.dropped).map(|it| &it.credit.author[..]));
         let is_named = |word: &String| self.model.writers[word].iter().any(|writer| named.contains(writer));
@@ -377,6 +449,18 @@ impl Play {
             &(&(&after.in_tree() - &was) - &written) - &shown(conflict).into_iter().chain(deleted).collect();
         require!(invented.is_empty(), "a decision brought back {invented:?}, which it did not show");
         Ok(())
+    }
+
+    /// A whole change cannot be kept while another file has the path of one that it restores. This moves that file, as
+    /// the refusal advises. The conflict must still drain.
+    async fn make_room(&mut self, step: &Step, refusal: &Error) -> Verdict {
+        let is_named =
+            |view: &&Arc<FileView>| refusal.message.contains(&format!("is at {:?}", view.last_entry.path));
+        let Some(view) = self.state().files.iter().find(is_named).cloned() else {
+            return Err(format!("a listed conflict cannot be decided: {refusal}"));
+        };
+        let aside = Change::To(view, Wish::Move(format!("aside{}", self.states.len()).as_str().into()));
+        self.change(step, vec![aside], Record::default(), false).await
     }
 
     /// What has no lines to combine is decided by keeping a side.
@@ -406,7 +490,8 @@ impl Play {
         for (_, landed) in round.landed {
             self.story.push(format!("    -> {}", landed.op.short()));
             let gone = self.state().conflicts.iter().flat_map(struck).collect();
-            self.note(BOT, landed.op, Record { gone, ..Record::default() }, &Words::new());
+            let decided = self.state().conflicts.iter().flat_map(contenders).collect();
+            self.note(BOT, &landed, Record { gone, decided, ..Record::default() }, &Words::new());
         }
         self.look().await.map(drop)
     }
@@ -421,42 +506,62 @@ impl Play {
     ) -> Verdict<Option<OpId>> {
         let (before, reader): (_, Client) =
             (self.state(), self.world.authors[step.who].at(read.token.clone()));
-        let plan = match reader.plan_undo(&undo).await {
-            Err(error) if error.code == Code::NotFound || error.message.contains("nothing is left") => {
+        let targets = (0..self.model.records.len()).filter(|&at| is_target(&self.model.records[at]));
+        let mut taking =
+            Taking { targets: targets.collect(), is_fresh: before.token == read.token, ..Taking::default() };
+        let landed = match reader.plan_undo(&undo).await {
+            // It is not in the cut that was read, or the author has done nothing.
+            Err(error) if error.code == Code::NotFound && (!taking.is_fresh || taking.targets.is_empty()) => {
                 return Ok(None);
             }
-            plan => plan.map_err(|error| format!("an undo was refused: {error}"))?,
+            Err(error) if error.message.contains("nothing is left") => {
+                self.story.push(format!("    -> {}", error.message));
+                taking.left = self.model.meant_by(&listed_in(&error), read);
+                None
+            }
+            plan => {
+                Some(self.land(step, plan.map_err(|error| format!("an undo was refused: {error}"))?).await?)
+            }
         };
-        let landed = self.land(step, plan).await?;
-        if !landed.saved {
+        if landed.as_ref().map_or(!taking.is_fresh, |landed| !landed.saved) {
             return Ok(None);
         }
-        let is_fresh = before.token == read.token;
-        let is_whole = is_fresh && landed.left.is_empty() && !landed.held;
-        let (mut record, mut written) = (Record::default(), BTreeMap::new());
-        for target in self.model.records.iter_mut().filter(|record| is_target(record)) {
-            record.gone.extend(target.brought.iter().cloned());
-            record.brought.extend(target.gone.iter().cloned());
-            written.extend(
-                target
-                    .brought
-                    .iter()
-                    .filter(|word| !target.gone.contains(*word))
-                    .map(|word| (word.clone(), target.who)),
-            );
-            target.is_undone |= is_whole;
+        if let Some(landed) = &landed {
+            let after = State::read(&self.world).await;
+            let mut record = Record { is_undo: true, brought: before.returned(&after), ..Record::default() };
+            for target in taking.targets.iter().map(|&at| &self.model.records[at]) {
+                record.gone.extend(target.brought.iter().cloned());
+                record.brought.extend(target.gone.iter().cloned());
+            }
+            record.reopened = after.held().map(|each| each.edit).collect();
+            (taking.own, taking.left) =
+                (Some(self.model.records.len()), self.model.meant_by(&landed.left, read));
+            taking.is_fresh &= !landed.held;
+            self.note(step.who, landed, record, &Words::new());
         }
-        record.brought.extend(before.returned(&State::read(&self.world).await));
-        self.note(step.who, landed.op, record, &Words::new());
-        let after = self.look().await?;
-        let is_theirs = |(word, who): &(&String, &usize)| self.model.writers[*word] == [NAMES[**who]];
-        let stays = written.iter().filter(is_theirs).find(|(word, _)| after.in_tree().contains(*word));
+        let is_exact =
+            taking.is_fresh && before.conflicts.iter().all(|it| it.kind != ConflictKind::PathTaken);
+        let earlier = self.before_last.clone().filter(|(op, _)| is_exact && undo.op == Some(op.to_string()));
+        self.model.takings.push(taking);
+        let left = landed.iter().flat_map(|it| &it.left).filter(|it| it.reason.starts_with("the file stays"));
+        let left = BTreeSet::from_iter(left.map(|it| it.path.clone()));
+        let orders = self.model.orders.clone();
+        let after = if landed.is_some() { self.look().await? } else { before.clone() };
+        let orders = std::mem::replace(&mut self.model.orders, orders);
+        self.model.check_undo(&before, &after)?;
+        self.model.orders = orders;
         require!(
-            !is_whole || undo.op.is_some() || stays.is_none(),
-            "an undo left {stays:?}, and did not say so"
+            earlier.is_none_or(|(_, it)| it.tree(&left) == after.tree(&left)
+                || it.conflicts.iter().any(|it| it.kind == ConflictKind::PathTaken)),
+            "undoing the last change did not restore the tree"
         );
-        Ok((!landed.held).then_some(landed.op))
+        Ok(landed.filter(|landed| !landed.held).map(|landed| landed.op))
     }
+}
+
+/// With the edits that those have settled.
+fn contenders(conflict: &Conflict) -> impl Iterator<Item = OpId> {
+    conflict.contenders.iter().flat_map(|each| each.settles.iter().copied().chain([each.credit.op]))
 }
 
 fn describe(conflict: &Conflict) -> String {

@@ -48,6 +48,8 @@ pub enum Deed {
     /// Each is a place, how many lines to remove there, and how many to write.
     Edit(Vec<(usize, usize, usize)>),
     Append(usize),
+    /// As one of those, where each new line that is `true` is a brace.
+    Braces(usize, usize, Vec<bool>),
     /// Adds or takes away the final newline.
     Newline,
     Create {
@@ -80,6 +82,8 @@ fn deed(has_credit: bool) -> impl Strategy<Value = Deed> {
     prop_oneof![
         16 => prop::collection::vec((0..12usize, 0..3usize, 0..3usize), 1..4).prop_map(Deed::Edit),
         5 => (1..3usize).prop_map(Deed::Append),
+        4 => (0..12usize, 0..3usize, prop::collection::vec(any::<bool>(), 1..4))
+            .prop_map(|(at, removed, lines)| Deed::Braces(at, removed, lines)),
         1 => Just(Deed::Newline),
         2 => (0..5usize, 0..3usize).prop_map(|(path, lines)| Deed::Create { path, lines }),
         1 => (0..5usize).prop_map(|path| Deed::Move { path }),
@@ -87,7 +91,7 @@ fn deed(has_credit: bool) -> impl Strategy<Value = Deed> {
         1 => Just(Deed::Link),
     ]
     .prop_filter("it needs credit", move |deed| {
-        has_credit || matches!(deed, Deed::Edit(_) | Deed::Append(_) | Deed::Delete)
+        has_credit || matches!(deed, Deed::Edit(_) | Deed::Append(_) | Deed::Braces(..) | Deed::Delete)
     })
 }
 

@@ -12,5 +12,6 @@ mod sizes;
 mod stacked;
 mod story;
 mod undo;
+mod undone;
 mod whole;
 mod world;

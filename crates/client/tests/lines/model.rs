@@ -1,14 +1,18 @@
-//! Whose lines should be where. Every line is a word of its own, so one that is lost or doubled shows.
+//! Whose lines should be where. Nearly every line is a word of its own, so one that is lost or doubled shows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use ogv_client::report::{Conflict, Contender};
+use ogv_client::report::{Conflict, Contender, Side};
 use ogv_core::*;
 
+use crate::undone::{Taking, pairs};
 use crate::world::World;
+
+/// The one line that a file has many of, which a diff can mistake for each other.
+pub const BRACE: &str = "}";
 
 pub type Words = BTreeSet<String>;
 pub type Verdict<T = ()> = std::result::Result<T, String>;
@@ -31,15 +35,35 @@ pub struct Record {
     pub brought: Words,
     /// Lines that its author saw, and chose to be without.
     pub gone: Words,
-    /// It has been taken back in full, so it excuses the loss of no line.
-    pub is_undone: bool,
+    /// The lines that it was the first to write.
+    pub wrote: Words,
+    /// How many of those are braces.
+    pub braces: usize,
+    /// The lines that left the tree in its step, and those that entered it.
+    pub took: Words,
+    pub gave: Words,
+    /// Of a decision, the contenders.
+    pub decided: BTreeSet<OpId>,
+    pub is_undo: bool,
+    /// Of an undo, the edits that it holds again.
+    pub reopened: BTreeSet<EditId>,
+    /// The files that left the tree in its step, and whether one has come back.
+    pub deleted: Vec<FileId>,
+    pub is_restored: bool,
+    /// Some of it has been out of the tree.
+    pub was_held: bool,
 }
 
 #[derive(Default)]
 pub struct Model {
-    /// Who wrote each word. Only equal edits give a word more than one writer.
+    /// Who wrote each word. Only equal edits give a word more than one writer, and many write [`BRACE`].
     pub writers: BTreeMap<String, Vec<&'static str>>,
     pub records: Vec<Record>,
+    pub takings: Vec<Taking>,
+    /// Every path and every line that each file has been seen with.
+    pub files: BTreeMap<FileId, (BTreeSet<RepoPath>, Words)>,
+    /// Each line with each that has been below it.
+    pub orders: BTreeSet<(String, String)>,
 }
 
 /// All that a reader can see at one cut.
@@ -70,11 +94,17 @@ pub fn new_lines(contender: &Contender) -> Words {
     contender.sides.iter().flat_map(|side| &of(&side.text) - &of(&side.base)).collect()
 }
 
+pub fn removed_by(contender: &Contender) -> Words {
+    let of = |text: &Option<Bytes>| Words::from_iter(words(text.as_deref().unwrap_or_default()));
+    let all = |text: fn(&Side) -> &Option<Bytes>| {
+        Words::from_iter(contender.sides.iter().flat_map(|it| of(text(it))))
+    };
+    &all(|side| &side.base) - &all(|side| &side.text)
+}
+
 /// The lines that its held contenders remove.
 pub fn struck(conflict: &Conflict) -> Words {
-    let sides = conflict.contenders.iter().filter(|each| !each.in_tree).flat_map(|each| &each.sides);
-    let of = |text: &Option<Bytes>| Words::from_iter(words(text.as_deref().unwrap_or_default()));
-    sides.flat_map(|side| &of(&side.base) - &of(&side.text)).collect()
+    conflict.contenders.iter().filter(|each| !each.in_tree).flat_map(removed_by).collect()
 }
 
 impl State {
@@ -92,12 +122,25 @@ impl State {
         self.files.iter().flat_map(|view| words(&view.lines.text)).collect()
     }
 
+    pub fn held(&self) -> impl Iterator<Item = &Contender> {
+        self.conflicts.iter().flat_map(|it| &it.contenders).filter(|each| !each.in_tree)
+    }
+
+    /// Each file's name and bytes, and who wrote each line.
+    pub fn tree(&self, except: &BTreeSet<RepoPath>) -> Vec<(&Entry, &Bytes, Vec<OpId>)> {
+        let writers = |view: &FileView| view.authors(&view.lines).map(|it| it.edit.op).collect();
+        self.files
+            .iter()
+            .filter(|view| !except.contains(&view.last_entry.path))
+            .map(|view| (&view.last_entry, &view.lines.text, writers(view)))
+            .collect()
+    }
+
     /// The lines that a step has brought back into the tree, and that go again if it is undone: those of a deleted
     /// file, and any that were not held. What was held must then be held again.
     pub fn returned(&self, after: &State) -> Words {
-        let held = self.conflicts.iter().flat_map(|it| &it.contenders).filter(|each| !each.in_tree);
         let deleted = Words::from_iter(self.deleted.iter().flat_map(|view| words(&view.lines.text)));
-        &(&after.in_tree() - &self.in_tree()) - &(&held.flat_map(new_lines).collect() - &deleted)
+        &(&after.in_tree() - &self.in_tree()) - &(&self.held().flat_map(new_lines).collect() - &deleted)
     }
 
     /// In the tree, or on a side of an open conflict.
@@ -123,11 +166,47 @@ impl State {
 }
 
 impl Model {
+    /// Notes where lines are, and which edits are held.
+    pub fn observe(&mut self, state: &State) {
+        let mut note = |file, path: &RepoPath, lines: Vec<String>| {
+            let (paths, words) = self.files.entry(file).or_default();
+            paths.insert(path.clone());
+            words.extend(lines);
+        };
+        for view in state.files.iter().map(|view| &**view).chain(&state.deleted) {
+            note(view.file, &view.last_entry.path, words(&view.lines.text));
+            self.orders.extend(pairs(&words(&view.lines.text)));
+        }
+        // It is for a decision to give a held line its place.
+        let waiting = &state.held().flat_map(new_lines).collect::<Words>() - &state.in_tree();
+        self.orders.retain(|(a, b)| !waiting.contains(a) && !waiting.contains(b));
+        for record in &mut self.records {
+            record.is_restored |= state.files.iter().any(|view| record.deleted.contains(&view.file));
+        }
+        for conflict in &state.conflicts {
+            for side in conflict.contenders.iter().flat_map(|each| &each.sides) {
+                let known = state.files.iter().find(|view| view.last_entry.path == side.path);
+                let file =
+                    known.filter(|_| side.path != conflict.path).map_or(conflict.file, |view| view.file);
+                note(file, &side.path, words(side.text.as_deref().unwrap_or_default()));
+            }
+            for held in conflict.contenders.iter().filter(|each| !each.in_tree) {
+                let own = self.records.iter_mut().filter(|it| it.op == held.credit.op);
+                own.for_each(|record| record.was_held |= !record.reopened.contains(&held.edit));
+            }
+        }
+    }
+
     /// The rules that hold at every cut.
     pub fn check(&self, world: &World, state: &State, is_crlf: bool) -> Verdict {
         for view in &state.files {
             let (path, text) = (&view.last_entry.path, String::from_utf8_lossy(&view.lines.text));
             let mut unused = self.writers.clone();
+            let origins = view.lines.origins.iter().flat_map(|run| {
+                (run.start..run.start + run.count).map(|number| (view.source(run.edit).edit, number))
+            });
+            let is_doubled = BTreeSet::from_iter(origins).len() < view.total_lines as usize;
+            require!(!is_doubled, "a line is there twice: {path} is {text:?}");
             for (line, source) in split_lines(&view.lines.text).zip(view.authors(&view.lines)) {
                 let ([word], author) = (&words(line)[..], world.name(source.author)) else {
                     return Err(format!("two lines have run together: {path} is {text:?}"));
@@ -154,9 +233,8 @@ impl Model {
                 "a link is a document: {path} is {text:?}"
             );
         }
-        let excused = self.records.iter().filter(|record| !record.is_undone).flat_map(|record| &record.gone);
-        let (excused, reachable) = (BTreeSet::from_iter(excused), state.reachable());
-        match self.writers.keys().find(|word| !reachable.contains(*word) && !excused.contains(word)) {
+        let reachable = state.reachable();
+        match self.writers.keys().find(|word| !reachable.contains(*word) && !self.excuses(word)) {
             Some(word) => Err(format!("a line is lost: {word}, by {:?}", self.writers[word])),
             None => Ok(()),
         }

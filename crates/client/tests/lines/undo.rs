@@ -379,3 +379,70 @@ fn what_an_undo_holds_again_is_its_authors_and_a_dry_run_names_the_conflict() {
         }
     })
 }
+
+#[test]
+fn an_edit_is_undone_after_hundreds_of_undos_beside_it() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2")]).await;
+        let first = world.land('A', [put(&f, "1 a 2")]).await;
+        for _ in 0..300 {
+            world.undo(world.land('B', [put(&world.read("f").await, "1 a b 2")]).await.op).await;
+        }
+        world.undo(first.op).await;
+        assert_eq!(world.blame("f").await, "1 2");
+    })
+}
+
+#[test]
+fn undoing_an_edit_drops_the_copy_that_was_held_again() {
+    run_in_both_formats(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        world.land('A', [put(&f, "a")]).await;
+        let held = world.land('B', [put(&f, "b")]).await;
+        for _ in 0..2 {
+            world.undo(world.decide('C', Choice::Drop).await.op).await;
+        }
+        world.undo(held.op).await;
+        assert!(world.open().await.is_empty());
+    })
+}
+
+#[test]
+fn a_line_returns_in_order_with_one_that_a_merge_has_put_back() {
+    run_in_both_formats(async |world| {
+        let [f] = world.start_with([("f", "0 1 2 3")]).await;
+        let remover = world.land('A', [put(&f, "0 a 3")]).await;
+        world.land('B', [put(&f, "0 b 1 2 3")]).await;
+        world.decide('C', Choice::File(lines("0 a 1 3").into())).await;
+        world.undo(remover.op).await;
+        assert_eq!(world.blame("f").await, "0 1 2 3");
+    })
+}
+
+#[test]
+fn a_file_that_two_undos_took_back_stays_gone_while_one_stands() {
+    run_in_both_formats(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        let new = world.land('A', [create("g", "a\n")]).await;
+        world.land('A', [put(&f, "1 a")]).await;
+        let first = world.undo(new.op).await;
+        world.undo_author("A").await.unwrap();
+        let undo = Undo { op: Some(first.op.to_string()), ..Undo::default() };
+        world.now().await;
+        let refused = world.by('B').plan_undo(&undo).await.err().unwrap();
+        assert!(refused.message.contains("g: the file stays deleted"), "{refused}");
+    })
+}
+
+#[test]
+fn a_delete_is_undone_after_undos_that_cancel_out() {
+    run_in_both_formats(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
+        let delete = world.land('A', [to(&g, Wish::Delete)]).await;
+        world.undo(world.undo(delete.op).await.op).await;
+        world.land('E', [put(&f, "1 e")]).await;
+        world.undo_author("E").await.unwrap();
+        world.undo(delete.op).await;
+        assert_eq!(world.tree().await, "f: 1 | g: 1");
+    })
+}

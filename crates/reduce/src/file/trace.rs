@@ -4,7 +4,7 @@
 //! such gaps are visited, so the cost follows the operations and what has happened to their own lines.
 
 use alloc::collections::{BTreeMap, BTreeSet};
-use alloc::{format, vec, vec::Vec};
+use alloc::{format, vec::Vec};
 
 use ogv_core::{
     Dropped, EditId, Gone, Named, OpId, Result, Span, Trace, Traced, TracedHunk, TrackKind, fail,
@@ -287,6 +287,8 @@ impl Follower {
                 moved.push((place(&ghost), ghost));
             }
         }
+        // None may pass another.
+        (1..moved.len()).for_each(|at| moved[at].0 = moved[at].0.max(moved[at - 1].0));
         self.moves += moved.len();
         if self.moves > MOVES {
             fail!(TooLarge, "the lines to take back have been changed too often to follow"; "undo fewer operations");
@@ -304,12 +306,12 @@ impl Follower {
                 let beside = &is_followed[at.saturating_sub(1)..group.len().min(at + 2)];
                 beside.contains(&true) || *at < ANCHORS || at + ANCHORS >= group.len()
             };
+            let gap = (edit, hunk.first_gap + group[0].0 as u32);
+            self.ghosts
+                .entry(gap)
+                .or_default()
+                .extend((0..group.len()).filter(is_kept).map(|at| group[at].1));
             if is_followed.contains(&true) {
-                let gap = (edit, hunk.first_gap + group[0].0 as u32);
-                self.ghosts
-                    .entry(gap)
-                    .or_default()
-                    .extend((0..group.len()).filter(is_kept).map(|at| group[at].1));
                 self.visit_spender(reader, gap)?;
             }
         }
@@ -325,27 +327,42 @@ impl Follower {
         hunk: &Hunk,
         moved: Vec<(usize, Ghost)>,
     ) -> Result<Vec<(usize, Ghost)>> {
-        let places: Map<_, _> = moved.iter().map(|(_, it)| it.id).zip(0..).collect();
+        // A line that has had other places is matched where the hunk takes it out.
+        let (own, older): (Vec<_>, Vec<_>) =
+            moved.iter().map(|(_, it)| it).zip(0..).partition(|(it, _)| it.by == edit);
+        let places: Map<_, _> = older.into_iter().chain(own).map(|(it, at)| (it.id, at)).collect();
         // Each line that comes back: its place in `moved`, the gap before it, and its ending.
-        let (mut back, mut news) = (Vec::<(usize, usize, Ending)>::new(), vec![0]);
+        let mut back = Vec::<(usize, usize, Ending)>::new();
         for gap in 0..hunk.lines {
             let line = record.shape.line_after(edit, hunk.first_gap + gap).expect("a hunk has its lines");
             let id = reader.identify(line)?;
-            match places.get(&id) {
-                Some(&at) if back.last().is_none_or(|last| last.0 < at) => {
-                    back.push((at, gap as usize, line.ending));
-                    news.push(0);
-                }
-                _ => *news.last_mut().expect("it starts with one") += 1,
-            }
+            back.extend(places.get(&id).map(|&at| (at, gap as usize, line.ending)));
             if self.followed.contains(&id) {
                 self.visit_remover(reader, record, line)?;
             }
         }
+        // The lines that it keeps go before those that were gone.
+        let kept = Vec::from_iter(back.iter().copied().filter(|(place, ..)| moved[*place].1.by == edit));
+        let kept = longest_ascent(&kept, |(place, ..)| *place);
+        back.retain(|it| {
+            kept.partition_point(|kept| kept.0 < it.0) == kept.partition_point(|kept| kept.1 < it.1)
+        });
+        let back = longest_ascent(&back, |(place, ..)| *place);
+        // How many other lines there are before each, and after the last.
+        let starts = [0].into_iter().chain(back.iter().map(|(_, gap, _)| gap + 1));
+        let ends = back.iter().map(|(_, gap, _)| *gap).chain([hunk.lines as usize]);
+        let news = Vec::from_iter(starts.zip(ends).map(|(start, end)| end - start));
         if back.is_empty() {
             return Ok(moved);
         }
         let (mut rest, ids) = (Vec::new(), Vec::from_iter(moved.iter().map(|(_, ghost)| ghost.id)));
+        // Between two lines that come back, the last that the hunk takes out.
+        let removed = moved.iter().enumerate().filter(|(at, (_, ghost))| {
+            ghost.by == edit && back.binary_search_by_key(at, |(place, ..)| *place).is_err()
+        });
+        let last_removed: Map<_, _> =
+            removed.map(|(at, _)| (back.partition_point(|it| it.0 < at), at)).collect();
+        let mut floor = 0;
         for (at, (_, mut ghost)) in moved.into_iter().enumerate() {
             let next = back.partition_point(|(place, ..)| *place < at);
             match back
@@ -357,7 +374,11 @@ impl Follower {
                 None => {
                     ghost.is_replaced &= ghost.by != edit || news[next] > 0;
                     ghost.sticks &= ghost.is_replaced;
-                    rest.push((next.checked_sub(1).map_or(0, |previous| back[previous].1 + 1), ghost));
+                    // As if the hunk had only the lines between those two.
+                    let goes_last = last_removed.get(&next).map_or(ghost.sticks, |&last| last < at);
+                    let first = next.checked_sub(1).map_or(0, |previous| back[previous].1 + 1);
+                    floor = floor.max(if goes_last { first + news[next] } else { first });
+                    rest.push((floor, ghost));
                 }
             }
         }
@@ -405,4 +426,19 @@ impl Follower {
         }
         Ok(gone)
     }
+}
+
+/// The most of `items`, in their order, whose keys ascend.
+fn longest_ascent<T: Copy>(items: &[T], key: impl Fn(&T) -> usize) -> Vec<T> {
+    // The lowest item that ends an ascent of each length, and the item before each.
+    let (mut ends, mut before) = (Vec::<usize>::new(), Vec::new());
+    for (at, item) in items.iter().enumerate() {
+        let length = ends.partition_point(|&end| key(&items[end]) < key(item));
+        before.push(length.checked_sub(1).map(|shorter| ends[shorter]));
+        if length == ends.len() { ends.push(at) } else { ends[length] = at }
+    }
+    let mut found =
+        Vec::from_iter(core::iter::successors(ends.last().copied(), |&at| before[at]).map(|at| items[at]));
+    found.reverse();
+    found
 }

@@ -1,0 +1,152 @@
+//! What the model asks of an undo. It goes by what each step was seen to do, and knows nothing of how undo works.
+
+use std::cmp::Ordering;
+
+use ogv_client::Left;
+use ogv_core::*;
+
+use crate::model::{BRACE, Model, Record, State, Verdict, Words, words};
+use crate::require;
+
+/// An undo that has landed, or that found nothing left to do.
+#[derive(Default)]
+pub struct Taking {
+    /// Places in [`Model::records`].
+    pub own: Option<usize>,
+    pub targets: Vec<usize>,
+    /// It was made from the newest cut, and was not held.
+    pub is_fresh: bool,
+    /// The lines of which it said that they stay in, or may stay out.
+    pub left: Words,
+}
+
+impl Model {
+    /// The lines that an undo's remarks are about. One that names a line which stays is about no other.
+    pub fn meant_by(&self, left: &[Left], before: &State) -> Words {
+        let about = |left: &Left| {
+            let file = before.files.iter().find(|view| view.last_entry.path == left.path);
+            match file.zip(left.line).filter(|_| left.reason.contains(" stays, as")) {
+                Some((view, line)) => Words::from([words(&view.lines.text).swap_remove(line as usize)]),
+                None => {
+                    let files = self.files.values().filter(|(paths, _)| paths.contains(&left.path));
+                    let all = Words::from_iter(files.flat_map(|(_, words)| words).cloned());
+                    if left.line.is_some() { &all - &before.in_tree() } else { all }
+                }
+            }
+        };
+        left.iter().flat_map(about).collect()
+    }
+
+    /// The undos of a record that did all that they could, and have not been pushed out of the tree since.
+    fn undos_of(&self, record: usize) -> impl Iterator<Item = &Taking> {
+        let counts = |it: &&Taking| it.is_fresh && it.own.is_some_and(|own| !self.records[own].was_held);
+        self.takings.iter().filter(move |it| it.targets.contains(&record)).filter(counts)
+    }
+
+    /// Whether anyone has chosen to be without a line, and that choice has not been taken back.
+    pub fn excuses(&self, word: &String) -> bool {
+        let mut choices = self.records.iter().enumerate().filter(|(_, record)| record.gone.contains(word));
+        choices.any(|(at, _)| self.undos_of(at).all(|undo| undo.left.contains(word)))
+    }
+
+    /// Whether no undo has ever named a record, nor any of the edits that it decided between.
+    fn stands(&self, record: usize) -> bool {
+        let Record { op, decided, was_held, .. } = &self.records[record];
+        let mut named = self.takings.iter().flat_map(|it| &it.targets).map(|&at| self.records[at].op);
+        // What an undo holds again has the undo's id.
+        let mut undos = self.records.iter().filter(|it| it.is_undo);
+        !was_held
+            && undos.all(|it| !decided.contains(&it.op))
+            && named.all(|it| it != *op && !decided.contains(&it))
+    }
+
+    fn writer_of(&self, word: &String) -> Option<usize> {
+        self.records.iter().position(|record| record.wrote.contains(word))
+    }
+
+    /// Judges the last of [`Model::takings`].
+    pub fn check_undo(&self, before: &State, after: &State) -> Verdict {
+        let undo = self.takings.last().expect("it has been noted");
+        let past = &self.records[..undo.own.unwrap_or(self.records.len())];
+        let is_unique = |word: &&String| self.writers[*word].len() == 1;
+        let (was, is) = (before.in_tree(), after.in_tree());
+        if !undo.is_fresh {
+            return Ok(());
+        }
+        for &at in &undo.targets {
+            let Record { wrote, took, gone, was_held, decided, is_undo, .. } = &past[at];
+            for word in wrote.iter().filter(is_unique).filter(|word| is.contains(*word)) {
+                require!(undo.left.contains(word), "an undo left {word}, and did not say so");
+            }
+            for word in took.intersection(gone).filter(is_unique).filter(|word| !is.contains(*word)) {
+                let mut others = past.iter().enumerate().filter(|(other, it)| *other != at && !it.is_undo);
+                let is_its_doing = others.all(|(_, it)| !it.gone.contains(word) && !it.took.contains(word))
+                    && self.writer_of(word).is_none_or(|writer| self.stands(writer));
+                require!(
+                    !is_its_doing
+                        || *was_held
+                        || *is_undo
+                        || !decided.is_empty()
+                        || undo.left.contains(word)
+                        || after.reachable().contains(word),
+                    "an undo kept {word} out, and did not say so"
+                );
+            }
+        }
+        for word in is.difference(&was).filter(is_unique) {
+            let last = past.iter().rposition(|it| it.took.contains(word) || it.gave.contains(word));
+            let remover = last.filter(|&at| !past[at].is_undo && past[at].gone.contains(word));
+            let remover = remover.filter(|&at| !past[at].is_restored);
+            // What took it out may have been an equal edit, another of a bot's round, or one that had been held until then.
+            let is_twin = |at: usize, it: usize| match it.cmp(&at) {
+                Ordering::Less => past[it].was_held || past[it].took == past[at].took,
+                Ordering::Equal => true,
+                Ordering::Greater => !past[it].was_held || past[it].gone == past[at].gone,
+            };
+            let is_lifted = |at| {
+                let mut others =
+                    (0..past.len()).filter(|&it| !past[it].is_undo && past[it].gone.contains(word));
+                others.any(|it| is_twin(at, it) && !self.stands(it))
+            };
+            require!(remover.is_none_or(is_lifted), "a removed line is back: {word}");
+            let keeps_it_out = |it: &Taking| {
+                let Some(own) = it.own.filter(|&own| self.stands(own)) else { return false };
+                !it.left.contains(word) && past.iter().skip(own).all(|it| !it.gave.contains(word))
+            };
+            let mut undos = self.writer_of(word).into_iter().flat_map(|writer| self.undos_of(writer));
+            require!(!undos.any(keeps_it_out), "an undone line is back: {word}");
+        }
+        // No place is right for a line that has been moved, or that something undone has put back.
+        let placed = (0..past.len()).filter(|&at| !past[at].decided.is_empty() && !self.stands(at));
+        let mut moved = Words::from_iter(placed.flat_map(|at| &past[at].gave - &past[at].wrote));
+        let both_ways =
+            self.orders.iter().filter(|(a, b)| b != BRACE && self.orders.contains(&(b.clone(), a.clone())));
+        moved.extend(both_ways.map(|(a, _)| a.clone()));
+        for view in &after.files {
+            let mut lines = words(&view.lines.text);
+            lines.retain(|word| is_unique(&word) && !moved.contains(word));
+            for (a, b) in pairs(&lines) {
+                require!(
+                    !self.orders.contains(&(b.clone(), a.clone())),
+                    "an undo swapped two lines: {a} and {b}"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Each line with each that is below it.
+pub fn pairs(lines: &[String]) -> impl Iterator<Item = (String, String)> {
+    lines.iter().enumerate().flat_map(|(at, a)| lines[at + 1..].iter().map(move |b| (a.clone(), b.clone())))
+}
+
+/// What a refusal lists as left.
+pub fn listed_in(refusal: &Error) -> Vec<Left> {
+    let left = |row: &str| {
+        let (path, reason) = row.trim().split_once(": ")?;
+        let line = reason.split_once("line ").and_then(|it| it.1.split(' ').next()?.parse::<u32>().ok());
+        Some(Left { path: path.into(), line: line.map(|it| it - 1), reason: reason.into() })
+    };
+    refusal.message.lines().skip(1).filter_map(left).collect()
+}

@@ -1,0 +1,16 @@
+# A file stays gone while one of its undos stands
+
+Area: Undo
+
+Found by the account of lines, once it checked lines that return. Two undos took back a new file. Undoing the first brought it back. Also, a delete could not be
+undone after an undo by author had taken back both its undo and its redo.
+
+**Cause.** An undo that had no need to change a file's name was not counted for that name.
+
+**Fix.** It counts where another undo had done its work, and where its targets are undos. The lines of undos that found the file deleted are taken back when it
+returns.
+
+**Test.** `a_file_that_two_undos_took_back_stays_gone_while_one_stands` in `crates/client/tests/lines/undo.rs`, and
+`a_delete_is_undone_after_undos_that_cancel_out`.
+
+**Cost.** None.

@@ -9,7 +9,8 @@ nothing, never got in, and never slowed down. The benchmark's probes do that, hu
 
 **Fix.** Such a client waits out the admission delay like any other. The benchmark is unchanged.
 
-**Test.** `checks/bugs/tests/watches/cluster-returns-to-its-pace-after-a-burst.py`, which is still expected to fail.
+**Test.** `a_client_without_retries_gets_its_turn_at_an_overloaded_node`, in `client/tests/client/failover.rs`. The whole case is
+`checks/bugs/tests/watches/cluster-returns-to-its-pace-after-a-burst.py`, which is still expected to fail.
 
 **Still open.** In two runs after the fix, the last five seconds had 5,700 and 1,100 such refusals a second. Neither cluster had recovered. But other work took so much of
 their cores that they had an admission delay before the burst, so the runs do not show whether a quiet one would. These are the next suspects:

@@ -267,6 +267,15 @@ async fn a_toll_is_waited_out_unless_another_node_has_none() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_client_without_retries_gets_its_turn_at_an_overloaded_node() {
+    let (script, client) = Script::start().await;
+    *script.moods.lock() = [Mood::Overloaded; 6];
+    script.asked();
+    client.on_node(NodeId(4)).without_retries().call(read_in(255)).await.unwrap();
+    assert_eq!(script.asked(), [4, 4]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_writer_is_left_and_its_writes_are_not_sent_twice() {
     let (script, client) = Script::start().await;
     let key = &client.signer().key;

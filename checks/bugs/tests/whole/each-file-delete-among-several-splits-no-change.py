@@ -1,4 +1,3 @@
-# Known issue: With `each_file` and several files, a delete can split a change that lands in another region at that moment, which leaves a conflict. Delete that file by itself. [wrong answer, race]
 """Ada lands a change to `a` and `b` in east. Meanwhile Bob, in west, deletes `a` and adds another file, with each_file.
 Wrong: both are told that they have landed. `a` is gone with Ada's edit, and her edit of `b` stays.
 Right: her change is in the tree whole or not at all."""
@@ -8,12 +7,12 @@ import threading
 from clusterlab import *
 
 c = Cluster("--round-trips", "200,200,200")
-c.fill({f"{name}{n}": "old\n" for name in "ab" for n in range(8)})
+c.fill({f"{name}{n}": "old\n" for name in "ab" for n in range(24)})
 ada, bob = c.client("ada"), c.client("bob", "west-1")
-for n in range(8):
+for n in range(24):
     edits = [ada.read(f"{name}{n}").write("ada\n") for name in "ab"]
     others = [bob.read(f"a{n}").delete(), ogv.create(f"c{n}", "c\n")]
-    deleting = threading.Timer(0.06 * n, lambda: bob.land(*others, message="delete", each_file=True))
+    deleting = threading.Timer(0.2 + 0.015 * n, lambda: bob.land(*others, message="delete", each_file=True))
     deleting.start()
     ada.land(*edits, message="ada")
     deleting.join()

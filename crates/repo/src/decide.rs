@@ -97,9 +97,43 @@ impl Client {
     }
 
     async fn decide_in(&self, plan: &mut Plan, reading: Arc<Reading>, decision: Decision) -> Result<()> {
+        self.refuse_half_of_another(&reading, &decision).await?;
         plan.decide(reading.clone(), decision)?;
         self.carry_moves(&mut plan.draft, &reading).await?;
         plan.decides.last_mut().expect("it has been added").edits = plan.draft.edits().count();
+        Ok(())
+    }
+
+    /// A held change has the lines of any held change that it is built on, but only in its own files.
+    async fn refuse_half_of_another(&self, reading: &Reading, decision: &Decision) -> Result<()> {
+        let takes = match decision {
+            Decision::Drop => false,
+            Decision::Keep(kept) => {
+                contenders(reading).any(|(source, it)| source.edit == *kept && !it.in_tree)
+            }
+            _ => true,
+        };
+        let mut lower = BTreeSet::new();
+        for (view, conflict) in reading.case().files().filter(|(_, it)| takes && it.change.is_some()) {
+            let all = conflict.contenders.iter().chain(&conflict.behind);
+            let under = BTreeSet::from_iter(all.flat_map(|each| &each.builds_on));
+            // A lost decision settles its subjects, in all of their files.
+            let subjects = conflict.contenders.iter().flat_map(|each| &each.settles);
+            let subjects = BTreeSet::from_iter(subjects.map(|(subject, _)| subject));
+            let is_lower = |each: &&ogv_core::Contender| {
+                each.claimed && under.contains(&each.source) && !subjects.contains(&each.source)
+            };
+            lower
+                .extend(conflict.behind.iter().filter(is_lower).map(|each| view.source(each.source).edit.op));
+        }
+        for op in lower {
+            if self.extent_of(op).await?.1.len() > 1 {
+                fail!(
+                    Ambiguous, "the change is built on {}, another held change to several files", op.short();
+                    "decide that one first"
+                );
+            }
+        }
         Ok(())
     }
 

@@ -1,7 +1,5 @@
-# Known issue: Keeping a held change that is built on another held change puts part of that other one in the tree. Decide the lower change first. [wrong answer]
 # Input: B's change to f and g is held, as A has changed g. C's change to f and h is built on B's lines in f, and is held in a conflict of its own.
 #   C's change is kept. CONTROL=1 keeps B's first.
-# Happens: f has B's line, and g lacks it. B's change is still listed as held.
 # Right: a change is in the tree whole or not at all. So the decision takes all of B's change or none, or is refused and says to decide that first.
 from story import *
 

@@ -9,7 +9,10 @@ Area: Whole changes
 **Fix.** Each node remembers its cuts of the last seconds (`duties/late.rs`). When a pack comes that was sealed without work which the node had 1.5 s before the pack was saved, it looks at the files that
 changed. An edit of that pack which has taken the lines, name or path of such work gets a `Hold`, unless another copy of it was saved in time. The writer is not asked, so it works after a crash too.
 
-**Tests.** `checks/bugs/tests/whole/unconfirmed-edit-displaces-nothing.py`, `late-edit-gives-way-after-a-heal.py` beside it, and the simulator's stories in `stories/late.rs`.
+That missed some edits of a node that had been frozen, which a tester of the core had shown with no cut. They were sealed only after it woke, so their packs need not look old. A node now refuses, retryably,
+what it checked before it stood still for a second. To refuse every check of that age would have fed an overload.
+
+**Tests.** `checks/bugs/tests/whole/unconfirmed-edit-displaces-nothing.py`, `late-edit-gives-way-after-a-heal.py` and `late-edit-gives-way-after-a-freeze.py` beside it, and the simulator's stories in `stories/late.rs`.
 
 **Still open.** The late edit is in the tree until that `Hold` is saved, which `edit-stalled-in-a-cut-displaces-nothing.py` can see. It stays there if every node of the file has restarted meanwhile,
 if it is the `Publish` of a claim, or if the file is a list, where both are kept as a rule.

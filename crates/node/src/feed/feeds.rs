@@ -21,7 +21,7 @@ use crate::feed::message::Entrant;
 use crate::feed::routes::Routes;
 use crate::feed::shelf::Shelf;
 use crate::feed::supply::Backlog;
-use crate::feed::tuning::{BACKLOG_SHARE, MOST_BACKLOG_BYTES, REVIEW};
+use crate::feed::tuning::{BACKLOG_SHARE, FROZEN, MOST_BACKLOG_BYTES, REVIEW};
 use crate::feed::v1::Released;
 use crate::tuning::Tuning;
 use crate::views::Views;
@@ -160,6 +160,11 @@ impl Feeds {
             Ok(latest) => Latest { cut: self.losses.without_void(latest.cut), ..latest },
             Err(_shutting_down) => std::future::pending().await,
         }
+    }
+
+    /// Whether this process has stood still for a second or more.
+    pub fn has_frozen_since(&self, moment: Instant) -> bool {
+        moment.elapsed() >= FROZEN && self.machine.lock().has_frozen_since(moment)
     }
 
     /// The groups of which it has had no word for so long.

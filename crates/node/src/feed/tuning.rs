@@ -8,6 +8,8 @@ pub const FRESH: Duration = Duration::from_millis(750);
 pub const BRIEFLY: Duration = Duration::from_millis(600);
 /// A starved node says nothing for seconds. A group counts as cut off only when it has been unheard for this long.
 pub const OUT_OF_REACH: Duration = Duration::from_secs(5);
+/// A process that has not run for this long was frozen.
+pub const FROZEN: Duration = Duration::from_secs(1);
 /// The most that `latest` waits for a group that shows life.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(20);
 

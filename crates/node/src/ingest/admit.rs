@@ -12,6 +12,7 @@ use ogv_core::{Result, Signed, Step, Token, as_driven_by, fail, limits};
 use ogv_net::Need;
 use ogv_view::Standing;
 use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::Instant;
 
 use crate::cluster::Peers;
 use crate::feed::{Entrant, Feeds, Wait};
@@ -70,6 +71,7 @@ pub struct Posted {
 /// One call's operations, and what they are judged by.
 struct Batch<'a> {
     live: &'a LiveView,
+    began: Instant,
     ops: BTreeMap<OpId, Arc<Signed>>,
     token: &'a Token,
     if_stale: IfStale,
@@ -138,6 +140,7 @@ impl Admission {
         let is_checked = saving.checked_ms_ago.is_some_and(|age| age <= FRESH_CHECK_MS);
         let batch = Batch {
             live,
+            began: Instant::now(),
             ops,
             token,
             if_stale: saving.if_stale,
@@ -380,7 +383,7 @@ impl Admission {
             earlier,
             is_imported: batch.if_stale == IfStale::Ignore,
         };
-        let position = self.packer.enter(entrant).await?;
+        let position = self.packer.enter(entrant, batch.began).await?;
         if is_part {
             batch.live.reach(&Cut::from_iter([position])).await.ok();
         }

@@ -37,7 +37,8 @@ type Queued = (Entrant, Origin);
 
 /// Who waits to hear where an operation is sealed.
 enum Origin {
-    Here(oneshot::Sender<Result<Position>>),
+    /// With when its checks began.
+    Here(oneshot::Sender<Result<Position>>, Instant),
     /// By the link that it came on, and its number at the other end.
     Handed(LinkId, u64),
 }
@@ -48,7 +49,7 @@ type Outcomes = BTreeMap<LinkId, Vec<(u64, Result<Position>)>>;
 impl Origin {
     fn tell(self, outcome: Result<Position>, outcomes: &mut Outcomes) {
         match self {
-            Origin::Here(waiting) => _ = waiting.send(outcome),
+            Origin::Here(waiting, _) => _ = waiting.send(outcome),
             Origin::Handed(link, number) => outcomes.entry(link).or_default().push((number, outcome)),
         }
     }
@@ -194,8 +195,16 @@ impl Packer {
         Ok(())
     }
 
+    /// What was checked before a freeze may be stale after it.
+    fn check_awake_since(&self, checked: Instant) -> Result<()> {
+        if self.feeds.has_frozen_since(checked) {
+            fail!(Unavailable, "this node has stood still since it checked the operation"; "send it again");
+        }
+        Ok(())
+    }
+
     /// Resolves when a majority of some group has the operation on disk: this node's, or else its hub's.
-    pub async fn enter(&self, entrant: Entrant) -> Result<Position> {
+    pub async fn enter(&self, entrant: Entrant, checked: Instant) -> Result<Position> {
         let stopped = || Error::new(Code::Unavailable, "this node is stopping; send it to another");
         let large = Some(entrant.bytes.len()).filter(|&bytes| bytes > INLINE_BYTES);
         let _room = match large {
@@ -205,6 +214,7 @@ impl Packer {
         if let Some(bytes) = large {
             pause_until(self.throttle.book(bytes, !entrant.is_chunk, self.farthest_seat())).await;
         }
+        self.check_awake_since(checked)?;
         match self.check_takes_writes().and_then(|()| self.store.may_seal()) {
             Err(error) if entrant.is_imported => return Err(error),
             Err(_) if self.feeds.has_writers() => {
@@ -215,7 +225,7 @@ impl Packer {
         }
         let (outcome, sealed) = oneshot::channel();
         let turn = self.queue.reserve().await.map_err(|_| stopped())?;
-        self.announce(entrant, |entrant| turn.send((entrant, Origin::Here(outcome))));
+        self.announce(entrant, |entrant| turn.send((entrant, Origin::Here(outcome, checked))));
         let position = sealed.await.map_err(|_| stopped())??;
         self.store.saved(position).await?;
         Ok(position)
@@ -275,7 +285,11 @@ impl Packer {
             let (mut good, mut outcomes) = (Vec::with_capacity(batch.len()), Outcomes::new());
             for (queued, is_signed) in batch.into_iter().zip(verdicts) {
                 let op = queued.0.op;
-                match (is_signed, writable.clone().and(self.check_sound(&queued.0.seen))) {
+                let is_awake = match queued.1 {
+                    Origin::Here(_, checked) => self.check_awake_since(checked),
+                    Origin::Handed(..) => Ok(()),
+                };
+                match (is_signed, writable.clone().and(self.check_sound(&queued.0.seen)).and(is_awake)) {
                     (false, _) => self.refuse(queued, bad_signature(op), &mut outcomes),
                     (true, Err(error)) => self.refuse(queued, error, &mut outcomes),
                     (true, Ok(())) => good.push(queued),

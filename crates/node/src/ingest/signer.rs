@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ogv_core::{Body, Cut, Format, Kind, OpId, Operation, Position, Result, SecretKey, Signed, error};
 use tokio::sync::Mutex;
-use tokio::time::{Duration, timeout};
+use tokio::time::{Duration, Instant, timeout};
 
 use crate::clock::Clock;
 use crate::feed::Entrant;
@@ -103,7 +103,7 @@ impl Signer {
             earlier,
             is_imported: false,
         };
-        let position = self.packer.enter(entrant).await?;
+        let position = self.packer.enter(entrant, Instant::now()).await?;
         live.reach(&Cut::from_iter([position])).await.map(drop)
     }
 }

@@ -219,6 +219,9 @@ impl Machine {
                 (link.suspect_at + lost).min(link.suspect_at.max(now + self.tuning.least_grace));
         }
         self.resumed = now;
+        if self.is_frozen(now) {
+            self.thawed = now;
+        }
     }
 
     pub(super) fn watch_links(&mut self) {

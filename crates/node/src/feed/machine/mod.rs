@@ -117,6 +117,8 @@ pub struct Machine {
     started: Instant,
     /// When this process last woke from a pause. What it did not hear before that says nothing of its peers.
     resumed: Instant,
+    /// The same for a pause so long that its checks of edits no longer hold.
+    thawed: Instant,
     now: Instant,
     wake_at: Instant,
     tick: Duration,
@@ -149,6 +151,7 @@ impl Machine {
             fed_at: now,
             started: now,
             resumed: now,
+            thawed: now,
             now,
             wake_at: now,
             tick: Duration::ZERO,

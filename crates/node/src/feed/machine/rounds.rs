@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::group::Group;
 use super::{Machine, Output};
 use crate::feed::message::{Round, Standing};
-use crate::feed::tuning::{BRIEFLY, LONGEST_WAIT, OUT_OF_REACH};
+use crate::feed::tuning::{BRIEFLY, FROZEN, LONGEST_WAIT, OUT_OF_REACH};
 
 /// When to stop waiting for a group.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -63,6 +63,15 @@ impl Machine {
     /// The time as of which all that was acknowledged is known, in every group.
     pub fn as_of(&self) -> Option<Instant> {
         self.listed_groups().iter().map(|group| group.as_of).min().flatten()
+    }
+
+    /// Whether its next step is long overdue.
+    pub(super) fn is_frozen(&self, now: Instant) -> bool {
+        now.saturating_duration_since(self.wake_at) >= FROZEN
+    }
+
+    pub fn has_frozen_since(&self, moment: Instant) -> bool {
+        self.thawed > moment || self.is_frozen(Instant::now())
     }
 
     pub fn unheard_for(&self, time: Duration) -> Vec<usize> {

@@ -18,7 +18,7 @@ Area: Checks
 One false alarm is gone: an author's merge by hand pasted back a line that a side in the tree had lost since.
 
 **What it found.** On 0.2.0, in five runs of 45 s: split changes in both `regional` runs, a pending change that appeared at an exact cut, and a line lost between an undo's steps.
-On the newer code, three bugs: a kept change that takes half of the held one under it; [an exact list that changed once a held change was decided](exact-list-of-a-decided-change-stays.md), in most runs; and a decision that was made again after an undo's second step, and dropped lines that it had shown as standing.
+On the newer code, three bugs: [a kept change that took half of the held one under it](kept-change-takes-no-half-of-the-one-under-it.md); [an exact list that changed once a held change was decided](exact-list-of-a-decided-change-stays.md), in most runs; and a decision that was made again after an undo's second step, and dropped lines that it had shown as standing.
 No run showed a stalled edit displacing another, on either build.
 
 **Tests.** `checks/history/tests/test_doctored.py` has lies for the lists, the exceptions, the stalled edit and the late decision, and a record that must be called `idle`.

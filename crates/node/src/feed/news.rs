@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 use ogv_core::api::Health;
-use ogv_core::{Cut, Position, Result, fail};
+use ogv_core::{Cut, Placement, Position, Result, fail};
 use tokio::time::Instant;
 
 use crate::cluster::PeerCall;
@@ -53,12 +53,21 @@ impl Feeds {
         Ok(self.peers.ask_a_group::<Cut>(&PeerCall::Reached).await?.iter().flat_map(Cut::iter).collect())
     }
 
-    /// All that this node's store holds or its view has applied.
+    /// All that this node's store holds or its view has applied. With `regional` placement, the store's copies of other
+    /// regions' packs do not count: in a cut, one may rest on a third region's pack that never came.
     pub fn reached(&self) -> Result<Cut> {
         if self.store.health() == Health::Starting {
             fail!(Unavailable, "this node has not caught up with its replica group");
         }
-        let mut cut = self.store.frontier();
+        let topology = self.peers.topology();
+        let layout = topology.layout();
+        let is_copy = |last: &Position| {
+            layout.placement == Placement::Regional
+                && layout
+                    .group_of(last.stream)
+                    .is_some_and(|it| !topology.is_near(layout.groups[it].seats[0]))
+        };
+        let mut cut: Cut = self.store.frontier().iter().filter(|last| !is_copy(last)).collect();
         self.views.newest().inspect(|live| cut.join(&live.view.cut()));
         Ok(cut)
     }

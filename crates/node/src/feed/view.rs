@@ -143,31 +143,17 @@ impl Feeds {
         loop {
             let (before, began) = (live.view.cut(), Instant::now());
             if self.store.health() != Health::Starting {
-                let is_complete = self.latest(Wait::Briefly).await.is_complete;
-                let mut known = self.known();
+                let (latest, known) = (self.latest(Wait::Briefly).await, self.known());
                 // A view that is ahead of every store has packs that are lost.
-                let mut is_known = if is_complete {
+                let is_known = if latest.is_complete {
                     known.covers(&opened_at)
                 } else {
                     self.machine.lock().has_heard_every_group()
                 };
-                // A region that is cut off goes on from what its other views have.
                 let is_regional = self.machine.lock().routes().is_regional;
-                if !is_known
-                    && !is_complete
-                    && is_regional
-                    && started.elapsed() > 2 * OVERDUE
-                    && let Ok(reached) = self.ask_seats().await
-                {
-                    known.join(&self.losses.without_void(reached));
-                    feed.take(
-                        Batch { skipped: known.iter().collect(), ..Batch::default() },
-                        false,
-                        &self.losses,
-                    );
-                    is_known = true;
-                }
-                let is_level = is_known && live.reach(&known).await.is_ok();
+                let may_be_cut_off = is_regional && !latest.is_complete && started.elapsed() > 2 * OVERDUE;
+                let is_level = is_known && live.reach(&known).await.is_ok()
+                    || may_be_cut_off && self.is_level_with_region(&feed, latest.cut, &known).await;
                 let is_stuck = began.elapsed() >= OVERDUE
                     && before == live.view.cut()
                     && !self.losses.missing().is_empty();
@@ -178,6 +164,18 @@ impl Feeds {
             }
             sleep(RETRY).await;
         }
+    }
+
+    /// A region that is cut off goes on from what its seats have, and the groups that it has `heard`. Other `known` packs
+    /// may rest on some that never came, so they are waited for only while the view gets on with them.
+    async fn is_level_with_region(&self, feed: &ViewFeed, mut heard: Cut, known: &Cut) -> bool {
+        let Ok(reached) = self.ask_seats().await else { return false };
+        heard.join(&reached);
+        let (needed, live) = (self.losses.without_void(heard), &feed.live);
+        let skipped = needed.iter().chain(known.iter()).collect();
+        feed.take(Batch { skipped, ..Batch::default() }, false, &self.losses);
+        let Ok(before) = live.reach(&needed).await else { return false };
+        live.reach(known).await.is_ok() || before.covers(&live.view.cut().meet(known))
     }
 
     async fn fetch(&self, request: &FeedRequest, lacking: &Cut, is_much: bool) -> Result<Vec<Parcel>> {

@@ -38,7 +38,10 @@ impl Answerer {
             let reply = match (self.answer)(Request { token: token.clone(), exact: chain.exact, call }).await
             {
                 Err(error) if replies.is_empty() => return Err(error),
-                answer => answer.map(|response| {
+                answer => answer.map(|mut response| {
+                    if is_repeat {
+                        response.reply.note_other_copy();
+                    }
                     token = response.token;
                     response.reply
                 }),

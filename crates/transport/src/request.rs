@@ -235,7 +235,7 @@ impl Client {
             sent = Instant::now();
             let attempt = Attempt { is_repeat: retry.copies.begin(), ..attempt };
             let outcome = line.call(&rpc, &self.session.bearer, attempt, chain, member.spacing()).await;
-            retry.copies.end(outcome, plan.bytes_saved.is_some())
+            retry.copies.end(outcome, plan.bytes_saved.is_some(), attempt.is_repeat)
         };
         let outcome = outcome.await.and_then(unless_all_must_retry);
         let health = if plan.bytes_saved.is_some() { &peer.writes } else { &peer.reads };

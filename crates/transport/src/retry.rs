@@ -36,7 +36,15 @@ impl Copies {
 
     /// One node's word that it saved nothing is passed on only if no other may have. A key that has expired or been
     /// revoked was still in force for an earlier copy.
-    pub(crate) fn end(&self, outcome: Result<Answers>, saves: bool) -> Result<Answers> {
+    ///
+    /// Of a repeat, only a `Publish` can be stale. Every further copy would be too, so that answer is passed on, with a doubt.
+    pub(crate) fn end(&self, mut outcome: Result<Answers>, saves: bool, is_repeat: bool) -> Result<Answers> {
+        if is_repeat {
+            outcome
+                .iter_mut()
+                .flat_map(|it| it.replies.iter_mut().flatten())
+                .for_each(Reply::note_other_copy);
+        }
         let is_stale = |saved: &Result<Saved>| matches!(saved, Ok(Saved::Stale(_)));
         let lacks_right = |error: &Error| matches!(error.code, Code::Forbidden | Code::RevokedKey);
         let is_refused = match outcome.as_ref().map(|answers| answers.replies.first()) {
@@ -44,7 +52,9 @@ impl Copies {
                 self.0.fetch_sub(1, Relaxed);
                 false
             }
-            Ok(Some(Ok(Reply::Save(all)))) if all.iter().any(is_stale) && self.0.load(Relaxed) > 1 => {
+            Ok(Some(Ok(Reply::Save(all))))
+                if !is_repeat && all.iter().any(is_stale) && self.0.load(Relaxed) > 1 =>
+            {
                 fail!(NotConfirmed, "one node found the write stale, and another has not answered")
             }
             Ok(Some(Ok(Reply::Save(all)))) => {

@@ -278,6 +278,16 @@ impl Reply {
             _ => true,
         }
     }
+
+    /// Allows for another copy of the call, which may save what this one found [`Saved::Stale`].
+    pub fn note_other_copy(&mut self) {
+        let Reply::Save(outcomes) = self else { return };
+        for outcome in outcomes {
+            if let Ok(Saved::Stale(files)) = outcome {
+                files.clear();
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

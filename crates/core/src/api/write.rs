@@ -67,6 +67,7 @@ pub enum IfStale {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Saved {
     Acked(Ack),
-    /// It is not saved, because these files have changed where it does.
+    /// It is not saved, because these files have changed where it does. A `Publish` that is refused with no file may be
+    /// saved by another copy, or its claim may have ended. So its sender must see how the claim ends, and not withdraw it.
     Stale(Vec<FileId>),
 }

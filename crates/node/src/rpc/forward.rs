@@ -40,8 +40,9 @@ impl Service {
             self.peers.call_any(&route, delay, &PeerCall::Answer { key, request, hops }).await;
         match &mut answer {
             Ok(Response { reply: Reply::Welcome(welcome), .. }) => welcome.node = self.peers.me,
+            Ok(Response { reply, .. }) => reply.note_other_copy(),
             Err(error) if error.code == Code::Unavailable => *error = own,
-            _ => {}
+            Err(_) => {}
         }
         answer
     }

@@ -380,8 +380,10 @@ impl Driver<'_> {
                 && !self.is_lost(&obstacles);
             if !is_voided && older.is_empty() && obstacles.is_empty() {
                 let may_relist = self.rights == Rights::All && self.attempts.is_some() && !self.withdraws;
-                if !(self.lease.has_lapsed() && may_relist && may_go_on && !self.has_relisted) {
-                    return self.publish(then).await;
+                if !(self.lease.has_lapsed() && may_relist && may_go_on && !self.has_relisted)
+                    && let Some(end) = self.publish(then.clone()).await?
+                {
+                    return Ok(end);
                 }
                 // A `Void` may be on its way, and cannot touch a new claim of the same edits.
                 self.has_relisted = true;
@@ -525,19 +527,17 @@ impl Driver<'_> {
         self.look(replies).await
     }
 
-    /// The node tests a condition once more, and saves nothing if that has failed by now.
-    async fn publish(&mut self, then: Option<Call>) -> Result<End> {
-        self.rights = Rights::Publish;
+    /// The node tests a condition once more, and saves nothing if that has failed by now. The claim is then withdrawn,
+    /// unless some other `Publish` may be on its way. In that case it has no end yet.
+    async fn publish(&mut self, then: Option<Call>) -> Result<Option<End>> {
+        let is_first = std::mem::replace(&mut self.rights, Rights::Publish) == Rights::All;
         match self.take_step(Step::Publish, &[], then).await? {
-            Ok(reply) => Ok(End { step: Step::Publish, obstacles: Vec::new(), reply }),
-            Err(changed) => {
-                self.end(
-                    Step::Withdraw,
-                    changed.into_iter().map(|file| (file, Hindrance::Changed)).collect(),
-                    None,
-                )
-                .await
+            Ok(reply) => Ok(Some(End { step: Step::Publish, obstacles: Vec::new(), reply })),
+            Err(changed) if is_first && !changed.is_empty() => {
+                let obstacles = changed.into_iter().map(|file| (file, Hindrance::Changed)).collect();
+                self.end(Step::Withdraw, obstacles, None).await.map(Some)
             }
+            Err(_) => Ok(None),
         }
     }
 

@@ -8,14 +8,14 @@ use super::reader::Reader;
 use super::{FileState, Reading};
 use crate::Set;
 use crate::track::Lookup;
-use crate::track::record::{CREATE, Line, Ref};
+use crate::track::record::{CREATE, Class, Line, Ref};
 
 /// An applied decision, as far as it is in one file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settlement {
     /// The first of its edits that settles another.
     pub by: Source,
-    /// The edits that it settles, less those that only repeat an applied one. Never empty.
+    /// The edits that it settles, less those that are quiet copies of an applied one. Never empty.
     pub settled: Vec<Source>,
     /// The edits whose lines it took out of the tree, one for each operation.
     pub removed: Vec<Source>,
@@ -101,7 +101,8 @@ impl Reading<'_> {
 }
 
 impl Reader<'_> {
-    /// Any edit may drop such a copy in passing, and decides nothing by that.
+    /// Any edit may drop such a copy in passing, and decides nothing by that. Only a decision can be one, or an edit of
+    /// format 1 with a twin of that format. Any other equal edit waits in a conflict.
     fn repeats_another(&mut self, edit: Ref) -> Result<bool> {
         let (record, mut spenders) = (self.record(edit)?, Vec::new());
         self.spenders(record.shape.spends.first().copied(), &mut spenders)?;
@@ -109,7 +110,9 @@ impl Reader<'_> {
             Some(&other) if edit != CREATE => {
                 let other = self.record(other)?;
                 let is_its_decision = other.shape.settles.contains(&edit);
-                Ok(!is_its_decision && self.make_the_same_change(&other, &record)?)
+                let is_quiet = !record.shape.settles.is_empty()
+                    || [&record, &other].iter().all(|it| it.header.class == Class::Old);
+                Ok(is_quiet && !is_its_decision && self.make_the_same_change(&other, &record)?)
             }
             _ => Ok(false),
         }

@@ -16,7 +16,7 @@ mod track;
 mod verdict;
 
 pub use archive::{Archive, MemoryArchive};
-pub use file::{Clash, FileState, ImageState, Obstacle, Settlement, Trial};
+pub use file::{Clash, FileState, Hindering, ImageState, Obstacle, Settlement, Trial};
 pub use image::{Frame, Image, Picture, Unpacked};
 pub use paths::{PathClaim, PathClaim as Claim, Paths, best};
 pub use repository::Repository;

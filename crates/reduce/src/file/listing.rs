@@ -1,15 +1,16 @@
 //! What a list of open conflicts asks of a file, at a cost that follows the answer.
 
-use alloc::{vec, vec::Vec};
+use alloc::{sync::Arc, vec, vec::Vec};
 use core::ops::ControlFlow;
 
-use ogv_core::{ConflictId, EditId, FileView, Result, Source, Wanted, WantedConflicts};
+use ogv_core::{ConflictId, EditId, FileView, RepoPath, Result, Source, Wanted, WantedConflicts};
 
-use super::FileState;
 use super::reader::{Reader, Sources};
+use super::{FileState, Reading};
 use crate::track::Lookup;
-use crate::track::ledger::Status;
-use crate::{Archive, Track};
+use crate::track::ledger::{Place, Status};
+use crate::track::record::Record;
+use crate::{Archive, Set, Track};
 
 /// The conflict of a file that lies between its tracks, or between it and another file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,7 +21,38 @@ pub struct Clash {
     pub holder: Source,
 }
 
+/// What is in the way of a conflict's waiting edits, although they spend no slot twice.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Hindering {
+    /// The delete of the file that they edit, or the edits that a held delete has not seen.
+    pub edits: Vec<Source>,
+    /// The path that a held change would give the file, which others may have.
+    pub path: Option<RepoPath>,
+}
+
 impl FileState<'_> {
+    pub fn hindering(&self, id: ConflictId) -> Result<Hindering> {
+        let mut found = Hindering::default();
+        let Some(mut reading) = self.reading()? else { return Ok(found) };
+        match reading.held_name(id)?.as_ref().and_then(|record| record.shape.name.as_deref()) {
+            Some(name) if name.deletes => {
+                for maker in Set::from_iter(self.content.runs.iter().map(|run| run.maker)) {
+                    let source = reading.content.header(maker)?.source.clone();
+                    found.edits.extend((!name.has_seen(source.edit)).then_some(source));
+                }
+                found.edits.sort_by_key(|source| source.edit);
+            }
+            Some(name) => found.path = Some(name.entry.path.clone()),
+            None => {
+                let is_deleted = reading.naming.shape.name.as_deref().is_some_and(|name| name.deletes);
+                if is_deleted && self.content.ledger.conflicts.contains_key(&id) {
+                    found.edits.push(reading.naming.header.source.clone());
+                }
+            }
+        }
+        Ok(found)
+    }
+
     pub fn clash(&self) -> Result<Option<Clash>> {
         let Some(mut reading) = self.reading()? else { return Ok(None) };
         let Some(found) = reading.clash.clone() else { return Ok(None) };
@@ -59,6 +91,24 @@ impl FileState<'_> {
             Ok(ControlFlow::Break(()))
         })?;
         Ok((!view.conflicts.is_empty()).then_some(FileView { sources: sources.list, ..view }))
+    }
+}
+
+impl Reading<'_> {
+    /// The last edit by which a held change, or what waits with it, moves, makes or deletes the file.
+    fn held_name(&mut self, id: ConflictId) -> Result<Option<Arc<Record>>> {
+        let open =
+            self.names.track.ledger.conflicts.get(&id).filter(|it| matches!(it.place, Place::Change(_)));
+        let (mut names, mut replaced) = (Vec::new(), Set::default());
+        for &edit in open.into_iter().flat_map(|open| open.waiting.values()) {
+            let record = self.names.record(edit)?;
+            replaced.extend(record.shape.settles.iter().copied());
+            if record.shape.name.is_some() {
+                replaced.extend(record.shape.spends.iter().map(|slot| slot.edit));
+                names.push((edit, record));
+            }
+        }
+        Ok(names.into_iter().find(|(edit, _)| !replaced.contains(edit)).map(|(_, record)| record))
     }
 }
 

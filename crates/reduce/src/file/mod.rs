@@ -25,7 +25,7 @@ use crate::{Archive, PathClaim, Set, Track};
 pub use claims::{Obstacle, Trial};
 use conflicts::Found;
 pub use imaged::ImageState;
-pub use listing::Clash;
+pub use listing::{Clash, Hindering};
 use reader::{Reader, Sources};
 pub use settling::Settlement;
 

@@ -9,6 +9,7 @@ use ogv_core::{
     ConflictId, ConflictKind, FileId, OpId, RepoPath, Result, Shard, ShardSet, Source, TrackKind, Wanted,
     WantedConflicts, codec, limits,
 };
+use ogv_reduce::Hindering;
 use serde::{Deserialize, Serialize};
 
 use super::Conflicts;
@@ -50,51 +51,90 @@ pub enum Pending {
 /// The files of one conflict, each as it was at the cut if that has been worked out.
 type FilesOf<'a> = BTreeMap<FileId, (FileIx, Option<Rc<Seen<'a>>>)>;
 
-/// Whether a conflict that is open on a file's tracks passes a filter, but for its scope and ids.
-fn passes(seen: &Seen, id: ConflictId, filter: &ConflictFilter) -> Result<bool> {
-    let mut is_theirs = filter.author.is_none();
-    for (track, archive) in TrackKind::BOTH.map(|kind| seen.track(kind)) {
-        let Some(outline) = track.outline(id, archive)? else { continue };
-        if outline.kind == ConflictKind::PendingChange
-            && outline.change.is_some_and(|age| age.stamp >= filter.pending_before)
-        {
-            return Ok(false);
-        }
-        let is_by = |edit: &Source| Some(edit.author) == filter.author;
-        is_theirs = is_theirs || outline.holder.as_ref().is_some_and(is_by);
-        let mut waiting = track.waiting_in(id, archive);
-        while !is_theirs && let Some(edit) = waiting.next().transpose()? {
-            is_theirs = is_by(&edit)
-                || outline.kind != ConflictKind::PendingChange
-                    && track.rivals_of(edit.edit, archive)?.iter().any(is_by);
-        }
-    }
-    Ok(is_theirs)
-}
-
-/// Up to `most` of each track's conflicts from `first` on that pass a filter, and the clash if that does.
-fn passing(
-    seen: &Seen,
-    filter: &ConflictFilter,
-    first: ConflictId,
-    most: usize,
-) -> Result<BTreeSet<ConflictId>> {
-    let (is_in_range, mut ids) =
-        (|id: &ConflictId| filter.ids.as_ref().is_none_or(|ids| id <= ids.end()), BTreeSet::new());
-    for kind in TrackKind::BOTH {
-        let all = seen.track(kind).0.conflict_ids_from(first).take_while(is_in_range);
-        let passed =
-            all.filter_map(|id| passes(seen, id, filter).map(|passes| passes.then_some(id)).transpose());
-        ids.extend(passed.take(most).collect::<Result<Vec<_>>>()?);
-    }
-    if let Some(clash) = seen.state().clash()?.filter(|clash| clash.id >= first && is_in_range(&clash.id)) {
-        let names = |author| clash.waiting.iter().chain([&clash.holder]).any(|edit| edit.author == author);
-        ids.extend(filter.author.is_none_or(names).then_some(clash.id));
-    }
-    Ok(ids)
-}
-
 impl Conflicts {
+    /// Whether a conflict that is open on a file's tracks passes a filter, but for its scope and ids.
+    fn passes(
+        &self,
+        seen: &Seen,
+        id: ConflictId,
+        filter: &ConflictFilter,
+        snapshot: &Snapshot,
+    ) -> Result<bool> {
+        let mut is_theirs = filter.author.is_none();
+        for (track, archive) in TrackKind::BOTH.map(|kind| seen.track(kind)) {
+            let Some(outline) = track.outline(id, archive)? else { continue };
+            if outline.kind == ConflictKind::PendingChange
+                && outline.change.is_some_and(|age| age.stamp >= filter.pending_before)
+            {
+                return Ok(false);
+            }
+            let is_by = |edit: &Source| Some(edit.author) == filter.author;
+            is_theirs = is_theirs || outline.holder.as_ref().is_some_and(is_by);
+            let mut waiting = track.waiting_in(id, archive);
+            while !is_theirs && let Some(edit) = waiting.next().transpose()? {
+                is_theirs = is_by(&edit)
+                    || outline.kind != ConflictKind::PendingChange
+                        && track.rivals_of(edit.edit, archive)?.iter().any(is_by);
+            }
+        }
+        match filter.author {
+            Some(author) if !is_theirs => self.is_hindered_by(author, seen, id, snapshot),
+            _ => Ok(is_theirs),
+        }
+    }
+
+    /// Whether the author has an edit that is in a conflict's way from the file's other track, or from another file.
+    fn is_hindered_by(&self, author: OpId, seen: &Seen, id: ConflictId, snapshot: &Snapshot) -> Result<bool> {
+        let (Hindering { edits, path }, namespace) = (seen.state().hindering(id)?, &self.namespace);
+        let Some(path) = path else { return Ok(edits.iter().any(|edit| edit.author == author)) };
+        let mut holders = Vec::new();
+        for path in path.directories().chain([path.clone()]) {
+            holders.extend(namespace.at_path(&path, snapshot)?.map(|(ix, _)| ix));
+        }
+        if holders.is_empty() && namespace.paths.is_directory(&path)? {
+            holders.extend(namespace.paths.within(&path, usize::MAX)?.into_iter().flatten());
+        }
+        for ix in holders {
+            let named = namespace.named(ix, snapshot)?;
+            let clashes = |other: &RepoPath| other.is_within(&path) || path.is_within(other);
+            if named.claim.as_ref().is_some_and(|it| it.source.author == author && clashes(&it.entry.path))
+            && namespace.rival(ix, snapshot)?.is_none()
+            // The change may take that file away itself.
+            && namespace.track(ix, snapshot)?.track.conflict_ids_from(id).next() != Some(id)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Up to `most` of each track's conflicts from `first` on that pass a filter, and the clash if that does.
+    fn passing(
+        &self,
+        seen: &Seen,
+        filter: &ConflictFilter,
+        first: ConflictId,
+        most: usize,
+        snapshot: &Snapshot,
+    ) -> Result<BTreeSet<ConflictId>> {
+        let (is_in_range, mut ids) =
+            (|id: &ConflictId| filter.ids.as_ref().is_none_or(|ids| id <= ids.end()), BTreeSet::new());
+        for kind in TrackKind::BOTH {
+            let all = seen.track(kind).0.conflict_ids_from(first).take_while(is_in_range);
+            let passed = all.filter_map(|id| {
+                self.passes(seen, id, filter, snapshot).map(|passes| passes.then_some(id)).transpose()
+            });
+            ids.extend(passed.take(most).collect::<Result<Vec<_>>>()?);
+        }
+        if let Some(clash) = seen.state().clash()?.filter(|clash| clash.id >= first && is_in_range(&clash.id))
+        {
+            let names =
+                |author| clash.waiting.iter().chain([&clash.holder]).any(|edit| edit.author == author);
+            ids.extend(filter.author.is_none_or(names).then_some(clash.id));
+        }
+        Ok(ids)
+    }
+
     pub fn list(
         &self,
         listing: &Listing,
@@ -124,10 +164,15 @@ impl Conflicts {
         let first = after.max(filter.ids.as_ref().map(|ids| *ids.start())).unwrap_or_default();
         let most = limit + 2;
         // The index has only one of the edits that are in a conflict's way, so the author's files are looked at.
+        // So are those with a held name, whose path the author may have given to another.
         let mut edited = Vec::new();
         if let Some(author) = filter.author {
             let open = self.index.lock().open_files();
-            edited = self.history.among(&BTreeSet::from_iter(open), Work::Edited, author)?;
+            let open = BTreeSet::from_iter(open);
+            edited = self.history.among(&open, Work::Edited, author)?;
+            for ix in open.into_iter().filter(|&ix| self.namespace.paths.may_clash(ix)) {
+                edited.extend(self.namespace.named(ix, snapshot)?.has_open_conflicts.then_some(ix));
+            }
         }
         let (table, index) = (self.files.read(), self.index.lock());
         let is_asked = |ix: FileIx| shards.contains(Shard::of_file(table.get(ix).id));
@@ -170,7 +215,7 @@ impl Conflicts {
                 else {
                     continue;
                 };
-                for id in passing(&seen, filter, first, most)? {
+                for id in self.passing(&seen, filter, first, most, snapshot)? {
                     found.entry(id).or_default().insert(self.files.get(ix).id, (ix, Some(seen.clone())));
                 }
             }
@@ -191,8 +236,8 @@ impl Conflicts {
                 if seen.state().content.conflict_ids().nth(1).is_some() {
                     crowded.insert(ix, seen.clone());
                 }
-                let passes = passing(&seen, &ConflictFilter { ids: Some(id..=id), ..filter.clone() }, id, 1)?
-                    .contains(&id);
+                let only = ConflictFilter { ids: Some(id..=id), ..filter.clone() };
+                let passes = self.passing(&seen, &only, id, 1, snapshot)?.contains(&id);
                 let outline = if passes { seen.state().outline(id, LISTED_CONTENDERS)? } else { None };
                 match outline.filter(|view| view.last_entry.path.is_within(&filter.scope)) {
                     Some(view) => conflict.files.push(view),

@@ -328,9 +328,9 @@ impl FileChange {
     /// The file as its author read it, and what is to be done to it.
     async fn read(self, client: &Client) -> Result<(Arc<ogv_core::FileView>, Vec<Step>)> {
         let target = target(self.path.as_deref(), self.file.as_deref())?;
-        // Splices need only their own lines, and the one before in case that lacks its newline.
+        // Splices need only their own lines, and two before: one may lack its newline, and the other shows which kind.
         let spliced =
-            self.splices.iter().flatten().map(|each| each.start.saturating_sub(1)..each.end.max(each.start));
+            self.splices.iter().flatten().map(|each| each.start.saturating_sub(2)..each.end.max(each.start));
         let lines = spliced.reduce(|all, next| all.start.min(next.start)..all.end.max(next.end));
         let view = client.at(self.at.parse()?).read(target, Wanted { lines, ..Wanted::default() }).await?;
         let splice = |each: Splice| Ok(Step::Splice(each.start..each.end, each.text.into_bytes()?));

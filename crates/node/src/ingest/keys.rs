@@ -1,4 +1,4 @@
-//! Finds the grant of a key, also of one that was granted a moment ago in another region.
+//! Finds the grant of a key, also of one that was granted or renewed a moment ago in another region.
 
 use std::sync::Arc;
 
@@ -41,6 +41,11 @@ impl Keys {
                 Box::pin(self.learn(live, || live.view.catalog().caller(key).is_ok())).await?;
                 caller()
             }
+            // It may have been renewed where this node has not heard of it.
+            Err(error) if error.code == Code::Forbidden => {
+                Box::pin(self.learn(live, || caller().is_ok())).await?;
+                caller()
+            }
             found => found,
         }
     }
@@ -77,7 +82,7 @@ impl Keys {
         if !asked.is_some_and(|(_, heard_all)| heard_all) && !is_known() {
             fail!(
                 Unavailable,
-                "this node knows no grant of the key, and cannot reach every replica group to be sure"; "try again"
+                "this node knows no grant of the key that is in force, and cannot reach every replica group to be sure"; "try again"
             );
         }
         Ok(())

@@ -60,7 +60,7 @@ impl Conflicts {
         filter: &ConflictFilter,
         snapshot: &Snapshot,
     ) -> Result<bool> {
-        let mut is_theirs = filter.author.is_none();
+        let (mut is_theirs, mut is_pending) = (filter.author.is_none(), false);
         for (track, archive) in TrackKind::BOTH.map(|kind| seen.track(kind)) {
             let Some(outline) = track.outline(id, archive)? else { continue };
             if outline.kind == ConflictKind::PendingChange
@@ -68,6 +68,7 @@ impl Conflicts {
             {
                 return Ok(false);
             }
+            is_pending |= outline.kind == ConflictKind::PendingChange;
             let is_by = |edit: &Source| Some(edit.author) == filter.author;
             is_theirs = is_theirs || outline.holder.as_ref().is_some_and(is_by);
             let mut waiting = track.waiting_in(id, archive);
@@ -78,7 +79,7 @@ impl Conflicts {
             }
         }
         match filter.author {
-            Some(author) if !is_theirs => self.is_hindered_by(author, seen, id, snapshot),
+            Some(author) if !is_theirs && !is_pending => self.is_hindered_by(author, seen, id, snapshot),
             _ => Ok(is_theirs),
         }
     }

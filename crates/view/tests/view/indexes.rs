@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ogv_core::api::{By, ConflictFilter, LogCursor, LogFilter, Subject};
+use ogv_core::api::{By, ConflictFilter, LogCursor, LogFilter, Subject, Target};
 use ogv_core::*;
 use ogv_disk::{DiskFaults, MemoryDisk};
+use ogv_edit::Case;
 use ogv_reduce::{ClaimState, Repository};
 use ogv_view::{Effort, From, View};
 use rand::prelude::*;
@@ -59,6 +60,26 @@ fn open_in(model: &Repository) -> Vec<(Conflict, FileView)> {
         .collect()
 }
 
+/// The authors whom a client's report adds to a conflict in one of its files, besides its contenders.
+fn implied(
+    model: &Repository,
+    operations: &BTreeMap<OpId, Signed>,
+    id: ConflictId,
+    view: &FileView,
+    with_any_holder: bool,
+) -> Vec<OpId> {
+    let wanted = Wanted { conflicts: WantedConflicts::All, ..Wanted::default() };
+    let tree = model.list(&RepoPath::default()).into_iter();
+    let mut others = Vec::from_iter(tree.map(|(file, _)| model.read(&Target::File(file), &wanted).unwrap()));
+    // A report passes over the holder of a path if the change edits its lines, which a view of other shards cannot know.
+    for other in others.iter_mut().filter(|_| with_any_holder) {
+        other.conflicts.retain(|it| it.contenders.iter().any(|each| each.track == TrackKind::Name));
+    }
+    others.sort_by_key(|other| other.conflict(id).is_none());
+    let case = Case { id, view, others: &others, operations, heirs: &BTreeMap::new(), covered: None };
+    case.implied(view).into_iter().map(|it| it.source().author).collect()
+}
+
 fn listed(
     view: &View,
     filter: &ConflictFilter,
@@ -87,7 +108,9 @@ fn listed(
 #[tokio::test]
 async fn a_list_of_conflicts_is_the_models_by_any_filter_at_any_cut() {
     at_cuts(8, |views, world, (token, cut), random| {
-        let open = open_in(&world.repository(cut));
+        let model = world.repository(cut);
+        let (open, operations) =
+            (open_in(&model), world.operations(cut).map(|(_, it)| (it.id, it.clone())).collect());
         let filter = ConflictFilter {
             scope: RepoPath::from(*["", "", "a", "a/b", "f"].choose(random).unwrap()),
             author: AUTHORS.choose(random).copied().filter(|_| random.gen_bool(0.4)),
@@ -98,13 +121,14 @@ async fn a_list_of_conflicts_is_the_models_by_any_filter_at_any_cut() {
         // Those whom a claim would meet are not sought out while it is pending.
         let passing = |with_any_rival: bool| {
             let passes = |(conflict, view): &&(Conflict, FileView)| {
+                let with_rivals = with_any_rival || conflict.kind != ConflictKind::PendingChange;
+                let implied = implied(&model, &operations, conflict.id, view, with_any_rival);
                 let mut authors = conflict
                     .contenders
                     .iter()
-                    .filter(|it| {
-                        with_any_rival || !it.in_tree || conflict.kind != ConflictKind::PendingChange
-                    })
-                    .map(|it| view.source(it.source).author);
+                    .filter(|it| with_rivals || !it.in_tree)
+                    .map(|it| view.source(it.source).author)
+                    .chain(implied.into_iter().filter(|_| with_rivals));
                 let is_young =
                     conflict.change.as_ref().is_some_and(|it| it.age.stamp >= filter.pending_before);
                 view.last_entry.path.is_within(&filter.scope)

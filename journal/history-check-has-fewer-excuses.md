@@ -19,10 +19,12 @@ One false alarm is gone: an author's merge by hand pasted back a line that a sid
 
 **What it found.** On 0.2.0, in five runs of 45 s: split changes in both `regional` runs, a pending change that appeared at an exact cut, and a line lost between an undo's steps.
 On the newer code, three bugs: [a kept change that took half of the held one under it](kept-change-takes-no-half-of-the-one-under-it.md); [an exact list that changed once a held change was decided](exact-list-of-a-decided-change-stays.md), in most runs; and a decision that was made again after an undo's second step, and dropped lines that it had shown as standing.
+In one of about 70 runs, a kept change was left in part after the undo of that decision had been held and merged, with the rest in a conflict. `decisions_split_no_change` reports that, and it is not fixed.
 No run showed a stalled edit displacing another, on either build.
 
 **Tests.** `checks/history/tests/test_doctored.py` has lies for the lists, the exceptions, the stalled edit and the late decision, and a record that must be called `idle`.
 
-**A wrong guess.** The first try followed all of an operation's parents from a voided claim. Those include its author's previous operation, so one void excused up to 862 changes.
+**Wrong guesses.** The first try followed all of an operation's parents from a voided claim. Those include its author's previous operation, so one void excused up to 862 changes.
+And an agent that kept a held change at first noted only the lines that the contender it named would replace, so a sound run was called a loss.
 
 **Cost.** None to the product.

@@ -157,7 +157,8 @@ class Agent:
         """Keeps or drops a held change that was met in one of its files, and may have others."""
         at = file["token"]
         conflict = self.ask("conflict", {"id": identity, "at": at})
-        kept = self.rng.choice([None, *(it for it in conflict["contenders"] if not it["in_tree"])])
+        held = [it for it in conflict["contenders"] if not it["in_tree"]]
+        kept = self.rng.choice([None, *held])
         choice = {"keep": kept["edit"]} if kept else {"drop": True}
         ids = self.project.ids | ({file["place"]["path"]: file["file"]} if file["place"] else {})
         paths = {side["path"] for contender in conflict["contenders"] for side in contender["sides"]}
@@ -165,10 +166,12 @@ class Agent:
             each: {"base": at, "adds": [], "removes": [], "decides": next(iter(choice))}
             for each in {file["file"], *(ids[path] for path in paths)}
         }
-        for side in replaced_by_keeping(conflict, kept) if kept else ():
-            effects[ids[side["path"]]]["removes"] += side["now"].splitlines(keepends=True)
-        if kept and kept["proposes"] == "name":
-            effects[file["file"]]["removes"].append(claim(file["place"]["path"]))
+        # The edits that are built on a change are kept with it, whichever of them is named.
+        for each in held if kept else ():
+            for side in replaced_by_keeping(conflict, each):
+                effects[ids[side["path"]]]["removes"] += side["now"].splitlines(keepends=True)
+            if each["proposes"] == "name":
+                effects[file["file"]]["removes"].append(claim(file["place"]["path"]))
         wish = {"change": [{"at": at, "decide": {"conflict": identity, **choice}}]}
         self._decide("held_change", wish, effects)
 

@@ -211,9 +211,19 @@ def missing(history: History, act: Json, scene: Json) -> set[str]:
     return {line for line in written(act) - in_tree(scene) if not account(history).may_be_gone(line, scene)}
 
 
+def was_kept_and_undone(history: History, act: Json, scene: Json) -> bool:
+    books = account(history)
+    decisions = (it for it in books.by_era[act["era"]] if "shown" in it)
+    on_it = (it for it in decisions if any(each["mark"] == act["mark"] for each in it["shown"]["contenders"]))
+    undos = (undo for decision in on_it for undo in books.undos[decision["mark"]])
+    return not act.get("applied") and any(undo["start"] < scene["end"] for undo in undos)
+
+
 def is_split_by_a_decision(history: History, act: Json, scene: Json) -> bool:
-    """Whether the rest of a change is in a file that was brought back to a taken path, or the change was voided late
-    and a decision on a later one has put all that is there of it in the tree."""
+    """Whether a decision on a held change has been undone, or the rest of it is in a file that was brought back to a
+    taken path, or it was voided late and a decision on a later one has put all that is there of it in the tree."""
+    if was_kept_and_undone(history, act, scene):
+        return True
     kinds = {mark: each["kind"] for mark, each in account(history).acts.items()}
     placed, pathless = set[str](), set[str]()
     for conflict in scene["conflicts"]:

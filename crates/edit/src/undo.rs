@@ -141,8 +141,9 @@ impl Draft {
         if !view.gaps.is_empty() {
             self.undo_applied(&undo)?;
         }
-        // What stands undone has opened its conflicts again already, unless this drops what that holds.
-        let drops = held_among(view, undone).next().is_some();
+        // What stands undone has opened its conflicts again already, unless this drops what that holds. The copy of a
+        // new file is another file.
+        let drops = view.gaps.is_empty() || held_among(view, undone).next().is_some();
         let (before, is_dropped) = (Voids::of_all(earlier, &BTreeSet::new()), |op: &OpId| {
             let mut undos = earlier.iter().filter(|it| it.targets.contains(op));
             drops && undos.any(|it| !it.ops.is_disjoint(&undo.targets))
@@ -232,7 +233,10 @@ impl Draft {
                 let removed = Vec::from_iter(rewrite.removed()?.into_iter().cloned());
                 let was_link = view.last_entry.mode == Mode::Symlink;
                 // With nobody else's work in it since, it is just what it was, even if no link could hold that.
-                let is_as_left = view.gaps.iter().all(|run| undo.is_undone(run.edit));
+                let op = |source| view.source(source).edit.op;
+                let is_as_left = view.gaps.iter().all(|run| op(run.edit) == op(view.named_by))
+                    && trace.names.iter().nth_back(1).is_some_and(|it| it.entry.mode == Mode::Symlink)
+                    && undo.targets.len() == 1;
                 let becomes_link = !rewrite.is_empty() || !was_link;
                 if entry.mode == Mode::Symlink && becomes_link && !is_as_left && !rewrite.leaves_a_target() {
                     entry.mode = Mode::File;

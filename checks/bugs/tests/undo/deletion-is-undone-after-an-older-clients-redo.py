@@ -1,5 +1,5 @@
 # Input: A deletes a line. B undoes that. C, with an older client, takes the undo back. B undoes A's edit again.
-# Happens: "nothing is left to undo", as C's change lists no target and so looks like a deletion of its own.
+# Wrong: "nothing is left to undo", as C's change lists no target and so looks like a deletion of its own.
 # Right: the line is back. CONTROL=1 gives C this build.
 from story import *
 

@@ -1,5 +1,5 @@
 # Input: Ann deletes a file. Bob's stale edit of line 2 is held. Cy keeps it, undoes that decision, and drops it. Then Dan's stale edit of line 5 is kept.
-# Happens: the restored file has Bob's line, which was undone and dropped, and lacks line 2. The undo listed nothing under `left`.
+# Wrong: the restored file has Bob's line, which was undone and dropped, and lacks line 2. The undo listed nothing under `left`.
 # Right: 1 2 3 4 dan 6, as when Bob's edit is dropped without having been kept first (CONTROL=1).
 from scene import *
 

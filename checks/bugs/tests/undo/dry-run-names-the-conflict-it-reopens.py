@@ -1,5 +1,5 @@
 """C drops B's held edit. That decision is undone, first with `--dry-run`.
-Happens: only the real undo lists a conflict. Right: both do."""
+Wrong: only the real undo lists a conflict. Right: both do."""
 
 from story import *
 

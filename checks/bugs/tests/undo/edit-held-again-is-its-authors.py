@@ -1,5 +1,5 @@
 # Input: Bob's edit is held. Cy drops it. Ada undoes that decision, which opens the conflict again.
-# Happens: the held contender is listed as Ada's. Bob's `conflicts(mine=True)` is empty, his own watch does not say that it is held, and `keep="bob"` is refused.
+# Wrong: the held contender is listed as Ada's. Bob's `conflicts(mine=True)` is empty, his own watch does not say that it is held, and `keep="bob"` is refused.
 # Right: "the author of a held edit is told", and a contender can be kept by its author's name, as before the drop. CONTROL=1 leaves out the drop and its undo.
 from desk import *
 

@@ -1,6 +1,6 @@
 """D removes `moved`, and a merge by hand puts it back 200 lines higher. The merge is undone. An undo of D is planned, the merge is
 done again by undoing its undo, and then the planned undo is saved.
-Happens: `moved` is in the file twice. Right: it is there once."""
+Wrong: `moved` is in the file twice. Right: it is there once."""
 
 from story import *
 

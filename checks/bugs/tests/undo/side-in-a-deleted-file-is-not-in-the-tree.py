@@ -1,5 +1,5 @@
 """Input: one node. Bob deletes `f`. Ada's change to `f` and `g` is held. Cy keeps it, which restores `f`, and undoes that, which deletes `f` again.
-Happens: the conflict has two contenders with Ada's line. Cy's old decision is `in_tree`, and its side says that her line stands in `f` now. Python lists no delete.
+Wrong: the conflict has two contenders with Ada's line. Cy's old decision is `in_tree`, and its side says that her line stands in `f` now. Python lists no delete.
 Keeping that side closes the conflict, and her line is in no file.
 Right: no side says that a line stands in the tree which does not, or keeping it gives that line. CONTROL=1: Bob rewrites the line instead of deleting `f`."""
 

@@ -1,5 +1,5 @@
 """A makes `f` a link, while B, who has not seen that, adds a line to it. A is undone, and that undo is undone at once.
-Happens: `f` stays a regular file. Right: undoing an undo gives the same tree as before."""
+Wrong: `f` stays a regular file. Right: undoing an undo gives the same tree as before."""
 
 from story import *
 

@@ -533,6 +533,17 @@ impl Play {
                 record.gone.extend(target.brought.iter().cloned());
                 record.brought.extend(target.gone.iter().cloned());
             }
+            // One that restores a file finishes the undos that found it deleted, as far as it has heard of them.
+            for earlier in
+                self.model.takings.iter().filter(|_| !taking.is_fresh && !landed.removed.is_empty())
+            {
+                let written = earlier.targets.iter().flat_map(|&at| &self.model.records[at].wrote);
+                record.gone.extend(
+                    written
+                        .filter(|word| earlier.left.contains(*word) && !read.in_tree().contains(*word))
+                        .cloned(),
+                );
+            }
             record.reopened = after.held().map(|each| each.edit).collect();
             (taking.own, taking.left) =
                 (Some(self.model.records.len()), self.model.meant_by(&landed.left, read));

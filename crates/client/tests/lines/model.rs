@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use ogv_client::report::{Conflict, Contender, Side};
 use ogv_core::*;
 
-use crate::undone::{Taking, pairs};
+use crate::undone::{Line, Taking, pairs};
 use crate::world::World;
 
 /// The one line that a file has many of, which a diff can mistake for each other.
@@ -63,7 +63,7 @@ pub struct Model {
     /// Every path and every line that each file has been seen with.
     pub files: BTreeMap<FileId, (BTreeSet<RepoPath>, Words)>,
     /// Each line with each that has been below it.
-    pub orders: BTreeSet<(String, String)>,
+    pub orders: BTreeSet<(Line, Line)>,
 }
 
 /// All that a reader can see at one cut.
@@ -175,12 +175,16 @@ impl Model {
         };
         for view in state.files.iter().map(|view| &**view).chain(&state.deleted) {
             note(view.file, &view.last_entry.path, words(&view.lines.text));
-            self.orders.extend(pairs(&words(&view.lines.text)));
+            self.orders.extend(pairs(view));
         }
         // It is for a decision to give a held line its place.
         let waiting = &state.held().flat_map(new_lines).collect::<Words>() - &state.in_tree();
-        self.orders.retain(|(a, b)| !waiting.contains(a) && !waiting.contains(b));
+        self.orders.retain(|(a, b)| !waiting.contains(&a.0) && !waiting.contains(&b.0));
         for record in &mut self.records {
+            // A decision may put a line back while its file is out of the tree.
+            for view in state.deleted.iter().filter(|view| !record.deleted.contains(&view.file)) {
+                words(&view.lines.text).iter().for_each(|word| _ = record.took.remove(word));
+            }
             record.is_restored |= state.files.iter().any(|view| record.deleted.contains(&view.file));
         }
         for conflict in &state.conflicts {

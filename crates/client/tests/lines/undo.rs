@@ -446,3 +446,33 @@ fn a_delete_is_undone_after_undos_that_cancel_out() {
         assert_eq!(world.tree().await, "f: 1 | g: 1");
     })
 }
+
+#[test]
+fn a_new_file_stays_held_when_a_decision_and_its_undo_are_both_undone() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        world.land('A', [put(&f, "a")]).await;
+        world.land('B', [put(&f, "b"), create("g", "new\n")]).await;
+        world.undo(world.decide('E', keep("B")).await.op).await;
+        world.undo_author("E").await.unwrap();
+        let held = Vec::from_iter(world.open().await.iter().map(held_text));
+        assert!(held.iter().any(|it| it.contains("b\n") && it.contains("new\n")), "{held:?}");
+    })
+}
+
+#[test]
+fn an_undo_makes_no_link_of_a_line_that_another_wrote_in_between() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        world.land('A', [crate::world::write(&f, "target"), to(&f, Wish::Chmod(Mode::Symlink))]).await;
+        let link = world.read("f").await;
+        world.land('B', [put(&link, "b"), to(&link, Wish::Chmod(Mode::File))]).await;
+        world.land('C', [put(&world.read("f").await, "c")]).await;
+        world.land('B', [put(&world.read("f").await, "")]).await;
+        world.undo_author("B").await.unwrap();
+        assert_eq!(
+            (world.read("f").await.last_entry.mode, world.tree().await),
+            (Mode::File, "f: c@C".into())
+        );
+    })
+}

@@ -1,11 +1,12 @@
 //! What the model asks of an undo. It goes by what each step was seen to do, and knows nothing of how undo works.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 
 use ogv_client::Left;
 use ogv_core::*;
 
-use crate::model::{BRACE, Model, Record, State, Verdict, Words, words};
+use crate::model::{Model, Record, State, Verdict, Words, words};
 use crate::require;
 
 /// An undo that has landed, or that found nothing left to do.
@@ -25,8 +26,11 @@ impl Model {
     pub fn meant_by(&self, left: &[Left], before: &State) -> Words {
         let about = |left: &Left| {
             let file = before.files.iter().find(|view| view.last_entry.path == left.path);
-            match file.zip(left.line).filter(|_| left.reason.contains(" stays, as")) {
-                Some((view, line)) => Words::from([words(&view.lines.text).swap_remove(line as usize)]),
+            let line = file
+                .zip(left.line)
+                .and_then(|(view, line)| words(&view.lines.text).into_iter().nth(line as usize));
+            match line.filter(|_| left.reason.contains(" stays, as")) {
+                Some(word) => Words::from([word]),
                 None => {
                     let files = self.files.values().filter(|(paths, _)| paths.contains(&left.path));
                     let all = Words::from_iter(files.flat_map(|(_, words)| words).cloned());
@@ -110,7 +114,10 @@ impl Model {
             };
             require!(remover.is_none_or(is_lifted), "a removed line is back: {word}");
             let keeps_it_out = |it: &Taking| {
-                let Some(own) = it.own.filter(|&own| self.stands(own)) else { return false };
+                let Some(own) = it.own.filter(|&own| self.stands(own) && !self.records[own].is_restored)
+                else {
+                    return false;
+                };
                 !it.left.contains(word) && past.iter().skip(own).all(|it| !it.gave.contains(word))
             };
             let mut undos = self.writer_of(word).into_iter().flat_map(|writer| self.undos_of(writer));
@@ -118,27 +125,35 @@ impl Model {
         }
         // No place is right for a line that has been moved, or that something undone has put back.
         let placed = (0..past.len()).filter(|&at| !past[at].decided.is_empty() && !self.stands(at));
-        let mut moved = Words::from_iter(placed.flat_map(|at| &past[at].gave - &past[at].wrote));
-        let both_ways =
-            self.orders.iter().filter(|(a, b)| b != BRACE && self.orders.contains(&(b.clone(), a.clone())));
-        moved.extend(both_ways.map(|(a, _)| a.clone()));
-        for view in &after.files {
-            let mut lines = words(&view.lines.text);
-            lines.retain(|word| is_unique(&word) && !moved.contains(word));
-            for (a, b) in pairs(&lines) {
-                require!(
-                    !self.orders.contains(&(b.clone(), a.clone())),
-                    "an undo swapped two lines: {a} and {b}"
-                );
-            }
+        let placed = Words::from_iter(placed.flat_map(|at| &past[at].gave - &past[at].wrote));
+        let is_reversed = |a: &Line, b: &Line| self.orders.contains(&(b.clone(), a.clone()));
+        let moved =
+            BTreeSet::from_iter(self.orders.iter().filter(|(a, b)| is_reversed(a, b)).map(|(a, _)| a));
+        let is_fixed = |line: &Line| !moved.contains(line) && !placed.contains(&line.0);
+        for (a, b) in after.files.iter().flat_map(|view| pairs(view)) {
+            require!(
+                !(is_fixed(&a) && is_fixed(&b) && is_reversed(&a, &b)),
+                "an undo swapped two lines: {} and {}",
+                a.0,
+                b.0
+            );
         }
         Ok(())
     }
 }
 
-/// Each line with each that is below it.
-pub fn pairs(lines: &[String]) -> impl Iterator<Item = (String, String)> {
-    lines.iter().enumerate().flat_map(|(at, a)| lines[at + 1..].iter().map(move |b| (a.clone(), b.clone())))
+/// A word, and where it was first written, which tells equal ones apart.
+pub type Line = (String, EditId, u32);
+
+/// Each line of a file with each that is below it.
+pub fn pairs(view: &FileView) -> Vec<(Line, Line)> {
+    let origins =
+        view.lines.origins.iter().flat_map(|run| (run.start..run.start + run.count).map(|it| (run.edit, it)));
+    let lines = words(&view.lines.text).into_iter().zip(origins);
+    let lines =
+        Vec::from_iter(lines.map(|(word, (source, number))| (word, view.source(source).edit, number)));
+    let below = |at: usize| lines[at + 1..].iter().map(move |b| (at, b));
+    (0..lines.len()).flat_map(below).map(|(at, b)| (lines[at].clone(), b.clone())).collect()
 }
 
 /// What a refusal lists as left.

@@ -13,4 +13,7 @@ returns.
 **Test.** `a_file_that_two_undos_took_back_stays_gone_while_one_stands` in `crates/client/tests/lines/undo.rs`, and
 `a_delete_is_undone_after_undos_that_cancel_out`.
 
+**On the way.** The undo that restored the file then held those lines out on its own account, even once the first undo was taken back. They are now
+counted as the first one's. The list does not say which targets were taken over, so an undo that also chose them itself is treated alike.
+
 **Cost.** None.

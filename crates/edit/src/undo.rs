@@ -12,7 +12,7 @@ use crate::contest::Contest;
 use crate::hunks::require_whole;
 use crate::reopen::{is_copy, reopened};
 use crate::restore::{Request, Restored, restore};
-use crate::voids::Voids;
+use crate::voids::{Voids, with_finished};
 use crate::witnesses::disturbed;
 use crate::{Draft, Earlier, Left, UNDO_LABEL};
 
@@ -123,6 +123,7 @@ impl Draft {
             require_whole(view)?;
         }
         let Some(trace) = &view.trace else { fail!(Invalid, "the file was read without its trace") };
+        let earlier = &with_finished(earlier)[..];
         let is_opened_again = |edit: &&Traced| {
             let EditId { op, index } = view.source(edit.source).edit;
             let signed = operations.get(&op).and_then(|signed| signed.op.edits().get(index as usize));

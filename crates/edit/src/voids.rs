@@ -21,6 +21,28 @@ pub struct Earlier {
     pub took_lines: bool,
 }
 
+/// An undo that restores a file lists the targets of those that had left its lines as they were, and takes those lines
+/// back. That is their doing, and ends if they are undone.
+pub(crate) fn with_finished(undos: &[Earlier]) -> Vec<Earlier> {
+    let (voids, mut all) = (Voids::of_all(undos, &BTreeSet::new()), undos.to_vec());
+    for (at, waited) in undos.iter().enumerate().filter(|(_, it)| !it.took_lines && !it.targets.is_empty()) {
+        let finishes = |it: &Earlier| {
+            it.took_lines
+                && it.stamp > waited.stamp
+                && it.targets.len() > waited.targets.len()
+                && it.targets.is_superset(&waited.targets)
+                && it.ops.iter().all(|&op| voids.undone_at(op).is_none())
+                && it.targets.is_disjoint(&waited.ops)
+        };
+        let finisher = (0..undos.len()).filter(|&it| finishes(&undos[it])).min_by_key(|&it| undos[it].stamp);
+        if let Some(finisher) = finisher {
+            all[finisher].targets.retain(|op| !waited.targets.contains(op));
+            all[at].took_lines = true;
+        }
+    }
+    all
+}
+
 pub(crate) struct Voids {
     /// Each operation that stands undone, and when it was last taken back.
     undone: FxHashMap<OpId, Moment>,

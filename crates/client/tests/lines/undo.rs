@@ -476,3 +476,17 @@ fn an_undo_makes_no_link_of_a_line_that_another_wrote_in_between() {
         );
     })
 }
+
+#[test]
+fn an_undo_that_found_its_file_deleted_is_finished_and_can_still_be_undone() {
+    run_in_both_formats(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
+        let edit = world.land('B', [put(&f, "1 b"), put(&g, "1 b")]).await;
+        let delete = world.land('D', [to(&world.read("f").await, Wish::Delete)]).await;
+        let undone = world.undo(edit.op).await;
+        world.undo(delete.op).await;
+        assert_eq!(world.tree().await, "f: 1 | g: 1");
+        world.undo(undone.op).await;
+        assert_eq!(world.tree().await, "f: 1 b@B | g: 1 b@B");
+    })
+}

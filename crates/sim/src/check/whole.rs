@@ -147,7 +147,9 @@ impl<'a> Scene<'a> {
                 let is_out = fate != Fate::Applied
                     && edit.terms().manner != Manner::Loose
                     && !(is_done && self.placement == Placement::Regional);
-                if attempt.is_firm() && (is_out || self.pathless.contains_key(&edit.file(id))) {
+                // A drop does not change its file, which may have had no path all along.
+                let has_lost_path = !is_drop(edit) && self.pathless.contains_key(&edit.file(id));
+                if attempt.is_firm() && (is_out || has_lost_path) {
                     let Some(kind) = self.exception(edit.file(id), fate, may_split) else {
                         bail!(
                             "Whole: the claim {claim:?} is firm, and {id:?} is {fate:?} or its file has no path{}",

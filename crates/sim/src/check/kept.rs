@@ -9,8 +9,8 @@ use ogv_core::api::Target;
 use ogv_core::{Body, Edit, EditId, Fate, FileId, OpId, Placement, Signed, Step, Wanted};
 use ogv_reduce::Repository;
 
+use super::Truth;
 use super::whole::is_drop;
-use super::{Truth, is_decision_or_undo};
 use crate::history::{Counts, History};
 use crate::process::Time;
 use crate::world::World;
@@ -39,7 +39,7 @@ pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Count
             let is_apart = |signed: &&Signed| were_apart(truth, world, edit.op, signed, landed..sent);
             let (kind, fate) = (
                 (ops.iter().any(is_apart).then_some("displaced from the other side of a cut"))
-                    .or_else(|| ops.iter().find_map(|signed| exception(truth, &repository, signed, file))),
+                    .or_else(|| ops.iter().find_map(exception)),
                 fate(&repository, file, edit),
             );
             let followed = |signed: &Signed| match signed.op.body {
@@ -81,26 +81,10 @@ fn were_apart(truth: &Truth, world: &World, landed: OpId, cause: &Signed, betwee
         }
 }
 
-/// Which of the rule's exceptions lets this operation take out an edit that landed long ago.
-fn exception(truth: &Truth, repository: &Repository, signed: &Signed, file: FileId) -> Option<&'static str> {
+/// The rule's one other exception that lets an operation take out an edit that landed long ago.
+fn exception(signed: &&Signed) -> Option<&'static str> {
     let has_name_edit = signed.op.edits().iter().any(|edit| matches!(edit, Edit::Name { .. }));
-    match signed.op.body {
-        Body::Step { step: Step::Publish, claim } => {
-            let claim = truth.signed(claim)?;
-            let edits = || {
-                claim.op.edits().iter().zip(0..).map(|(edit, index)| (EditId { op: claim.id, index }, edit))
-            };
-            let names_another = edits().any(|(id, edit)| edit.entry().is_some() && edit.file(id) != file);
-            let is_pathless = || {
-                repository
-                    .read(&Target::File(file), &Wanted::default())
-                    .is_ok_and(|view| view.entry.is_some() && !view.in_tree)
-            };
-            (is_decision_or_undo(claim) && names_another && is_pathless())
-                .then_some("lost its path to a decision or undo")
-        }
-        _ => (has_name_edit && !signed.op.is_claimed()).then_some("displaced by an unclaimed Name edit"),
-    }
+    (has_name_edit && !signed.op.is_claimed()).then_some("displaced by an unclaimed Name edit")
 }
 
 fn fate(repository: &Repository, file: FileId, edit: EditId) -> Option<Fate> {

@@ -189,14 +189,12 @@ impl<'a> Scene<'a> {
         }
     }
 
-    /// Whether a firm decision or undo has named `file`, or the file that has its path. Those may name a file at a path
-    /// that is taken, so that the two contend for it.
+    /// Whether a firm decision or undo has named `file`. Those may bring a file back to wait for a path that is taken.
     fn contends_on_purpose(&self, file: FileId) -> bool {
         let firm = self.attempts.iter().filter(|(_, attempt)| attempt.is_firm());
         let mut deliberate = firm.filter(|(id, _)| is_decision_or_undo(self.ops[id]));
-        let is_party = |other| other == file || self.pathless[&file].contains(&other);
         deliberate.any(|(_, attempt)| {
-            attempt.edits.iter().any(|(id, edit)| edit.entry().is_some() && is_party(edit.file(*id)))
+            attempt.edits.iter().any(|(id, edit)| edit.entry().is_some() && edit.file(*id) == file)
         })
     }
 

@@ -15,4 +15,7 @@ kept lines, and lets no line pass another.
 
 **On the way.** Stamps first told which lines were newer, and a clock that went back then caused a swap of its own. Only the trace does now.
 
+A line therefore passes no line whose writer is not traced, and
+`checks/bugs/tests/undo/line-returns-in-order-past-later-lines.py` still fails.
+
 **Cost.** Not measured.

@@ -15,11 +15,16 @@ const SKEW: u64 = 3_600_000;
 /// once to spare.
 const ROUNDS: usize = 4;
 
+/// A wide undo has parents in all of its files, and each file would be asked about them all.
+const PARENTS: usize = 32;
+
 /// An undo that has been saved. It may be held.
 #[derive(Default)]
 struct Saved {
     ops: BTreeSet<OpId>,
     stamp: u64,
+    /// Some of the operations that it built on.
+    parents: Vec<OpId>,
     targets: BTreeMap<FileId, BTreeSet<OpId>>,
     /// The files in which it has an edit that is meant to apply.
     edited: BTreeSet<FileId>,
@@ -99,6 +104,7 @@ impl Client {
             let undo = found.entry((author, page)).or_default();
             undo.ops.extend((!is_carrier).then_some(id));
             undo.stamp = stamp;
+            undo.parents.extend(own.iter().take(PARENTS - undo.parents.len()));
             parents.extend(own.into_iter().map(|parent| (author, page, parent)));
         }
         // An undo with no room for the labels has them on an operation of their own.
@@ -187,6 +193,10 @@ impl Client {
                 let (count, own) = (asked.len(), bearing.flat_map(|undo| &undo.ops));
                 asked.extend(witnesses(view, |op| undone.contains_key(&op) || targets.contains(&op)));
                 asked.extend(own.chain(&targets));
+                // An earlier undo of the same edits has taken over the gaps that showed who else had worked there.
+                let again = found.iter().map(|&index| &undos.all[index]);
+                let again = again.filter(|undo| undo.targets[&file].iter().any(|op| undone.contains_key(op)));
+                asked.extend(again.flat_map(|undo| &undo.parents));
                 reads.extend(
                     (asked.len() > count).then(|| (file, asked.iter().copied().collect(), needs_lines(view))),
                 );

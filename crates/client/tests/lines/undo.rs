@@ -490,3 +490,20 @@ fn an_undo_that_found_its_file_deleted_is_finished_and_can_still_be_undone() {
         assert_eq!(world.tree().await, "f: 1 b@B | g: 1 b@B");
     })
 }
+
+#[test]
+fn a_second_undo_leaves_out_what_the_first_left_out() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2 3")]).await;
+        let edit = world.land('A', [put(&f, "1 a")]).await;
+        world.land('B', [put(&f, "1 2 3 b")]).await;
+        world.decide('C', Choice::File(lines("1 a b 2 3").into())).await;
+        world.land('D', [put(&world.read("f").await, "1 a 3")]).await;
+        world.undo(edit.op).await;
+        let again = Undo { op: Some(edit.op.to_string()), ..Undo::default() };
+        assert!(
+            world.by('E').plan_undo(&again).await.is_err_and(|it| it.message.contains("nothing is left"))
+        );
+        assert_eq!(world.blame("f").await, "1 3");
+    })
+}

@@ -37,6 +37,8 @@ pub(crate) struct Reading {
     pub heirs: BTreeMap<FileId, FileId>,
     /// A path that a held change wants, and under which there are more than [`HOLDERS`] files.
     pub crowded: Option<RepoPath>,
+    /// Some held file is offered another path than its own, as its directory has moved.
+    pub has_followed: bool,
 }
 
 impl Reading {
@@ -114,6 +116,7 @@ impl Client {
             retyped: BTreeMap::new(),
             heirs: BTreeMap::new(),
             crowded: None,
+            has_followed: false,
         };
         match attempts {
             Some(attempts) => self.read_change(&mut reading, attempts, wanted).await?,
@@ -165,6 +168,7 @@ impl Client {
         views.push(reading.view.clone());
         let moved = self.moved_paths(&views, reading).await?;
         follow(&mut views, &moved);
+        reading.has_followed = !moved.is_empty();
         let named = Vec::from_iter(views.iter().filter_map(|view| Some((view.file, held_name(view, id)?.1))));
         let paths =
             BTreeSet::from_iter(named.iter().filter_map(|(_, entry)| Some(entry.as_ref()?.path.clone())));
@@ -227,7 +231,7 @@ impl Client {
         let may_follow = |path: &RepoPath| {
             path.directories().next().is_some()
                 && !own.iter().any(|it| path.is_within(&it.to))
-                && !reading.operations.values().any(|it| stays(&it.op.labels, path))
+                && !reading.operations.values().any(|it| stays(&it.op.labels, path, None))
         };
         let paths = Vec::from_iter(views.iter().filter_map(path_of).filter(may_follow));
         if paths.is_empty() {
@@ -237,6 +241,7 @@ impl Client {
         for (path, to) in paths.iter().zip(self.moved(paths.clone(), self.moves_seen(reading).await?).await?)
         {
             if let Some(to) = to
+                && !reading.operations.values().any(|it| stays(&it.op.labels, path, Some(&to)))
                 && !self.has(&path.directories().last().unwrap_or_default()).await?
             {
                 moved.insert(path.clone(), to);

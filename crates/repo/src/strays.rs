@@ -10,7 +10,8 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use ogv_core::api::{Answer, Call, FILES_PER_READ, Hindrance, Listed, Query, Reply, Target};
 use ogv_core::{
-    DirectoryMove, Driver, EditId, FileId, Hash, Level, RepoPath, Result, Signed, Step, Token, Wanted, limits,
+    DirectoryMove, Driver, EditId, FileId, Hash, Level, OpId, RepoPath, Result, Signed, Source, Step, Token,
+    Wanted, limits,
 };
 use ogv_edit::{Draft, Left, Sealed};
 use tokio::time::timeout;
@@ -24,6 +25,8 @@ use crate::{Client, Landed, Plan, wrong_reply};
 const STAYS_LABEL: &str = "ogv.stays";
 /// A saved change waits so long to hear of moves in other regions.
 const LOOK: Duration = Duration::from_secs(2);
+/// How often a file is moved after a directory that keeps moving.
+const FOLLOWS: usize = 4;
 
 /// The directory of a path, unless that is the root.
 pub(crate) fn directory_of(path: &RepoPath) -> Option<RepoPath> {
@@ -44,24 +47,51 @@ pub(crate) fn label_staying(directories: &BTreeSet<RepoPath>) -> Option<(String,
     (!marks.is_empty()).then(|| (STAYS_LABEL.into(), marks.join(" ")))
 }
 
-/// Whether a change with these labels means a file to be at `path`, wherever its directory has gone.
-pub(crate) fn stays(labels: &BTreeMap<String, String>, path: &RepoPath) -> bool {
-    labels.get(STAYS_LABEL).zip(directory_of(path)).is_some_and(|(marks, it)| marks.contains(&mark(&it)))
+/// For [`Plan::stays`]: the directory of `path`, if it goes to that of `to` and nowhere else. No path has a NUL.
+pub(crate) fn only_move(path: &RepoPath, to: &RepoPath) -> RepoPath {
+    RepoPath::new([path, to].map(|it| directory_of(it).unwrap_or_default().0).join(&0))
 }
 
-/// The edits of a change that give a path in a directory, each with its file and whether that path [`stays`].
-pub(crate) fn placed(sealed: &Sealed) -> impl Iterator<Item = (EditId, FileId, &RepoPath, bool)> {
-    let labels = sealed.operations().last().map(|last| &last.op.labels);
-    sealed.edits().filter_map(move |(id, edit)| {
-        let path = &edit.entry().filter(|it| directory_of(&it.path).is_some())?.path;
-        Some((id, edit.file(id), path, stays(labels?, path)))
-    })
+/// Whether a change with these labels means a file to be at `path`, though its directory's move would put it at `to`.
+/// With `None`, wherever that has gone.
+pub(crate) fn stays(labels: &BTreeMap<String, String>, path: &RepoPath, to: Option<&RepoPath>) -> bool {
+    let mut names = directory_of(path).into_iter().chain(to.map(|to| only_move(path, to)));
+    labels.get(STAYS_LABEL).is_some_and(|marks| names.any(|it| marks.contains(&mark(&it))))
+}
+
+/// The paths in directories that a change gives its files, each with the edit that does so.
+pub(crate) struct Placed<'a> {
+    files: BTreeMap<FileId, (EditId, &'a RepoPath)>,
+    labels: Option<&'a BTreeMap<String, String>>,
+}
+
+impl<'a> Placed<'a> {
+    pub fn by(sealed: &'a Sealed) -> Self {
+        let files = sealed.edits().filter_map(|(id, edit)| {
+            Some((edit.file(id), (id, &edit.entry().filter(|it| directory_of(&it.path).is_some())?.path)))
+        });
+        Self { files: files.collect(), labels: sealed.operations().last().map(|last| &last.op.labels) }
+    }
+
+    /// See [`stays`].
+    pub fn stays(&self, file: FileId, to: Option<&RepoPath>) -> bool {
+        self.labels.zip(self.files.get(&file)).is_some_and(|(labels, (_, path))| stays(labels, path, to))
+    }
 }
 
 /// The new path that a draft gives each file which exists, or `None` if it deletes that.
 fn renames(draft: &Draft) -> BTreeMap<FileId, Option<RepoPath>> {
     let names = draft.edits().filter(|edit| matches!(edit, ogv_core::Edit::Name { change: Some(_), .. }));
     names.map(|edit| (edit.file(EditId::default()), edit.entry().map(|it| it.path.clone()))).collect()
+}
+
+/// What a result says of a file that was at `at`, in a directory that has moved.
+fn account_of(at: RepoPath, to: RepoPath, has_followed: bool) -> Left {
+    let (reason, path) = match has_followed {
+        true => (format!("its directory has been moved, so it is here and not at {at:?}"), to),
+        false => (format!("its directory has been moved, and it could not follow to {to:?}"), at),
+    };
+    Left { path, line: None, reason }
 }
 
 impl Plan {
@@ -76,7 +106,9 @@ impl Client {
     /// Has a decision that takes a held change make that change's directory moves, with all that is there by now.
     pub(crate) async fn carry_moves(&self, draft: &mut Draft, reading: &Reading) -> Result<()> {
         let (renames, live) = (renames(draft), self.live());
-        for moved in reading.operations.values().filter_map(|it| it.op.claim()).flat_map(|it| &it.moves) {
+        let claims = reading.operations.values().filter_map(|it| Some((&it.op, it.op.claim()?)));
+        let moves = Vec::from_iter(claims.flat_map(|(op, claim)| claim.moves.iter().map(move |it| (op, it))));
+        for (op, moved) in moves {
             let DirectoryMove { from, to } = moved;
             let is_made = reading.case().files().any(|(view, _)| {
                 let path = &view.last_entry.path;
@@ -89,18 +121,58 @@ impl Client {
             let listed: Vec<Listed> = live.list(from.clone(), true).try_collect().await?;
             let added = listed.iter().filter_map(|it| it.file).filter(|(file, _)| !draft.changes(*file));
             let mut added = live.read_all(added.map(|(file, _)| outline(file)).collect()).await?;
-            added.retain(|view| view.in_tree && view.last_entry.path.is_within(from));
+            // Its own author has put a later file there knowingly.
+            let is_meant = |by: &Source| by.author == op.author && by.stamp > op.stamp;
+            added.retain(|view| {
+                view.in_tree && view.last_entry.path.is_within(from) && !is_meant(view.source(view.named_by))
+            });
             let paths = Vec::from_iter(added.iter().map(|view| view.last_entry.path.moved(from, to)));
             let mut taken = Vec::from_iter(draft.edits().filter_map(|edit| Some(edit.entry()?.path.clone())));
             let occupants = live.occupants(paths.iter().cloned().collect(), &BTreeSet::new(), 1).await?;
             taken.extend(occupants.into_iter().map(|(_, path)| path));
             for (view, path) in added.iter().zip(paths) {
-                if !taken.iter().any(|it| it.clashes_with(&path)) {
-                    draft.rename(view, path)?;
+                let is_free = !taken.iter().any(|it| it.clashes_with(&path));
+                if is_free {
+                    draft.rename(view, path.clone())?;
                 }
+                draft.account.left.push((account_of(view.last_entry.path.clone(), path, is_free), None));
             }
         }
         Ok(())
+    }
+
+    /// The directories of those paths that have been moved after `since` just as one of these changes moves them.
+    #[doc(hidden)]
+    pub async fn vacated_by(
+        &self,
+        changes: BTreeSet<OpId>,
+        paths: Vec<RepoPath>,
+        since: &Token,
+    ) -> Result<Vec<RepoPath>> {
+        if paths.is_empty() {
+            return Ok(Vec::new());
+        }
+        let moved = paths.iter().zip(self.moved(paths.clone(), since.clone()).await?);
+        let moved = Vec::from_iter(moved.filter_map(|(path, to)| Some((path, to?))));
+        let (mut read, mut vacated) = (BTreeSet::new(), Vec::new());
+        for op in changes.into_iter().filter(|_| !moved.is_empty()) {
+            if read.contains(&op) {
+                continue;
+            }
+            let operations = self.change_of(op).await?.operations;
+            read.extend(operations.iter().map(|it| it.id));
+            for DirectoryMove { from, to } in
+                operations.iter().filter_map(|it| it.op.claim()).flat_map(|it| &it.moves)
+            {
+                let within = Vec::from_iter(moved.iter().filter(|(path, _)| path.is_within(from)));
+                let meant = Vec::from_iter(within.iter().map(|(path, _)| path.moved(from, to)));
+                let onward = self.moved(meant.clone(), since.clone()).await?;
+                for (((path, now), meant), onward) in within.into_iter().zip(meant).zip(onward) {
+                    vacated.extend(directory_of(path).filter(|_| *now == onward.unwrap_or(meant)));
+                }
+            }
+        }
+        Ok(vacated)
     }
 
     /// The files that are still in the directories which a node has moved for a program. They came after its draft,
@@ -173,20 +245,22 @@ impl Client {
     /// After a change with no claim is saved, has its files follow the directories that have moved meanwhile. A move
     /// that this does not hear of looks later, and takes them along.
     pub(crate) async fn follow_late_moves(&self, sealed: &Sealed, seen: &Token, landed: &mut Landed) {
-        let placed = Vec::from_iter(placed(sealed).filter(|(.., stays)| !stays));
+        let all = Placed::by(sealed);
+        let placed = Vec::from_iter(all.files.iter().filter(|(file, _)| !all.stays(**file, None)));
         if placed.is_empty() || self.level() < Level::CLAIMS {
             return;
         }
         let mut paths = BTreeMap::new();
-        paths.extend(placed.iter().map(|&(_, _, path, _)| (directory_of(path), path.clone())));
+        paths.extend(placed.iter().map(|&(_, &(_, path))| (directory_of(path), path.clone())));
         // The change has landed, whatever this comes to.
         let Ok(moved) = self.moved_at_last(paths.values().cloned().collect(), seen).await else { return };
         let moves =
             paths.into_iter().zip(moved).filter_map(|((from, _), to)| Some((from?, directory_of(&to?)?)));
         let moves = BTreeMap::from_iter(moves);
-        let strays = placed.into_iter().filter_map(|(edit, file, path, _)| {
+        let strays = placed.into_iter().filter_map(|(&file, &(edit, path))| {
             let (from, to) = moves.get_key_value(&directory_of(path)?)?;
-            Some(Stray { file, named_by: Some(edit), at: path.clone(), to: path.moved(from, to) })
+            let to = Some(path.moved(from, to)).filter(|to| !all.stays(file, Some(to)))?;
+            Some(Stray { file, named_by: Some(edit), at: path.clone(), to })
         });
         let left = self.move_strays(strays.collect()).await;
         landed.left.extend(left);
@@ -231,49 +305,67 @@ impl Client {
         self.move_strays(strays.collect()).await
     }
 
-    /// Lands one change that moves those which are still where they were found. It leaves no conflict if it cannot
-    /// land, as when another has just done the same. Says where each has ended up.
+    /// Lands a change that moves those which are still where they were found, and another if their new directory has
+    /// moved meanwhile. It leaves no conflict if it cannot land. Says where each has ended up.
     #[doc(hidden)]
-    pub async fn move_strays(&self, mut strays: Vec<Stray>) -> Vec<Left> {
-        if strays.is_empty() {
-            return Vec::new();
+    pub async fn move_strays(&self, strays: Vec<Stray>) -> Vec<Left> {
+        let origins = BTreeMap::from_iter(strays.iter().map(|it| (it.file, it.at.clone())));
+        let (client, mut strays, mut seen) = (self.apart().live(), strays, self.token());
+        // Whatever fails, each is accounted for where it was last found.
+        for _ in 0..FOLLOWS {
+            let Ok(true) = client.try_moving(&mut strays).await else { break };
+            let targets = strays.iter().map(|it| it.to.clone()).collect();
+            let Ok(moved) = client.moved_at_last(targets, &seen).await else { break };
+            seen = client.token();
+            for (stray, to) in strays.iter_mut().zip(moved) {
+                stray.to = to.unwrap_or_else(|| stray.to.clone());
+            }
         }
-        let has_moved = self.apart().live().try_moving(&mut strays).await;
-        let left = |Stray { file, at, to, .. }| match &has_moved {
-            Ok(moved) if moved.contains(&file) => Left {
-                path: to,
-                line: None,
-                reason: format!("its directory has been moved, so it is here and not at {at:?}"),
-            },
-            _ => Left {
-                path: at,
-                line: None,
-                reason: format!("its directory has been moved, and it could not follow to {to:?}"),
-            },
+        let left = |Stray { file, at, to, .. }| match at == to {
+            true => (origins[&file] != to).then(|| account_of(origins[&file].clone(), to, true)),
+            false => Some(account_of(at, to, false)),
         };
-        strays.into_iter().map(left).collect()
+        strays.into_iter().filter_map(left).collect()
     }
 
-    /// Forgets those that are no strays, and gives those that are at their new paths.
-    async fn try_moving(&self, strays: &mut Vec<Stray>) -> Result<BTreeSet<FileId>> {
+    /// Notes where each is, and forgets those that are no strays. Returns whether it has tried to move any.
+    async fn try_moving(&self, strays: &mut Vec<Stray>) -> Result<bool> {
+        if strays.is_empty() {
+            return Ok(false);
+        }
         let reads = |strays: &[Stray]| strays.iter().map(|it| outline(it.file)).collect();
         let mut views = self.read_all(reads(strays)).await?.into_iter();
         let mut found = Vec::new();
-        strays.retain(|stray| {
+        strays.retain_mut(|stray| {
             let view = views.next().expect("each was read");
             let (path, namer) = (&view.last_entry.path, view.source(view.named_by).edit);
+            if view.in_tree && *path == stray.to {
+                (stray.at, stray.named_by) = (stray.to.clone(), Some(namer));
+                return true;
+            }
             let is_there = view.in_tree && *path == stray.at && stray.named_by.is_none_or(|it| it == namer);
-            let has_followed = view.in_tree && *path == stray.to;
             found.extend(is_there.then(|| (view, stray.to.clone())));
-            is_there || has_followed
+            is_there
         });
+        if found.is_empty() {
+            return Ok(false);
+        }
+        // One whose path is taken must not keep the others back.
+        let (files, paths) = found.iter().map(|(view, to)| (view.file, to.clone())).unzip();
+        let taken = self.occupants(paths, &files, 1).await?;
+        found.retain(|(_, to)| !taken.iter().any(|(_, path)| path.clashes_with(to)));
         let mut plan = Plan { is_routine: true, ..Plan::default() };
         found.into_iter().try_for_each(|(view, to)| plan.draft.rename(&view, to))?;
-        if !plan.is_empty() {
-            self.land_plan(plan, "Follow a directory that has been moved", None).await?;
+        if plan.is_empty() {
+            return Ok(false);
         }
-        let views = self.read_all(reads(strays)).await?.into_iter().zip(&*strays);
-        Ok(views.filter(|(view, it)| view.last_entry.path == it.to).map(|(view, _)| view.file).collect())
+        self.land_plan(plan, Stray::MESSAGE, None).await?;
+        for (view, stray) in self.read_all(reads(strays)).await?.into_iter().zip(strays) {
+            if view.last_entry.path == stray.to {
+                (stray.at, stray.named_by) = (stray.to.clone(), Some(view.source(view.named_by).edit));
+            }
+        }
+        Ok(true)
     }
 }
 
@@ -285,4 +377,9 @@ pub struct Stray {
     pub named_by: Option<EditId>,
     pub at: RepoPath,
     pub to: RepoPath,
+}
+
+impl Stray {
+    /// That of the change which moves it. An import knows by this that nobody has chosen the new path.
+    pub const MESSAGE: &str = "Follow a directory that has been moved";
 }

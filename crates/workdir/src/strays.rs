@@ -35,8 +35,22 @@ fn within(directory: &RepoPath) -> RepoPath {
 }
 
 impl WorkingCopy {
-    /// That is the copy's own cut, unless a new file's neighbours have been moved away since they were last seen.
     pub(crate) async fn moves_seen(&self, client: &Client, changes: &[Change]) -> Result<MovesSeen> {
+        let mut seen = self.landed_moves_seen(client, changes).await?;
+        // A move that was held when it was landed from here takes effect later than any cut that the copy has.
+        let ahead = BTreeSet::from_iter(self.state.apart.values().flat_map(|it| &it.ahead).map(|it| it.op));
+        if client.level() >= Level::CLAIMS && !ahead.is_empty() {
+            let named =
+                changes.iter().filter(|it| it.was.as_ref().is_none_or(|was| was.entry.path != *it.path()));
+            let directories = named.filter_map(|it| it.now.as_ref()?.entry.path.directories().last());
+            let paths = BTreeSet::from_iter(directories.map(|it| within(&it))).into_iter().collect();
+            seen.stays.extend(client.live().vacated_by(ahead, paths, &seen.cut).await?);
+        }
+        Ok(seen)
+    }
+
+    /// That is the copy's own cut, unless a new file's neighbours have been moved away since they were last seen.
+    async fn landed_moves_seen(&self, client: &Client, changes: &[Change]) -> Result<MovesSeen> {
         let own = self.state.moved_at.as_ref().unwrap_or(&self.state.token);
         let seen = MovesSeen { cut: own.clone(), stays: BTreeSet::new() };
         if client.level() < Level::CLAIMS || self.state.moved_at.is_none() && self.state.apart.is_empty() {

@@ -25,7 +25,8 @@ for top in ("after-keep", "before-keep", "each-file"):
     top == "before-keep" and add()
     if is_contested:
         ann.latest()
-        assert not ann.decide(ann.conflicts(top)[0], keep=move.op).left
+        left = ann.decide(ann.conflicts(top)[0], keep=move.op).left
+        assert [it.path for it in left] == ([f"{top}/lib/new.py"] if top == "before-keep" else [])
     top != "before-keep" and add()
     paths = [entry.path for entry in ann.at(ann.latest()).ls(top)]
     if f"{top}/src/new.py" in paths and not ann.conflicts(top):

@@ -126,6 +126,8 @@ async fn import(cx: &Context, git: &Git, revision: &str, tags: bool) -> Result<(
         "vouched_by": signer,
         "clashes": names(&done.clashes),
         "not_deleted": names(&done.not_deleted),
+        "followed": names(&done.followed),
+        "not_followed": names(&done.not_followed),
         "submodules": names(&done.submodules),
         "refused": Vec::from_iter(refused),
         "shallow": done.shallow,
@@ -171,6 +173,8 @@ fn describe(out: &mut Out, done: &Imported, signer: &str) -> Result<()> {
         ("Not carried, as their paths are unsafe or too long", &refused),
         ("Changed both in Git and in ogv", &done.clashes),
         ("Deleted in Git, and kept because ogv has other content there", &done.not_deleted),
+        ("Moved with a directory that the other side has moved", &done.followed),
+        ("Left in a directory that the other side has moved", &done.not_followed),
     ] {
         if !paths.is_empty() {
             writeln!(out, "{}:", out.palette.paint(style::BAD, title))?;

@@ -40,6 +40,10 @@ impl Importer<'_> {
         for (file, after) in work.chain(new.iter().map(|new| (None, Some(new)))) {
             if let Some(file) = file {
                 let outcome = match self.outcome(file, after)? {
+                    Err(versions) => self.despite_following(file, &versions).await?.ok_or(versions),
+                    fitting => fitting,
+                };
+                let outcome = match outcome {
                     Ok(outcome) => match self.send_on_held(file, after, part).await? {
                         false => outcome,
                         true => {

@@ -68,6 +68,10 @@ pub struct Imported {
     pub clashes: BTreeSet<RepoPath>,
     /// Files that Git deleted, and that were kept because people have other content there.
     pub not_deleted: BTreeSet<RepoPath>,
+    /// The new paths of files that one side had added to a directory which the other has moved.
+    pub followed: BTreeSet<RepoPath>,
+    /// Such files that are still in the old directory, as when the new path is taken.
+    pub not_followed: BTreeSet<RepoPath>,
     pub submodules: BTreeSet<RepoPath>,
     /// Paths that no ogv tree may hold.
     pub refused: BTreeMap<RepoPath, Error>,

@@ -5,11 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::TryStreamExt;
 use gix::ObjectId;
 use ogv_client::Stray;
-use ogv_core::api::{Listed, Target};
-use ogv_core::{Code, FileView, Level, RepoPath, Result, Wanted};
+use ogv_core::api::{Changed, Listed, Target};
+use ogv_core::{Code, Entry, FileId, FileView, Level, RepoPath, Result, Token, Wanted};
+use ogv_edit::Left;
 
-use super::Importer;
+use super::combine::{Outcome, Snapshot, combine};
 use super::stretch::path_of;
+use super::{Imported, Importer};
+use crate::remote;
 use crate::source::Change;
 
 /// So many of Git's older files in a directory are looked for in ogv.
@@ -23,9 +26,37 @@ impl Importer<'_> {
         }
         let changes = self.git.changes(start, self.tree)?.files;
         let mut strays = self.added_by_git(start, &changes).await?;
-        strays.extend(self.left_by_git(start, changes).await?);
-        self.client.move_strays(strays).await;
+        strays.extend(self.left_by_git(start, &changes).await?);
+        let sought = BTreeSet::from_iter(strays.iter().map(|it| it.at.clone()));
+        for Left { path, .. } in self.client.move_strays(strays).await {
+            let Imported { followed, not_followed, .. } = &mut self.report;
+            if sought.contains(&path) { not_followed } else { followed }.insert(path);
+        }
         Ok(())
+    }
+
+    /// What Git's delete or rename makes of a file that has only followed its directory. Nobody chose that path, so it
+    /// is no rival. If the new one is in the old directory, the file follows once more.
+    pub(super) async fn despite_following(
+        &self,
+        id: FileId,
+        [before, after]: &[Snapshot; 2],
+    ) -> Result<Option<Outcome>> {
+        let view = &self.stretch.files[&id].start.view;
+        let (Some((old, bytes)), Some(own)) = (before, &view.entry) else { return Ok(None) };
+        let namer = view.source(view.named_by);
+        if own.path == old.path
+            || namer.vouched.is_some()
+            || after.as_ref().is_some_and(|(new, _)| new.path == old.path)
+        {
+            return Ok(None);
+        }
+        let before = Some((Entry { path: own.path.clone(), mode: old.mode }, bytes.clone()));
+        let Some(outcome) = combine(view, &before, after) else { return Ok(None) };
+        let follow = self.client.operation(namer.edit.op).await?;
+        let has_its_name =
+            own.path.0.rsplit(|&byte| byte == b'/').next() == old.path.0.rsplit(|&byte| byte == b'/').next();
+        Ok((follow.op.message == Stray::MESSAGE && has_its_name).then_some(outcome))
     }
 
     /// Git's new files in directories that people have moved, and that Git still has.
@@ -74,11 +105,12 @@ impl Importer<'_> {
         Ok(strays)
     }
 
-    /// People's files in directories that Git has moved whole, each to a new one.
-    async fn left_by_git(&self, start: ObjectId, changes: Vec<Change>) -> Result<Vec<Stray>> {
+    /// People's files in directories that Git has moved whole, each to a new one. Git's trees alone do not show that:
+    /// the move may have come from an export, or be none. So this import must have taken most of the files there.
+    async fn left_by_git(&self, start: ObjectId, changes: &[Change]) -> Result<Vec<Stray>> {
         let removed = changes.iter().filter(|it| it.after.is_none()).flat_map(|it| &it.before);
-        let mut gone = BTreeSet::new();
-        for directory in BTreeSet::from_iter(removed.flat_map(|it| it.entry.path.directories())) {
+        let (removed, mut gone) = (Vec::from_iter(removed.map(path_of)), BTreeSet::new());
+        for directory in BTreeSet::from_iter(removed.iter().flat_map(RepoPath::directories)) {
             if !directory.directories().any(|above| gone.contains(&above))
                 && !self.files.is_free(&directory)
                 && !self.git.has_path(self.tree, &directory)?
@@ -89,16 +121,28 @@ impl Importer<'_> {
         if gone.is_empty() {
             return Ok(Vec::new());
         }
-        let (changes, mut strays) = (self.git.with_moves(changes)?, Vec::new());
+        let began = Token { packs: self.cut.clone(), ..self.client.token() };
+        let (changed, mut strays) = (remote::changed(self.client, &began).await?, Vec::new());
         for from in gone {
-            let moves = changes
-                .iter()
-                .filter_map(|it| Some([&it.before.as_ref()?.entry.path, &it.after.as_ref()?.entry.path]));
-            let places = moves.filter(|[old, _]| old.is_within(&from));
-            let places = places
-                .filter_map(|[old, new]| Some(RepoPath::new(new.0.strip_suffix(&old.0[from.0.len()..])?)));
-            let [to] = &Vec::from_iter(BTreeSet::from_iter(places))[..] else { continue };
-            if self.git.has_path(start, to)? {
+            let mut places = BTreeMap::<_, Vec<_>>::new();
+            for Changed { before, after, .. } in &changed {
+                if let (Some(old), Some(new)) = (before, after)
+                    && old.path.is_within(&from)
+                    && let Some(place) = new.path.0.strip_suffix(&old.path.0[from.0.len()..])
+                    && self.git.has_path(start, &old.path)?
+                    && self.git.has_path(self.tree, &new.path)?
+                {
+                    places.entry(RepoPath::new(place)).or_default().push(&new.path);
+                }
+            }
+            let [(to, moved)] = &Vec::from_iter(places)[..] else { continue };
+            if 2 * moved.len() <= removed.iter().filter(|path| path.is_within(&from)).count()
+                || self.git.has_path(start, to)?
+                || self
+                    .outline(moved[0])
+                    .await?
+                    .is_none_or(|view| view.source(view.named_by).vouched.is_none())
+            {
                 continue;
             }
             let listed: Vec<Listed> = self.client.list(from.clone(), true).try_collect().await?;

@@ -21,7 +21,7 @@ use crate::attempt::{Attempts, is_stale};
 use crate::land::{Sent, with_receipts};
 use crate::outcome::ReadBack;
 use crate::plan::Notes;
-use crate::strays::{directory_of, placed};
+use crate::strays::{Placed, only_move};
 use crate::{Client, Landed, Plan, wrong_reply};
 
 /// On the step that holds a change because it has a path in a directory whose move its author had not seen.
@@ -66,11 +66,15 @@ impl Claims {
         unsent.extend((!moves.is_empty()).then_some((claim, moves)));
     }
 
-    /// The directories of those paths that a claim which is still to be sent moves.
+    /// The moves of those paths' directories that claims which are still to be sent make. They may never be.
     pub fn vacated_by_unsent<'a>(&self, paths: impl Iterator<Item = &'a RepoPath>) -> Vec<RepoPath> {
         let unsent = self.1.lock();
-        let is_vacated = |path: &&RepoPath| unsent.values().flatten().any(|it| path.is_within(&it.from));
-        paths.filter(is_vacated).filter_map(directory_of).collect()
+        let mut moves = Vec::new();
+        for path in paths {
+            let above = unsent.values().flatten().filter(|it| path.is_within(&it.from));
+            moves.extend(above.map(|it| only_move(path, &path.moved(&it.from, &it.to))));
+        }
+        moves
     }
 
     /// Makes the caller the claim's driver, once no other task is, and says what was known of it.
@@ -115,8 +119,8 @@ struct Driver<'a> {
     tolerant: &'a BTreeSet<FileId>,
     /// The cut that its author worked on.
     seen: &'a Option<Token>,
-    /// Files that it knowingly puts in a directory that has moved since.
-    staying: BTreeSet<FileId>,
+    /// Which files it knowingly puts in a directory that has moved since.
+    placed: Option<Placed<'a>>,
     /// The files that it may leave without their paths. `None` stands for any.
     contending: Option<BTreeSet<FileId>>,
     /// What its last look found in the directories that it moves, and no attempt of its own can take along.
@@ -166,7 +170,7 @@ impl Client {
             beyond_cut: BTreeSet::new(),
             tolerant: &tolerant,
             seen: &seen,
-            staying: BTreeSet::new(),
+            placed: None,
             contending: Some(BTreeSet::new()),
             left_behind: Vec::new(),
             withdraws: body.read.is_some(),
@@ -200,7 +204,7 @@ impl Client {
             beyond_cut: BTreeSet::new(),
             tolerant: &notes.tolerant,
             seen: &notes.seen,
-            staying: placed(sealed).filter(|(.., stays)| *stays).map(|(_, file, ..)| file).collect(),
+            placed: Some(Placed::by(sealed)),
             contending: contending(sealed, notes),
             left_behind: Vec::new(),
             withdraws: notes.is_decision || body.read.is_some(),
@@ -435,7 +439,10 @@ impl Driver<'_> {
         match hindrance {
             Hindrance::PathTaken => self.contending.as_ref().is_none_or(|it| it.contains(&file)),
             Hindrance::Unseen => self.tolerant.contains(&file),
-            Hindrance::Moved(_) => self.tolerant.contains(&file) || self.staying.contains(&file),
+            Hindrance::Moved(to) => {
+                self.tolerant.contains(&file)
+                    || self.placed.as_ref().is_some_and(|it| it.stays(file, Some(to)))
+            }
             Hindrance::LeftBehind(_) => !self.is_conditional && (self.withdraws || self.attempts.is_none()),
             Hindrance::Displaces => self.attempts.as_ref().is_some_and(|attempts| {
                 attempts.read_at(file).is_some_and(|read| read.elapsed() < FRESH_CHECK)

@@ -1,22 +1,42 @@
 //! Where the files of a directory have gone since an earlier cut.
 
-use std::collections::BTreeMap;
-
-use ogv_core::api::Target;
+use ogv_core::api::{Listed, Target};
 use ogv_core::{RepoPath, Result, TrackKind};
 
 use super::Namespace;
 use crate::storage::FileIx;
 use crate::timeline::Snapshot;
 
-/// So many of a directory's files speak for it.
+/// So many of a directory's entries speak for it.
 const SAMPLE: usize = 32;
+
+/// Where one entry of a directory is now.
+struct Vote {
+    is_file: bool,
+    survivor: Option<FileIx>,
+    /// The directory in which it has its old name.
+    place: Option<RepoPath>,
+}
+
+/// The directory that has most of the entries and no fewer than half of the files among them, and one that is there.
+fn destination(votes: &[Vote]) -> Option<(RepoPath, FileIx)> {
+    votes.iter().find_map(|vote| {
+        let (ayes, noes): (Vec<_>, Vec<_>) = votes.iter().partition(|it| it.place == vote.place);
+        let files = |votes: &[&Vote]| votes.iter().filter(|it| it.is_file).count();
+        vote.place
+            .clone()
+            .zip(vote.survivor)
+            .filter(|_| ayes.len() > noes.len() && files(&ayes) >= files(&noes))
+    })
+}
 
 impl Namespace {
     /// The nearest directory to this one that had files at `since`, if most of those are in it now.
     pub fn stayed(&self, directory: &RepoPath, since: &Snapshot, now: &Snapshot) -> Result<Option<RepoPath>> {
         let Some(nearest) = self.nearest(directory, since)? else { return Ok(None) };
-        Ok(self.destination(&nearest, since, now)?.map(|(to, _)| to).filter(|to| *to == nearest))
+        let mut votes = self.votes(&nearest, since, now)?;
+        votes.retain(|it| it.survivor.is_some());
+        Ok(destination(&votes).map(|(to, _)| to).filter(|to| *to == nearest))
     }
 
     /// Where `directory` is now, if an import has taken all that was there at `since` to a new directory. An import
@@ -35,7 +55,8 @@ impl Namespace {
                 }
             }
         }
-        let Some((to, witness)) = self.destination(&from, since, now)? else { return Ok(None) };
+        // Those that are deleted count against it: one like file, such as a licence, makes no move.
+        let Some((to, witness)) = destination(&self.votes(&from, since, now)?) else { return Ok(None) };
         let is_move = !self.has_beneath(&to, since)?
             && self.imported_names(witness, now)? > self.imported_names(witness, since)?;
         Ok(is_move.then(|| directory.moved(&from, &to)))
@@ -51,25 +72,24 @@ impl Namespace {
         Ok(None)
     }
 
-    /// The directory in which most of those files that are not deleted have their old names, and one of them.
-    fn destination(
-        &self,
-        directory: &RepoPath,
-        since: &Snapshot,
-        now: &Snapshot,
-    ) -> Result<Option<(RepoPath, FileIx)>> {
-        let (mut places, mut survivors) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        for (ix, was) in self.first_files(directory, SAMPLE, since)? {
-            let Some(entry) = self.entry(ix, now)? else { continue };
-            survivors += 1;
-            if let Some(place) = entry.path.0.strip_suffix(&was.0[directory.0.len()..]) {
-                places.entry(RepoPath::new(place)).or_default().push(ix);
+    /// What has become of a directory's entries. A subdirectory has one vote, that of its first file that is left.
+    fn votes(&self, directory: &RepoPath, since: &Snapshot, now: &Snapshot) -> Result<Vec<Vote>> {
+        let mut votes = Vec::new();
+        for Listed { path, file } in self.list(directory, false, None, SAMPLE, since)?.items {
+            let mut vote = Vote { is_file: file.is_some(), survivor: None, place: None };
+            let files = match file {
+                Some((file, _)) => vec![(self.find(&Target::File(file), since)?, path)],
+                None => self.first_files(&path, SAMPLE / 4, since)?,
+            };
+            for (ix, was) in files {
+                let Some(entry) = self.entry(ix, now)? else { continue };
+                vote.survivor = Some(ix);
+                vote.place = entry.path.0.strip_suffix(&was.0[directory.0.len()..]).map(RepoPath::new);
+                break;
             }
+            votes.push(vote);
         }
-        Ok(places
-            .into_iter()
-            .find(|(_, files)| 2 * files.len() > survivors)
-            .map(|(to, files)| (to, files[0])))
+        Ok(votes)
     }
 
     fn first_files(

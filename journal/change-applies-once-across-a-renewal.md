@@ -10,4 +10,4 @@ Area: Keys
 
 **Test.** `checks/bugs/tests/keys/change-applies-once-across-a-renewal.py` and `expired-keys-refusal-saves-nothing.py`. The finder's script expected the call to land during the cut. It now also takes `not_confirmed`, heals and sends the change again.
 
-**Cost.** A write that is truly forbidden, and that first went to a silent node, hears so only when it is sent again. That later call is refused for good even if the cut lasts, as a dead node must not block a key for ever. Its first copy can then still land, once.
+**Cost.** A write that is truly forbidden, and that first went to a silent node, hears so only when it is sent again. The first fix left [a later call](land-applies-once-across-a-renewal-in-a-cut.md) open.

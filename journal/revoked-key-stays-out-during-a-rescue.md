@@ -10,4 +10,4 @@ Area: Backups
 
 **Test.** `checks/bugs/tests/backups/revoked-key-stays-out-during-a-rescue.py`.
 
-**Cost.** None of its own. An admin whose revocation is not saved again yet could still change the layout, as nodes cannot tell that key from another admin's.
+**Cost.** None of its own. The first fix still let in [a revoked admin](revoked-admin-stays-out-during-a-rescue.md).

@@ -6,7 +6,7 @@ Area: The feed and the layout
 
 **Cause.** Shards left a silent node after ten minutes, whether or not another region served them. Meanwhile each node passed each failed call on to all the others, which failed in the same way.
 
-**Fix.** Shards that have lost all their nodes move after 20 s, in one region, if every group's packs are within reach. A node that has a view does not pass on a call about all shards while one of them has no node.
+**Fix.** Shards that have lost all their nodes move after 20 s, in one region, if every group's packs are within reach. A node that has a view passes a call about all shards on only once while it reaches no node of one of them.
 
 **Test.** `checks/bugs/tests/feed/shards-move-when-all-their-nodes-are-down.py`, and a test in `health/balance.rs`.
 

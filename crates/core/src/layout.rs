@@ -161,15 +161,24 @@ impl Layout {
         self.note(format!("{LOST}{:?} {}", first.stream, first.number));
     }
 
-    /// Closes the cluster to all but this key, which saves again what is given up with the losses that follow. `None` opens it.
-    pub fn set_rescuer(&mut self, key: Option<PublicKey>) {
-        if self.rescuer() != key {
-            self.note(format!("{RESCUE}{}", key.map_or("ended".into(), |key| key.to_string())));
+    /// Closes the cluster to all but the first of these admins, who saves again what is given up with the losses that
+    /// follow. The others may take over. With none, it is open.
+    pub fn set_rescuers(&mut self, keys: &[PublicKey]) {
+        if self.rescuers() != keys {
+            // No two entries may have one name.
+            let words =
+                [self.nodes.len().to_string()].into_iter().chain(keys.iter().map(PublicKey::to_string));
+            self.note(format!("{RESCUE}{}", Vec::from_iter(words).join(" ")));
         }
     }
 
+    pub fn rescuers(&self) -> Vec<PublicKey> {
+        let last = self.nodes.iter().rev().find_map(|node| node.name.strip_prefix(RESCUE));
+        last.into_iter().flat_map(|words| words.split(' ').skip(1).flat_map(str::parse)).collect()
+    }
+
     pub fn rescuer(&self) -> Option<PublicKey> {
-        self.nodes.iter().rev().find_map(|node| node.name.strip_prefix(RESCUE))?.parse().ok()
+        self.rescuers().first().copied()
     }
 
     fn note(&mut self, name: String) {

@@ -233,7 +233,7 @@ impl Client {
         Box::pin(async move {
             let entries = notes.entries.clone().map(Plan::from);
             let manner = Manner { plan: entries.as_ref(), ..Manner::default() };
-            match self.noting_renewal(self.send_change(sealed, notes, manner)).await? {
+            match self.noting_renewal(sealed, self.send_change(sealed, notes, manner)).await? {
                 Sent::Landed(landed) => Ok(self.once_listed(*landed, notes).await),
                 Sent::Stale(files) => self.unsaved(&files).await,
             }
@@ -290,7 +290,7 @@ impl Client {
     /// Saves a sealed draft stage by stage and, if it is a claim, sees it to its end. Gives the acknowledgement
     /// of [`Sealed::op`].
     pub async fn send(&self, sealed: &Sealed) -> Result<Ack> {
-        let receipts = self.noting_renewal(self.save_stages(&sealed.stages)).await?;
+        let receipts = self.noting_renewal(sealed, self.save_stages(&sealed.stages)).await?;
         if sealed.claim().is_some() {
             self.land_sealed(sealed).await?;
         }

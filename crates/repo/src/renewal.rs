@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
-use ogv_core::api::Whose;
-use ogv_core::{Code, Error, Level, Limits, OpId, Result};
-use ogv_edit::Signer;
+use ogv_core::api::{Health, KeyFacts, NodeStatus, Whose};
+use ogv_core::{Code, Error, Level, Limits, OpId, Result, Signed, fail};
+use ogv_edit::{Sealed, Signer};
 
 use crate::{Client, wrong_reply};
 
@@ -39,13 +39,41 @@ impl Client {
         refusal.code == Code::Forbidden && self.signer().author != grant
     }
 
-    /// If what is signed already is refused, what is signed next may have a new grant.
-    pub(crate) async fn noting_renewal<T>(&self, sending: impl Future<Output = Result<T>>) -> Result<T> {
-        let (grant, sent) = (self.signer().author, sending.await);
-        if let Err(refusal) = &sent {
-            self.is_renewed(grant, refusal).await;
+    /// If `sealed` is refused, what is signed next may have a new grant. The same change could then be made again, so
+    /// the refusal is final only if no silent node can have taken a copy while the old grant lasted.
+    pub(crate) async fn noting_renewal<T>(
+        &self,
+        sealed: &Sealed,
+        sending: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let sent = sending.await;
+        if let (Err(refusal), Some(first)) = (&sent, sealed.operations().next())
+            && Box::pin(self.has_outlived(first, refusal)).await
+            && let Some(node) = Box::pin(self.silent_writer()).await?
+        {
+            fail!(
+                NotConfirmed,
+                "the change's grant has ended, and {node} may have taken it before and does not answer";
+                "send it again once that node is back or replaced"
+            );
         }
         sent
+    }
+
+    /// Whether `signed` is refused under a grant of this key which has expired, and the key has another.
+    async fn has_outlived(&self, signed: &Signed, refusal: &Error) -> bool {
+        let (grant, now) = (signed.op.author, self.cluster().now());
+        let has_ended =
+            |it: &KeyFacts| it.author.grant.key == self.signer().key.public() && it.limits.has_expired(now);
+        self.is_renewed(grant, refusal).await
+            && self.live().keys(Whose::Grant(grant)).await.map_or(true, |found| found.iter().any(has_ended))
+    }
+
+    async fn silent_writer(&self) -> Result<Option<String>> {
+        let (statuses, signed) = (self.live().status().await?, self.cluster().layout());
+        let is_silent =
+            |it: &&NodeStatus| it.health == Health::Unreachable && signed.layout.takes_writes(it.node);
+        Ok(statuses.iter().find(is_silent).map(|it| signed.layout.node(it.node).name.clone()))
     }
 
     fn go_on_under(&self, grant: OpId) {

@@ -157,10 +157,10 @@ fn only_losses_from_before_the_first_rescue_are_final() {
     let ([old, new], key) =
         ([1, 2].map(|it| Position { stream: StreamId(it), number: 5 }), PublicKey([7; 32]));
     layout.accept_loss(old);
-    layout.set_rescuer(Some(key));
+    layout.set_rescuers(&[key, PublicKey([8; 32])]);
     layout.accept_loss(new);
     assert_eq!(layout.rescuer(), Some(key));
-    layout.set_rescuer(None);
+    layout.set_rescuers(&[]);
     layout.check().unwrap();
     assert!(layout.rescuer().is_none() && layout.losses().eq([old, new]) && layout.final_losses().eq([old]));
 }

@@ -83,7 +83,7 @@ impl Service {
 
     async fn answer_here(&self, key: PublicKey, request: &Request) -> Result<Response> {
         let live = self.views.any()?;
-        self.check_not_closed(&live, key, &request.call)?;
+        self.check_not_closed(key, &request.call)?;
         let caller = self.as_rescuer(&live, key, self.keys.authenticate(&live, key).await);
         // A key that has stopped working may still ask whether its last writes were saved.
         let has_stopped =

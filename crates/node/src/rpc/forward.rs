@@ -15,9 +15,6 @@ const FORWARDS: usize = 3;
 
 impl Service {
     pub(super) async fn forward(&self, caller: Caller, mut request: Request, own: Error) -> Result<Response> {
-        if own.code == Code::Unavailable && self.would_fail_anywhere(&request.call) {
-            return Err(own);
-        }
         let Caller { key, hops, avoid } = caller;
         let ((mut route, is_aimed), topology) = (self.route_for(&request), self.peers.topology());
         let mut tried = BTreeMap::new();
@@ -27,17 +24,29 @@ impl Service {
             id != self.peers.me && *region <= FORWARDS
         });
         route.retain(|&id| Some(id) != avoid);
+        // It may be only this node's link that is down, so one other tries. If that fails too, so would all the rest.
+        let is_up = |id: &NodeId| *id != self.peers.me && !self.peers.is_down(*id);
+        let mut onward = if is_aimed { 0 } else { hops - 1 };
+        if own.code == Code::Unavailable && self.lacks_a_shard_for(&request.call) {
+            route.retain(is_up);
+            route.truncate(1);
+        } else if hops > 1
+            && matches!(request.call.aim().0, Aim::Shard(_) | Aim::Path(_))
+            && !route.iter().any(is_up)
+        {
+            route.extend(topology.nearest.iter().copied().find(is_up));
+            onward = 1;
+        }
         let is_quick = request.call.aim().1 <= Pace::Quick || request.call.submissions().is_some();
         if let Call::Save(saving) = &mut request.call {
             // It may go to several nodes.
             saving.note_attempt(true, 0);
         }
-        let hops = if is_aimed { 0 } else { hops - 1 };
         let delay = if is_quick { HEDGE_DELAY } else { SLOW_HEDGE_DELAY };
         self.vitals.forwards.add(1);
         tracing::debug!(cause = own.message, "passing a call on");
         let mut answer: Result<Response> =
-            self.peers.call_any(&route, delay, &PeerCall::Answer { key, request, hops }).await;
+            self.peers.call_any(&route, delay, &PeerCall::Answer { key, request, hops: onward }).await;
         match &mut answer {
             Ok(Response { reply: Reply::Welcome(welcome), .. }) => welcome.node = self.peers.me,
             Ok(Response { reply, .. }) => reply.note_other_copy(),
@@ -47,8 +56,8 @@ impl Service {
         answer
     }
 
-    /// Whether it is a call about all shards, of which one has no node left. Each other node would ask those in vain too.
-    fn would_fail_anywhere(&self, call: &Call) -> bool {
+    /// Whether it is a call about all shards, and this node reaches no node of one of them.
+    fn lacks_a_shard_for(&self, call: &Call) -> bool {
         let topology = self.peers.topology();
         let is_down = |&id: &NodeId| id != self.peers.me && self.peers.is_down(id);
         matches!(call.aim(), (Aim::Any, Pace::Sweep))

@@ -33,13 +33,12 @@ impl Service {
     }
 
     /// Until a rescue has ended, the view lacks work that is not lost, and revocations with it. So only its admin may read
-    /// and save history. Another may take over, by a change of layout.
-    pub(super) fn check_not_closed(&self, live: &LiveView, key: PublicKey, call: &Call) -> Result<()> {
+    /// and save history. One who was an admin at the vote may take over, by a change of layout.
+    pub(super) fn check_not_closed(&self, key: PublicKey, call: &Call) -> Result<()> {
         let Some(rescuer) = self.peers.topology().rescuer else { return Ok(()) };
         let is_allowed = match call {
-            Call::Welcome | Call::Status | Call::SetLayout(_) if key != rescuer => {
-                let catalog = live.view.catalog();
-                catalog.caller(key).ok().and_then(|id| catalog.author(id)).is_some_and(|it| it.grant.admin)
+            Call::Welcome | Call::Status | Call::SetLayout(_) => {
+                self.peers.topology().layout().rescuers().contains(&key)
             }
             Call::Save(saving) => key == rescuer && saving.if_stale == IfStale::Ignore,
             Call::Submit(_) | Call::Everything => false,

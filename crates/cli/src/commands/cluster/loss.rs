@@ -1,14 +1,14 @@
 //! Gives up saved work that no disk has any more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use ogv_client::Client;
-use ogv_core::api::Health;
-use ogv_core::{Code, Position, StreamId, fail};
+use ogv_core::api::{Health, Whose};
+use ogv_core::{Code, Error, Position, PublicKey, StreamId, fail};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -65,8 +65,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let is_accepted = args.yes && !firsts.is_empty();
     let is_closed = is_accepted || args.yes && layout.layout.rescuer().is_some();
     if is_closed {
+        check_nodes_can_rescue(&client).await?;
+        let rescuers = rescuers(&client).await?;
         change(&client, args.force, |layout| {
-            layout.set_rescuer(Some(client.signer().key.public()));
+            layout.set_rescuers(&rescuers);
             firsts.iter().for_each(|(&stream, &number)| layout.accept_loss(Position { stream, number }));
             Ok(())
         })
@@ -122,13 +124,37 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     })
 }
 
+/// A node of version 0.2 would stay open, and could not hand out what is given up.
+async fn check_nodes_can_rescue(admin: &Client) -> Result<()> {
+    let layout = admin.cluster().layout();
+    for (node, answer) in rescue::ask_for_grants(admin).await {
+        if let Err(Error { code: Code::Malformed | Code::UnsupportedVersion, .. }) = answer {
+            let name = &layout.layout.node(node).name;
+            fail!(UnsupportedVersion, "{name} runs an older release, so nothing is given up"; "upgrade it first");
+        }
+    }
+    Ok(())
+}
+
+/// This key, and then the other admins. They are noted before the vote, since views lack revocations after it.
+async fn rescuers(admin: &Client) -> Result<Vec<PublicKey>> {
+    let (own, mut others) =
+        (admin.signer().key.public(), BTreeSet::from_iter(admin.cluster().layout().layout.rescuers()));
+    if others.is_empty() {
+        let admins = admin.keys(Whose::Admins).await?.into_iter();
+        others.extend(admins.filter(|it| !it.author.revoked).map(|it| it.author.grant.key));
+    }
+    others.remove(&own);
+    Ok([own].into_iter().chain(others).collect())
+}
+
 /// A session that has seen nothing.
 fn fresh(admin: &Client) -> Client {
     admin.cluster().client_for(admin.signer().key.clone(), admin.signer().author)
 }
 
 fn code_of(failure: &anyhow::Error) -> Option<Code> {
-    failure.downcast_ref().map(|error: &ogv_core::Error| error.code)
+    failure.downcast_ref().map(|error: &Error| error.code)
 }
 
 async fn reopen(admin: &Client, force: Force) -> Result<()> {
@@ -136,7 +162,7 @@ async fn reopen(admin: &Client, force: Force) -> Result<()> {
     let admin = fresh(admin);
     admin.welcome().await?;
     let opened = change(&admin, force, |layout| {
-        layout.set_rescuer(None);
+        layout.set_rescuers(&[]);
         Ok(())
     });
     opened.await.map(drop)

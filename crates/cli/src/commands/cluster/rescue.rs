@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 use ogv_client::Client;
-use ogv_core::api::{Call, Reply};
-use ogv_core::{Body, Code, Cut, OpId, Pack, Position, Signed, StreamId, fail};
+use ogv_core::api::{Call, Reply, Response};
+use ogv_core::{Body, Code, Cut, NodeId, OpId, Pack, Position, Signed, StreamId, fail};
 
 use crate::commands::bundle::Sender;
 
@@ -67,13 +67,17 @@ pub async fn run(client: &Client) -> Result<Rescue> {
     }
 }
 
+/// What each node says when it is asked for its copies of the grants.
+pub async fn ask_for_grants(client: &Client) -> Vec<(NodeId, ogv_core::Result<Response>)> {
+    let once = client.without_retries().with_timeout(PATIENCE);
+    let ask = async |node| (node, once.on_node(node).call(Call::KeptGrants).await);
+    join_all(client.cluster().layout().layout.members().map(ask)).await
+}
+
 /// From every node that answers, as a new disk has none.
 async fn kept_grants(client: &Client) -> Result<BTreeMap<OpId, Signed>> {
-    let (layout, mut kept) = (client.cluster().layout(), BTreeMap::new());
-    let ask = async |node| {
-        client.on_node(node).without_retries().with_timeout(PATIENCE).call(Call::KeptGrants).await
-    };
-    let answers = join_all(layout.layout.members().map(ask)).await;
+    let answers = Vec::from_iter(ask_for_grants(client).await.into_iter().map(|(_, answer)| answer));
+    let mut kept = BTreeMap::new();
     if let [Err(error), ..] = &answers[..]
         && answers.iter().all(Result::is_err)
     {

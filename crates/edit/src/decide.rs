@@ -20,7 +20,7 @@ use crate::hunks::require_whole;
 use crate::line::{Line, LineId, ids, join, line_ids, lines_of, own_lines};
 use crate::replacement::Replacement;
 use crate::rewrite::Rewrite;
-use crate::version::{Version, families, versions_of};
+use crate::version::{Version, families, versions_of, weave};
 use crate::{Case, Draft, Grain, Left, is_written_merge};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,8 +51,8 @@ pub struct Versions {
 
 /// For each group of [`edits_to_merge`]: the file before the contest, as it is, and with that group's change.
 ///
-/// A tool goes by text, and a lost decision has lines that the winner has placed too. So no line is offered that the
-/// tree has been given already, or that an earlier group has offered.
+/// A tool goes by text, and a lost decision has lines that the winner has placed too. So a line that the tree has been
+/// given already, or that an earlier group has offered, is in the base as well, and the tool takes it for no change.
 pub fn versions(view: &FileView, groups: &[Vec<EditId>]) -> Result<Vec<Versions>> {
     require_whole(view)?;
     let winners = contenders(view).filter(|each| each.in_tree && !each.settles.is_empty());
@@ -73,8 +73,12 @@ fn versions_with(view: &FileView, group: &[EditId], given: &mut FxHashSet<LineId
         fail!(Ambiguous, "two edits that are built on one held edit change the same lines of it"; "keep one, keep all, or give the merged file");
     }
     let old = FxHashSet::from_iter(stretches.iter().flat_map(|version| ids(&version.base)));
-    for Version { lines, .. } in &mut stretches {
-        lines.retain(|line| line.id().is_none_or(|id| old.contains(&id) || given.insert(id)));
+    for Version { base, lines, .. } in &mut stretches {
+        let is_known = |line: &&Line| line.id().is_some_and(|id| old.contains(&id) || !given.insert(id));
+        let known = Vec::from_iter(lines.iter().filter(is_known).cloned());
+        if ids(&known).any(|id| !old.contains(&id)) {
+            *base = weave([&base[..], &known].into_iter(), &FxHashSet::default()).0;
+        }
     }
     let now = Vec::from_iter(split_lines(&view.lines.text));
     let [base, theirs] = [false, true].map(|is_changed| {

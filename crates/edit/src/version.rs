@@ -170,7 +170,7 @@ fn joined<'a>(
 
 /// Every line of some versions that is not `gone`, once, after all that any of them has above it. Also says whether
 /// that left a choice, in which case the earlier version's block comes first.
-fn weave<'a: 'v, 'v>(
+pub(crate) fn weave<'a: 'v, 'v>(
     versions: impl Iterator<Item = &'v [Line<'a>]>,
     gone: &FxHashSet<LineId>,
 ) -> (Vec<Line<'a>>, bool) {

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use ogv_core::api::{ConflictFilter, Target};
 use ogv_core::{
-    Code, Conflict, ConflictId, Edit, EditId, FileId, FileView, Level, Proposal, RepoPath, Result, Source,
-    Wanted, fail,
+    Code, Conflict, ConflictId, Edit, EditId, FileId, FileView, Level, Lines, OpId, Proposal, RepoPath,
+    Result, Side, Source, Wanted, WantedConflicts, fail,
 };
 use ogv_edit::predict::items;
 use ogv_edit::{Case, Decision, Draft, Grain, Versions, Why, edits_to_merge, held_name, kept_with, versions};
@@ -129,6 +129,10 @@ impl Client {
             };
             lower
                 .extend(conflict.behind.iter().filter(is_lower).map(|each| view.source(each.source).edit.op));
+            let open = conflict.contenders.iter().chain(&conflict.behind).map(|each| &each.source);
+            let settled = &under - &open.collect();
+            let settled = BTreeSet::from_iter(settled.into_iter().map(|it| view.source(*it).edit));
+            lower.extend(self.holding_again(view.file, reading.id, &settled).await?);
         }
         for op in lower {
             if self.extent_of(op).await?.1.len() > 1 {
@@ -139,6 +143,31 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// The held changes, besides `own`, that would bring lines of these settled edits: an undo's copy, or a lost decision.
+    async fn holding_again(
+        &self,
+        file: FileId,
+        own: ConflictId,
+        settled: &BTreeSet<EditId>,
+    ) -> Result<Vec<OpId>> {
+        if settled.is_empty() {
+            return Ok(Vec::new());
+        }
+        let wanted = Wanted { lines: Some(0..0), conflicts: WantedConflicts::All, ..Wanted::default() };
+        let view = self.read(Target::File(file), wanted).await?;
+        let theirs = |lines: &Lines| {
+            items(&lines.origins).filter(|(writer, _)| settled.contains(&view.source(*writer).edit)).count()
+        };
+        let brings = |each: &&ogv_core::Contender| {
+            let is_more = |side: &Side| theirs(&side.lines) > theirs(&side.base);
+            each.claimed
+                && !each.in_tree
+                && matches!(&each.proposal, Proposal::Hunks(sides) if sides.iter().any(is_more))
+        };
+        let others = view.conflicts.iter().filter(|it| it.id != own).flat_map(|it| &it.contenders);
+        Ok(others.filter(brings).map(|each| view.source(each.source).edit.op).collect())
     }
 
     /// A deleted file's lines may live on in another, as when two at one path were joined. It cannot then come back.

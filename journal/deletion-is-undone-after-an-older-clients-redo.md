@@ -6,7 +6,7 @@ Found by a tester of the fixes to clients. Once a client of version 0.2 had take
 
 **Cause.** The [ledger](ledger-of-votes.md) brought this in. Such an undo lists no targets, and looked like anyone's later deletion.
 
-**Fix.** An operation counts as the undo of an undo if it only reverses what that did in the file, and has the message that ogv gives an undo.
+**Fix.** An operation counts as the undo of an undo if it only reverses what that did in the file, and has the message that ogv gives an undo. [That message must name the undo](older-clients-undo-is-no-redo.md).
 
 **Test.** `checks/bugs/tests/undo/deletion-is-undone-after-an-older-clients-redo.py`.
 

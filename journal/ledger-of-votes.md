@@ -39,6 +39,22 @@ The first version failed 17 of 48 runs of the account of lines, each of 250 hist
 | A dropped edit that stands undone need not be held again. | Its undo may be undone later, and it would then be nowhere. |
 | An undo of an undo concerns the files that it edits. | Also those in which the first only voided votes. |
 
+## What the account does not ask
+
+The account's checks of an undo leave out these cases, so a pass says nothing about them.
+
+| Check | It is not asked of |
+|---|---|
+| All of those below | An undo that was planned on an old cut, or that was held. A word that two authors have written. |
+| The undone lines go, or the result says so | Any line of a file for which the result has a remark with no line number. |
+| What the target removed returns, or the result says so | A target that is a decision or an undo, or that was ever held. A line that any other edit has also taken out, or whose writer was ever held or undone. A line that is on a side of a conflict. Any absent line of a file for which the result has a remark, unless that names a line which stays. |
+| No removed line returns | A line that an undo was the last to move, or whose remover has itself been held or undone, or has an equal or earlier held twin that was. A line of a deleted file that has been restored. |
+| No undone line returns | One whose undo was held, has been undone, or deleted a file that has been restored. |
+| No two lines swap | A line that has been seen in both orders beside another, or that a decision put back which no longer stands. |
+
+The third hid a wrong answer: an edit that was held, and [kept at the second try](undo-of-a-side-kept-at-second-try-restores-its-rival.md), restored nothing.
+The account also reports one case that is as the manual says: of two equal undos, one is undone, and the other is then held in a conflict.
+
 ## Cost
 
 An undo takes a cut, searches the log, and saves a chunk before its edits: three more round trips. It reads the lists of the undos since its target, and

@@ -38,7 +38,8 @@ impl Draft {
             _ => fail!(Ambiguous, "the file was deleted and also edited"; "keep one of the two"),
         };
         if restore {
-            return self.revive(view);
+            self.revive(view)?;
+            return self.fit_link(view);
         }
         let edits = conflict.contenders.iter().filter(|each| !each.in_tree);
         let unseen = FxHashSet::from_iter(edits.clone().map(|each| view.source(each.source).edit));

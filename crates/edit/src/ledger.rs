@@ -189,7 +189,13 @@ impl<'a> Ledger<'a> {
             undo.ops.iter().for_each(|&op| _ = moments.entry(op).or_insert(*at));
         }
         undos.sort_by_key(|(at, _)| std::cmp::Reverse(*at));
-        let first = |ops: &BTreeSet<OpId>| ops.iter().filter_map(|op| moments.get(op)).min().copied();
+        // A dropped edit has no step, but a decision may have taken a copy of it.
+        let mut firsts = moments.clone();
+        let taken = self.steps.iter().flat_map(|step| &step.taken);
+        for copy in taken.filter(|it| self.copiers.contains(&it.edit.source)) {
+            copy.new_lines().for_each(|id| _ = firsts.entry(id.0.op).or_insert((copy.at, 0)));
+        }
+        let first = |ops: &BTreeSet<OpId>| ops.iter().filter_map(|op| firsts.get(op)).min().copied();
         [&BTreeSet::new(), targets].map(|undone| {
             // The file as it was at any moment already shows the undos before that. So the count need only go back to
             // the first edit that is void now, and was not then.

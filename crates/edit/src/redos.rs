@@ -32,12 +32,16 @@ pub fn reversals(view: &FileView, earlier: &[Earlier]) -> BTreeMap<OpId, usize> 
 }
 
 impl Earlier {
-    /// The undo of this one that a [reversal](reversals) is. Only its message tells that from anyone's later work.
-    pub fn undone_by(&self, reversal: &Signed) -> Option<Self> {
+    /// The undo of this one that a [reversal](reversals) is, if its message names one of `own`, which are this one's
+    /// operations in all files. Nothing else tells it from anyone's later work, or from the undo of that.
+    pub fn undone_by(&self, reversal: &Signed, mut own: impl Iterator<Item = OpId>) -> Option<Self> {
         let what = reversal.op.message.strip_prefix("Undo ")?;
-        let is_undo = ["the operations ", "some operations"].iter().any(|it| what.starts_with(it))
-            || what.len() == OpId::default().short().len() && what.bytes().all(|it| it.is_ascii_hexdigit());
         let (ops, stamp) = (BTreeSet::from([reversal.id]), reversal.op.stamp);
-        is_undo.then(|| Self { ops, stamp, targets: self.ops.clone(), took_lines: true })
+        own.any(|op| op.short() == what).then(|| Self {
+            ops,
+            stamp,
+            targets: self.ops.clone(),
+            took_lines: true,
+        })
     }
 }

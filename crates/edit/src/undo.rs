@@ -235,9 +235,12 @@ impl Draft {
                 let was_link = view.last_entry.mode == Mode::Symlink;
                 // With nobody else's work in it since, it is just what it was, even if no link could hold that.
                 let op = |source| view.source(source).edit.op;
-                let is_as_left = view.gaps.iter().all(|run| op(run.edit) == op(view.named_by))
-                    && trace.names.iter().nth_back(1).is_some_and(|it| it.entry.mode == Mode::Symlink)
-                    && undo.targets.len() == 1;
+                let is_as_left =
+                    view.gaps.iter().all(|run| op(run.edit) == op(view.named_by))
+                        && trace.names.iter().nth_back(1).is_some_and(|it| {
+                            it.entry.mode == Mode::Symlink && !undo.stands_undone(it.source)
+                        })
+                        && undo.targets.len() == 1;
                 let becomes_link = !rewrite.is_empty() || !was_link;
                 if entry.mode == Mode::Symlink && becomes_link && !is_as_left && !rewrite.leaves_a_target() {
                     entry.mode = Mode::File;
@@ -264,7 +267,10 @@ impl Draft {
                 }
             }
             None => {
-                let unseen = delete.filter(|_| !goes).map_or(&[][..], |delete| &delete.unseen);
+                let (unseen, echoes) =
+                    (delete.filter(|_| !goes).into_iter().flat_map(|it| &it.unseen), undo.echoes());
+                let unseen = unseen.copied().filter(|&it| !echoes.contains(&view.source(it).edit.op));
+                let unseen = &Vec::from_iter(unseen)[..];
                 let is_last = delete.is_some_and(|delete| delete.source == view.named_by);
                 let edited = view.conflicts.iter().filter(|it| it.kind == ConflictKind::DeletedAndEdited);
                 let editors =
@@ -391,6 +397,23 @@ impl<'a> Undo<'a> {
 
     fn stands(&self, undo: &Earlier) -> bool {
         undo.ops.iter().all(|&op| self.voids.undone_at(op).is_none())
+    }
+
+    /// The earlier undos that only took back the targets, or one another. They are nobody's work of their own.
+    fn echoes(&self) -> BTreeSet<OpId> {
+        let (mut undos, mut echoes) = (Vec::from_iter(self.earlier), BTreeSet::new());
+        while let Some(at) = undos.iter().position(|undo| {
+            let is_known = |op| self.targets.contains(op) || echoes.contains(op);
+            undo.targets.iter().any(is_known)
+                && undo.targets.iter().all(|op| is_known(op) || !self.has_applied(*op))
+        }) {
+            echoes.extend(&undos.swap_remove(at).ops);
+        }
+        echoes
+    }
+
+    fn has_applied(&self, op: OpId) -> bool {
+        self.view.fates.iter().any(|(edit, fate)| edit.op == op && *fate == Fate::Applied)
     }
 
     /// The name edits that are passed over: the undone ones, the decisions that only took those, and each earlier

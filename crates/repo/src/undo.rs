@@ -222,6 +222,10 @@ impl Client {
                 chosen.add_file(file, op, false);
             }
         }
+        let files = Vec::from_iter(chosen.files.keys().copied());
+        for (copy, whole) in client.copies_of(&undos, &chosen.ops, &files).await? {
+            chosen.add(&copy, whole);
+        }
         let (mut draft, mut todo) = (Draft::new(), Vec::from_iter(chosen.files.keys().copied()));
         let (mut decisions, mut in_place, mut removed) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
         // For each file that a decision deleted to make room for a chosen one, the chosen operations and that decision.

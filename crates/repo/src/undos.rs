@@ -1,13 +1,19 @@
 //! What an undo reads besides its targets: the undos that have landed since, and other work on the same lines.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 
 use futures::TryStreamExt;
 use ogv_core::api::{By, LogFilter, OpKind, Summary, Target};
-use ogv_core::{Code, Fate, FileId, FileView, OpId, Result, SourceIx, Wanted, WantedConflicts};
-use ogv_edit::{Earlier, TARGETS_LABEL, TargetPage, UNDO_KIND, Undone, needs_lines, reversals, witnesses};
+use ogv_core::{
+    Code, Edit, EditId, Fate, FileId, FileView, OpId, Result, Signed, SourceIx, Wanted, WantedConflicts,
+};
+use ogv_edit::{
+    Earlier, TARGETS_LABEL, TargetPage, UNDO_KIND, UNDO_LABEL, Undone, needs_lines, reversals, witnesses,
+};
 
 use crate::Client;
+use crate::whole::{id_of, parts_of};
 
 /// An undo that came after an operation may have a stamp this much lower, in milliseconds.
 const SKEW: u64 = 3_600_000;
@@ -23,6 +29,8 @@ const PARENTS: usize = 32;
 struct Saved {
     ops: BTreeSet<OpId>,
     stamp: u64,
+    /// Whether some of `ops` may only hold others' changes again.
+    is_marked: bool,
     /// Some of the operations that it built on.
     parents: Vec<OpId>,
     targets: BTreeMap<FileId, BTreeSet<OpId>>,
@@ -52,7 +60,13 @@ impl Undos {
     }
 
     pub fn has(&self, op: OpId) -> bool {
-        self.by_op.get(&op).is_some_and(|all| all.iter().any(|&index| self.all[index].ops.contains(&op)))
+        self.with(op).next().is_some()
+    }
+
+    /// The one that an operation is a part of.
+    fn with(&self, op: OpId) -> impl Iterator<Item = &Saved> {
+        let named = self.by_op.get(&op).into_iter().flatten().map(|&index| &self.all[index]);
+        named.filter(move |undo| undo.ops.contains(&op))
     }
 
     /// The operations of those that took something back in a file.
@@ -103,6 +117,7 @@ impl Client {
             carried.extend(is_carrier.then_some((author, page, stamp)));
             let undo = found.entry((author, page)).or_default();
             undo.ops.extend((!is_carrier).then_some(id));
+            undo.is_marked |= labels.contains_key(UNDO_LABEL);
             undo.stamp = stamp;
             undo.parents.extend(own.iter().take(PARENTS - undo.parents.len()));
             parents.extend(own.into_iter().map(|parent| (author, page, parent)));
@@ -145,6 +160,42 @@ impl Client {
             ops.into_iter().for_each(|&op| undos.by_op.entry(op).or_default().push(index));
         }
         Ok(undos)
+    }
+
+    /// The copies that undos have made of the chosen changes, in order to hold them again, and the copies of those.
+    /// Each operation comes with its claim.
+    pub(crate) async fn copies_of(
+        &self,
+        undos: &Undos,
+        chosen: &Undone,
+        files: &[FileId],
+    ) -> Result<Vec<(Signed, OpId)>> {
+        let marked = files.iter().flat_map(|&file| undos.of(file)).filter(|undo| undo.is_marked);
+        let marked = BTreeSet::from_iter(marked.map(|undo| &undo.ops));
+        let signed = self.by_id(marked.into_iter().flatten().copied().collect()).await?;
+        let mut claims = Vec::from_iter(signed.values().filter_map(|head| {
+            let parts =
+                Vec::from_iter(parts_of(head).iter().filter_map(|part| signed.get(part)).chain([head]));
+            head.op.claim().filter(|_| !chosen.contains_key(&head.id)).map(|_| (parts, id_of(head)))
+        }));
+        // A copy of a copy has the later stamp.
+        claims.sort_by_key(|(parts, _)| parts[0].op.stamp);
+        let (mut found, mut standing) = (Vec::new(), BTreeSet::from_iter(chosen.keys().copied()));
+        for (parts, whole) in claims {
+            let mut edits = parts.iter().flat_map(|part| part.op.edits());
+            let is_chosen = |(_, id): &(&Edit, EditId)| standing.contains(&id.op);
+            let Some((edit, id)) = edits.find_map(|edit| Some((edit, copied_by(edit)?)).filter(is_chosen))
+            else {
+                continue;
+            };
+            // An undo that restores a file names the edits of its lines in the same way.
+            let original = self.operation(id.op).await?;
+            if original.op.edits().get(id.index as usize).map(discriminant) == Some(discriminant(edit)) {
+                standing.extend(parts.iter().map(|part| part.id));
+                found.extend(parts.into_iter().map(|part| (part.clone(), whole)));
+            }
+        }
+        Ok(found)
     }
 
     /// Each file with what has become of some operations in it, and with its lines if those are known to be needed.
@@ -238,7 +289,9 @@ impl Client {
         let signed = self.by_id(reversals.iter().flat_map(|it| it.keys().copied()).collect()).await?;
         for ((_, earlier), reversals) in fuller.iter_mut().zip(reversals) {
             for (op, undo) in reversals {
-                earlier.extend(earlier[undo].undone_by(&signed[&op]));
+                let own = earlier[undo].ops.iter().flat_map(|&op| undos.with(op)).flat_map(|it| &it.ops);
+                let redo = earlier[undo].undone_by(&signed[&op], own.copied());
+                earlier.extend(redo);
             }
         }
         Ok(fuller)
@@ -268,6 +321,12 @@ impl Client {
         }
         Ok(found)
     }
+}
+
+/// The edit that one of a change held again stands for. It is named last, after any deepest edit of the file.
+fn copied_by(copy: &Edit) -> Option<EditId> {
+    let after = &copy.terms().after;
+    after.last().copied().filter(|_| after.len() > 1 || matches!(copy, Edit::Create { .. }))
 }
 
 /// Of the operations whose fates were read, those that have an applied edit in the file.

@@ -11,7 +11,8 @@ use std::time::Duration;
 use lease::Lease;
 use ogv_core::api::{Ack, Answer, Call, Hindrance, Query, Reply, Saving, Verdict};
 use ogv_core::{
-    Age, Body, Code, DirectoryMove, FileId, OpId, Placement, RepoPath, Result, Signed, Step, Token, fail,
+    Age, Body, Code, DirectoryMove, FileId, OpId, Placement, Position, RepoPath, Result, Signed, Step, Token,
+    fail,
 };
 use ogv_edit::{About, Outgoing, Sealed};
 use parking_lot::Mutex;
@@ -111,6 +112,8 @@ struct Driver<'a> {
     lease: &'a Lease,
     /// Whether it has made a new attempt because the lease had lapsed. One is enough, as more would feed an overload.
     has_relisted: bool,
+    /// The first attempt may have a copy beyond a cut, where it is idle and will be voided.
+    may_have_twin: bool,
     /// It may land only while what it has read is unchanged.
     is_conditional: bool,
     /// Rivals on the other side of a cut, which it meets at the heal.
@@ -166,6 +169,7 @@ impl Client {
             rights: Rights::All,
             lease: &lease,
             has_relisted: false,
+            may_have_twin: false,
             is_conditional: body.read.is_some(),
             beyond_cut: BTreeSet::new(),
             tolerant: &tolerant,
@@ -200,6 +204,7 @@ impl Client {
             rights: if known.is_some() { Rights::All } else { Rights::Publish },
             lease: &lease,
             has_relisted: false,
+            may_have_twin: false,
             is_conditional: body.read.is_some(),
             beyond_cut: BTreeSet::new(),
             tolerant: &notes.tolerant,
@@ -224,6 +229,9 @@ impl Client {
             };
             lease.acknowledged(*acks.last().ok_or_else(wrong_reply)?);
             is_saved = true;
+            // Another process may have sent it anywhere. This one has tried its own region first.
+            let is_at_home = self.region_of(lease.claim().receipt.position) == Some(self.region());
+            driver.may_have_twin = !self.is_complete() && (known.is_none() || !is_at_home);
             driver.run(driver.look(replies).await?, reads.as_ref().map(|it| it.call(false))).await.map(Ok)
         };
         let end = match lease.keep(self, driving).await {
@@ -293,9 +301,12 @@ impl Client {
 
     /// The region whose seats have saved `op`.
     async fn origin_of(&self, op: OpId) -> Result<Option<String>> {
-        let (found, signed) = (self.operations(&[op]).await?, self.cluster().layout());
-        let group = found.first().and_then(|(_, receipt)| signed.layout.group_of(receipt.position.stream));
-        Ok(group.map(|group| signed.layout.node(signed.layout.groups[group].seats[0]).region.clone()))
+        Ok(self.operations(&[op]).await?.first().and_then(|(_, receipt)| self.region_of(receipt.position)))
+    }
+
+    fn region_of(&self, pack: Position) -> Option<String> {
+        let layout = &self.cluster().layout().layout;
+        layout.group_of(pack.stream).map(|group| layout.node(layout.groups[group].seats[0]).region.clone())
     }
 
     fn sign_step(&self, claim: Ack, step: Step, after: Option<Ack>) -> Result<Outgoing> {
@@ -384,7 +395,9 @@ impl Driver<'_> {
                 && !self.is_lost(&obstacles);
             if !is_voided && older.is_empty() && obstacles.is_empty() {
                 let may_relist = self.rights == Rights::All && self.attempts.is_some() && !self.withdraws;
-                if !(self.lease.has_lapsed() && may_relist && may_go_on && !self.has_relisted)
+                let may_be_voided =
+                    self.lease.has_lapsed() || self.may_have_twin && self.lease.claim().op == self.first;
+                if !(may_be_voided && may_relist && may_go_on && !self.has_relisted)
                     && let Some(end) = self.publish(then.clone()).await?
                 {
                     return Ok(end);

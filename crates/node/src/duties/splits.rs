@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{ConflictFilter, SetFacts, Target};
 use ogv_core::{Age, Body, Conflict, ConflictKind, Contender, Cut, FileId, FileView, OpId, Position, Result};
@@ -167,9 +168,11 @@ impl Duties {
         let client = self.client(&live, OpId::default()).at(token.clone());
         let (view, mut split) = (client.read(Target::File(file), outline()).await?, BTreeSet::new());
         for conflict in &view.conflicts {
-            for Firm { claim, published_at, .. } in self.split_by(&live, &client, &view, conflict).await? {
-                // An earlier release, or another cluster, has left it split. Any amount of work may be built on it.
+            for firm in self.split_by(&live, &client, &view, conflict).await? {
+                let Firm { claim, published_at, .. } = firm;
+                // An earlier release, another cluster or an import has left it split. Any amount of work may be built on it.
                 let is_old = self.is_history(published_at).await.unwrap_or(false)
+                    || self.has_met_an_import(&firm, &view, conflict).await
                     || first_cut.contains(published_at)
                         && was_open(&client, first_cut.meet(&live.view.cut()), file, conflict).await?;
                 split.extend((!is_old).then_some(claim));
@@ -184,6 +187,14 @@ impl Duties {
             self.signer.save(&live, void, token.packs.clone()).await?;
         }
         Ok(true)
+    }
+
+    /// Whether `conflict` has history that came after the claim was tried.
+    async fn has_met_an_import(&self, firm: &Firm, view: &FileView, conflict: &Conflict) -> bool {
+        let packs = conflict.contenders.iter().map(|it| view.source(it.source).receipt.position);
+        let unseen = BTreeSet::from_iter(packs.filter(|&pack| !firm.tried_on.contains(pack)));
+        let asked = join_all(Vec::from_iter(unseen.into_iter().map(|pack| self.is_history(pack))));
+        asked.await.into_iter().any(|it| it.unwrap_or(false))
     }
 
     /// The published claims of which `conflict` keeps a part out of the tree.

@@ -214,8 +214,10 @@ impl Packer {
         if let Some(bytes) = large {
             pause_until(self.throttle.book(bytes, !entrant.is_chunk, self.farthest_seat())).await;
         }
+        let may_seal = self.check_takes_writes().and_then(|()| self.store.may_seal());
+        // In this order, as a freeze makes the other seats look silent, and a hub would seal what is stale.
         self.check_awake_since(checked)?;
-        match self.check_takes_writes().and_then(|()| self.store.may_seal()) {
+        match may_seal {
             Err(error) if entrant.is_imported => return Err(error),
             Err(_) if self.feeds.has_writers() => {
                 let _leaving = Leaving(self, entrant.op);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::Target;
 use ogv_core::{
-    Edit, EditId, Fate, FileId, Hunk, OpId, Piece, Result, Signed, Span, Wanted, WantedConflicts,
+    Edit, EditId, Fate, FileId, FileView, Hunk, OpId, Piece, Result, Signed, Span, Wanted, WantedConflicts,
 };
 use ogv_edit::Why;
 
@@ -20,6 +20,10 @@ fn edit_of(known: &Known, id: EditId) -> Option<&Edit> {
     known.get(&id.op)?.op.edits().get(id.index as usize)
 }
 
+fn is_settled(view: &FileView, edit: EditId) -> bool {
+    view.fates.iter().any(|it| it.0 == edit && matches!(it.1, Fate::Settled(_)))
+}
+
 struct Decision {
     /// Its edits, each with its file.
     made: Vec<(FileId, Edit)>,
@@ -28,9 +32,21 @@ struct Decision {
 }
 
 impl Client {
+    /// Adds to a result what decisions, and undos of them, have done to the edits of the operations `own`.
+    pub(crate) async fn note_settled(&self, landed: &mut Landed, own: &BTreeSet<OpId>) -> Result<()> {
+        loop {
+            let held_again = self.note_dropped(&mut landed.files, own).await?;
+            if self.note_conflicts(landed, &held_again).await? {
+                return Ok(());
+            }
+            // A decision has come between the two reads.
+            landed.files.iter_mut().filter(|it| it.fate == Standing::Settled).for_each(|it| it.why = None);
+        }
+    }
+
     /// Says why in each of `files` where a decision has dropped an edit of the operations `own`.
     /// Gives the copies of those edits that an undo holds again.
-    pub(crate) async fn note_dropped(
+    async fn note_dropped(
         &self,
         files: &mut [Outcome],
         own: &BTreeSet<OpId>,
@@ -70,13 +86,16 @@ impl Client {
         Ok(open)
     }
 
-    /// Adds to a result the conflicts in which these edits wait.
-    pub(crate) async fn note_conflicts(&self, landed: &mut Landed, edits: &[(FileId, EditId)]) -> Result<()> {
+    /// Adds to a result the conflicts in which these edits wait, unless one of them has been settled by now.
+    async fn note_conflicts(&self, landed: &mut Landed, edits: &[(FileId, EditId)]) -> Result<bool> {
         let read = |&(file, edit): &(FileId, EditId)| {
             let (fates, conflicts) = (vec![edit.op], WantedConflicts::Own(vec![edit.op]));
             (Target::File(file), Wanted { lines: Some(0..0), fates, conflicts })
         };
         let (views, cut) = self.read_at_one_cut(edits.iter().map(read).collect()).await?;
+        if views.iter().zip(edits).any(|(view, (_, edit))| is_settled(view, *edit)) {
+            return Ok(false);
+        }
         for (view, (_, edit)) in views.iter().zip(edits) {
             if let Some(&(_, Fate::Open(id))) = view.fates.iter().find(|it| it.0 == *edit)
                 && !landed.conflicts.contains(&id)
@@ -86,7 +105,7 @@ impl Client {
                 landed.token = self.token();
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     async fn decision_in(&self, op: OpId, files: &BTreeSet<FileId>) -> Result<Decision> {

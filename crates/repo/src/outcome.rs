@@ -298,8 +298,7 @@ impl Client {
             landed.held |= outcome.is_held();
             landed.files.push(outcome);
         }
-        let held_again = Box::pin(self.note_dropped(&mut landed.files, &own)).await?;
-        Box::pin(self.note_conflicts(&mut landed, &held_again)).await?;
+        Box::pin(self.note_settled(&mut landed, &own)).await?;
         landed.held |= landed.files.iter().any(|file| file.why.is_some());
         self.check_rules(&mut landed).await;
         Ok(landed)

@@ -1,12 +1,12 @@
 //! An edit that has landed is not displaced by one that was first sent 2 s or more later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use ogv_core::api::Target;
-use ogv_core::{Body, Edit, EditId, Fate, FileId, OpId, Placement, Signed, Step, Wanted};
+use ogv_core::{Body, Edit, EditId, Fate, FileId, FileView, OpId, Placement, Signed, Step, Wanted};
 use ogv_reduce::Repository;
 
 use super::Truth;
@@ -32,6 +32,8 @@ pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Count
             );
             counts.add("edits that had to stay", standing.len() - before);
         }
+        let mut waiting = BTreeSet::from_iter(standing.iter().map(|(file, ..)| *file));
+        waiting.retain(|&file| waits_for_its_path(&repository, file));
         ops.iter().try_for_each(|signed| repository.add(signed))?;
         let is_displaced =
             |&mut (file, edit, _): &mut _| fate(&repository, file, edit) != Some(Fate::Applied);
@@ -42,6 +44,11 @@ pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Count
                     .or_else(|| ops.iter().find_map(exception)),
                 fate(&repository, file, edit),
             );
+            // It was not in the tree, and a decision may delete such a file. The edit must then be in a conflict.
+            let is_deleted = outline(&repository, file, Vec::new()).is_some_and(|view| view.entry.is_none());
+            let kind = kind
+                .or((waiting.contains(&file) && is_deleted && matches!(fate, Some(Fate::Open(_))))
+                    .then_some("deleted with a file that waited for its path"));
             let followed = |signed: &Signed| match signed.op.body {
                 Body::Step { claim, .. } => truth.signed(claim).map(|claim| &claim.op),
                 _ => None,
@@ -50,7 +57,9 @@ pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Count
             // An edit that changes nothing, or whose twin is in the tree, needs no conflict.
             let own = truth.signed(edit.op).map(|signed| &signed.op.edits()[edit.index as usize]);
             let is_accounted_for = match fate {
-                Some(Fate::Quiet(by)) => by != edit || own.is_some_and(is_drop),
+                Some(Fate::Quiet(by)) => {
+                    self::fate(&repository, file, by) == Some(Fate::Applied) || own.is_some_and(is_drop)
+                }
                 fate => matches!(fate, Some(Fate::Open(_) | Fate::Settled(_))),
             };
             ensure!(
@@ -88,9 +97,16 @@ fn exception(signed: &&Signed) -> Option<&'static str> {
 }
 
 fn fate(repository: &Repository, file: FileId, edit: EditId) -> Option<Fate> {
-    let wanted = Wanted { lines: Some(0..0), fates: vec![edit.op], ..Wanted::default() };
-    let fates = repository.read(&Target::File(file), &wanted).ok()?.fates;
+    let fates = outline(repository, file, vec![edit.op])?.fates;
     fates.into_iter().find_map(|(other, fate)| (other == edit).then_some(fate))
+}
+
+fn waits_for_its_path(repository: &Repository, file: FileId) -> bool {
+    outline(repository, file, Vec::new()).is_some_and(|view| view.entry.is_some() && !view.in_tree)
+}
+
+fn outline(repository: &Repository, file: FileId, fates: Vec<OpId>) -> Option<FileView> {
+    repository.read(&Target::File(file), &Wanted { lines: Some(0..0), fates, ..Wanted::default() }).ok()
 }
 
 /// Parents first. A `Hold` comes together with what it holds, and a node's other operations when its clock says.

@@ -114,6 +114,15 @@ impl<'a> Scene<'a> {
                 let over_path = open.into_iter().filter(|conflict| conflict.kind == ConflictKind::PathTaken);
                 pathless.insert(file, over_path.flat_map(|it| it.contenders).map(|it| it.file).collect());
             }
+            let twins = view
+                .fates
+                .iter()
+                .filter_map(|it| if let Fate::Quiet(by) = it.1 { Some(by.op) } else { None });
+            let twins = Vec::from_iter(BTreeSet::from_iter(twins));
+            if !twins.is_empty() {
+                let wanted = Wanted { lines: Some(0..0), fates: twins, ..Wanted::default() };
+                fates.extend(truth.repository(cut)?.read(&Target::File(file), &wanted)?.fates);
+            }
             fates.extend(view.fates);
         }
         Ok(Self { placement, ops, attempts, fates, pathless })
@@ -137,7 +146,10 @@ impl<'a> Scene<'a> {
                 }
                 // Both sides of a cut may make the same decision. Or one decides a change that the other lands.
                 let is_done = match fate {
-                    Fate::Quiet(_) => !edit.settles().is_empty(),
+                    Fate::Quiet(by) => {
+                        !edit.settles().is_empty()
+                            && (is_drop(edit) || self.fates.get(&by) == Some(&Fate::Applied))
+                    }
                     Fate::Settled(_) => !attempt
                         .edits
                         .iter()

@@ -1,14 +1,14 @@
-# A dead client's failed condition leaves no conflict
+# A dead client's failed condition still leaves a conflict
 
 Area: Whole changes
 
-**Found by** reading what [an earlier fix](failed-condition-leaves-no-conflict.md) left open. If the client of an `if_unchanged` change died, the change stayed as a conflict although its condition had failed.
+**Found by** reading what [an earlier fix](failed-condition-leaves-no-conflict.md) left open. If the client of an `if_unchanged` change dies, the change stays as a conflict although its condition has failed.
 
-**Cause.** A node could only void it.
+**Cause.** A node can only void it.
 
-**Fix.** A node may sign a `Withdraw`. It tries an idle claim that has a condition, and withdraws it if that has failed. If it has not, the change is held, as any dead client's is.
-A `Publish` that comes after is refused as stale, since with it the change would be a conflict again.
+**Tried.** A node tried each idle claim that had a condition, and signed a `Withdraw` if that had failed. It worked, and was taken out again: version 0.2 checks who may sign that step,
+so its nodes, `verify` and restore would refuse such a history. The fix needs a new level.
 
-**Tests.** `checks/bugs/tests/whole/dead-clients-failed-condition-leaves-no-conflict.py`, and a story in the simulator's `stories/late.rs`.
+**What stays.** A `Publish` that comes after the `Void` is refused as stale, so that a driver which is still alive can withdraw the claim.
 
-**Cost.** One trial. Reduction is the same, but version 0.2 refuses a bundle with such a step.
+**Test.** `checks/bugs/tests/whole/dead-clients-failed-condition-leaves-no-conflict.py` shows the fault.

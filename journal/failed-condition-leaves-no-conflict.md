@@ -10,6 +10,6 @@ Area: Whole changes
 
 **Test.** `checks/bugs/tests/whole/failed-condition-leaves-no-conflict.py`.
 
-A change that was never sent again stayed held, until [a later fix](dead-clients-failed-condition-leaves-no-conflict.md).
+A node may not sign a `Withdraw`, so a change that is never sent again stays held.
 
 **Cost.** None.

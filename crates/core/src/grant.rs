@@ -154,7 +154,7 @@ impl Grant {
         let drives = if driver == Driver::Node { is_node } else { is_author };
         let (may, who) = match step {
             Step::Publish | Step::Renew => (drives, "its driver"),
-            Step::Withdraw => (is_author || is_node, "its author or a node"),
+            Step::Withdraw => (drives || is_author, "its author or driver"),
             Step::Void => (is_author || is_node || self.admin, "its author, a node or an admin"),
         };
         if !may {

@@ -58,7 +58,7 @@ fn only_its_driver_publishes_a_claim() {
     for (driver, step, expected) in [
         (Driver::Author, Step::Publish, [true, false, false, false]),
         (Driver::Node, Step::Publish, [false, false, false, true]),
-        (Driver::Author, Step::Withdraw, [true, false, false, true]),
+        (Driver::Author, Step::Withdraw, [true, false, false, false]),
         (Driver::Author, Step::Void, [true, false, true, true]),
     ] {
         let claim = Claimant { author, is_claimed: true, driver: Some(driver) };

@@ -4,7 +4,6 @@
 //! which may have been idle first tells most seats of one group. So some seat hears of both, and warns the second.
 
 use futures::future::join_all;
-use ogv_core::api::Hindrance;
 use ogv_core::{Body, Cut, OpId, Placement, Result, Step, Token, fail};
 
 use crate::cluster::PeerCall;
@@ -61,17 +60,11 @@ impl Endings<'_> {
             .collect()
     }
 
-    /// A change whose condition has failed leaves no conflict, as if its driver had ended it.
     async fn end(&self, claim: OpId, token: &Token, cut: &Cut) -> Result<()> {
         if self.has_ended(claim, token).await? {
             return Ok(());
         }
-        // A claim that cannot be tried must end all the same.
-        let has_failed = self.live.watch(self.live.view.is_conditional(claim))?
-            && (self.query.trial(claim, None, token).await)
-                .is_ok_and(|verdict| verdict.obstacles.iter().any(|(_, it)| *it == Hindrance::Changed));
-        let step = if has_failed { Step::Withdraw } else { Step::Void };
-        let (signed, _) = self.signer.sign(self.live, Body::Step { claim, step }, &[]).await?;
+        let (signed, _) = self.signer.sign(self.live, Body::Step { claim, step: Step::Void }, &[]).await?;
         self.signer.vitals.voided_claims.add(1);
         self.signer.save(self.live, signed, cut.clone()).await
     }

@@ -178,8 +178,8 @@ fn a_void_that_is_saved_late_takes_out_no_change_that_has_landed() {
 }
 
 #[test]
-fn a_dead_drivers_change_is_withdrawn_if_its_condition_has_failed_and_else_held() {
-    for (changed, conflicts) in [(&["g"], 0), (&["other"], 1)] {
+fn a_dead_drivers_change_is_held_whether_or_not_its_condition_has_failed() {
+    for changed in [&["g"], &["other"]] {
         let (mut world, clients) = start(3, 3, Placement::Global);
         let client = clients[0].clone();
         let claim = world.wait(0, async move {
@@ -193,6 +193,6 @@ fn a_dead_drivers_change_is_withdrawn_if_its_condition_has_failed_and_else_held(
         let client = clients[0].clone();
         let open: Vec<_> =
             world.wait(0, async move { Ok(client.list_conflicts(Default::default()).try_collect().await?) });
-        assert_eq!((open.len(), &*world.text(0, &clients[0], "f")), (conflicts, "text\n"));
+        assert_eq!((open.len(), &*world.text(0, &clients[0], "f")), (1, "text\n"));
     }
 }

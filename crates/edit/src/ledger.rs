@@ -69,6 +69,8 @@ pub(crate) struct Ledger<'a> {
     pub standing: FxHashMap<LineId, usize>,
     /// The held edits that only carried the lines of others.
     copiers: &'a BTreeSet<SourceIx>,
+    /// For each held edit with no lines that an undo has signed again, the operation that it stands for.
+    pub originals: BTreeMap<SourceIx, OpId>,
     /// For each line that is gone, the edit that took it out and the gap where it would stand.
     ghosts: FxHashMap<LineId, Vec<(SourceIx, u32)>>,
 }
@@ -159,7 +161,7 @@ impl<'a> Ledger<'a> {
             ids_of(view, &[gone.lines]).for_each(|id| ghosts.entry(id).or_default().push((gone.by, gone.at)));
         }
         let standing = ids_of(view, &view.lines.origins).zip(0..).collect();
-        Self { view, trace, steps, standing, copiers, ghosts }
+        Self { view, trace, steps, standing, copiers, originals: BTreeMap::new(), ghosts }
     }
 
     /// What is void before `targets` are taken back, and what is void after.
@@ -192,8 +194,8 @@ impl<'a> Ledger<'a> {
         // A dropped edit has no step, but a decision may have taken a copy of it.
         let mut firsts = moments.clone();
         let taken = self.steps.iter().flat_map(|step| &step.taken);
-        for copy in taken.filter(|it| self.copiers.contains(&it.edit.source)) {
-            copy.new_lines().for_each(|id| _ = firsts.entry(id.0.op).or_insert((copy.at, 0)));
+        for copy in taken {
+            self.stands_for(copy).into_iter().for_each(|op| _ = firsts.entry(op).or_insert((copy.at, 0)));
         }
         let first = |ops: &BTreeSet<OpId>| ops.iter().filter_map(|op| firsts.get(op)).min().copied();
         [&BTreeSet::new(), targets].map(|undone| {
@@ -270,15 +272,19 @@ impl<'a> Ledger<'a> {
         repeats
     }
 
+    /// The operations whose work a held edit only carried.
+    fn stands_for(&self, held: &Step) -> BTreeSet<OpId> {
+        let writers = held.new_lines().filter(|_| self.copiers.contains(&held.edit.source)).map(|id| id.0.op);
+        writers.chain(self.originals.get(&held.edit.source).copied()).collect()
+    }
+
     /// Counts an edit that stays, with the held edits that it took.
     fn count_step<'l>(&'l self, tally: &mut Tally<'l>, step: &'l Step<'l>, voids: &Voids) {
         let taken = self.taken_hunks(tally, step);
-        let is_void = |each: &Step| match self.copiers.contains(&each.edit.source) {
-            true => {
-                let mut undone = each.new_lines().map(|id| voids.undone_at(id.0.op)).peekable();
-                undone.peek().is_some() && undone.all(|at| at.is_some_and(|at| at > step.at))
-            }
-            false => voids.undone_at(each.id.op).is_some(),
+        let is_void = |each: &Step| {
+            let ops = self.stands_for(each);
+            !ops.is_empty() && ops.iter().all(|&op| voids.undone_at(op).is_some_and(|at| at > step.at))
+                || !self.copiers.contains(&each.edit.source) && voids.undone_at(each.id.op).is_some()
         };
         let void_edits = BTreeSet::from_iter(step.taken.iter().filter(|it| is_void(it)).map(|it| it.id));
         // What the decision did for a held edit is that edit's doing. For each such line, whether all those are void.

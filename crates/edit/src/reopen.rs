@@ -147,7 +147,7 @@ fn copied(id: EditId, hunks: &[Hunk]) -> Vec<Hunk> {
 }
 
 /// If this is an undo's copy, the edit that it and any copies between stand for.
-fn first_original(edit: &Edit) -> Option<&EditId> {
+pub(crate) fn first_original(edit: &Edit) -> Option<&EditId> {
     edit.terms().after.get(1).filter(|_| edit.terms().manner == Manner::Waits)
 }
 

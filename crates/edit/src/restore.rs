@@ -37,6 +37,7 @@ pub(crate) struct Request<'a> {
     pub targets: &'a BTreeSet<OpId>,
     pub earlier: &'a [Earlier],
     pub copiers: &'a BTreeSet<SourceIx>,
+    pub originals: &'a BTreeMap<SourceIx, OpId>,
     pub operations: &'a BTreeMap<OpId, Signed>,
 }
 
@@ -66,7 +67,8 @@ struct Restoring<'a, 'l> {
 
 pub(crate) fn restore(request: Request) -> Restored {
     let Request { view, trace, .. } = request;
-    let (ledger, mut rewrite) = (Ledger::new(view, trace, request.copiers), Rewrite::new(view));
+    let (mut ledger, mut rewrite) = (Ledger::new(view, trace, request.copiers), Rewrite::new(view));
+    ledger.originals.clone_from(request.originals);
     let [voids_before, voids] = ledger.voids(request.earlier, request.targets);
     let (before, after) = (ledger.count(&voids_before), ledger.count(&voids));
     let were_void = FxHashSet::from_iter(before.void.iter().map(|it| std::ptr::from_ref::<Net>(it.hunk)));

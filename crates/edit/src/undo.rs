@@ -10,7 +10,7 @@ use ogv_core::{
 
 use crate::contest::Contest;
 use crate::hunks::require_whole;
-use crate::reopen::{is_copy, reopened};
+use crate::reopen::{first_original, is_copy, reopened};
 use crate::restore::{Request, Restored, restore};
 use crate::voids::{Voids, with_finished};
 use crate::witnesses::disturbed;
@@ -32,6 +32,8 @@ struct Undo<'a> {
     /// The held edits that a decision took, and that only carried the lines of others, which stay: lost decisions,
     /// and what an undo opened again.
     copiers: BTreeSet<SourceIx>,
+    /// What those that an undo opened again stand for, where no line of theirs shows that.
+    originals: BTreeMap<SourceIx, OpId>,
     operations: &'a BTreeMap<OpId, Signed>,
 }
 
@@ -41,6 +43,12 @@ fn taken_copies(view: &FileView) -> impl Iterator<Item = &Traced> {
         let mut added = edit.hunks.iter().flat_map(|hunk| &hunk.added).peekable();
         edit.taken_by.is_some() && added.peek().is_some() && added.all(|run| run.edit != edit.source)
     })
+}
+
+/// The held edits that a decision took, and that only remove lines or name the file.
+fn taken_without_lines(view: &FileView) -> impl Iterator<Item = SourceIx> {
+    let taken = view.trace.iter().flat_map(|trace| &trace.edits).filter(|edit| edit.taken_by.is_some());
+    taken.filter(|edit| edit.hunks.iter().all(|hunk| hunk.added.is_empty())).map(|edit| edit.source)
 }
 
 /// The operations that [`Draft::undo`] needs for this file.
@@ -53,6 +61,7 @@ pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iter
     let held =
         view.conflicts.iter().flat_map(|it| &it.contenders).filter(|it| !it.in_tree).map(|it| it.source);
     let sources = sources
+        .chain(taken_without_lines(view))
         .chain(texts)
         .chain(held.filter(|_| settled(view, undone).next().is_some()))
         .chain(held_among(view, undone))
@@ -124,18 +133,22 @@ impl Draft {
         }
         let Some(trace) = &view.trace else { fail!(Invalid, "the file was read without its trace") };
         let earlier = &with_finished(earlier)[..];
-        let is_opened_again = |edit: &&Traced| {
-            let EditId { op, index } = view.source(edit.source).edit;
-            let signed = operations.get(&op).and_then(|signed| signed.op.edits().get(index as usize));
-            edit.keeps || signed.is_some_and(|edit| edit.terms().manner == Manner::Waits)
+        let signed = |source| {
+            let EditId { op, index } = view.source(source).edit;
+            operations.get(&op).and_then(|signed| signed.op.edits().get(index as usize))
         };
+        let is_opened_again = |edit: &&Traced| {
+            edit.keeps || signed(edit.source).is_some_and(|edit| edit.terms().manner == Manner::Waits)
+        };
+        let originals =
+            taken_without_lines(view).filter_map(|it| Some((it, first_original(signed(it)?)?.op))).collect();
         let lost = trace.edits.iter().filter(|it| it.taken_by.is_some() && !it.settles.is_empty());
         let copiers =
             lost.chain(taken_copies(view).filter(is_opened_again)).map(|edit| edit.source).collect();
         let known = view.sources.iter().map(|it| &it.edit.op).chain(earlier.iter().flat_map(|it| &it.ops));
         let targets = BTreeSet::from_iter(known.filter(|op| undone.contains_key(op)).copied());
         let (voids, left) = (Voids::of_all(earlier, &targets), self.account.left.len());
-        let undo = Undo { view, trace, undone, targets, earlier, voids, copiers, operations };
+        let undo = Undo { view, trace, undone, targets, earlier, voids, copiers, originals, operations };
         // An undo with no edit of the file has only its stamp to show which came first.
         self.not_before = earlier.iter().map(|it| it.stamp.saturating_add(1)).fold(self.not_before, u64::max);
         // A file that was never in the tree has only held edits.
@@ -197,7 +210,8 @@ impl Draft {
         let (entry, delete) = undo.name(&mut left_of_names);
         let postponed = if entry.is_some() { undo.postponed() } else { BTreeSet::new() };
         let (targets, copiers) = (&(&undo.targets | &postponed), &undo.copiers);
-        let request = Request { view, trace, targets, earlier, copiers, operations };
+        let request =
+            Request { view, trace, targets, earlier, copiers, originals: &undo.originals, operations };
         let Restored { mut rewrite, mut left, is_emptied, brings_back: restores, beside_spared: mut exposed } =
             restore(request);
         let lost = trace.edits.iter().filter(|edit| !edit.settles.is_empty() && undo.is_undone(edit.source));
@@ -422,7 +436,10 @@ impl<'a> Undo<'a> {
         let on_names = Vec::from_iter(self.trace.edits.iter().filter(|edit| edit.track == TrackKind::Name));
         let edits_of = |ops: &dyn Fn(&OpId) -> bool| {
             let is_among = |source| ops(&self.view.source(source).edit.op);
-            let is_taken = |it: &ogv_core::Dropped| is_among(it.source) && !self.copiers.contains(&it.source);
+            let is_taken = |it: &ogv_core::Dropped| {
+                is_among(it.source) && !self.copiers.contains(&it.source)
+                    || self.originals.get(&it.source).is_some_and(ops)
+            };
             let covers = |edit: &&&Traced| {
                 is_among(edit.source) || !edit.settles.is_empty() && edit.settles.iter().all(is_taken)
             };

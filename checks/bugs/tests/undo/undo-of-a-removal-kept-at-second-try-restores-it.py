@@ -1,6 +1,5 @@
-# Known issue: If a held edit that only removes lines is held again by an undo and then kept, undoing that edit finds nothing to undo. Undo the decision instead. [wrong answer]
 # Input: B's edit only removes a line, and is held. It is dropped, held again by an undo, and kept. Then it is undone. CONTROL=1: no drop first.
-# Happens: "nothing is left to undo". Right: A's line is back.
+# Wrong: "nothing is left to undo". Right: A's line is back.
 from story import *
 
 A, B, C = start("ABC")

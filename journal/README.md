@@ -13,6 +13,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [The full run](full-run.md) | What the runs of version 0.1 at full size found |
 | [The figures of version 0.1](figures-of-0.1.md) | Every measurement of that release |
 | [Version 0.2 on separate machines](whole-changes-at-scale.md) | Why it carries a quarter of the load that 0.1 did, and what to try |
+| [What the fixes of 0.3.0 cost](what-the-fixes-cost.md) | Both releases in turn, on one machine |
 
 ## The rule and its formats
 
@@ -127,9 +128,11 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 ### Working copies
 
 - [A copy after `chmod -R`](a-copy-after-chmod.md)
+- [A working copy's new files ignore the moves that it has made](a-copy-knows-its-own-moves.md)
 - [A deleted rule whose text is not at hand](a-deleted-rule-with-no-base.md)
 - [A discard of nothing changes no later sync](a-discard-of-nothing.md)
 - [A discard tells of an earlier land](a-discard-tells-of-an-earlier-land.md)
+- [A dry run knows that an entry waits with a held edit](a-dry-run-of-an-entry-on-a-held-edit.md)
 - [A `.gitignore` that is set aside](a-gitignore-that-is-set-aside.md)
 - [A guessed move stays a guess](a-guessed-move-stays-a-guess.md)
 - [A held delete that others make too](a-held-delete-that-others-make-too.md)
@@ -143,6 +146,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A move that is taken back](a-move-that-is-taken-back.md)
 - [A plain move whose base is not at hand](a-move-with-no-base.md)
 - [A moved file is no `.yours`](a-moved-file-is-no-yours.md)
+- [A named delete of a secret lands](a-named-delete-of-a-secret-lands.md)
 - [A new file at the old path of a move](a-new-file-at-the-old-path.md)
 - [A path that a partial clone begins to follow](a-path-that-a-clone-begins-to-follow.md)
 - [A plain move of a file that others deleted](a-plain-move-of-a-deleted-file.md)
@@ -162,11 +166,13 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Changing a held new file](changing-a-held-new-file.md)
 - [The delete of a secret lands when its directory is named](delete-of-a-secret-lands-or-is-named.md)
 - [Empty files are no evidence of a move](empty-files-are-no-evidence.md)
+- [A copy's equal edit is not counted once](equal-edit-of-a-copy-is-not-counted-once.md)
 - [Going back past your own land](going-back-past-your-own-land.md)
 - [Half of a held change](half-of-a-held-change.md)
 - [Held work stays while its `.yours` does](held-work-stays-while-its-yours-does.md)
 - [`--if-unchanged` after a sync that was cut short](if-unchanged-after-a-cut-short-sync.md)
 - [`--if-unchanged` and a move into its path](if-unchanged-and-a-move-into-its-path.md)
+- [An ignored file that is renamed before any command sees it](ignored-file-moved-to-another-name.md)
 - [Large text in a land of each file](large-text-in-a-land-of-each-file.md)
 - [Markers of a second merge](markers-of-a-second-merge.md)
 - [Markers under another name](markers-under-another-name.md)
@@ -179,6 +185,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Rules outside a partial clone](rules-outside-a-partial-clone.md)
 - [Setting aside a file with a long name](setting-aside-a-long-name.md)
 - [Credentials with spaces around the sign](settings-with-spaces.md)
+- [A sync counts no equal edit once](sync-counts-no-equal-edit-once.md)
 - [The token of the files](the-token-of-the-files.md)
 - [A tracked file that a rule hides stays when it is moved back](tracked-ignored-file-moved-back-stays.md)
 - [Withheld files follow their directory](withheld-files-follow-their-directory.md)
@@ -188,15 +195,20 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A broken tag](a-broken-tag.md)
 - [A cherry-pick of an export](a-cherry-pick-of-an-export.md)
 - [A commit on top of a held one](a-commit-on-a-held-commit.md)
+- [A follow-up move is no rival of Git's](a-follow-up-move-is-no-rival.md)
 - [A killed export's lock](a-killed-exports-lock.md)
 - [A late copy of a commit](a-late-copy-of-a-commit.md)
 - [A link from Git is held whole](a-link-from-git-is-held-whole.md)
+- [A merged export does not repeat Git's earlier commits](a-merged-export-repeats-no-commit.md)
 - [A move that both sides made](a-move-that-both-sides-made.md)
 - [A name that Git takes for `.git`](a-name-that-git-takes-for-its-own.md)
+- [A new file follows a directory that Git has moved](a-new-file-follows-gits-move.md)
 - [A rename on a side branch](a-rename-on-a-side-branch.md)
 - [Git's revert on a busy file](a-revert-on-a-busy-file.md)
 - [A tag that Git has moved](a-tag-that-git-has-moved.md)
 - [An import after a decided clash](an-import-after-a-decided-clash.md)
+- [An import names the files that follow a move, and those that cannot](an-import-names-its-strays.md)
+- [An import does not make an exported move again](an-import-redoes-no-exported-move.md)
 - [An interrupted merge and a path that is used again](an-interrupted-merge-and-a-reused-path.md)
 - [An interrupted merge under people's work](an-interrupted-merge-under-peoples-work.md)
 - [Git's revert spares what others wrote inside its block](bot-spares-lines-inside-a-block-that-git-reverts.md)
@@ -205,12 +217,21 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Exports after `bundle import`](exports-after-a-bundle.md)
 - [Exports of two branches](exports-of-two-branches.md)
 - [`git import` after `bundle import`](git-import-after-a-bundle.md)
+- [Git's clash shows although it also changes Git's own new lines](gits-clash-shows-beside-its-own-lines.md)
 - [Git's delete of a file that an export converted](gits-delete-of-a-converted-file.md)
+- [Git's delete of a held line is not passed over](gits-delete-of-a-held-line.md)
+- [Git's dropped file is not its rival](gits-dropped-file-is-not-its-rival.md)
 - [Git's edit of a new file that was kept](gits-edit-of-a-kept-new-file.md)
 - [Git's file at a path that a claim took](gits-file-at-a-claimed-path.md)
+- [Git's held append finishes the last line](gits-held-append-finishes-the-last-line.md)
+- [Git's held edit of a CRLF file stays small](gits-held-edit-keeps-crlf.md)
+- [Git's new file follows a directory that people have moved](gits-new-file-follows-a-move.md)
 - [An import repeats no line that lacked its newline](import-repeats-no-unfinished-line.md)
+- [Keeping all of Git's held commits doubles no line](keep-all-of-gits-held-commits.md)
+- [Keeping Git's last held commit keeps its earlier ones](keeping-gits-last-commit.md)
 - [Keeping Git's delete removes Git's lines](kept-delete-removes-gits-lines.md)
 - [New rules for files that are exported already](new-rules-for-exported-files.md)
+- [One like file is no move of a directory](one-like-file-is-no-move.md)
 - [Git's edit of a busy file that was made in ogv](one-line-of-a-busy-file.md)
 - [Git's revert of a kept block is held](revert-of-a-kept-block-is-held.md)
 - [Submodules without the last import](submodules-without-the-last-import.md)
@@ -220,6 +241,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 
 ### Decisions
 
+- [A change of mode does not cost a file its path](a-change-of-mode-keeps-the-path.md)
 - [A change over a large directory can be kept](a-change-over-a-large-directory-can-be-kept.md)
 - [Keeping in a crowded conflict spares the lines beside it](a-crowded-keep-spares-lines-beside.md)
 - [A decision does not double a file that was joined to another](a-decision-does-not-double-a-joined-file.md)
@@ -260,18 +282,31 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A list entry that is built on a remade one lands](an-entry-on-a-remade-one-lands.md)
 - [An undo keeps a line that two authors added](an-undo-keeps-a-line-that-both-added.md)
 - [A side that has been undone offers no lines](an-undone-side-offers-no-lines.md)
+- [Bots with a tool double no line](bots-with-a-tool-double-no-line.md)
 - [Each held new file has its own conflict](each-held-new-file-has-its-own-conflict.md)
 - [Each merged file of a working copy is checked](each-merged-file-of-a-copy-is-checked.md)
+- [A new record in a deleted one's place](edit-follows-no-new-record-in-its-place.md)
 - [An edit of a list's entry is not taken for a new entry](edited-list-entry-is-not-doubled.md)
+- [Edits on a dropped change are all listed](edits-on-a-dropped-change-are-all-listed.md)
+- [Keeping all doubles no first line after a byte-order mark](keep-all-doubles-no-first-line-after-a-bom.md)
 - [Keep-all leaves out a line that its author deleted](keep-all-leaves-a-deleted-line-out.md)
 - [Keep-all of a second change removes the line that it deleted](keep-all-of-a-second-change-removes-its-line.md)
+- [Keeping all omits a replaced line that was held again](keep-all-omits-a-replaced-line-that-was-held-again.md)
+- [Keeping all spares lines that an earlier decision kept](keep-all-spares-lines-that-an-earlier-decision-kept.md)
 - [Keep-all takes a held move of many files](keep-all-takes-a-wide-move.md)
+- [A keep that was seen between an undo's steps loses nothing](keep-seen-between-an-undos-steps-loses-nothing.md)
 - [Keeping a copy's last land gives its file](keeping-a-copys-last-land-gives-its-file.md)
+- [Keeping all doubles no line that was landed again](keeping-all-doubles-no-line-that-was-landed-again.md)
+- [Keeping all of rival decisions removes nothing](keeping-all-of-rival-decisions-removes-nothing.md)
 - [Keeping an edit leaves a rival fork out](keeping-leaves-a-rival-fork-out.md)
 - [Keeping spares a line that all sides have](keeping-spares-a-line-that-all-sides-have.md)
 - [Keeping a change spares a delete or move that it never showed](keeping-spares-an-unseen-delete-or-move.md)
+- [A list entry lands at level 0](level-0-list-entry-lands.md)
 - [List entries land when notices overflow](list-entries-land-when-notices-overflow.md)
 - [Merged files keep the edits that landed since the look](merged-files-keep-edits-since-the-look.md)
+- [`--mine` has a delete or a new file that is in the tree](mine-has-a-delete-in-the-tree.md)
+- [An outcome that is read during a decision is consistent](outcome-during-a-decision-is-consistent.md)
+- [A tool is shown the lines that both decisions kept](tool-is-shown-the-lines-that-both-decisions-kept.md)
 - [Two authors who each drop their own edit leave a side](two-drops-leave-a-side.md)
 
 ### Large text
@@ -292,36 +327,57 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 ### Undo
 
 - [A saved undo is not reported as too large](a-saved-undo-is-not-too-large.md)
+- [Any undo moves a directory back](any-undo-moves-a-directory-back.md)
 - [An undo by author follows a new file that was held again and moved](author-undo-follows-a-moved-file.md)
 - [An undo does not join a binary to text](binary-is-not-joined-to-text.md)
 - [A chain that two decisions dropped is held again whole](chain-across-two-drops-is-held-again.md)
 - [A delete can be undone after its restore was](delete-is-undone-after-its-restore-was.md)
 - [Deleted neighbours come back in their order](deleted-neighbours-return-in-order.md)
+- [A deletion is undone after an older client's redo](deletion-is-undone-after-an-older-clients-redo.md)
+- [A dropped line stays out of a restored file](dropped-line-stays-out-of-a-restored-file.md)
+- [A dry run names the conflict that it would open](dry-run-names-the-conflict-it-reopens.md)
+- [An edit that is held again is its author's](edit-held-again-is-its-authors.md)
+- [A file stays gone while one of its undos stands](file-stays-gone-while-one-undo-stands.md)
 - [An undo restores a final newline](final-newline-is-restored.md)
+- [A held result names the conflict that an undo opened](held-result-names-a-reopened-conflict.md)
+- [A late undo does not double a line](late-undo-does-not-double-a-line.md)
 - [At level 0, undoing a drop does not displace the winner](level-0-undo-of-a-drop-spares-the-winner.md)
 - [A line stays for a second decision that wants it](line-stays-for-a-second-decision.md)
 - [A line stays when both its remover and the decision that restored it are undone](line-stays-when-its-remover-is-undone.md)
 - [A line that a kept rival also removed stays out](line-that-a-kept-rival-removed-stays-out.md)
 - [What a merge removed by itself stays out](line-that-a-merge-removed-stays-out.md)
 - [Undoing a held change says that a held line which it removed stays out](line-under-a-held-change-returns.md)
+- [A link is not restored with a document's lines](link-is-not-restored-with-a-documents-lines.md)
 - [A moved line outlives an older client's undo and redo](moved-line-outlives-an-older-clients-redo.md)
 - [A new file does not follow a directory move that was undone](new-file-ignores-an-undone-move.md)
+- [A new file stays held when its decision is undone twice](new-file-stays-held-when-its-decision-is-undone-twice.md)
 - [Undoing the newest edit first keeps the order of lines](newest-first-keeps-the-order.md)
+- [An older client's undo of something else is no redo](older-clients-undo-is-no-redo.md)
 - [An undo keeps the order of lines where the final newline is missing](order-holds-with-no-final-newline.md)
 - [An undo by path follows a file that has moved since](path-undo-follows-a-moved-file.md)
 - [A restored file has the edits that stand](restored-file-has-the-edits-that-stand.md)
+- [Restored lines keep their order beside a decision's](restored-lines-keep-their-order.md)
 - [An undo's result names the lines that it removes at a wanted path](result-names-lines-removed-at-a-wanted-path.md)
 - [Rivals that are held again have their own ids](rivals-held-again-have-their-own-ids.md)
+- [A second undo leaves out what the first did](second-undo-leaves-out-what-the-first-did.md)
+- [A second undo of a restoring decision is not held](second-undo-of-a-restoring-decision-is-not-held.md)
 - [A second undo spares a later decision](second-undo-spares-a-later-decision.md)
 - [A second undo spares a later delete](second-undo-spares-a-later-delete.md)
 - [A second undo spares a later move](second-undo-spares-a-later-move.md)
 - [A taken path does not stop the undo of a file's lines](taken-old-path-does-not-stop-lines.md)
 - [Two large changes are held again as two](two-large-changes-are-held-again-as-two.md)
 - [Text that was typed back is not doubled](typed-back-lines-are-not-doubled.md)
+- [An undo drops the copy of an edit that waited](undo-drops-the-copy-of-an-edit-that-waited.md)
 - [Undoing an edit drops the copy that an earlier undo holds](undo-drops-the-copy-that-was-held-again.md)
+- [An undo fits beside 64 labels](undo-fits-beside-64-labels.md)
+- [An undo follows a change that is held again](undo-follows-a-change-that-is-held-again.md)
 - [Undoing a line does not delete its file](undo-of-a-line-leaves-an-empty-file.md)
 - [Undoing a file that won a path brings back the one that lost it](undo-of-a-paths-winner-is-not-silent.md)
 - [Undoing a restore spares others' lines, whatever the clocks say](undo-of-a-restore-spares-others-lines.md)
+- [Undoing a side that was kept at the second try restores its rival](undo-of-a-side-kept-at-second-try-restores-its-rival.md)
+- [The undo of an undo is exact](undo-of-an-undo-is-exact.md)
+- [Undoing an undo restores a link](undo-of-undo-restores-a-link.md)
+- [An undo traces only the undos that left a mark](undo-traces-only-undos-that-left-a-mark.md)
 - [Undo works once old clients are refused](undo-works-once-old-clients-are-refused.md)
 - [Undoing a drop holds a chain of edits again as a chain](undone-drop-keeps-a-chain.md)
 - [Undoing a late decision that was kept says what stays](undone-late-decision-gives-back-its-drop.md)
@@ -347,6 +403,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Two equal changes in one millisecond are two](equal-changes-have-different-ids.md)
 - [A draft's `foreseen` is true of its operations](foreseen-is-of-the-drafted-operations.md)
 - [Forked workers make different keys](forked-workers-make-different-keys.md)
+- [An HTTP append keeps CRLF](http-append-keeps-crlf.md)
 - [An entry in a list holds no change that is drafted over HTTP](http-list-entry-holds-nothing.md)
 - [MCP does not book a change to another conversation's version](mcp-books-a-change-to-its-own-reader.md)
 - [MCP does not merge an edit into an equal one that it never showed](mcp-counts-equal-edits-twice.md)
@@ -385,31 +442,42 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An odd claim breaks no list](odd-claim-breaks-no-list.md)
 - [A read of copied text stops no node](read-of-copied-text-stops-no-node.md)
 - [Readers of large files fit in memory](readers-of-large-files-fit-in-memory.md)
+- [Readers of one large file fit in memory](readers-of-one-large-file-fit-in-memory.md)
 - [Repeated directory moves are refused](repeated-directory-moves-are-refused.md)
 - [A slow download finishes](slow-download-finishes.md)
 - [A small node serves binaries](small-node-serves-binaries.md)
+- [Stored copies replay in little memory](stored-copies-replay-in-little-memory.md)
 - [Unread answers fit in memory](unread-http-answers-fit-in-memory.md)
 
 ### Keys
 
 - [An agent cannot take a colleague's name](agent-cannot-take-a-colleagues-name.md)
+- [A change applies once across a renewal](change-applies-once-across-a-renewal.md)
 - [A claim is not published and voided in one call](claim-is-not-published-and-voided-at-once.md)
 - [A clock's step does not change which keys work](clock-step-does-not-change-expiry.md)
 - [A cluster recovers from the revocation of its nodes' key](cluster-recovers-from-its-revoked-key.md)
+- [A cut-off node does not call a renewed key expired](cut-off-node-does-not-call-a-renewed-key-expired.md)
 - [Every change is in the log](every-change-is-in-the-log.md)
 - [An import from a restored copy can be mended](import-from-a-copy-spares-the-nodes-key.md)
 - [An import leaves the old cluster's key out](import-leaves-the-old-clusters-key-out.md)
+- [A land applies once across a renewal in a cut](land-applies-once-across-a-renewal-in-a-cut.md)
 - [A limited key cannot drop a move into its paths](limited-key-cannot-drop-a-move-in.md)
 - [A limited key cannot evict a file above its path](limited-key-cannot-evict-a-file-above.md)
 - [A limited key cannot publish after a move out of its paths](limited-key-cannot-publish-after-a-move-out.md)
+- [MCP follows a widened key](mcp-follows-a-widened-key.md)
 - [A key that is granted again is widened, or the grant is refused](narrowed-key-is-narrowed-or-refused.md)
 - [One of two equal tags wins](one-of-two-equal-tags-wins.md)
+- [One tag wins while a node is down](one-tag-wins-while-a-node-is-down.md)
+- [A renewed agent stops with its sponsor](renewed-agent-stops-with-its-sponsor.md)
 - [A renewed key keeps its conflicts](renewed-key-keeps-its-conflicts.md)
+- [A renewed key sends its unconfirmed commands](renewed-key-sends-its-unconfirmed-undo.md)
 - [A renewed person keeps MCP and her agents](renewed-person-keeps-mcp-and-agents.md)
 - [Revoking a sponsor's agents in a cut is no success](revoke-sponsor-in-a-cut-is-no-success.md)
 - [A sponsor is a person](revoke-sponsor-stops-an-agents-workers.md)
 - [Revoking the founder stops no edit](revoking-the-founder-stops-no-edit.md)
 - [A running client sees its renewal](running-client-sees-its-renewal.md)
+- [A running MCP server follows a renewal](running-mcp-follows-a-renewal.md)
+- [A client that signs and sends sees its renewal](signing-client-sees-its-renewal.md)
 - [A tag is saved with its cut](tag-is-saved-with-its-cut.md)
 - [A widened key keeps its conflicts](widened-key-keeps-its-conflicts.md)
 - [A widened key publishes its unconfirmed land](widened-key-publishes-its-unconfirmed-land.md)
@@ -429,15 +497,20 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A lost pack stops exports](export-with-lost-packs-spares-the-backup.md)
 - [A forced replace needs a node](forced-replace-needs-a-node.md)
 - [A forced replace reaches the last seat](forced-replace-reaches-the-last-seat.md)
+- [A Git import after a rescue holds clashes](git-import-after-a-rescue-holds-clashes.md)
 - [A tag that is given up frees its name](given-up-tag-frees-its-name.md)
 - [Health is bad when nothing can be saved](health-is-bad-when-nothing-saves.md)
+- [An import after a loss can split a change](import-after-a-loss-splits-a-change.md)
+- [An import brings a person's revocation](import-brings-a-persons-revocation.md)
 - [An import brings many revocations](import-brings-many-revocations.md)
 - [An import by a person spoils nothing](import-by-a-person-spoils-nothing.md)
 - [An import does not decide lists again](import-does-not-decide-lists-again.md)
+- [An import leaves no Void for later](import-leaves-no-void-for-later.md)
 - [An import passes a raise of the level](import-passes-a-raise-of-the-level.md)
 - [An import passes the old cluster's holds](import-passes-the-old-clusters-hold.md)
 - [A landed change waits for its rescue](landed-change-waits-for-its-rescue.md)
 - [A late disk spoils no token](late-disk-spoils-no-token.md)
+- [A later admin can accept a loss](later-admin-can-accept-a-loss.md)
 - [A leaf writes after a loss is accepted](leaf-writes-after-accept-loss.md)
 - [A lone node misses its newest log](lone-node-misses-its-newest-log.md)
 - [New parent directories are synced](new-parent-directories-are-synced.md)
@@ -448,15 +521,22 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A replaced node drops the old machine's monitor](replaced-node-drops-the-old-machines-monitor.md)
 - [A rescue keeps a void](rescue-keeps-a-void.md)
 - [A rescue keeps the work after a held edit](rescue-keeps-work-after-a-held-edit.md)
+- [A rescue keeps later work when an upgrade's grant is lost](rescue-keeps-work-when-an-upgrades-grant-is-lost.md)
 - [A restore and an import keep a change that was landing](restore-and-import-keep-a-landing-change.md)
 - [A restore decides no old conflict](restore-decides-no-old-conflict.md)
 - [A restored cluster misses its data](restored-cluster-misses-its-data.md)
+- [A revoked admin stays out during a rescue](revoked-admin-stays-out-during-a-rescue.md)
+- [A revoked key stays out during a rescue](revoked-key-stays-out-during-a-rescue.md)
 - [An edit that is saved again keeps its hold](saved-again-edit-keeps-its-hold.md)
+- [A second loss is accepted](second-loss-is-accepted.md)
 - [A stopped import keeps revocations](stopped-import-keeps-revocations.md)
 - [Surviving work is backed up after a loss](surviving-work-is-backed-up-after-a-loss.md)
 - [Following a restore keeps an unconfirmed land](sync-restored-keeps-an-unconfirmed-land.md)
+- [A rescue lists the packs that it cannot read](unreadable-packs-are-listed.md)
 - [Upgrading a copy spares the original](upgrade-of-a-copy-spares-the-original.md)
+- [Work that version 0.2 gave up stays out](work-given-up-by-0-2-stays-out.md)
 - [Writes stop when every copy is damaged](writes-stop-when-every-copy-is-damaged.md)
+- [Writes wait for the rescue](writes-wait-for-the-rescue.md)
 
 ### The feed and the layout
 
@@ -465,6 +545,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Adding nodes does not stop claims](add-does-not-stop-claims.md)
 - [Binary files land when old clients are refused](binary-files-land-when-old-clients-are-refused.md)
 - [Copying back fits in memory](copying-back-fits-in-memory.md)
+- [A cut-off region writes with a stranded pack](cut-off-region-writes-with-a-stranded-pack.md)
 - [Edits go on while a node's own group is down](edits-go-on-while-the-own-group-is-down.md)
 - [A full group can be retired](full-group-can-be-retired.md)
 - [A full node checks stale edits after an add](full-node-checks-stale-edits-after-add.md)
@@ -474,31 +555,67 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A large region can be replaced](large-region-can-be-replaced.md)
 - [A leaf with an old layout starts](leaf-with-an-old-layout-starts.md)
 - [A node that restarts in a cut serves](node-restarted-in-a-cut-serves.md)
+- [A node restarts with a stranded pack](node-restarts-with-a-stranded-pack.md)
+- [One broken link stops no search](one-broken-link-stops-no-search.md)
 - [A region catches up on a slow link](region-catches-up-on-a-slow-link.md)
 - [A retired hub knows saved parents](retired-hub-knows-saved-parents.md)
+- [Shards move when all their nodes are down](shards-move-when-all-their-nodes-are-down.md)
 - [The smaller of two regions can be replaced](smaller-of-two-regions-can-be-replaced.md)
 - [A stand-in serves in a cut](stand-in-serves-in-a-cut.md)
 - [A level that a client was told of is admitted](told-level-is-admitted.md)
+- [Two broken links stop no search](two-broken-links-stop-no-search.md)
+- [Unasked layouts meet an older node's quorum](unasked-layouts-meet-an-older-quorum.md)
 - [A view in a cut retries a near holder](view-in-a-cut-retries-a-near-holder.md)
 - [A view is rebuilt from many streams](view-is-rebuilt-from-many-streams.md)
+- [A view is opened again only after its compaction](view-is-reopened-after-its-compaction.md)
+- [A wiped seat does not flicker](wiped-seat-does-not-flicker.md)
 - [Wiped seats are not ready while they copy](wiped-seats-are-not-ready-while-they-copy.md)
 
 ### Whole changes
 
+- [A copy knows its own kept move](a-copy-knows-its-kept-move.md)
+- [A decision evicts no file](a-decision-evicts-no-file.md)
+- [A draft over HTTP says which directory moves it has seen](a-draft-says-which-moves-it-has-seen.md)
+- [A follow-up move looks again](a-follow-up-move-looks-again.md)
+- [A change is kept only once its deleted file can have its path](a-kept-change-waits-for-its-path.md)
+- [A kept file follows no move that was undone](a-kept-file-follows-no-undone-move.md)
+- [A directory move that is kept counts as one](a-kept-move-is-a-move.md)
+- [A kept move lists what it takes along](a-kept-move-lists-what-it-takes.md)
+- [A directory move over HTTP lands beside a new file](a-move-over-http-lands-beside-a-new-file.md)
+- [A new file follows a move that is landing](a-new-file-follows-a-landing-move.md)
+- [A signed file ignores its signer's own move](a-signed-file-ignores-its-signers-move.md)
+- [A subdirectory has one vote](a-subdirectory-has-one-vote.md)
 - [An older client is not refused at its Publish](an-older-client-is-not-refused-at-its-publish.md)
+- [An unsent move excuses only itself](an-unsent-move-excuses-only-itself.md)
+- [A change is whole after a heal takes its file](change-is-whole-after-a-heal-takes-its-file.md)
 - [A change is whole after a missed notice](change-is-whole-after-a-missed-notice.md)
 - [A change is whole after losing a path](change-is-whole-after-losing-a-path.md)
+- [A change is whole while a third region is down](change-is-whole-while-a-third-region-is-down.md)
 - [A change that is built on a voided one is whole](change-on-a-voided-one-is-whole.md)
+- [A change that fails over in a cut stays](change-that-fails-over-in-a-cut-stays.md)
 - [A cut-off claim blocks nothing](cut-off-claim-blocks-nothing.md)
 - [A dead claim blocks nothing in a cut](dead-claim-blocks-nothing-in-a-cut.md)
+- [A dead claim is voided after an accepted loss](dead-claim-is-voided-after-an-accepted-loss.md)
+- [A dead client's failed condition still leaves a conflict](dead-clients-failed-condition-leaves-no-conflict.md)
 - [A lone delete with `each_file` splits no change](each-file-delete-splits-no-change.md)
 - [A lone file's edit and move are one, with `each_file` too](each-file-edit-and-move-are-one.md)
+- [With `each_file`, a file among several is held whole](each-file-holds-a-file-whole.md)
+- [A node that wakes hands no stale edit to a hub](edit-from-a-frozen-node-always-gives-way.md)
+- [A failed condition is told without a hang](failed-condition-is-told-at-once.md)
 - [A failed condition leaves no conflict](failed-condition-leaves-no-conflict.md)
 - [A condition holds across a cut](if-unchanged-holds-across-a-cut.md)
 - [A condition sees a last-moment edit](if-unchanged-sees-a-last-moment-edit.md)
 - [A new directory spares an edited file](imported-directory-spares-an-edited-file.md)
+- [A kept change takes no half of one that is held again](kept-change-takes-no-half-of-one-held-again.md)
+- [A kept change takes no half of the one under it](kept-change-takes-no-half-of-the-one-under-it.md)
 - [A landed change can be sent again](landed-change-can-be-sent-again.md)
+- [An edit that is saved late gives way](late-edit-gives-way.md)
+- [A late hold spares a landed edit](late-hold-spares-a-landed-edit.md)
 - [A late void spares a landed change](late-void-spares-a-landed-change.md)
+- [List entries hold no change at a heal](list-entries-hold-no-change-at-a-heal.md)
+- [A list entry is not doubled between attempts](list-entry-is-not-doubled-between-attempts.md)
+- [A new file follows Git's move after a delete](new-file-follows-gits-move-after-a-delete.md)
+- [One of two rivals survives a heal](one-of-two-rivals-survives-a-heal.md)
 - [A paused wide change displaces nothing](paused-wide-change-displaces-nothing.md)
 - [A list entry that is made again is checked](remade-list-entry-is-checked.md)
 - [A revoked sender is not told that its change has landed](revoked-sender-is-not-told-landed.md)
@@ -509,7 +626,11 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A slow claim waits for a younger rival](slow-claim-waits-for-a-younger-rival.md)
 - [Stale edits are held after a freeze](stale-edits-are-held-after-a-freeze.md)
 - [Stale edits are held behind a backlog](stale-edits-are-held-behind-a-backlog.md)
+- [A stalled publish meets no late void](stalled-publish-meets-no-late-void.md)
+- [Of two regions, only one writes in a cut](two-global-regions-displace-nothing-in-a-cut.md)
 - [Two senders both hear that a change has landed](two-senders-both-hear-landed.md)
+- [An upgrade voids no old change](upgrade-voids-no-old-change.md)
+- [A change that loses at a heal leaves no list entry](voided-change-leaves-no-list-entry.md)
 - [The winner of a cut is not voided](winner-of-a-cut-is-not-voided.md)
 
 ### Watches and history
@@ -525,10 +646,13 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A time has the commits that were rebased](a-time-has-rebased-commits.md)
 - [An exact list of conflicts stays the same](an-exact-list-stays-the-same.md)
 - [The start of an id is not taken for an age](an-id-is-not-taken-for-an-age.md)
+- [Clients without retries wait their turn](clients-without-retries-wait-their-turn.md)
 - [Contenders have one order at one token](contenders-have-one-order.md)
 - [A watch that has ended holds nothing](ended-watches-hold-nothing.md)
+- [An exact list of a decided change stays](exact-list-of-a-decided-change-stays.md)
 - [`find` goes by letters, and not by bytes](find-goes-by-letters.md)
 - [`grep` searches up to a very long line](grep-searches-up-to-a-long-line.md)
+- [The log marks a withdrawn change](log-marks-a-withdrawn-change.md)
 - [`--mine` has each conflict that names an edit of yours](mine-has-edits-in-the-tree.md)
 - [The pages of a log are the whole log](pages-of-a-log-are-the-whole-log.md)
 - [Python's watchers catch up without bringing the cluster down](python-watchers-catch-up-cheaply.md)
@@ -537,12 +661,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A sync does not trace all that its author has written](sync-after-many-rewrites.md)
 - [The log has all the paths of a change in parts](the-log-has-all-paths-of-a-change.md)
 - [A watch goes on after more notices than one answer holds](watch-goes-on-after-many-notices.md)
+- [A watch has a conflict that moves into its scope](watch-has-a-conflict-that-moves-into-its-scope.md)
 - [A watch has the files of a change that was voided](watch-has-a-voided-change.md)
 - [A watch has each conflict that has opened](watch-has-each-new-conflict.md)
 - [A watch has every operation of a busy file](watch-has-every-operation-of-a-busy-file.md)
 - [A watch is right about a change that was still landing](watch-is-right-about-landing-changes.md)
 - [A watch names a change as its landing did](watch-names-a-change-by-its-id.md)
 - [A node that catches up tells of the decisions that it missed](watch-tells-of-a-decision-after-catch-up.md)
+- [A watch tells of a dropped equal edit](watch-tells-of-a-dropped-equal-edit.md)
 - [A watch tells of a removal that was decided at once](watch-tells-of-a-quick-removal.md)
 - [A watch tells of an edit that was displaced and dropped unseen](watch-tells-of-displaced-and-dropped.md)
 - [A watch tells of every held edit in a crowded conflict](watch-tells-of-every-held-edit.md)
@@ -559,6 +685,10 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 
 ### Checks
 
+- [A drop of a waiting file keeps an edit that it had not seen](drop-of-a-waiting-file-keeps-an-unseen-edit.md)
+- [The history check has fewer excuses](history-check-has-fewer-excuses.md)
 - [Python's tests end, and may be expected to fail](python-tests-end.md)
+- [Random decisions through the command line](random-decisions.md)
+- [The scripts share their plumbing](scripts-share-their-plumbing.md)
 
 <!-- End of what it made. -->

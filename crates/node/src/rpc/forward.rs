@@ -24,17 +24,20 @@ impl Service {
             id != self.peers.me && *region <= FORWARDS
         });
         route.retain(|&id| Some(id) != avoid);
-        // It may be only this node's link that is down, so one other tries. If that fails too, so would all the rest.
+        // It may be only this node's link that is down, so one other tries. Its link may be down too, so they take turns.
         let is_up = |id: &NodeId| *id != self.peers.me && !self.peers.is_down(*id);
+        let in_turn = |nodes: &[NodeId]| {
+            let up = Vec::from_iter(nodes.iter().copied().filter(is_up));
+            up.get(self.vitals.forwards.get() as usize % up.len().max(1)).copied()
+        };
         let mut onward = if is_aimed { 0 } else { hops - 1 };
         if own.code == Code::Unavailable && self.lacks_a_shard_for(&request.call) {
-            route.retain(is_up);
-            route.truncate(1);
+            route = Vec::from_iter(in_turn(&route));
         } else if hops > 1
             && matches!(request.call.aim().0, Aim::Shard(_) | Aim::Path(_))
             && !route.iter().any(is_up)
         {
-            route.extend(topology.nearest.iter().copied().find(is_up));
+            route.extend(in_turn(&topology.nearest));
             onward = 1;
         }
         let is_quick = request.call.aim().1 <= Pace::Quick || request.call.submissions().is_some();

@@ -14,7 +14,7 @@ const SAMPLE: usize = 32;
 struct Vote {
     is_file: bool,
     survivor: Option<FileIx>,
-    /// The directory in which it has its old name.
+    /// The directory in which it has its old name, or had it when it was deleted.
     place: Option<RepoPath>,
 }
 
@@ -55,7 +55,7 @@ impl Namespace {
                 }
             }
         }
-        // Those that are deleted count against it: one like file, such as a licence, makes no move.
+        // Those that were deleted where they stood count against it: one like file, such as a licence, makes no move.
         let Some((to, witness)) = destination(&self.votes(&from, since, now)?) else { return Ok(None) };
         let is_move = !self.has_beneath(&to, since)?
             && self.imported_names(witness, now)? > self.imported_names(witness, since)?;
@@ -82,10 +82,12 @@ impl Namespace {
                 None => self.first_files(&path, SAMPLE / 4, since)?,
             };
             for (ix, was) in files {
-                let Some(entry) = self.entry(ix, now)? else { continue };
-                vote.survivor = Some(ix);
-                vote.place = entry.path.0.strip_suffix(&was.0[directory.0.len()..]).map(RepoPath::new);
-                break;
+                let path = self.named(ix, now)?.last_path.clone();
+                vote.place = path.0.strip_suffix(&was.0[directory.0.len()..]).map(RepoPath::new);
+                if self.entry(ix, now)?.is_some() {
+                    vote.survivor = Some(ix);
+                    break;
+                }
             }
             votes.push(vote);
         }

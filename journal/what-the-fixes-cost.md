@@ -1,0 +1,17 @@
+# What the fixes of 0.3.0 cost
+
+Two builds took turns on an idle machine of 32 cores, three times each, with the two loads of [the manual](../docs/performance.md#one-machine-with-030).
+Every run is here. `e1c6ebc` has about four fifths of the fixes.
+
+| Commit | `ogv bench`: server µs an operation | p99, ms | Calls an operation | Hot file: server µs an edit | p99, ms |
+|---|---|---|---|---|---|
+| `f4552cc`, which is 0.2.0 | 1,072; 1,217; 1,214 | 365; 371; 369 | 3.2 | 3,105; 3,553; 3,516 | 127; 135; 135 |
+| `5aa2098`, in turn with it | 2,924; 2,729; 2,521 | 778; 557; 379 | 3.6 to 3.7 | 6,260; 5,918; 6,170 | 236; 233; 235 |
+| `e1c6ebc` | 2,407; 2,381; 2,463 | 383; 379; 379 | 3.7 | 5,769; 5,696; 5,811 | 141; 150; 142 |
+| `4ed5578`, in turn with it | 2,450; 2,392; 2,553 | 383; 379; 381 | 3.7 | 6,054; 5,610; 6,188 | 237; 234; 240 |
+
+- **Processor time has doubled under both loads,** and that was so at `e1c6ebc` already. We have not found which fix it is. Bytes sent rose from 21 to 33 kB an operation,
+  so the watchers' new reads are the first suspect. An edit to a file of its own, which the hot file's script measures first, costs about the same: 1,280 to 1,440 µs then, and 1,350 to 1,390 now.
+- **The hot file's p99 rose by 95 ms** after `e1c6ebc`, which is about the round trip that a stale edit now takes to tell the other nodes of its hold.
+- **One wrong answer came in each of three runs** of the hot file, two of `e1c6ebc` and one of `4ed5578`: a result was held and named no conflict. `82fd3f7` has since mended one
+  cause of that, which the simulator found.

@@ -1,6 +1,7 @@
 //! Passes on a call that this node cannot answer.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ogv_core::api::{Aim, Call, Pace, Reply, Request, Response, Target};
 use ogv_core::{Code, Error, NodeId, RepoPath, Result, Shard};
@@ -24,11 +25,13 @@ impl Service {
             id != self.peers.me && *region <= FORWARDS
         });
         route.retain(|&id| Some(id) != avoid);
-        // It may be only this node's link that is down, so one other tries. Its link may be down too, so they take turns.
+        // It may be only this node's link that is down, so one other tries. If that fails too, the next call goes to another.
         let is_up = |id: &NodeId| *id != self.peers.me && !self.peers.is_down(*id);
-        let in_turn = |nodes: &[NodeId]| {
+        let (turn, mut is_detour) = (self.failed_detours.load(Relaxed), false);
+        let mut in_turn = |nodes: &[NodeId]| {
+            is_detour = true;
             let up = Vec::from_iter(nodes.iter().copied().filter(is_up));
-            up.get(self.vitals.forwards.get() as usize % up.len().max(1)).copied()
+            up.get(turn % up.len().max(1)).copied()
         };
         let mut onward = if is_aimed { 0 } else { hops - 1 };
         if own.code == Code::Unavailable && self.lacks_a_shard_for(&request.call) {
@@ -50,6 +53,9 @@ impl Service {
         tracing::debug!(cause = own.message, "passing a call on");
         let mut answer: Result<Response> =
             self.peers.call_any(&route, delay, &PeerCall::Answer { key, request, hops: onward }).await;
+        if is_detour && answer.as_ref().is_err_and(|error| error.code == Code::Unavailable) {
+            self.failed_detours.fetch_max(turn + 1, Relaxed);
+        }
         match &mut answer {
             Ok(Response { reply: Reply::Welcome(welcome), .. }) => welcome.node = self.peers.me,
             Ok(Response { reply, .. }) => reply.note_other_copy(),

@@ -9,6 +9,7 @@ mod peers;
 mod v1;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 pub use clients::TicketKey;
 use ogv_core::Level;
@@ -42,6 +43,8 @@ pub struct Service {
     pub status: Arc<Status>,
     pub balancer: Arc<Balancer>,
     pub tickets: TicketKey,
+    /// Counts the calls that a neighbour could not take past a broken link, to choose the next neighbour.
+    pub failed_detours: AtomicUsize,
     pub clock: Arc<Clock>,
     pub duties: Arc<Duties>,
     pub vitals: Arc<Vitals>,

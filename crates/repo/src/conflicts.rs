@@ -6,8 +6,11 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{ConflictFilter, OpenConflict, Target};
 use ogv_core::{
-    ConflictId, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted, WantedConflicts, fail,
+    ConflictId, ConflictKind, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted,
+    WantedConflicts, fail,
 };
+
+use ogv_edit::held_name;
 
 use crate::reading::Reading;
 use crate::report::Conflict;
@@ -173,9 +176,13 @@ impl Client {
         files.sort_by_key(|view| !has_rival(view));
         let first = *files.first().ok_or_else(wrong_reply)?;
         let seen = Seen::outline(id, token.clone(), first.file);
-        // What it has met is then no contender in its own file, and takes some finding.
-        let is_unexplained = !has_rival(first)
-            || first.entry.is_none() && first.conflict(id).is_some_and(|it| it.kind.track().is_some());
+        // What it has met in such a file may be no contender there, and takes some finding.
+        let may_have_met_more = |view: &&FileView| {
+            held_name(view, id).is_some()
+                || view.entry.is_none()
+                    && view.conflict(id).is_some_and(|it| it.kind != ConflictKind::DeletedAndEdited)
+        };
+        let is_unexplained = !has_rival(first) || files.iter().any(may_have_met_more);
         if is_unexplained && count <= crate::reading::WHOLE_FILES {
             let reading = self.at(token.clone()).read_conflict(first.file, id, Vec::new()).await?.0;
             return self.report(&reading, Seen { file: Some(reading.view.file), ..seen }, false).await;

@@ -340,6 +340,8 @@ impl Client {
         {
             return Ok(false);
         }
+        self.refuse_half_of_another(&now, decision).await?;
+        self.refuse_doubling(&now, &draft).await?;
         revert_type(&mut draft, &now, decision)?;
         self.carry_moves(&mut draft, &now).await?;
         plan.decides[0].is_partial = is_partial(&now, &plan.decides[0].decision);

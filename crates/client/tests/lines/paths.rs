@@ -197,3 +197,21 @@ fn with_each_file_a_delete_is_held_while_a_change_to_its_file_is_landing() {
         assert_eq!(world.tree().await, "f: a@A | g: a@A | h: b@B");
     })
 }
+
+#[test]
+fn a_kept_change_lands_no_half_if_a_path_is_taken_after_the_decision_is_signed() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
+        world.land('C', [to(&f, Wish::Delete)]).await;
+        world.land('A', [put(&f, "a"), put(&g, "a")]).await;
+        let occupant = world.plan('B', [create("f", "b\n"), create("h", "b\n")]).await;
+        let occupant = world.by('B').sign(occupant, "").unwrap();
+        world.clock.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        let decision =
+            world.by('D').plan_decision(&world.only_conflict().await.seen, keep("A")).await.unwrap();
+        let decision = world.by('D').sign(decision, "").unwrap();
+        assert!(!world.by('B').deliver(&occupant).await.unwrap().held);
+        let saved = world.by('D').deliver(&decision).await.unwrap().saved;
+        assert_eq!((saved, &*world.tree().await), (false, "f: b@B | g: 1 | h: b@B"));
+    })
+}

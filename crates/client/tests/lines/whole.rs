@@ -413,3 +413,23 @@ fn a_wide_change_does_not_add_to_a_directory_that_has_moved() {
         assert!(world.by('B').land(adding, "").await.unwrap().held);
     })
 }
+
+#[test]
+fn a_decision_that_is_made_again_takes_no_half_of_a_change_that_is_held_under_it_by_then() {
+    run(async |world| {
+        let [f, g, h] = world.start_with([("f", "1 2"), ("g", "1"), ("h", "1")]).await;
+        let lower = world.by('B').sign(world.plan('B', [put(&f, "1 b 2"), put(&g, "b")]).await, "").unwrap();
+        let upper = [put(&Arc::new(lower.applied_to(&f).unwrap()), "1 c b 2"), put(&h, "c")];
+        world.land('A', [put(&g, "a"), put(&h, "a")]).await;
+        assert!(world.by('B').deliver(&lower).await.unwrap().held);
+        let seen = world.only_conflict().await.seen;
+        assert!(world.land('C', upper).await.held);
+        let dropped = world.by('D').choose(&seen, Choice::Drop, "").await.unwrap();
+        let decision =
+            world.by('D').plan_decision(&world.only_conflict().await.seen, keep("C")).await.unwrap();
+        world.undo(dropped.op).await;
+        world.land('E', [put(&world.read("h").await, "a e")]).await;
+        let refusal = world.by('D').land(decision, "").await.err().map(|it| it.code);
+        assert_eq!((refusal, &*world.tree().await), (Some(Code::Ambiguous), "f: 1 2 | g: a@A | h: a@A e@E"));
+    })
+}

@@ -232,6 +232,8 @@ impl Client {
             // Another process may have sent it anywhere. This one has tried its own region first.
             let is_at_home = self.region_of(lease.claim().receipt.position) == Some(self.region());
             driver.may_have_twin = !self.is_complete() && (known.is_none() || !is_at_home);
+            let restored = Box::pin(self.restored_with_others(sealed, notes)).await?;
+            driver.contending.iter_mut().for_each(|files| files.retain(|file| !restored.contains(file)));
             driver.run(driver.look(replies).await?, reads.as_ref().map(|it| it.call(false))).await.map(Ok)
         };
         let end = match lease.keep(self, driving).await {

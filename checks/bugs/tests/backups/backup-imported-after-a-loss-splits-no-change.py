@@ -1,35 +1,14 @@
 # Known issue: Importing a backup after `accept-loss`, once others have worked on, can leave a change to several files half in the tree. Import it first, or decide the conflicts. [wrong answer]
 # Input: Ada's change to `g` and `h` is in a backup, and is then lost. The admin accepts the loss. Bob changes `g` and `i`. The admin imports the backup and runs `accept-loss --yes`, as the manual says.
 # Wrong: one of the two changes stays half in the tree. Right: each is there whole, or held whole. CONTROL=1 has Bob work after the import.
-from storelab import *
+from rescue import *
 
-server = Served()
-server.start()
-os.environ["OGV_URL"] = server.url
-until(lambda: not run("key", "new", f"{ROOT}/ada.key", "--name", "ada")[0], 10) or unset("it did not start")
-who = lambda name: ogv.connect(server.url, key=f"{ROOT}/{name}.key")
-logs = lambda: set(glob.glob(f"{server.dir}/**/packs/*.log", recursive=True))
+serve("ada")
 
 
-def log_to_damage():
-    """A pack log that has only one unrelated new file."""
-    server.kill()
-    before = logs()
-    server.start()
+def ada_works():
     ada = who("ada")
     ada.land(*(ada.read(path).append(f"ada {os.urandom(500).hex()}\n") for path in "gh"), message="ada")
-    server.kill()
-    (log,) = logs() - before
-    server.start()
-    return log
-
-
-def damage(log):
-    time.sleep(11)  # The view commits.
-    server.kill()
-    flip(log, 500)
-    server.start()
-    until(lambda: server.admin("accept-loss")[1].get("lost"), 30) or unset("no loss was listed")
 
 
 def bob_works():
@@ -50,7 +29,7 @@ def are_whole():
 
 cli("key", "new", f"{ROOT}/bob.key", "--name", "bob")
 who("ada").land(*(ogv.create(path, "old\n") for path in "ghi"), message="add")
-log = log_to_damage()
+log = log_of(ada_works)
 cli("bundle", "export", "backup")
 damage(log)
 server.admin("accept-loss", "--yes")[0] and unset("the loss was not accepted")

@@ -6,7 +6,6 @@ from lostgrant import *
 from wires import Relay
 
 log = start("fgh")
-os.environ["OGV_URL"] = server.url
 relay, ada = Relay(), who("ada")
 bob = ogv.connect(relay.url, key=f"{ROOT}/bob.key", timeout=2)
 edits, seen = [bob.read(path).write("bob\n") for path in "gh"], ada.latest()

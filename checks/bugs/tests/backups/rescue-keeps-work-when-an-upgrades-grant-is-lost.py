@@ -4,31 +4,21 @@
 # Right: all of it is saved again, the stale edit is still held, and the damaged packs are listed. CONTROL=1 has the upgrade in a sound pack.
 # Needs version 0.1.
 import storelab
-from storelab import *
+from rescue import *
 
-server, new = Served(), storelab.OGV
 storelab.OGV = OLD
 server.start()
 for name in ("ada", "bob"):
     made = lambda: run("key", "new", f"{ROOT}/{name}.key", "--name", name, "--url", server.url, binary=OLD)
     until(lambda: not made()[0], 10) or unset("no key was made")
 server.kill()
-storelab.OGV = new
-who = lambda name: ogv.connect(server.url, key=f"{ROOT}/{name}.key")
-logs = lambda: set(glob.glob(f"{server.dir}/**/packs/*.log", recursive=True))
+storelab.OGV = OGV
 upgrade = lambda: cli("cluster", "upgrade", server.dir)["granted"] or unset("no grant was made")
 
 server.start()
 who("ada").land(ogv.create("g", "old\n"), message="add")
 CONTROL and upgrade()
-server.kill()
-before = logs()
-server.start()
-who("ada").land(ogv.create("x", os.urandom(1000).hex()), message="to be damaged")
-CONTROL or upgrade()
-server.kill()
-(log,) = logs() - before
-server.start()
+log = log_of(lambda: (land_unrelated(), CONTROL or upgrade()))
 bob, ada = who("bob"), who("ada")
 stale = bob.read("g").write("bob, stale\n")
 time.sleep(1.1)
@@ -38,11 +28,7 @@ for n in range(3):
     bob.land(ogv.create(f"new{n}", "bob\n"), message="other work").held and unset("it was held")
 ada.latest()
 ada.land(ada.read("new0").append("ada\n"), message="on top").held and unset("it was held")
-time.sleep(11)  # The view commits.
-server.kill()
-flip(log, 500)
-server.start()
-until(lambda: server.admin("accept-loss")[1].get("lost"), 30) or unset("no loss was listed")
+damage(log)
 for _ in range(2):
     status, answer = server.admin("accept-loss", "--yes")
     say(status, answer)

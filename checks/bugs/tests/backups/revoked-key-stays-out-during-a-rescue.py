@@ -1,40 +1,13 @@
 # Input: an unrelated pack is lost to damage. In a later, sound pack an agent's key is revoked. That agent keeps trying. The admin runs `accept-loss --yes` once.
 # Without the fix: the agent reads and lands an edit, which stays in the tree. Right: it is refused throughout. CONTROL=1 revokes it before the pack that is lost.
-from storelab import *
+from rescue import *
 
-server = Served()
-server.start()
-os.environ["OGV_URL"] = server.url
-until(lambda: not run("key", "new", f"{ROOT}/ada.key", "--name", "ada")[0], 10) or unset("it did not start")
-who = lambda name: ogv.connect(server.url, key=f"{ROOT}/{name}.key")
-logs = lambda: set(glob.glob(f"{server.dir}/**/packs/*.log", recursive=True))
-
-
-def log_to_damage():
-    """A pack log that has only one unrelated new file."""
-    server.kill()
-    before = logs()
-    server.start()
-    who("ada").land(ogv.create("x", os.urandom(1000).hex()), message="to be damaged")
-    server.kill()
-    (log,) = logs() - before
-    server.start()
-    return log
-
-
-def damage(log):
-    time.sleep(11)  # The view commits.
-    server.kill()
-    flip(log, 500)
-    server.start()
-    until(lambda: server.admin("accept-loss")[1].get("lost"), 30) or unset("no loss was listed")
-
-
+serve("ada")
 cli("key", "new", f"{ROOT}/rogue.key", "--name", "rogue", "--agent")
 rogue = who("rogue")
 rogue.land(ogv.create("r", "before\n"), message="while it was granted")
 CONTROL and cli("key", "revoke", "rogue")
-log = log_to_damage()
+log = log_of(land_unrelated)
 ada = who("ada")
 for n in range(1500):
     ada.land(ogv.create(f"work/{n}", "x\n"), message="other work")

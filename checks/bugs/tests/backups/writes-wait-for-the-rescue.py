@@ -2,39 +2,12 @@
 # which saves all of that again. Bob's agent keeps trying to write meanwhile: it changes `a` and `b`, and then `g` and `i`.
 # Without the fix: Bob reads the old text, and is told that both landed. Ada's edit of `a` is displaced, and Bob's second change stays half in the tree.
 # Right: Ada's lines stay, and each change is whole. CONTROL=1 starts Bob after the command.
-from storelab import *
+from rescue import *
 
-server = Served()
-server.start()
-os.environ["OGV_URL"] = server.url
-until(lambda: not run("key", "new", f"{ROOT}/ada.key", "--name", "ada")[0], 10) or unset("it did not start")
-who = lambda name: ogv.connect(server.url, key=f"{ROOT}/{name}.key")
-logs = lambda: set(glob.glob(f"{server.dir}/**/packs/*.log", recursive=True))
-
-
-def log_to_damage():
-    """A pack log that has only one unrelated new file."""
-    server.kill()
-    before = logs()
-    server.start()
-    who("ada").land(ogv.create("x", os.urandom(1000).hex()), message="to be damaged")
-    server.kill()
-    (log,) = logs() - before
-    server.start()
-    return log
-
-
-def damage(log):
-    time.sleep(11)  # The view commits.
-    server.kill()
-    flip(log, 500)
-    server.start()
-    until(lambda: server.admin("accept-loss")[1].get("lost"), 30) or unset("no loss was listed")
-
-
+serve("ada")
 cli("key", "new", f"{ROOT}/bob.key", "--name", "bob")
 who("ada").land(*(ogv.create(path, "old\n") for path in "abghi"), message="add")
-log = log_to_damage()
+log = log_of(land_unrelated)
 ada = who("ada")
 for n in range(1500):
     ada.land(ogv.create(f"work/{n}", "x\n"), message="other work")

@@ -1,0 +1,42 @@
+"""One node that loses a pack to damage, so that an admin has to accept the loss."""
+
+from storelab import *
+
+server = Served()
+
+
+def who(name):
+    return ogv.connect(server.url, key=f"{ROOT}/{name}.key")
+
+
+def serve(*names):
+    """Starts the node, makes it the default, and grants those keys."""
+    server.start()
+    os.environ["OGV_URL"] = server.url
+    for name in names:
+        until(lambda: not run("key", "new", f"{ROOT}/{name}.key", "--name", name)[0], 30) or unset("no key")
+
+
+def land_unrelated(path="x"):
+    who("ada").land(ogv.create(path, os.urandom(1000).hex()), message="to be damaged")
+
+
+def log_of(work):
+    """The pack log that has `work`, and nothing else. Each start of a node begins one."""
+    logs = lambda: set(glob.glob(f"{server.dir}/**/packs/*.log", recursive=True))
+    server.kill()
+    before = logs()
+    server.start()
+    work()
+    server.kill()
+    (log,) = logs() - before
+    server.start()
+    return log
+
+
+def damage(log):
+    time.sleep(11)  # The view commits.
+    server.kill()
+    flip(log, 500)
+    server.start()
+    until(lambda: server.admin("accept-loss")[1].get("lost"), 30) or unset("no loss was listed")

@@ -6,6 +6,7 @@ Right: "An edit can be settled only once, so their text is never doubled." CONTR
 from clusterlab import *
 
 RULE = 'f=run:git merge-file -p --union "$OURS" "$BASE" "$THEIRS" >"$MERGED"'
+confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 c.fill({"f": "top\n"})
 ada, cy, bob = c.client("ada"), c.client("cy"), c.client("bob", "west-1")
@@ -15,8 +16,7 @@ if not cy.land(old.append("held\n"), message="held").held:
     unset("Cy's edit was not held")
 ada.latest(), bob.latest()
 c.admin("cut", "west")
-if not until(lambda: all(it.latest() and not it.complete for it in (ada, bob)), 30):
-    unset("the regions still hear each other")
+until_apart(ada, bob)
 bot = lambda name, node: cli("resolve", RULE, "--once", "--url", c.url(node), "--key", c.known_key(name))
 ada.land(ada.read("f").append("east\n"), message="east")
 bot("ada", "east-1")
@@ -26,8 +26,7 @@ for repo, name in ((ada, "ada"), (bob, "bob")):
     repo.latest()
     repo.land(repo.read("f").append(f"{name}\n"), message=name)
 c.admin("heal")
-if not until(lambda: ada.latest() and ada.complete, 30):
-    unset("the cut did not heal")
+until_healed(ada)
 print(tree(ada), listed(ada))
 bot("ada", "east-1")
 lines = tree(ada)["f"].split()

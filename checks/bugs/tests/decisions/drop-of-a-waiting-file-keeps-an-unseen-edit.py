@@ -4,12 +4,13 @@ Right: the tree is as it was, and the edit that she had not seen is in an open c
 
 from clusterlab import *
 
+confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 c.fill({"other": "old\n"})
 ada, bob = c.client("ada"), c.client("bob", "west-1")
 ada.latest(), bob.latest()
 c.admin("cut", "west")
-time.sleep(5.5)  # Each side gives up on the other.
+until_apart(ada, bob)
 ada.land(ogv.create("f", "ada\n"), message="ada"), bob.land(ogv.create("f", "bob\n"), message="bob")
 files = {"ada\n": ada.read("f"), "bob\n": bob.read("f")}
 c.admin("heal")

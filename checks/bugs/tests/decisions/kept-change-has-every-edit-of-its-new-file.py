@@ -5,6 +5,7 @@ Right: both are in the file or in an open conflict. CONTROL=1: only Cy edits it.
 
 from clusterlab import *
 
+confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 c.fill({"x": "old\n", "y": "old\n"})
 cli("cluster", "upgrade", c.dir)
@@ -13,7 +14,7 @@ editors = {name: c.client(name) for name in (["cy"] if os.environ.get("CONTROL")
 ada.latest()
 x = ada.read("x")  # A later read could have news of Bob's edit, and so give hers the greater depth.
 c.admin("cut", "west")
-time.sleep(5.5)
+until_apart(ada, bob)
 for side, repo in (("east", ada), ("west", bob)):  # Each side's first change may still wait for the other.
     repo.land(*(ogv.create(f"{side}/{n}", "") for n in "12"), message="first")
 bob.land(*(bob.read(path).write("bob\n") for path in "xy"), message="bob")

@@ -3,22 +3,25 @@
 # Right: the entry stays out, as it does without the fourth entry (CONTROL=1), or the deletion waits in a conflict.
 from scene import *
 
-urls = up("--nodes", "9", "--placement", "regional")
+confine()
+urls = up("--placement", "regional")
 ann, bob = agent("ann", urls["east"]), agent("bob", urls["west"])
 bob.observe(
     ann.land(ogv.create(".ogvrules", "NEWS=all\n"), ogv.create("NEWS", "head\n"), message="Start").token
 )
 bob.read("NEWS")
 cli("cluster", "cut", CLUSTER, "west")
-time.sleep(7)
+until_apart(ann, bob)
 assert not ann.land(ann.read("NEWS").append("ann\n"), message="Ann").held
 time.sleep(2)
 assert not bob.land(bob.read("NEWS").append("wrong\nbob 2\nbob 3\n"), message="Three entries").held
 assert not bob.land(bob.read("NEWS").replace("wrong\n", ""), message="That was wrong").held
 assert CONTROL or not bob.land(bob.read("NEWS").append("bob 4\n"), message="One more").held
 cli("cluster", "heal", CLUSTER)
-time.sleep(8)
-end = ann.at(ann.latest())
+until_healed(ann, bob)
+time.sleep(8)  # A node may decide the list.
+until_healed(ann)
+end = ann.at(ann.token)
 lines, conflicts = end.read("NEWS").text.splitlines(), end.conflicts()
-assert ann.complete and "ann" in lines
+assert "ann" in lines
 verdict("wrong" not in lines or conflicts, {"NEWS": lines, "conflicts": len(conflicts)})

@@ -8,6 +8,7 @@ from clusterlab import *
 
 CONTROL = os.environ.get("CONTROL")
 cases = ["edit", "move"]
+confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 c.fill({f"{case}/{path}": "old\n" for case in cases for path in "wxy"})
 cli("cluster", "upgrade", c.dir)
@@ -16,7 +17,7 @@ ada.latest()
 # A later read could have news of Bob's edit, and so give hers the greater depth.
 old = {file.path: file for file in ada.read_many([f"{case}/{path}" for case in cases for path in "xy"])}
 c.admin("cut", "west")
-time.sleep(5.5)
+until_apart(ada, bob)
 for side, repo in (("east", ada), ("west", bob)):  # Each side's first change may still wait for the other.
     repo.land(*(ogv.create(f"{side}/{n}", "") for n in "12"), message="first")
 for case in cases:

@@ -3,7 +3,8 @@
 # Right: `--drop` "leaves the tree as it is" (conflicts.md), so one edit is in the tree or both are in a conflict. CONTROL=1: Ada does not drop.
 from scene import *
 
-urls = up("--nodes", "9", "--placement", "regional")
+confine()
+urls = up("--placement", "regional")
 ada, bob, cy = agent("ada", urls["east"]), agent("bob", urls["west"]), agent("cy", urls["north"])
 start = ada.land(ogv.create("f", "1\n2\n3\n"), message="Start")
 for client in (bob, cy):
@@ -11,37 +12,41 @@ for client in (bob, cy):
 
 
 def only_cut(*regions):
-    """The nodes are paused meanwhile, so that they go from one set of cuts straight to the next."""
+    """Nodes take up new cuts one by one, so all links are closed before any opens. No node runs while none is cut."""
+    [cli("cluster", "cut", CLUSTER, region) for region in urls]
     send(signal.SIGSTOP)
     try:
         cli("cluster", "heal", CLUSTER)
         [cli("cluster", "cut", CLUSTER, region) for region in regions]
     finally:
         send(signal.SIGCONT)
-    time.sleep(9)
 
 
 def sees_own_held(client, name):
-    [conflict] = client.conflicts()
+    [conflict] = until(lambda: client.latest() and client.conflicts(), 60)
     assert [it.author for it in conflict.contenders if not it.in_tree] == [name], conflict
     return conflict
 
 
 only_cut("west")
+until_apart(ada, bob, cy)
 assert not bob.land(bob.read("f").replace("2", "BOB"), message="Bob").held
 landed = ada.land(ada.read("f").replace("2", "ADA"), message="Ada")
 cy.observe(landed.token)
 seen = cy.read("f")
 only_cut("north")
 conflict = sees_own_held(ada, "ada")
+until(lambda: bob.latest() and bob.conflicts(), 60) or unset("Ada's edit did not reach the west")
 only_cut("north", "east")
+until_apart(ada, bob, cy)
 assert CONTROL or ada.decide(conflict, drop=True).saved
 assert not cy.land(seen.replace("ADA\n", "ADA\nCY\n"), message="Cy").held
 only_cut("east")
+until(lambda: bob.latest() and "CY" in bob.read("f").text, 60) or unset("Cy's edit did not reach the west")
 assert bob.decide(sees_own_held(bob, "bob"), drop=True).saved
 before = bob.token
-only_cut()
-bob.latest()
+cli("cluster", "heal", CLUSTER)
+until_healed(bob)
 text, conflicts = bob.read("f").text, bob.conflicts()
 shown = "".join(side.text or "" for it in conflicts for each in it.contenders for side in each.sides)
 told = [

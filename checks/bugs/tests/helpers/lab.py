@@ -4,6 +4,7 @@ The other modules build on these, for the scenes of one kind of script.
 """
 
 import atexit
+import contextlib
 import json
 import os
 import shutil
@@ -23,6 +24,7 @@ OGV, OLD = shutil.which(os.environ.get("OGV", "ogv")), os.environ.get("OGV_OLD",
 CONTROL = os.environ.get("CONTROL") == "1"
 ROOT = Path(tempfile.mkdtemp(prefix="case-")).resolve()
 CHILDREN = []
+INSIDE, DOORS = [], {}  # See `confine`.
 ONE = ("--nodes", "1", "--regions", "1")
 
 os.environ["OGV_HOME"] = str(ROOT / "home")
@@ -74,6 +76,7 @@ def spawn(*command, **options):
 
 def execute(*args, binary=None, who=None, prefix=(), cwd=None, env=None, timeout=150, text=True, **more):
     """Runs `ogv` to its end, as the admin or with the key of `who`, and gives the `CompletedProcess`."""
+    prefix = [*INSIDE, *prefix] if "cluster" in args[:2] else prefix
     return subprocess.run(
         list(map(str, [*prefix, binary or OGV, *args, *(["--key", ROOT / f"{who}.key"] if who else [])])),
         capture_output=True,
@@ -104,12 +107,51 @@ def cli(*args, check=True, **options):
     return None if answer == "" or (status and isinstance(answer, str)) else answer
 
 
+def confine():
+    """From now on, a client reaches no node but the one in its URL.
+
+    `cluster cut` parts only the nodes. A client that finds its node slow for 50 ms asks another region, and so takes
+    its work to the wrong side of the cut. So the nodes get a network of their own, with a door to each.
+    A watch needs every node of its region, as do clients of version 0.2, so give each region one node if you can.
+    """
+    script = "ip link set lo up && echo && exec sleep infinity"
+    keeper = spawn("unshare", "--net", "sh", "-c", script, stdout=subprocess.PIPE)
+    keeper.stdout.readline() or unset("the nodes got no network")
+    INSIDE[:] = ["nsenter", "--target", keeper.pid, "--net"]
+
+
+def behind_doors(nodes):
+    """The same nodes, with URLs that work outside their network."""
+    doors = {}
+    for url in {node["url"] for node in nodes} - DOORS.keys():
+        front, _, port = url.rpartition(":")
+        door = socket.create_server(("127.0.0.1", 0))
+        DOORS[url] = f"{front}:{door.getsockname()[1]}"
+        doors[door.detach()] = port
+    program = [sys.executable, Path(__file__).with_name("doors.py")]
+    doors and spawn(*INSIDE, *program, *(f"{fd}:{port}" for fd, port in doors.items()), pass_fds=list(doors))
+    return [node | {"url": DOORS[node["url"]]} for node in nodes]
+
+
+def until_apart(*clients):
+    """Waits until the nodes of these confined clients have given up on the other side of a cut."""
+    until(lambda: all(it.latest() and not it.complete for it in clients), 60) or unset(
+        "the cut has no effect"
+    )
+
+
+def until_healed(*clients):
+    """Waits until these clients have all that any region has acknowledged."""
+    until(lambda: all(it.latest() and it.complete for it in clients), 60) or unset("the cut did not heal")
+
+
 def cluster_up(folder, *options, name="admin", **how):
     """Makes a cluster, whose admin has that name, or starts those of its nodes that are not running. Gives all nodes."""
     if not (ROOT / folder).exists():
         atexit.register(run, "cluster", "down", ROOT / folder)
         options += () if "--restore" in options or not name else ("--name", name)
-    return cli("cluster", "up", ROOT / folder, *options, **how)["nodes"]
+    nodes = cli("cluster", "up", ROOT / folder, *options, **how)["nodes"]
+    return behind_doors(nodes) if INSIDE else nodes
 
 
 def cluster_plan(folder, hosts, *options, **how):
@@ -122,6 +164,19 @@ def cluster_plan(folder, hosts, *options, **how):
 def host_lines(hosts):
     row = lambda name, *ports: [name, name.split("-")[0], *(f"127.0.0.1:{port}" for port in ports)]
     return "".join(" ".join(row(*host)) + "\n" for host in hosts)
+
+
+def signal_nodes(number, *nodes):
+    """Signals nodes that `cluster_up` gave. A pause has begun in every thread when this returns."""
+
+    def is_paused(node):
+        with contextlib.suppress(OSError):  # A thread may end.
+            return all(") T " in it.read_text() for it in Path(f"/proc/{node['pid']}/task").glob("*/stat"))
+
+    for node in nodes:
+        os.kill(node["pid"], number)
+    if number == signal.SIGSTOP:
+        until(lambda: all(map(is_paused, nodes)), 60, 0.001) or unset("a node did not pause")
 
 
 def kill_nodes(*nodes):
@@ -151,8 +206,8 @@ def becomes_ready(folder, seconds):
 
 
 def own_ports():
-    """Ports below those that the system hands out. Listening on a block's first keeps other scripts out of it."""
-    for first in range(29000, 32000, 200):
+    """Ports below those that the system and `cluster up` hand out. Listening on a block's first keeps other scripts out of it."""
+    for first in range(5000, 7000, 200):
         with socket.socket() as guard:
             try:
                 guard.bind(("127.0.0.1", first))
@@ -167,6 +222,11 @@ PORTS = own_ports()
 
 def free_ports(count):
     return [next(PORTS) for _ in range(count)]
+
+
+def is_listening(port):
+    with socket.socket() as caller:
+        return caller.connect_ex(("127.0.0.1", port)) == 0
 
 
 def address():

@@ -19,9 +19,7 @@ def up(*options):
 
 def send(number, *names):
     """Signals the nodes whose names start so, or all."""
-    for node in NODES:
-        if node["name"].startswith(names or ""):
-            os.kill(node["pid"], number)
+    signal_nodes(number, *(node for node in NODES if node["name"].startswith(names or "")))
 
 
 def agent(name, url, **options):

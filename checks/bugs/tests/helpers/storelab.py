@@ -316,7 +316,7 @@ class Served:
                 stdout=log,
                 stderr=log,
             )
-        until(lambda: os.path.exists(f"{self.dir}/ca.pem"), 10) or unset("it did not start")
+        until(lambda: is_listening(self.port) or self.process.poll() is not None, 60, 0.02)
         time.sleep(0.5)
         with open(f"{self.dir}/ca.pem") as file:
             self.url = f"https://{hashlib.sha256(ssl.PEM_cert_to_DER_cert(file.read())).hexdigest()[:32]}@127.0.0.1:{self.port}"

@@ -3,6 +3,7 @@
 # Right: it fails retryably, as `undo --sponsor` does, or the agent is stopped (commands.md: "stop them, for good"). CONTROL=1 heals first.
 from scene import *
 
+confine()
 urls = up("--nodes", "9", "--placement", "regional")
 token = cli("key", "new", ROOT / "ada", "--name", "ada", "--url", urls["east"])["token"]
 cli("key", "new", ROOT / "old", "--name", "old", "--agent", "--key", ROOT / "ada", "--url", urls["west"])

@@ -5,12 +5,13 @@ Right: each held edit is listed under its own author."""
 
 from clusterlab import *
 
+confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 c.fill({name: "old\n" for name in "xya"})
 ada, cy, bob = c.client("ada"), c.client("cy"), c.client("bob", "west-1")
 ada.latest(), cy.latest()
 c.admin("cut", "west")
-time.sleep(5.5)
+until_apart(ada, bob)
 bob.land(*(bob.read(path).write("bob\n") for path in "xy"), message="bob")
 cy.observe(ada.land(*(ada.read(path).write("ada\n") for path in "xa"), message="ada").token)
 cy.land(cy.read("a").write("cy\n"), message="cy")

@@ -8,13 +8,14 @@ Right: each file that `diff` lists between two of a watcher's tokens is among th
 
 from history import *
 
+confine()
 nodes = up("--nodes", "2", "--regions", "2", "--placement", "regional")
 east, west = agent("ann", nodes["east-1"]), agent("bob", nodes["west-1"])
 east.land(*[ogv.create(name, "old\n") for name in ("shared.txt", "ann.txt", "bob.txt")], message="base")
 west.observe(east.token)
 reads = {name: who.read_many(["shared.txt", f"{name}.txt"]) for name, who in (("ann", east), ("bob", west))}
 cli("cluster", "cut", CLUSTER, "west")
-time.sleep(7)  # Regions write apart once they have heard nothing for 5 s.
+until_apart(east, west)
 seen = {}
 for name, who in (("ann", east), ("bob", west)):
     landed = who.land(*[file.write(f"by {name}\n") for file in reads[name]], message=name)

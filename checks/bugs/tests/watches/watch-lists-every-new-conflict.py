@@ -8,12 +8,13 @@ Right: `conflicts` has "each conflict that has opened or gained a contender, of 
 
 from history import *
 
+confine()
 nodes = up("--nodes", "2", "--regions", "2", "--placement", "regional")
 ann, bob = agent("ann", nodes["east-1"]), agent("bob", nodes["west-1"])
 bob.observe(ann.land(ogv.create("base.txt", "base\n"), message="base").token)
 bob.read("base.txt")
 cli("cluster", "cut", CLUSTER, "west")
-time.sleep(4)
+until_apart(ann, bob)
 first = ann.land(ogv.create("new.txt", "ann\n"), message="ann")
 since = bob.land(ogv.create("new.txt", "bob\n"), message="bob").token
 assert not bob.land(bob.read("new.txt").append("more\n"), message="edit").held

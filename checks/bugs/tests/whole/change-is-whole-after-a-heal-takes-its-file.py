@@ -9,6 +9,7 @@ Right: each change is in the tree whole, or held whole. CONTROL=1: the same work
 from clusterlab import *
 
 CASES = os.environ.get("CASES", "made,rival,freed,later").split(",")
+confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 others = [f"{case}.{end}" for case in CASES for end in ("other", "bobs")]
 c.fill(dict.fromkeys([*others, "x", "freed", "later"], "old\n"))
@@ -16,11 +17,7 @@ ada, bob = c.client("ada"), c.client("bob", "west-1")
 ada.latest(), bob.latest()
 if not CONTROL:
     c.admin("cut", "west")
-    time.sleep(
-        5.5
-    )  # Each side gives up on the other. A call that waited for that might move to the other side.
-    if not until(lambda: all(it.latest() and not it.complete for it in (ada, bob)), 30):
-        unset("the regions still hear each other")
+    until_apart(ada, bob)
 ada_then = ada.at(ada.latest())
 
 
@@ -52,8 +49,7 @@ if "later" in CASES:
     bob.land(bob.read("later").delete(), message="delete")
     land(ada, later="ada 1", later_other="ada"), land(ada, later="ada")
 c.admin("heal")
-if not until(lambda: ada.latest() and ada.complete, 30):
-    unset("the cut did not heal")
+until_healed(ada)
 
 
 def split():

@@ -6,12 +6,13 @@ Right: "After the heal, a node voids a change that has lost a contest for lines"
 
 from clusterlab import *
 
+confine()
 c = Cluster("--nodes", "6", "--regions", "2", "--placement", "regional")
 c.fill({f"{name}{n}": "old\n" for name in ("shared", "ada", "bob") for n in range(120)})
 people = {"ada": c.client("ada"), "bob": c.client("bob", "west-1")}
 people["ada"].latest()
 c.admin("cut", "west")
-time.sleep(5.5)
+until_apart(*people.values())
 for name, repo in people.items():
     for n in range(120):
         if repo.land(

@@ -5,12 +5,13 @@ Right: Whole. Each change is in the tree whole or not at all."""
 
 from clusterlab import *
 
+confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 c.fill({name: "old\n" for name in ("a", "b", "c", "gone")})
 ada, bob = c.client("ada"), c.client("bob", "west-1")
 ada.latest()
 c.admin("cut", "west")
-time.sleep(5.5)
+until_apart(ada, bob)
 results = [
     bob.land(ogv.create("new", "bob\n"), bob.read("c").write("bob\n"), message="bob's new"),
     bob.land(bob.read("gone").delete(), message="delete"),
@@ -20,6 +21,7 @@ results = [
 if any(it.held for it in results):
     unset("a change was held during the cut")
 c.admin("heal")
+until_healed(ada, bob)
 time.sleep(10)
 now = tree(ada)
 has = lambda path, who: now.get(path) == f"{who}\n"

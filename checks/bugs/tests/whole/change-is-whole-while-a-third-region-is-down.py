@@ -2,12 +2,13 @@
 # Without the fix: half of Bob's change stays in the tree for as long as north is down. Right: it is held whole, as in 0.2.0. CONTROL=1 leaves north up.
 from clusterlab import *
 
+confine()
 c = Cluster("--placement", "regional")
 c.fill({path: "old\n" for path in "xab"})
 ada, bob = c.client("ada"), c.client("bob", "west-1")
 ada.latest(), bob.latest()
 c.admin("cut", "west")
-time.sleep(5.5)
+until_apart(ada, bob)
 
 
 def change(repo, text, *paths):

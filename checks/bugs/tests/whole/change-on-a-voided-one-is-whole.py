@@ -5,18 +5,20 @@ Right: Cy's change is whole or held whole, and a held edit of his is named in an
 
 from clusterlab import *
 
+confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 c.fill({name: "old\n" for name in "xyac"})
 ada, cy, bob = c.client("ada"), c.client("cy"), c.client("bob", "west-1")
 ada.latest(), cy.latest()
 c.admin("cut", "west")
-time.sleep(5.5)
+until_apart(ada, bob)
 bob.land(*(bob.read(path).write("bob\n") for path in "xy"), message="bob")
 cy.observe(ada.land(*(ada.read(path).write("ada\n") for path in "xa"), message="ada").token)
 landed = cy.land(*(cy.read(path).write("cy\n") for path in "ac"), message="cy")
 if landed.held:
     unset("Cy's change was held during the cut")
 c.admin("heal")
+until_healed(cy, bob)
 time.sleep(10)
 now, conflicts = tree(cy), listed(cy)
 print(subprocess.run([OGV, "conflicts", "--url", c.url()], capture_output=True, text=True).stdout)

@@ -13,6 +13,7 @@ edits = [repo.read(path).write("ada\\n") for path in "ab"]
 print("read", flush=True), input()
 repo.land(*edits, message="ada")
 """
+confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 c.fill({name: "old\n" for name in "ab"})
 cli("cluster", "upgrade", c.dir)

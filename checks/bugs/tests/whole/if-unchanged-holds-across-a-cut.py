@@ -7,8 +7,9 @@ What is right: at most one is in the tree. The other is refused (retryably, if t
 import time
 
 import ogv
-from scene import CLUSTER, agent, cli, up, verdict
+from scene import CLUSTER, agent, cli, confine, until_apart, until_healed, up, verdict
 
+confine()
 urls = up("--nodes", "9", "--placement", "regional")
 ada, bob = agent("ada", urls["east"], timeout=20), agent("bob", urls["west"], timeout=20)
 ada.land(ogv.create("lib", "def old(): ...\n"), ogv.create("app", "\n"), message="start")
@@ -16,7 +17,7 @@ tested = bob.latest()
 lib, app = ada.at(tested).read("lib"), bob.at(tested).read("app")
 time.sleep(1)
 cli("cluster", "cut", CLUSTER, "west")
-time.sleep(6)  # Each side has given the other up.
+until_apart(ada, bob)
 for repo, edit in [(ada, lib.write("def new(): ...\n")), (bob, app.write("old()\n"))]:
     try:
         result = repo.land(edit, message="tested", if_unchanged=tested)
@@ -25,8 +26,8 @@ for repo, edit in [(ada, lib.write("def new(): ...\n")), (bob, app.write("old()\
         print("refused:", error)
 cli("cluster", "heal", CLUSTER)
 time.sleep(8)
-end = ada.at(ada.latest())
-assert ada.complete
+until_healed(ada)
+end = ada.at(ada.token)
 files = {file.path: file.text for file in end.checkout()}
 verdict(
     files != {"app": "old()\n", "lib": "def new(): ...\n"},

@@ -5,22 +5,20 @@ CONTROL=1: they call `sign` and `send`, which read the rules."""
 
 from clusterlab import *
 
+confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 names = ["ada1", "bob1", "ada2", "bob2"]
 c.fill({".ogvrules": "CHANGELOG=all\n", "CHANGELOG": "old\n"} | dict.fromkeys(names, "old\n"))
 ada, bob = c.client("ada"), c.client("bob", "west-1")
 ada.latest(), bob.latest()
 c.admin("cut", "west")
-time.sleep(5.5)  # Each side gives up on the other. A call that waited for that might move to the other side.
-if not until(lambda: all(it.latest() and not it.complete for it in (ada, bob)), 30):
-    unset("the regions still hear each other")
+until_apart(ada, bob)
 for repo, name in zip([ada, bob] * 2, names):
     edits = repo.read(name).write("new\n"), repo.read("CHANGELOG").append(f"{name}\n")
     if (repo.send(repo.sign(*edits, message=name)) if CONTROL else repo.land(*edits, message=name)).held:
         unset("a change was held during the cut")
 c.admin("heal")
-if not until(lambda: ada.latest() and ada.complete, 30):
-    unset("the cut did not heal")
+until_healed(ada)
 
 
 def is_all_there():

@@ -4,14 +4,13 @@ Right: of two rivals across a cut one may be displaced, and the other stays. CON
 
 from clusterlab import *
 
+confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 c.fill(dict.fromkeys("xy", "old\n2\n3\n4\n"))
 ada, bob = c.client("ada"), c.client("bob", "west-1")
 ada.latest(), bob.latest()
 c.admin("cut", "west")
-time.sleep(5.5)  # Each side gives up on the other. A call that waited for that might move to the other side.
-if not until(lambda: all(it.latest() and not it.complete for it in (ada, bob)), 30):
-    unset("the regions still hear each other")
+until_apart(ada, bob)
 for repo, path in [(ada, "x"), (bob, "y")][: 1 if CONTROL else 2]:
     repo.land(repo.read(path).append("5\n"), message="unrelated")
 time.sleep(1.1)  # An edit outranks what it builds on only from the next second.

@@ -11,8 +11,9 @@ is deleted, and nothing is built on a voided change.
 import time
 
 import office
-from office import ROOT, Who, cli, ogv
+from office import ROOT, Who, cli, confine, ogv, until_apart, until_healed
 
+confine()
 nodes = {
     node["region"]: node["url"]
     for node in office.up("--nodes", "2", "--regions", "2", "--placement", "regional")
@@ -32,13 +33,14 @@ for case in cases:
 seen = {(who.name, case): who.conflicts(case)[0] for who in (east, west) for case in cases}
 [conflict.text for conflict in seen.values()]
 cli("cluster", "cut", f"{ROOT}/c", "east")
-time.sleep(7)
+until_apart(east.repo, west.repo)
 keep = lambda case: east.decide(seen["e", case], keep=held[case])
 drop = lambda case: west.decide(seen["w", case], drop=True)
 results = [keep("keep-first"), drop("keep-first"), drop("drop-first"), keep("drop-first")]
 if not all(result.saved and not result.held for result in results):
     raise SystemExit(2)
 cli("cluster", "heal", f"{ROOT}/c")
+until_healed(bob.repo, west.repo)
 time.sleep(15)
 
 split = []

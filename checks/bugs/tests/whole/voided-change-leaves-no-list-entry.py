@@ -4,14 +4,13 @@ Right: her change is held whole. CONTROL=1: Bob adds no entry, so no node decide
 
 from clusterlab import *
 
+confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 c.fill({".ogvrules": "CHANGELOG=all\n", "CHANGELOG": "old\n", "x": "old\n", "y": "old\n"})
 ada, bob = c.client("ada"), c.client("bob", "west-1")
 ada.latest(), bob.latest()
 c.admin("cut", "west")
-time.sleep(5.5)  # Each side gives up on the other. A call that waited for that might move to the other side.
-if not until(lambda: all(it.latest() and not it.complete for it in (ada, bob)), 30):
-    unset("the regions still hear each other")
+until_apart(ada, bob)
 for repo, name, other in ((bob, "bob", "y" if CONTROL else "CHANGELOG"), (ada, "ada", "CHANGELOG")):
     edits = repo.read("x").write(f"{name}\n"), repo.read(other).append(f"{name}\n")
     if repo.send(repo.sign(*edits, message=name)).held:

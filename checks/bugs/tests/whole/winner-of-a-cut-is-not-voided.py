@@ -6,13 +6,14 @@ Right: one side's work stays. CONTROL=1 leaves out the other work, so that Bob's
 
 from clusterlab import *
 
+confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional", "--round-trips", "150")
 c.fill({path: "old\n" for path in "xab"})
 cli("cluster", "upgrade", c.dir)
 ada, bob = c.client("ada"), c.client("bob", "west-1")
 ada.latest(), bob.latest()
 c.admin("cut", "west")
-time.sleep(5.5)  # Each side gives up on the other. A call that waited for that might move to the other side.
+until_apart(ada, bob)
 
 
 def change(repo, text, *paths):
@@ -21,8 +22,6 @@ def change(repo, text, *paths):
 
 
 change(ada, "ada", "x", "a")
-if bob.read("x").text != "old\n":
-    unset("Bob has moved to the east")
 change(bob, "bob", "x", "b")
 for n in range(0 if os.environ.get("CONTROL") else 300):
     bob.land(ogv.create(f"work{n}", os.urandom(50_000).hex()), message="other work")

@@ -20,6 +20,8 @@ mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use ogv_core::Placement;
+
 pub use crate::history::Counts;
 use crate::world::World;
 
@@ -48,6 +50,11 @@ pub struct Run {
     pub reads_checked: usize,
     /// How often the cases came up that the promises about changes are for, and their exceptions.
     pub counts: Counts,
+}
+
+/// The placement of the cluster that a seed has.
+pub fn placement(seed: u64) -> Placement {
+    World::new(seed).layout().placement
 }
 
 /// Runs one seed on this thread, which must not be inside a Tokio runtime.

@@ -3,10 +3,12 @@ use std::io::Write;
 use std::sync::Mutex;
 
 use anyhow::Result;
+use ogv_core::Placement;
 use ogv_sim::{Cast, Counts, Run};
 use rayon::prelude::*;
 use serde_json::json;
 
+use crate::commands::cluster::placements;
 use crate::context::Context;
 use crate::output;
 
@@ -29,6 +31,9 @@ pub struct Args {
     /// Who works [default: each in turn, for every seed]
     #[arg(long)]
     cast: Option<Cast>,
+    /// Pass over the seeds that have another placement
+    #[arg(long, value_parser = placements())]
+    placement: Option<Placement>,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -44,8 +49,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         played.into_iter().filter(|(_, run)| runs == 1 || run.broken.is_some())
     };
     // A run makes runtimes of its own, so it needs a thread that is in none: one of Rayon's.
-    let simulate = || (0..runs).into_par_iter().flat_map_iter(|run| play(first.wrapping_add(run))).collect();
-    let kept: Vec<(u64, Run)> = rayon::scope(|_| simulate());
+    let seeds = (0..).map(|run| first.wrapping_add(run));
+    let seeds = seeds.filter(|&seed| args.placement.is_none_or(|it| it == ogv_sim::placement(seed)));
+    let simulate = || seeds.take(runs as usize).par_bridge().flat_map_iter(play).collect();
+    let mut kept: Vec<(u64, Run)> = rayon::scope(|_| simulate());
+    kept.sort_by_key(|(seed, _)| *seed);
     drop(bar);
     let Counts(counts) = counts.into_inner()?;
     let failed: Vec<(u64, &String)> =

@@ -18,8 +18,14 @@ use crate::world::World;
 const LATE: Time = 2000;
 const SIGNATURE_BYTES: usize = 64;
 
-/// Reduces the operations in the order in which they were first sent.
-pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Counts) -> Result<()> {
+/// Reduces the operations in the order in which they were first sent. The `split` claims were firm and in the tree in part.
+pub fn check(
+    truth: &Truth,
+    history: &History,
+    world: &World,
+    split: &BTreeSet<OpId>,
+    counts: &mut Counts,
+) -> Result<()> {
     let mut landings = Vec::from_iter(&history.landings);
     landings.sort_by_key(|landing| std::cmp::Reverse(landing.at));
     let (mut repository, mut standing) = (Repository::default(), Vec::<(FileId, EditId, Time)>::new());
@@ -38,7 +44,7 @@ pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Count
         let is_displaced =
             |&mut (file, edit, _): &mut _| fate(&repository, file, edit) != Some(Fate::Applied);
         for (file, edit, landed) in standing.extract_if(.., is_displaced) {
-            let is_apart = |signed: &&Signed| were_apart(truth, world, edit.op, signed, landed..sent);
+            let is_apart = |signed: &&Signed| were_apart(truth, world, split, edit.op, signed, landed..sent);
             let (kind, fate) = (
                 (ops.iter().any(is_apart).then_some("displaced from the other side of a cut"))
                     .or_else(|| ops.iter().find_map(exception)),
@@ -73,8 +79,16 @@ pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Count
     Ok(())
 }
 
-/// With `regional` placement, whether `cause` may come of regions that wrote apart. A node's `Void` follows their meeting.
-fn were_apart(truth: &Truth, world: &World, landed: OpId, cause: &Signed, between: Range<Time>) -> bool {
+/// With `regional` placement, whether `cause` may come of regions that wrote apart. A `Void` may do so only if
+/// its claim was split when they met.
+fn were_apart(
+    truth: &Truth,
+    world: &World,
+    split: &BTreeSet<OpId>,
+    landed: OpId,
+    cause: &Signed,
+    between: Range<Time>,
+) -> bool {
     let layout = world.layout();
     let regions = |op| truth.places[&op].iter().map(|at| &layout.node(at.stream.writer()).region);
     let has_fault = |times: Range<Time>| {
@@ -85,7 +99,9 @@ fn were_apart(truth: &Truth, world: &World, landed: OpId, cause: &Signed, betwee
     };
     layout.placement == Placement::Regional
         && match cause.op.body {
-            Body::Step { step: Step::Void, .. } => has_fault(0..between.end),
+            Body::Step { step: Step::Void | Step::Withdraw, claim } => {
+                split.contains(&claim) && has_fault(0..between.end)
+            }
             _ => regions(landed).any(|one| regions(cause.id).any(|other| one != other)) && has_fault(between),
         }
 }

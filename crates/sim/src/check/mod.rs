@@ -74,10 +74,10 @@ pub fn promises(world: &World, packs: Vec<Pack>) -> Result<Counts> {
         );
     }
     counts.add("landings", history.landings.len());
-    whole::check(&mut truth, history, placement, &mut counts)?;
+    let split = whole::check(&mut truth, history, placement, &mut counts)?;
     unchanged::check(&mut truth, &mut counts)?;
     if level >= Level::FORMAT_2 {
-        kept::check(&truth, history, world, &mut counts)?;
+        kept::check(&truth, history, world, &split, &mut counts)?;
     }
     Ok(counts)
 }

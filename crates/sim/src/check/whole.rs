@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use ogv_core::api::Target;
 use ogv_core::{
-    Body, ConflictKind, Cut, Edit, EditId, Fate, FileId, Manner, OpId, Placement, Signed, Step, Wanted,
-    WantedConflicts,
+    Body, ConflictKind, Cut, Edit, EditId, Fate, FileId, Manner, OpId, Placement, Position, Signed, Step,
+    Wanted, WantedConflicts,
 };
 
 use super::{Truth, is_decision_or_undo};
@@ -50,9 +50,22 @@ struct Scene<'a> {
     pathless: BTreeMap<FileId, BTreeSet<FileId>>,
 }
 
-/// Checks the cut of every pack and every read, and last the whole.
-pub fn check(truth: &mut Truth, history: &History, placement: Placement, counts: &mut Counts) -> Result<()> {
+/// Checks the cut of every pack and every read, and last the whole. Gives the firm claims that were split at any.
+pub fn check(
+    truth: &mut Truth,
+    history: &History,
+    placement: Placement,
+    counts: &mut Counts,
+) -> Result<BTreeSet<OpId>> {
     let mut cuts = Vec::from_iter(truth.closures.values().cloned());
+    let is_void = |it: &&Signed| matches!(it.op.body, Body::Step { step: Step::Void, .. });
+    // What a node had when it voided a change for a split.
+    for (pack, _) in
+        truth.packs.iter().filter(|(_, ops)| placement == Placement::Regional && ops.iter().any(is_void))
+    {
+        let before = |at: Position| Position { number: at.number - u64::from(at == *pack), ..at };
+        cuts.push(truth.closures[pack].iter().map(before).filter(|at| at.number > 0).collect());
+    }
     for read in &history.reads {
         cuts.push(truth.cut_of(&read.at)?);
     }
@@ -77,8 +90,8 @@ pub fn check(truth: &mut Truth, history: &History, placement: Placement, counts:
         counts.add(if attempt.is_firm() { "claims published" } else { "claims voided" }, 1);
         counts.add("claims voided though published", attempt.is_crossed().into());
     }
-    exceptions.into_iter().for_each(|(kind, _)| counts.add(kind, 1));
-    Ok(())
+    exceptions.iter().for_each(|(kind, _)| counts.add(kind, 1));
+    Ok(exceptions.into_iter().map(|(_, claim)| claim).collect())
 }
 
 impl<'a> Scene<'a> {

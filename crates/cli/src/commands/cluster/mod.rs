@@ -9,6 +9,7 @@ mod rescue;
 mod status;
 mod upgrade;
 
+pub use found::placements;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;

@@ -13,6 +13,6 @@ the two, the other seats look silent, and it hands the edit to a hub. That last 
 
 **Test.** `checks/bugs/tests/whole/edit-from-a-frozen-node-always-gives-way.py`. It is a race, and failed in 3 of 4 runs without the fix.
 
-**Still open.** An edit that is already queued for a hub when its node freezes is sent unchecked. Nor is a late edit of a list held: `late-edit-of-a-list-gives-way.py` shows that.
+**Mended later.** An edit that was [already queued for a hub](handed-edit-is-not-sealed-after-a-freeze.md), and a [late edit of a list](late-edit-of-a-list-gives-way.md).
 
 **Cost.** None.

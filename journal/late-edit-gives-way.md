@@ -14,8 +14,8 @@ what it checked before it stood still for a second. To refuse every check of tha
 
 **Tests.** `checks/bugs/tests/whole/unconfirmed-edit-displaces-nothing.py`, `late-edit-gives-way-after-a-heal.py` and `late-edit-gives-way-after-a-freeze.py` beside it, and the simulator's stories in `stories/late.rs`.
 
-**Still open.** The late edit is in the tree until that `Hold` is saved, which `edit-stalled-in-a-cut-displaces-nothing.py` can see. It stays there if every node of the file has restarted meanwhile,
-if it is the `Publish` of a claim, or if the file is a list, where both are kept as a rule.
+**Still open.** The late edit is in the tree until that `Hold` is saved, which `edit-stalled-in-a-cut-displaces-nothing.py` can see. It stays there if every node of the file has restarted meanwhile.
+A [list](late-edit-of-a-list-gives-way.md) was mended later.
 
 **Why the moment remains.** These were thought through, and not built.
 
@@ -24,6 +24,20 @@ if it is the `Publish` of a claim, or if the file is a list, where both are kept
 - A seat cannot refuse an old pack, since it may be the repair of one that was acknowledged.
 - No ranking helps. A stamp is the time of signing, so the same two operations arise with either as the late one, and reduction sees only the set.
 
-So whether a stalled pack counts would have to be agreed before any seat reads it, which is a second round for every write, or a leader.
+The general case follows from two histories. A group has the seats W, A and B. W seals the edit `late` and is cut off. The others go on, and land `later` on the same lines.
+
+1. W's push reached A, which makes a majority. A served the edit, and crashed before B or any other group had heard of it.
+2. W's push was lost, and A crashed all the same.
+
+W has had no answer, so no node that runs can tell these apart, for as long as A is down. A group must go on with one seat down, and in the first history a reader has seen the pack, so W and B must save it in both.
+Its bytes are fixed, and a `Hold` must have the edit as a parent, so the `Hold` is in a later pack. The cut between the two is a token that a client may be given, and the digest at a cut depends on its operations alone.
+So either `late` wins at that cut, or it loses to `later` wherever the two meet. But the same two operations also arise with `later` as the one that stalls.
+
+That leaves three ways out, each of which gives up something that the design rests on.
+
+- A pack counts only after a second round, in which its writer or a leader says so. Every write then takes two round trips.
+- Reduction reads the packs that operations are in. It would no longer depend on the set alone, and a restored backup could give another tree.
+- No read is answered at a cut with a late pack until every node of its files has judged it. That hides the moment only from nodes that ran through the stall: the one that wakes has no past to judge by.
+  And reads would wait for a write, which in a second fault may not come.
 
 **Cost.** Each node compares two cuts every 40 ms. While a group is out of reach, an idle node also asks seats for news. Not measured.

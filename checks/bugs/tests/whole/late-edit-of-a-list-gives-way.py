@@ -1,7 +1,6 @@
-# Known issue: In a file that `.ogvrules` names, an edit that stalls in a cut or a crash can displace a later one, and no node holds it. Decide the conflict. [wrong answer]
 """Input: default (global) placement, and `f=all`. North is cut off, just as a program posts an edit there that deletes an entry of the list.
 Ada then lands a change to that entry in east. Five seconds later the cut heals.
-Happens: nodes hold no late edit of a list, and keep only insertions. Her change stays out of the tree.
+Without the fix: nodes hold no late edit of a list, and keep only insertions. Her change stays out of the tree.
 Right: her entry is in the list, whatever becomes of the late edit."""
 
 from clusterlab import *

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ogv_core::{Group, Layout, NodeId, Result, Shard, ShardSet, SignedLayout, StreamId, codec, fail};
+use ogv_core::{
+    Group, Layout, NodeId, Placement, Result, Shard, ShardSet, SignedLayout, StreamId, codec, fail,
+};
 use ogv_disk::Disk;
 
 use crate::cluster::kept;
@@ -143,6 +145,12 @@ impl Topology {
 
     pub fn is_near(&self, id: NodeId) -> bool {
         self.layout().node(id).region == self.layout().node(self.me).region
+    }
+
+    /// Whether a group goes on writing when it is cut off from this region.
+    pub fn is_abroad(&self, group: usize) -> bool {
+        self.layout().placement == Placement::Regional
+            && !self.layout().groups.get(group).is_some_and(|it| self.is_near(it.seats[0]))
     }
 
     pub fn serving(&self, shard: Shard) -> &Route {

@@ -105,7 +105,7 @@ impl Duties {
             !unheard.is_empty()
                 && it
                     .origin
-                    .is_some_and(|(pack, _)| group_of(pack).is_none_or(|group| endings.is_abroad(group)))
+                    .is_some_and(|(pack, _)| group_of(pack).is_none_or(|group| topology.is_abroad(group)))
         };
         watched.values_mut().filter(is_abroad).for_each(|it| it.since = Instant::now());
         watch(live, watched);

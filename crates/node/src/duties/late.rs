@@ -8,10 +8,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::Target;
-use ogv_core::{
-    Body, Code, ConflictKind, Cut, Fate, FileId, FileView, Held, Level, OpId, Placement, Position,
-};
-use ogv_core::{RepoPath, Result, Shard, StreamId, Token, Wanted, WantedConflicts};
+use ogv_core::{Body, Code, ConflictKind, Cut, EditId, Fate, FileId, FileView, Held, Level, OpId, Position};
+use ogv_core::{RepoPath, Result, Shard, Signed, StreamId, Token, TrackKind, Wanted, WantedConflicts};
 use ogv_repo::Client;
 use ogv_view::Snapshot;
 use parking_lot::Mutex;
@@ -21,8 +19,17 @@ use crate::duties::Duties;
 use crate::duties::tuning::{GLANCE, LATELY, MENDED_AT_ONCE, ROUND, STOOD};
 use crate::views::LiveView;
 
-/// What the view had at recent moments when that was all that an edit would be checked against. Oldest first.
-type Past = Mutex<VecDeque<(Instant, Arc<Cut>, Arc<Token>)>>;
+/// Recent moments, oldest first.
+type Past = Mutex<VecDeque<Moment>>;
+
+/// What the view had when that was all that an edit would be checked against.
+struct Moment {
+    at: Instant,
+    cut: Arc<Cut>,
+    token: Arc<Token>,
+    /// The groups that may have been writing on the other side of a cut. What they have landed is not late.
+    apart: Vec<usize>,
+}
 
 /// Packs of one stream that were saved late.
 struct Late {
@@ -56,21 +63,15 @@ impl Duties {
     }
 
     async fn note_present(&self, past: &Past) -> Result<()> {
-        // What the other side of a cut has landed is not late.
-        let is_apart = || {
-            self.peers.topology().layout().placement == Placement::Regional
-                && !self.feeds.unheard_for(STOOD / 2).is_empty()
-        };
-        if is_apart() {
-            return Ok(());
-        }
+        let mut apart = self.feeds.unheard_for(STOOD / 2);
+        apart.retain(|&group| self.peers.topology().is_abroad(group));
         let (began, news, live) = (Instant::now(), self.feeds.news().await?, self.views.any()?);
         live.reach(&news).await?;
         let (Snapshot { cut, token, .. }, mut past) = (live.view.now()?, past.lock());
         // A slow look says little of when the view had what.
         if began.elapsed() < STOOD / 2 {
-            past.retain(|(at, ..)| at.elapsed() < 2 * LATELY);
-            past.push_back((Instant::now(), cut, token));
+            past.retain(|it| it.at.elapsed() < 2 * LATELY);
+            past.push_back(Moment { at: Instant::now(), cut, token, apart });
         }
         Ok(())
     }
@@ -92,7 +93,8 @@ impl Duties {
         };
         for Position { stream, .. } in Vec::from_iter(now.cut.beyond(&seen.cut).iter()) {
             let first = Position { stream, number: seen.cut.get(stream) + 1 };
-            let Some(late) = late(live, past, first, streams.contains(&stream))? else {
+            let group = self.peers.topology().layout().group_of(stream);
+            let Some(late) = late(live, past, (first, group), streams.contains(&stream))? else {
                 streams.remove(&stream);
                 continue;
             };
@@ -121,11 +123,12 @@ impl Duties {
             let wanted =
                 Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
             let view = client.at(Token::clone(&now.token)).read(Target::File(file), wanted).await?;
-            let mut held = intruders(&client.at(Token::clone(&late.without)), &view, late).await?;
+            let is_list =
+                !view.conflicts.is_empty() && client.rules().await?.keeps_all(&view.last_entry.path);
+            let mut held = intruders(&client.at(Token::clone(&late.without)), &view, is_list, late).await?;
             // A `Hold` does nothing to a claim's loose edit.
             held.retain(|it| done.insert(*it));
-            // Every entry of a list is kept anyway, by a decision that builds on the late one.
-            if held.is_empty() || client.rules().await?.keeps_all(&view.last_entry.path) {
+            if held.is_empty() {
                 return Ok(());
             }
             let ops = Vec::from_iter(BTreeSet::from_iter(held.iter().map(|it| it.edit.op)));
@@ -136,12 +139,18 @@ impl Duties {
     }
 }
 
-/// Whether `first` was sealed without work that had been in the view for long before it was saved.
-fn late(live: &LiveView, past: &Past, first: Position, follows_late: bool) -> Result<Option<Late>> {
+/// Whether `first`, a pack of `group`, was sealed without work that had been in the view for long before it was saved.
+fn late(
+    live: &LiveView,
+    past: &Past,
+    (first, group): (Position, Option<usize>),
+    follows_late: bool,
+) -> Result<Option<Late>> {
     let past = past.lock();
-    let found = past.iter().rev().find(|(at, cut, _)| at.elapsed() < LATELY && !cut.contains(first));
-    let Some((then, _, without)) = found else { return Ok(None) };
-    let Some((_, stood, _)) = past.iter().rev().find(|(at, ..)| *at + STOOD <= *then) else {
+    let together = || past.iter().rev().filter(|it| group.is_none_or(|group| !it.apart.contains(&group)));
+    let found = together().find(|it| it.at.elapsed() < LATELY && !it.cut.contains(first));
+    let Some(Moment { at: then, token: without, .. }) = found else { return Ok(None) };
+    let Some(Moment { cut: stood, .. }) = together().find(|it| it.at + STOOD <= *then) else {
         return Ok(None);
     };
     // A stream that has not been silent has not stalled.
@@ -153,7 +162,7 @@ fn late(live: &LiveView, past: &Past, first: Position, follows_late: bool) -> Re
 }
 
 /// The edits of `late` that are in the tree, in the place of one that had stood there. `before` reads without them.
-async fn intruders(before: &Client, view: &FileView, late: &Late) -> Result<BTreeSet<Held>> {
+async fn intruders(before: &Client, view: &FileView, is_list: bool, late: &Late) -> Result<BTreeSet<Held>> {
     let mut held = BTreeSet::new();
     for conflict in
         view.conflicts.iter().filter(|it| it.kind.track().is_some() || it.kind == ConflictKind::PathTaken)
@@ -170,6 +179,13 @@ async fn intruders(before: &Client, view: &FileView, late: &Late) -> Result<BTre
         if winners.is_empty() || losers.is_empty() {
             continue;
         }
+        // Every entry of a list is kept anyway, by a decision that builds on the late edit.
+        if is_list
+            && conflict.kind.track() == Some(TrackKind::Content)
+            && only_insert(before, &losers).await?
+        {
+            continue;
+        }
         let had_stood =
             fates(before, view.file, losers.iter().map(|edit| edit.op)).await?.is_some_and(|then| {
                 (then.in_tree || conflict.kind != ConflictKind::PathTaken)
@@ -183,6 +199,16 @@ async fn intruders(before: &Client, view: &FileView, late: &Late) -> Result<BTre
         }
     }
     Ok(held)
+}
+
+async fn only_insert(client: &Client, edits: &BTreeSet<EditId>) -> Result<bool> {
+    let ops = client.operations(&Vec::from_iter(BTreeSet::from_iter(edits.iter().map(|it| it.op)))).await?;
+    let own = ops.iter().flat_map(|(Signed { id, op, .. }, _)| {
+        (0..).zip(op.edits()).filter(|&(index, _)| edits.contains(&EditId { op: *id, index }))
+    });
+    Ok(own
+        .flat_map(|(_, edit)| edit.hunks())
+        .all(|hunk| hunk.spends.iter().map(|it| it.count).sum::<u32>() == 1))
 }
 
 async fn fates(

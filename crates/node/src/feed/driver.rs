@@ -30,7 +30,8 @@ pub enum Request {
     /// The sender is dropped when the link ends.
     Accept(NodeId, Connection, oneshot::Sender<()>),
     Look(Look),
-    Write(Entrant, oneshot::Sender<Result<Position>>),
+    /// With when its checks began.
+    Write(Entrant, Instant, oneshot::Sender<Result<Position>>),
 }
 
 /// A caller that waits for all that was acknowledged `before`.
@@ -119,9 +120,9 @@ impl Driver {
                 self.inputs.push(Input::Wanted(look.before));
                 self.looks.push_back(look);
             }
-            Request::Write(entrant, outcome) => {
+            Request::Write(entrant, checked, outcome) => {
                 self.writes.insert(self.serial, outcome);
-                self.inputs.push(Input::Write(self.serial, entrant));
+                self.inputs.push(Input::Write(self.serial, entrant, checked));
             }
         }
     }
@@ -221,11 +222,11 @@ impl Driver {
             }
             Output::HurryStore => self.feeds.hurry_store(),
             // What a link has seen only grows, so it starts again without the packs that are given up.
-            Output::Seal(link, entrants) if self.feeds.losses.void_in(&entrants[0].1.seen).is_some() => {
+            Output::Seal(link, _, entrants) if self.feeds.losses.void_in(&entrants[0].1.seen).is_some() => {
                 self.wires.remove(&link);
                 self.inputs.push(Input::Closed(link));
             }
-            Output::Seal(link, entrants) => _ = self.handed.send((link, entrants)),
+            Output::Seal(link, due, entrants) => _ = self.handed.send((link, due, entrants)),
             Output::Written(number, outcome) => _ = self.writes.remove(&number).map(|it| it.send(outcome)),
             Output::Suspects(nodes) => peers.set_suspects(nodes),
             Output::LayoutDiffers(node, version) => ogv_store::Peers::layout_differs(&**peers, node, version),

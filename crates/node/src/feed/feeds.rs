@@ -61,8 +61,8 @@ pub struct Feeds {
     pub(super) last_view: AtomicU64,
 }
 
-/// Operations that came by one link for this node to seal, each with its number at the other end.
-pub type Handed = (LinkId, Vec<(u64, Entrant)>);
+/// Operations that came by one link for this node to seal: when they were due, and each with its number at the other end.
+pub type Handed = (LinkId, Instant, Vec<(u64, Entrant)>);
 
 impl Feeds {
     /// Also gives the operations that other nodes hand to this one.
@@ -178,9 +178,13 @@ impl Feeds {
     }
 
     /// Has a hub seal and save an operation. Operations go in the order of these calls.
-    pub fn hand_over(&self, entrant: Entrant) -> impl Future<Output = Result<Position>> + use<> {
+    pub fn hand_over(
+        &self,
+        entrant: Entrant,
+        checked: Instant,
+    ) -> impl Future<Output = Result<Position>> + use<> {
         let (outcome, written) = oneshot::channel();
-        self.ask(Request::Write(entrant, outcome));
+        self.ask(Request::Write(entrant, checked, outcome));
         async {
             written.await.unwrap_or_else(|_| Err(error!(Unavailable, "this node is stopping"; "ask another")))
         }

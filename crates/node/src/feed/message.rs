@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::feed::parcel::Parcel;
 
-/// A number that grows with each of a node's messages. Only that node knows what time it stands for.
+/// When a node sent a message, in nanoseconds from a moment that only it knows.
 pub type Round = u64;
 
 #[derive(Debug, Default, Serialize, Deserialize)]

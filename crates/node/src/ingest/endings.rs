@@ -4,7 +4,7 @@
 //! which may have been idle first tells most seats of one group. So some seat hears of both, and warns the second.
 
 use futures::future::join_all;
-use ogv_core::{Body, Cut, OpId, Placement, Result, Step, Token, fail};
+use ogv_core::{Body, Cut, OpId, Result, Step, Token, fail};
 
 use crate::cluster::PeerCall;
 use crate::feed::{Feeds, Latest, Wait};
@@ -23,19 +23,12 @@ impl Endings<'_> {
     /// A complete `latest`, which the view then has. With `regional` placement, a region that is cut off does with its
     /// own groups.
     pub async fn look(&self) -> Result<Latest> {
-        let latest = self.feeds.latest(Wait::Briefly).await;
-        if latest.unheard.is_empty() || !latest.unheard.iter().all(|&group| self.is_abroad(group)) {
+        let (latest, topology) = (self.feeds.latest(Wait::Briefly).await, self.query.peers.topology());
+        if latest.unheard.is_empty() || !latest.unheard.iter().all(|&group| topology.is_abroad(group)) {
             latest.require_complete()?;
         }
         self.live.reach(&latest.cut).await?;
         Ok(latest)
-    }
-
-    /// Whether a group goes on writing when it is cut off from this region.
-    pub fn is_abroad(&self, group: usize) -> bool {
-        let topology = self.query.peers.topology();
-        topology.layout().placement == Placement::Regional
-            && !topology.layout().groups.get(group).is_some_and(|it| topology.is_near(it.seats[0]))
     }
 
     /// Voids each of `claims`, unless it has ended or is being published. The `unheard` groups are beyond a cut.

@@ -39,8 +39,8 @@ type Queued = (Entrant, Origin);
 enum Origin {
     /// With when its checks began.
     Here(oneshot::Sender<Result<Position>>, Instant),
-    /// By the link that it came on, and its number at the other end.
-    Handed(LinkId, u64),
+    /// By the link that it came on and its number at the other end, with when it was sent.
+    Handed(LinkId, u64, Instant),
 }
 
 /// What one pack has to tell other nodes.
@@ -50,7 +50,7 @@ impl Origin {
     fn tell(self, outcome: Result<Position>, outcomes: &mut Outcomes) {
         match self {
             Origin::Here(waiting, _) => _ = waiting.send(outcome),
-            Origin::Handed(link, number) => outcomes.entry(link).or_default().push((number, outcome)),
+            Origin::Handed(link, number, _) => outcomes.entry(link).or_default().push((number, outcome)),
         }
     }
 }
@@ -221,7 +221,7 @@ impl Packer {
             Err(error) if entrant.is_imported => return Err(error),
             Err(_) if self.feeds.has_writers() => {
                 let _leaving = Leaving(self, entrant.op);
-                return self.announce(entrant, |entrant| self.feeds.hand_over(entrant)).await;
+                return self.announce(entrant, |entrant| self.feeds.hand_over(entrant, checked)).await;
             }
             _ => {}
         }
@@ -251,8 +251,8 @@ impl Packer {
     ) -> Option<()> {
         let mut base = Base { stream: self.store.stream(), cut: Cut::default(), renewed: None };
         let (mut waiting, mut last) = (VecDeque::<Queued>::new(), Instant::now());
-        let unpack = |(link, entrants): Handed| {
-            entrants.into_iter().map(move |(number, entrant)| (entrant, Origin::Handed(link, number)))
+        let unpack = |(link, sent, entrants): Handed| {
+            entrants.into_iter().map(move |(number, entrant)| (entrant, Origin::Handed(link, number, sent)))
         };
         loop {
             // What did not fit the last pack has waited its tick already.
@@ -287,10 +287,8 @@ impl Packer {
             let (mut good, mut outcomes) = (Vec::with_capacity(batch.len()), Outcomes::new());
             for (queued, is_signed) in batch.into_iter().zip(verdicts) {
                 let op = queued.0.op;
-                let is_awake = match queued.1 {
-                    Origin::Here(_, checked) => self.check_awake_since(checked),
-                    Origin::Handed(..) => Ok(()),
-                };
+                let (Origin::Here(_, checked) | Origin::Handed(.., checked)) = queued.1;
+                let is_awake = self.check_awake_since(checked);
                 match (is_signed, writable.clone().and(self.check_sound(&queued.0.seen)).and(is_awake)) {
                     (false, _) => self.refuse(queued, bad_signature(op), &mut outcomes),
                     (true, Err(error)) => self.refuse(queued, error, &mut outcomes),

@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use ogv_client::{Change, Parcel, Wish};
 use ogv_core::api::Saving;
-use ogv_core::{Basis, Body, Level, Step};
+use ogv_core::{Basis, Body, Level, Shard, Step};
 
 use super::*;
 use crate::scenario::found_at;
@@ -87,6 +87,76 @@ fn an_edit_that_is_saved_late_gives_way_to_one_that_has_landed_meanwhile() {
         world.come_back();
         assert_eq!(world.text(1, &clients[1], paths[0]), "landed\n", "{paths:?} {crashes}");
         assert!(world.deliver(1, &clients[1], &late));
+    }
+}
+
+#[test]
+fn a_late_edit_of_a_list_gives_way_unless_both_add_entries() {
+    for (texts, kept) in [
+        (["late", "landed"], vec!["landed"]),
+        (["text\nlate", "text\nlanded"], vec!["landed", "late", "text"]),
+    ] {
+        let (mut world, clients) = start(3, 3, Placement::Global);
+        let rules = world.sign(0, &clients[0], &[".ogvrules"], "f=all");
+        assert!(!world.deliver(0, &clients[0], &rules));
+        world.run_for(4000);
+        let [late, landed] = texts.map(|text| world.sign(0, &clients[0], &["f"], text));
+        world.cut_off("r0");
+        assert!(!world.post(0, &clients[0], &late) && !world.deliver(1, &clients[1], &landed));
+        world.run_for(8000);
+        world.come_back();
+        let text = world.text(1, &clients[1], "f");
+        let mut lines = Vec::from_iter(text.lines());
+        lines.sort_unstable();
+        assert_eq!(lines, kept);
+    }
+}
+
+/// A node that does not serve the file is cut off from the other seats of its region, while the other region is down.
+#[test]
+fn a_late_edit_gives_way_while_another_region_is_down() {
+    let (mut world, clients) = start(6, 2, Placement::Regional);
+    let [late, landed] = ["late", "landed"].map(|text| world.sign(0, &clients[0], &["f"], text));
+    let shard = late.sealed.edits().map(|(id, edit)| Shard::of_file(edit.file(id))).next().unwrap();
+    let mut near = Vec::from_iter(world.layout().in_region("r0"));
+    near.sort_by_key(|&node| world.layout().node(node).shards.contains(shard));
+    let [alone, other] = [near[0], near[2]].map(|node| clients[0].on_node(node));
+    [1, 3, 5].into_iter().for_each(|node| world.kill(NodeId(node)).unwrap());
+    world.run_for(8000);
+    // Checked just now, it is sealed at once.
+    let ops = late.sealed.submissions().concat();
+    near[1..].iter().for_each(|&node| world.separate(near[0], node));
+    let saving = Saving { ops, checked_ms_ago: Some(0), ..Saving::default() };
+    assert!(world.wait(0, async move { Ok(alone.without_retries().save(saving).await[0].is_err()) }));
+    assert!(!world.deliver(0, &other, &landed));
+    world.run_for(8000);
+    world.network.blocked.clear();
+    world.run_for(4000);
+    assert_eq!(world.text(0, &other, "f"), "landed\n");
+}
+
+/// The only seat freezes while the edit of a leaf is on its way to it.
+#[test]
+fn a_hub_that_wakes_seals_no_edit_that_was_handed_to_it_before() {
+    for time in [1500, 8000] {
+        let (mut world, admins) = cluster(1, 1, Placement::Global, |world| {
+            found_at(world, Level::SUPPORTED, 0).unwrap();
+            let (mut layout, (name, region, address)) = (world.layout().clone(), describe(1, 0));
+            layout.nodes.push(ogv_core::NodeInfo { name, region, address, shards: layout.nodes[0].shards });
+            world.layouts = vec![layout.sign(&world.admin)];
+        });
+        let (leaf, edit) = (admins[0].on_node(NodeId(1)), world.sign(0, &admins[0], &["f"], "late"));
+        world.run_for(1000);
+        world.process(NodeId(0)).unwrap().is_paused = true;
+        let (ops, once) = (edit.sealed.submissions().concat(), leaf.without_retries());
+        world.spawn(0, async move { once.submit(ops).await });
+        world.run_for(time);
+        world.come_back();
+        let is_saved = world.wait(0, async move {
+            leaf.latest().await?;
+            Ok(leaf.has(&"f".into()).await?)
+        });
+        assert!(!is_saved, "{time} ms");
     }
 }
 

@@ -17,6 +17,8 @@ use crate::feed::tuning::{
 
 /// The rounds of a peer that are remembered until they can be sent back.
 const ROUNDS: usize = 1024;
+/// Two machines' clocks part by less than one in so many.
+const CLOCK_DRIFT: u32 = 100;
 
 pub struct Link {
     pub node: NodeId,
@@ -33,6 +35,8 @@ pub struct Link {
     /// Its rounds, each with the time when it came, and the last such time at which someone was waiting.
     rounds: VecDeque<(Round, Instant)>,
     awaited: Option<Instant>,
+    /// Its last round, and when that would have come if nothing had held it up.
+    pub last_due: Option<(Round, Instant)>,
 
     pub has_news: bool,
     pub is_flushing: bool,
@@ -113,6 +117,7 @@ impl Machine {
             suspect_at: expected_at + self.peer(node).pulse.grace(now),
             rounds,
             awaited: None,
+            last_due: None,
             has_news: false,
             is_flushing: false,
             beat_at: now,
@@ -200,6 +205,11 @@ impl Machine {
             link.rounds.pop_front();
         }
         link.rounds.push_back((message.round, now));
+        let due = link.last_due.and_then(|(round, due)| {
+            let passed = Duration::from_nanos(message.round.saturating_sub(round));
+            due.checked_add(passed + passed / CLOCK_DRIFT)
+        });
+        link.last_due = Some((message.round, due.map_or(now, |due| due.min(now))));
         if !message.hurried.is_empty() {
             link.awaited = Some(now);
         }
@@ -220,7 +230,7 @@ impl Machine {
         }
         self.resumed = now;
         if self.is_frozen(now) {
-            self.thawed = now;
+            (self.thawed, self.is_unsettled) = (now, true);
         }
     }
 

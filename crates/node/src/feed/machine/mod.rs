@@ -52,8 +52,8 @@ pub enum Input {
     ViewEnded(ViewId),
     /// Someone waits for all that was acknowledged before this moment.
     Wanted(Instant),
-    /// An operation for another node to seal, with this node's number for it.
-    Write(u64, Entrant),
+    /// An operation for another node to seal, with this node's number for it, and when its checks began.
+    Write(u64, Entrant, Instant),
     /// Where the operations of an [`Output::Seal`] went. They are not saved yet.
     Sealed(LinkId, Vec<(u64, Result<Position>)>),
 }
@@ -76,8 +76,8 @@ pub enum Output {
     Deliver(ViewId, Batch),
     /// The store should hear from its groups.
     HurryStore,
-    /// Another node's operations, each with its number there.
-    Seal(LinkId, Vec<(u64, Entrant)>),
+    /// Another node's operations, each with its number there. The time is when they would have come with no delay.
+    Seal(LinkId, Instant, Vec<(u64, Entrant)>),
     /// The end of an [`Input::Write`].
     Written(u64, Result<Position>),
     LayoutDiffers(NodeId, u64),
@@ -245,7 +245,7 @@ impl Machine {
                     .for_each(|group| self.subscribe(group, Reader::View(view), None));
             }
             Input::Wanted(moment) => self.wanted = self.wanted.max(Some(moment)),
-            Input::Write(number, entrant) => self.write(number, entrant),
+            Input::Write(number, entrant, checked) => self.write(number, entrant, checked),
             Input::Sealed(link, outcomes) => self.sealed(link, outcomes),
         }
     }

@@ -14,6 +14,7 @@ use crate::feed::tuning::{SLOW_WRITE, WRITE_PATIENCE, WRITER_REST};
 
 pub struct Write {
     entrant: Entrant,
+    checked: Instant,
     began: Instant,
     /// The hubs that have been given it, and the links on which an answer may still come.
     tried: Vec<NodeId>,
@@ -22,10 +23,11 @@ pub struct Write {
 }
 
 impl Machine {
-    pub(super) fn write(&mut self, number: u64, entrant: Entrant) {
+    pub(super) fn write(&mut self, number: u64, entrant: Entrant, checked: Instant) {
         let (tried, awaited, refusal) = Default::default();
-        self.writes.insert(number, Write { entrant, began: self.now, tried, awaited, refusal });
+        self.writes.insert(number, Write { entrant, checked, began: self.now, tried, awaited, refusal });
         self.unplaced.push(number);
+        self.is_unsettled |= checked < self.thawed;
     }
 
     /// Finds each write that needs one a hub that has not had it, in the order in which they came.
@@ -66,7 +68,10 @@ impl Machine {
     }
 
     pub(super) fn review_writes(&mut self) {
-        let late = self.writes.extract_if(.., |_, write| write.began + WRITE_PATIENCE <= self.now);
+        let late = self.writes.extract_if(.., |_, write| {
+            // What was checked before a freeze may be stale after it.
+            write.began + WRITE_PATIENCE <= self.now || write.checked < self.thawed
+        });
         self.outputs.extend(late.map(|(number, write)| Output::Written(number, Err(write.failure()))));
         let mut slow_hubs = Vec::new();
         for (number, write) in &self.writes {
@@ -116,7 +121,7 @@ impl Machine {
             // A join of closed cuts is closed.
             Arc::make_mut(&mut link.seen_there).join(seen);
             writes.iter_mut().for_each(|(_, entrant)| entrant.seen = link.seen_there.clone());
-            self.outputs.push(Output::Seal(id, writes));
+            self.outputs.push(Output::Seal(id, link.last_due.map_or(self.now, |(_, due)| due), writes));
         }
         let node = link.node;
         for (number, outcome) in outcomes {

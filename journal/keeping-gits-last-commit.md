@@ -12,4 +12,4 @@ Area: Git
 
 **Cost.** None in calls.
 
-**Open.** Commits that wait in two conflicts are not tied, as a decision takes only its own conflict's edits: see `keeping-gits-commits-in-two-conflicts-gives-its-file.sh`. No fix was tried.
+Commits that wait in two conflicts are not tied, as a decision takes only its own conflict's edits. [Each is kept by itself](keeping-spares-an-earlier-keep.md).

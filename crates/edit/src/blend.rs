@@ -15,6 +15,7 @@ use crate::line::{
 };
 use crate::merge::{merge_identified, overlay};
 use crate::pool::Pool;
+use crate::reorder::{moved_twice, other_halves};
 use crate::rewrite::Rewrite;
 use crate::swaps::Doubts;
 use crate::version::{Version, versions_of};
@@ -50,22 +51,29 @@ impl<'a> Blend<'a> {
     }
 
     /// Puts the versions of `taken` in place of their rivals'. Lines that others have since added beside the
-    /// rivals' lines stay. `carried` has them, and the open edits under them.
+    /// rivals' lines stay, and a rival's move is taken back at both ends. `carried` has them, and the open edits
+    /// under them.
     pub fn take(
         &mut self,
         taken: &[&'a Contender],
         carried: &[&Contender],
         rivals: &[&'a Contender],
     ) -> Result<()> {
-        self.replace(open_versions(self.view, taken, carried)?, rivals)
+        let mut versions = open_versions(self.view, taken, carried)?;
+        if require_whole(self.view).is_ok() {
+            let (file, count) = (&self.rewrite.standing, versions.len());
+            versions.extend(other_halves(self.view, file, &versions, rivals));
+            let replaced = FxHashSet::from_iter(versions.iter().flat_map(|version| version.at.clone()));
+            self.present.extend(moved_twice(self.view, file, &versions[..count], rivals, &replaced));
+        }
+        self.replace(versions, rivals)
     }
 
     /// Puts back what stood before these applied edits.
     pub fn revert(&mut self, applied: &[&'a Contender]) -> Result<()> {
         let mut versions = Vec::new();
         for contender in applied {
-            let reversed = require_sides(contender)?.iter().map(|side| Version::of(self.view, side));
-            versions.extend(reversed.map(|it| Version { base: it.lines, lines: it.base, ..it }));
+            versions.extend(require_sides(contender)?.iter().map(|it| Version::of(self.view, it).reversed()));
         }
         self.replace(versions, applied)
     }
@@ -110,8 +118,13 @@ impl<'a> Blend<'a> {
         let (mut live, mut going, mut returning) = (Vec::new(), &old - &own, FxHashSet::default());
         for rival in rivals.iter().map(|side| Version::of(self.view, side)) {
             // What stands there after an undo is the base again, and no later work on the rival's lines.
-            if !rival.is_taken_back(ids(self.rewrite.now(&rival.at)?)) {
-                let [added, removed] = rival.difference();
+            let (there, [added, removed]) = (self.rewrite.now(&rival.at)?, rival.difference());
+            // Nor is what a decision has put in its place, for an edit under this one or beside it. And that
+            // decision is no rival.
+            let had = FxHashSet::from_iter(ids(&rival.lines));
+            let is_overruled = ids(there).all(|id| !added.contains(&id))
+                && ids(there).any(|id| old.contains(&id) && !had.contains(&id));
+            if !is_overruled && added.is_disjoint(&old) && !rival.is_taken_back(ids(there)) {
                 going.extend(&added - &own);
                 returning.extend(removed);
                 live.push(rival);
@@ -189,6 +202,15 @@ impl<'a> Blend<'a> {
             return Err(clash("the file is binary or large"));
         }
         let versions = versions_of(view, &ends, |_| true)?;
+        if grain.is_none() && require_whole(view).is_ok() {
+            self.present.extend(moved_twice(
+                view,
+                &self.rewrite.standing,
+                &versions,
+                rivals,
+                &FxHashSet::default(),
+            ));
+        }
         let doubts = [rivals, edits].map(|edits| Doubts::of(view, if grain.is_some() { edits } else { &[] }));
         for (at, cluster) in clusters(versions) {
             let now = self.rewrite.now(&at)?;

@@ -14,6 +14,7 @@ use crate::contest::sides;
 use crate::diff::diff;
 use crate::hunks::FileDraft;
 use crate::line::{Line, LineId, ids, lines_of, own_lines};
+use crate::reorder::moved_by;
 use crate::replacement::Replacement;
 use crate::rewrite::replacement;
 
@@ -65,6 +66,8 @@ fn moved_among(old: &[&[u8]], new: &[&[u8]], changes: &[Change]) -> Vec<Range<us
 pub(crate) struct Doubts<'a> {
     /// The lines that they have copied onto themselves, to contend with any change to them.
     claimed: FxHashSet<LineId>,
+    /// The lines that they have written again elsewhere.
+    moved: FxHashSet<LineId>,
     removed: FxHashSet<LineId>,
     /// The text of each line that they have added or removed. Their diff may have taken an equal line for it.
     texts: FxHashSet<Cow<'a, [u8]>>,
@@ -73,7 +76,9 @@ pub(crate) struct Doubts<'a> {
 impl<'a> Doubts<'a> {
     pub fn of(view: &'a FileView, edits: &[&'a Contender]) -> Self {
         let mut doubts = Self::default();
-        for side in edits.iter().filter(|each| each.settles.is_empty()).flat_map(|each| sides(each)) {
+        let originals = edits.iter().filter(|each| each.settles.is_empty());
+        doubts.moved.extend(originals.clone().flat_map(|each| moved_by(view, each)));
+        for side in originals.flat_map(|each| sides(each)) {
             let [base, lines] =
                 [&side.base, &side.lines].map(|lines| FxHashSet::from_iter(lines_of(view, lines)));
             doubts
@@ -100,9 +105,8 @@ impl<'a> Doubts<'a> {
         };
         diff(base.iter(), other.iter()).into_iter().any(|Change { before, .. }| {
             let reach = usize::from(before.is_empty());
-            base[before.start.saturating_sub(reach)..(before.end + reach).min(base.len())]
-                .iter()
-                .any(is_in_doubt)
+            let near = &base[before.start.saturating_sub(reach)..(before.end + reach).min(base.len())];
+            near.iter().any(is_in_doubt) || ids(&base[before]).any(|id| self.moved.contains(&id))
         })
     }
 }

@@ -29,6 +29,11 @@ impl<'a> Version<'a> {
         Self { at: side.at.clone(), base, lines, removes: true, is_torn: false }
     }
 
+    /// The version that takes this one back.
+    pub fn reversed(self) -> Self {
+        Self { base: self.lines, lines: self.base, ..self }
+    }
+
     /// The lines that it has and the base lacks, and those that it has taken out of the base.
     pub fn difference(&self) -> [FxHashSet<LineId>; 2] {
         let [base, lines] = [&self.base, &self.lines].map(|lines| FxHashSet::from_iter(ids(lines)));

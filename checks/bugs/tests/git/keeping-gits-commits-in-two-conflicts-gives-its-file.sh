@@ -1,4 +1,3 @@
-# Known issue: If held Git commits that build on one another wait in two conflicts, keeping one side in each can take back a line of another. The sides show it: merge by hand from Git's file. [wrong answer, race]
 # Ada deletes lines 1 and 2. Git rewrites line 2, then line 1, then line 3, and then adds a line at the top. The newest commit in each conflict is kept, newest first.
 # Right: the file is Git's.
 . "$(dirname "$0")/../helpers/team.sh"

@@ -232,3 +232,22 @@ fn a_merge_tool_is_given_a_held_chain_once_and_whole() {
         );
     });
 }
+
+#[test]
+fn keeping_an_edit_spares_what_was_kept_against_the_same_rival() {
+    for is_reversed in [false, true] {
+        let mut s = Story::new(1000);
+        s.level = Level::FORMAT_2;
+        s.create("base", &[], "f", "a b c d e");
+        s.sync();
+        s.write("A", &[], "f", "mine e");
+        let mut held = [("B", "x b c d e"), ("C", "a b c y e")].map(|(author, words)| {
+            let op = s.write(author, &[], "f", words);
+            s.hold_last();
+            op
+        });
+        held.rotate_left(usize::from(is_reversed));
+        held.into_iter().for_each(|op| _ = s.keep("D", &s.latest(), op));
+        s.expect("f", "x@B b c y@C e");
+    }
+}

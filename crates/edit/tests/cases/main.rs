@@ -13,5 +13,6 @@ mod lines;
 mod merging;
 mod paths;
 mod random;
+mod reorder;
 mod story;
 mod undo;

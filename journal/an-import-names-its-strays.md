@@ -6,7 +6,7 @@ Area: Git
 
 **Cause.** The result of the follow-up move was thrown away, and one taken path stopped all of it. A second run looks only at its own commits.
 
-**Fix.** The result lists `followed` and `not_followed`, and files with free paths move anyway. The killed import is still open: it needs a stored mark of the last run that finished, which was not tried.
+**Fix.** The result lists `followed` and `not_followed`, and files with free paths move anyway. The killed import was [fixed later](a-killed-import-leaves-no-strays.md).
 
 **Test.** [`gits-new-file-meets-its-rival-in-a-moved-directory.sh`](../checks/bugs/tests/git/gits-new-file-meets-its-rival-in-a-moved-directory.sh), [`gits-new-file-follows-after-a-killed-import.sh`](../checks/bugs/tests/git/gits-new-file-follows-after-a-killed-import.sh).
 

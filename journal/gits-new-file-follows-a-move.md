@@ -10,4 +10,4 @@ Area: Git
 
 **Test.** [`gits-new-file-follows-a-move.sh`](../checks/bugs/tests/whole/gits-new-file-follows-a-move.sh).
 
-**Cost.** One more comparison of trees and a query for each later import. Not measured. An import that is killed just before that change leaves the file behind.
+**Cost.** One more comparison of trees and a query for each later import. Not measured.

@@ -21,6 +21,8 @@ const EMAIL: &str = "git.email";
 const NUMBER: &str = "git.number";
 /// Present if the operation leaves the tree as its commit has it.
 const EXACT: &str = "git.exact";
+/// The last commit of earlier runs, if there is one. It is on each operation that a run may end with.
+const SINCE: &str = "git.since";
 
 /// On the operations by which the tree visits a tagged commit, and returns. It is `there` on the one that leaves the
 /// tree as that commit has it.
@@ -68,6 +70,10 @@ pub(crate) fn about(commit: &Commit, number: u64, exact: bool) -> About {
         vouched: Some(name(author)),
         ..About::default()
     }
+}
+
+pub(crate) fn label_since(commit: ObjectId) -> (String, String) {
+    (SINCE.into(), commit.to_string())
 }
 
 /// For an operation of a visit to `commit`, or of the return to it. `is_return` is given for the last of them.
@@ -127,6 +133,11 @@ impl Record {
     pub(crate) fn labels_of_a_part(&self) -> BTreeMap<String, String> {
         let labels = self.summary.labels.clone().into_iter();
         labels.filter(|(key, _)| [IMPORT, COMMIT, NUMBER].contains(&&**key)).collect()
+    }
+
+    /// The commit that its run went on from.
+    pub(crate) fn since(&self) -> Option<ObjectId> {
+        self.summary.labels.get(SINCE)?.parse().ok()
     }
 
     pub(crate) fn is_visit(&self) -> bool {

@@ -1,6 +1,5 @@
 # Input: Ada moves `old` to `new` in ogv. Git adds `old/c`, and many commits follow. The import is killed once `old/c` is in, and is run again.
 # Right: the file is at `new/c`, as after an import that is not killed (CONTROL=1). An import can be resumed (git.md).
-# Known issue: If an import is killed and run again, files can stay behind in a directory that the other side has moved. Move them by hand. [broken promise]
 . "$(dirname "$0")/../helpers/team.sh"
 up; need git init -q -b main git
 commit_on() { printf "commit refs/heads/main\ncommitter gil <gil@example.com> %s +0000\ndata 1\nc\n" $((1500000000 + $1)); }

@@ -1,6 +1,5 @@
 # Input: Ada moves line 2 further down in ogv. Git deletes that line. It is imported.
 # Right: the line is gone, or the two meet in a conflict. CONTROL=1 has Ada move another line.
-# Known issue: If Git deletes a line that was moved within its file in ogv, the import passes over the delete and says nothing. Delete the line again. [wrong answer]
 . "$(dirname "$0")/../helpers/team.sh"
 up; mkdir git; need g init -b main; lines l > git/f; commit; need ogv git import git; people ada
 moved=l2; [ -z "$CONTROL" ] || moved=l5

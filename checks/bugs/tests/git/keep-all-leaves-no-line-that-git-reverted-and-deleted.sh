@@ -1,4 +1,3 @@
-# Known issue: If Git changes a line, changes it back, and then deletes it in a commit that is held, `--all` leaves the line. Use `--keep`, or check the file. [wrong answer]
 # ogv changes l4. Git changes l6 and reverts that, and both land. Git then deletes l5 to l8, which is held, and all is kept.
 # Right: l5 to l8 are gone. CONTROL=1: Git does not change l6 first.
 . "$(dirname "$0")/../helpers/team.sh"

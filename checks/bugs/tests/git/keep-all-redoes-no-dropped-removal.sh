@@ -1,6 +1,5 @@
 # Input: Ada rewrites line 2. A Git commit rewrites it too and deletes line 5, and is dropped. The next rewrites lines 2 and 6, and all is kept.
 # Right: line 5 is still there, as only the dropped commit removed it. CONTROL=1 has the second commit rewrite line 8 instead of 6.
-# Known issue: Keeping a held Git commit can also remove lines beside it that only an earlier, dropped commit removed. Its side shows them: put them back. [wrong answer]
 . "$(dirname "$0")/../helpers/team.sh"
 up; mkdir git; need g init -b main; lines l > git/f; commit; need ogv git import git; people ada
 cd ada; sed -i s/l2/ada/ f; need ogv land -m Rewrite; cd ..

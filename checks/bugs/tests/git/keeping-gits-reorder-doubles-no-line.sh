@@ -1,6 +1,5 @@
 # Input: Ada moves line 2 down in ogv. Git moves it elsewhere, and deletes line 3. That is held, and Git's side is kept.
 # Right: the line is in the file once. CONTROL=1 has Ada only delete it.
-# Known issue: If Git and ogv move one line to different places, it can end in both, even when one side is kept. Delete one copy. [wrong answer]
 . "$(dirname "$0")/../helpers/team.sh"
 up; mkdir git; need g init -b main; lines l > git/f; commit; need ogv git import git; people ada
 cd ada; sed -i /l2/d f; [ -n "$CONTROL" ] || sed -i '/l7/a l2' f; need ogv land -m Reorder; cd ..

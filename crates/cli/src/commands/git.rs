@@ -155,7 +155,8 @@ fn describe(out: &mut Out, done: &Imported, signer: &str) -> Result<()> {
         writeln!(out, "Made {}.", count(done.tags.len(), "tag"))?;
     }
     if done.commits == 0 {
-        return Ok(writeln!(out, "Nothing to import: every commit is already in.")?);
+        writeln!(out, "Nothing to import: every commit is already in.")?;
+        return list_files(out, done);
     }
     let (commits, authors) = (count(done.commits as usize, "commit"), count(done.authors.len(), "author"));
     writeln!(out, "Imported {commits} by {authors}, as of {}", done.token)?;
@@ -167,6 +168,10 @@ fn describe(out: &mut Out, done: &Imported, signer: &str) -> Result<()> {
             "This clone is shallow: its oldest commit stands as the author of every line before it."
         )?;
     }
+    list_files(out, done)
+}
+
+fn list_files(out: &mut Out, done: &Imported) -> Result<()> {
     let refused = done.refused.keys().cloned().collect();
     for (title, paths) in [
         ("Not carried, as they are submodules", &done.submodules),

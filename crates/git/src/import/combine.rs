@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use gix::bstr::ByteSlice;
 use ogv_core::{Entry, FileView, Hash, Result};
-use ogv_edit::{Draft, Grain, merge};
+use ogv_edit::{Draft, Grain, merge, outlives_a_removal};
 
 /// A file's place and bytes in one commit, or `None` if the commit lacks it.
 pub(super) type Snapshot = Option<(Entry, Bytes)>;
@@ -65,7 +65,8 @@ pub(super) fn combine(view: &FileView, before: &Snapshot, after: &Snapshot) -> O
         None => {
             let ours = &view.lines.text;
             let [base, theirs] = converted_like(ours, [base, theirs]);
-            Some(merge(&base, ours, &theirs, Grain::Apart)?.into())
+            let merged = merge(&base, ours, &theirs, Grain::Apart);
+            Some(merged.filter(|merged| !outlives_a_removal(&base, ours, &theirs, merged))?.into())
         }
     };
     Some(Outcome { entry, content })

@@ -35,6 +35,7 @@ use self::files::Files;
 use self::order::Step;
 use self::outbox::Outbox;
 use self::owners::Doubts;
+use self::strays::Run;
 use self::stretch::Stretch;
 use self::tags::{Tags, TreeDigests};
 use crate::record::{self, Record};
@@ -104,6 +105,8 @@ struct Importer<'a> {
     /// The exports among its ancestors, once they have been needed.
     exports: Option<BTreeSet<ObjectId>>,
     doubts: Doubts,
+    /// The last commit of earlier imports.
+    since: Option<ObjectId>,
     /// The last exact commit, and its tree.
     last: Option<ObjectId>,
     tree: ObjectId,
@@ -147,13 +150,16 @@ pub async fn import(
     let mut outbox =
         Outbox::new(client, last.iter().chain(&unfinished).map(|record| record.summary.id).collect());
     let left_over = resume::take_back(client, &mut outbox, &unfinished, &caller.grant.name).await?;
-    if steps.is_empty() && tags.is_empty() {
+    let earlier = Run::ending_with(client, git, last.as_ref())?;
+    if steps.is_empty() && tags.is_empty() && earlier.is_none() {
         return Ok(Imported { token: client.token(), not_tagged, ..Imported::default() });
     }
 
     let mut importer = Importer::new(client, git, what.tip, last, outbox).await?;
     importer.report.not_tagged = not_tagged;
-    let start = importer.tree;
+    if let Some(earlier) = earlier {
+        importer.complete(earlier).await?;
+    }
     importer.number = unfinished.iter().map(|record| record.number).fold(importer.number, u64::max);
     let visits = importer.visits(&tags, &steps).await?;
     if !steps.is_empty() {
@@ -164,7 +170,7 @@ pub async fn import(
         importer.outbox.settle().await.ok();
         return Err(error);
     }
-    importer.move_strays(start).await?;
+    importer.move_own_strays().await?;
     let mut report = importer.finish().await?;
     if !tags.is_empty() {
         tags::make(client, git, tags, &mut report).await?;
@@ -207,6 +213,7 @@ impl<'a> Importer<'a> {
             tip,
             exports: None,
             doubts: Doubts::of(resumed.as_ref().map(|last| (last.commit, last.token(client)))),
+            since: last,
             last,
             tree: git.tree(last)?,
             number: resumed.as_ref().map_or(0, |last| last.number),
@@ -280,8 +287,9 @@ impl<'a> Importer<'a> {
                 self.absorb(export, cut).await?;
             }
             self.begin_tracing(&commit, &changes.files).await?;
-            let [about, part] =
+            let [mut about, part] =
                 [true, false].map(|exact| self.outbox.at_level(record::about(&commit, self.number, exact)));
+            about.labels.extend(self.since.map(record::label_since));
             if step.exact {
                 self.exact_commit(&commit, commit.parents.len() > 1, &about, &part).await?;
             } else {

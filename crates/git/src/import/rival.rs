@@ -45,6 +45,16 @@ pub(super) async fn drafts(
     if only_on_held && held.is_empty() {
         return Ok(Vec::new());
     }
+    let may_wait = client.level() >= Level::FORMAT_2;
+    // An old view with the edits that imports have made since, and what the change makes of that, if it fits.
+    let caught_up = async |view: &FileView| {
+        if !may_wait || after.is_none() {
+            return Ok(None);
+        }
+        let view = with_held(view, &later_imports(client, view, &history).await?);
+        let view = view.filter(|view| !has_part(view, before, after));
+        Result::<_>::Ok(view.and_then(|view| combine(&view, before, after).map(|outcome| (view, outcome))))
+    };
     let made_on = |view: &FileView, outcome: Outcome| {
         let mut draft = Draft::new();
         outcome.draft(&mut draft, view)?;
@@ -52,7 +62,7 @@ pub(super) async fn drafts(
         let is_wanted = !only_on_held || spent.any(|span| held.iter().any(|(edit, _)| *edit == span.edit));
         drop(spent);
         // Keeping it then takes Git's earlier commits in that conflict too.
-        if client.level() >= Level::FORMAT_2 {
+        if may_wait {
             draft.wait_with_held(view, &now);
         }
         Ok(Vec::from_iter(is_wanted.then_some(draft)))
@@ -72,12 +82,14 @@ pub(super) async fn drafts(
         }
         // People who had the change and went on from it need not be asked. But a view may be older than
         // the version that Git built on, and then it is Git that goes back to it.
-        for view in with_held(&view, &held).iter().chain([&view]) {
-            if let Some(outcome) = combine(view, before, after)
-                && (!only_on_held && shared.first().is_none_or(|last| age <= *last)
-                    || !has_part(view, before, after))
+        let is_recent = shared.first().is_none_or(|last| age <= *last);
+        for fitting in with_held(&view, &held).iter().chain([&view]) {
+            if let Some(outcome) = combine(fitting, before, after)
+                && (!only_on_held && is_recent || !has_part(fitting, before, after))
             {
-                return made_on(view, outcome);
+                // Git may have replaced some of its lines since, and then brought their text back.
+                let later = if is_recent { None } else { caught_up(&view).await? };
+                return later.map_or_else(|| made_on(fitting, outcome), |(view, it)| made_on(&view, it));
             }
         }
         let is_gits = view.entry.is_some() && view.sources.iter().all(|edit| edit.vouched.is_some());
@@ -91,11 +103,8 @@ pub(super) async fn drafts(
         }
     }
     // Git's later commits may have come in beside people's edits, so that no cut has them without those.
-    let may_wait = client.level() >= Level::FORMAT_2;
-    if let Some(view) = untouched.as_ref().or(oldest.as_ref()).filter(|_| may_wait && after.is_some())
-        && let Some(view) = with_held(view, &later_imports(client, view, &history).await?)
-        && let Some(outcome) = combine(&view, before, after)
-        && !has_part(&view, before, after)
+    if let Some(view) = untouched.as_ref().or(oldest.as_ref())
+        && let Some((view, outcome)) = caught_up(view).await?
     {
         return made_on(&view, outcome);
     }

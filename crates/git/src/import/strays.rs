@@ -1,32 +1,89 @@
 //! Files that one side has added to a directory which the other has moved. Once the commits are in, they follow it.
+//!
+//! A run may be killed before that, and leaves no sign of it. So each looks again at the commits of the one before.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use gix::ObjectId;
-use ogv_client::Stray;
+use ogv_client::{Client, Stray};
 use ogv_core::api::{Changed, Listed, Target};
 use ogv_core::{Code, Entry, FileId, FileView, Level, RepoPath, Result, Token, Wanted};
 use ogv_edit::Left;
 
 use super::combine::{Outcome, Snapshot, combine};
+use super::files::Files;
 use super::stretch::path_of;
 use super::{Imported, Importer};
+use crate::record::{self, Record};
 use crate::remote;
-use crate::source::Change;
+use crate::source::{Change, Git};
 
 /// So many of Git's older files in a directory are looked for in ogv.
 const WITNESSES: usize = 8;
 
+/// The commits that one run has brought.
+pub(super) struct Run {
+    /// The commit that it went on from, and its tree.
+    since: ObjectId,
+    start: ObjectId,
+    /// The files that they add to directories, or remove from them.
+    changes: Vec<Change>,
+    /// The cut of the last of them, unless the run is this one.
+    ended: Option<Token>,
+}
+
+impl Run {
+    /// `None` if it can have left no strays.
+    fn of(
+        client: &Client,
+        git: &Git,
+        since: Option<ObjectId>,
+        last: Option<ObjectId>,
+    ) -> Result<Option<Self>> {
+        let Some(since) = since.filter(|since| client.level() >= Level::CLAIMS && git.has(*since)) else {
+            return Ok(None);
+        };
+        let start = git.tree(Some(since))?;
+        let mut changes = git.changes(start, git.tree(last)?)?.files;
+        changes.retain(|it| {
+            it.before
+                .as_ref()
+                .xor(it.after.as_ref())
+                .is_some_and(|it| it.entry.path.directories().count() > 0)
+        });
+        Ok((!changes.is_empty()).then_some(Self { since, start, changes, ended: None }))
+    }
+
+    /// The earlier run that brought this commit last.
+    pub fn ending_with(client: &Client, git: &Git, last: Option<&Record>) -> Result<Option<Self>> {
+        let run = Self::of(client, git, last.and_then(Record::since), last.map(|last| last.commit))?;
+        Ok(run.map(|run| Self { ended: last.map(|last| last.token(client)), ..run }))
+    }
+}
+
 impl Importer<'_> {
-    /// `start` is the tree of the last commit of earlier imports.
-    pub(super) async fn move_strays(&mut self, start: ObjectId) -> Result<()> {
-        if !self.files.is_resumed || self.outbox.level < Level::CLAIMS {
-            return Ok(());
+    /// Moves what an earlier run has left, before any commit is brought.
+    pub(super) async fn complete(&mut self, earlier: Run) -> Result<()> {
+        self.move_strays(&earlier).await?;
+        if !self.report.followed.is_empty() {
+            self.client.everything().await?;
+            self.cut = self.client.cut().await?.0;
+            self.files = Files::load(self.client, earlier.ended).await?;
         }
-        let changes = self.git.changes(start, self.tree)?.files;
-        let mut strays = self.added_by_git(start, &changes).await?;
-        strays.extend(self.left_by_git(start, &changes).await?);
+        Ok(())
+    }
+
+    pub(super) async fn move_own_strays(&mut self) -> Result<()> {
+        match Run::of(self.client, self.git, self.since, self.last)? {
+            Some(own) => self.move_strays(&own).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn move_strays(&mut self, run: &Run) -> Result<()> {
+        let mut strays = self.added_by_git(run.start, &run.changes).await?;
+        strays.extend(self.left_by_git(run).await?);
         let sought = BTreeSet::from_iter(strays.iter().map(|it| it.at.clone()));
         for Left { path, .. } in self.client.move_strays(strays).await {
             let Imported { followed, not_followed, .. } = &mut self.report;
@@ -107,8 +164,9 @@ impl Importer<'_> {
 
     /// People's files in directories that Git has moved whole, each to a new one. Git's trees alone do not show that:
     /// the move may have come from an export, or be none. So this import must have taken most of the files there.
-    async fn left_by_git(&self, start: ObjectId, changes: &[Change]) -> Result<Vec<Stray>> {
-        let removed = changes.iter().filter(|it| it.after.is_none()).flat_map(|it| &it.before);
+    async fn left_by_git(&self, run: &Run) -> Result<Vec<Stray>> {
+        let start = run.start;
+        let removed = run.changes.iter().filter(|it| it.after.is_none()).flat_map(|it| &it.before);
         let (removed, mut gone) = (Vec::from_iter(removed.map(path_of)), BTreeSet::new());
         for directory in BTreeSet::from_iter(removed.iter().flat_map(RepoPath::directories)) {
             if !directory.directories().any(|above| gone.contains(&above))
@@ -121,7 +179,13 @@ impl Importer<'_> {
         if gone.is_empty() {
             return Ok(Vec::new());
         }
-        let began = Token { packs: self.cut.clone(), ..self.client.token() };
+        let (began, ended) = match &run.ended {
+            Some(ended) => (
+                record::token_of(self.client, &run.since.to_string()).await?.1,
+                Some(self.client.at(ended.clone()).cut().await?.0),
+            ),
+            None => (Token { packs: self.cut.clone(), ..self.client.token() }, None),
+        };
         let (changed, mut strays) = (remote::changed(self.client, &began).await?, Vec::new());
         for from in gone {
             let mut places = BTreeMap::<_, Vec<_>>::new();
@@ -148,9 +212,15 @@ impl Importer<'_> {
             let listed: Vec<Listed> = self.client.list(from.clone(), true).try_collect().await?;
             for Listed { path: at, file } in listed.into_iter().filter(|it| it.path != from) {
                 // One that Git has had is in a conflict, or has been kept from Git's delete.
-                if let (Some((file, _)), false) = (file, self.git.has_path(start, &at)?) {
-                    strays.push(Stray { file, named_by: None, to: at.moved(&from, to), at });
+                let (Some((file, _)), false) = (file, self.git.has_path(start, &at)?) else { continue };
+                // Whoever has put one there since has seen the move, or has had it follow.
+                if let Some(ended) = &ended
+                    && (self.outline(&at).await?)
+                        .is_none_or(|view| !ended.contains(view.source(view.named_by).receipt.position))
+                {
+                    continue;
                 }
+                strays.push(Stray { file, named_by: None, to: at.moved(&from, to), at });
             }
         }
         Ok(strays)

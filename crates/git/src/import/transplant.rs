@@ -89,12 +89,46 @@ pub(super) fn beside([text, known]: [&[u8]; 2], view: &[u8], before: &[u8], afte
         done = present.last().map_or(at, |place| place + 1);
     }
     lines.extend(&own[done..]);
+    Some(joined(lines))
+}
+
+/// Git's two versions without those of its earlier changes to `view` that the `known` file does not have, and that
+/// this change does not go on with. A decision has dropped them, so their removals must not be made again.
+fn without_dropped(view: &[u8], known: &[u8], [before, after]: [&[u8]; 2]) -> [Vec<u8>; 2] {
+    let [original, old, new] = [view, before, after].map(|text| Vec::from_iter(split_lines(text)));
+    let (standing, changes) = (places(view, known), diff_lines(before, after));
+    let mut dropped = diff_lines(view, before);
+    dropped.retain(|Change { before: removed, after: written }| {
+        let near = changes[changes.partition_point(|it| it.before.end < written.start)..].iter();
+        let goes_on = near.take_while(|it| it.before.start <= written.end).any(|it| {
+            !written.is_empty() && it.before.start < written.end && written.start < it.before.end
+                || new[it.after.clone()].iter().any(|line| original[removed.clone()].contains(line))
+        });
+        !goes_on && standing[removed.clone()].iter().any(Option::is_some)
+    });
+    let restored = |changes: &[Change]| {
+        let splices = dropped.iter().map(|it| (&it.after, &original[it.before.clone()]));
+        let mut splices =
+            Vec::from_iter(splices.chain(changes.iter().map(|it| (&it.before, &new[it.after.clone()]))));
+        splices.sort_by_key(|(at, _)| (at.start, at.end));
+        let (mut lines, mut done) = (Vec::new(), 0);
+        for (at, with) in splices {
+            lines.extend(old[done..at.start.max(done)].iter().chain(with));
+            done = at.end.max(done);
+        }
+        joined(lines.into_iter().chain(&old[done..]))
+    };
+    [restored(&[]), restored(&changes)]
+}
+
+/// A line that was last gets its newline if another follows.
+fn joined<'a>(lines: impl IntoIterator<Item = &'a &'a [u8]>) -> Vec<u8> {
     let mut text = Vec::new();
     for line in lines {
         text.extend(text.last().is_some_and(|last| *last != b'\n').then_some(b'\n'));
         text.extend_from_slice(line);
     }
-    Some(text)
+    text
 }
 
 /// Drafts the change on an old view, over all that Git has changed there since. Of Git's earlier lines in those
@@ -103,9 +137,11 @@ pub(super) fn onto(
     draft: &mut Draft,
     view: &FileView,
     (present, known): (&FileView, &[u8]),
-    [before, after]: [&[u8]; 2],
+    versions: [&[u8]; 2],
     may_copy: bool,
 ) -> Result<()> {
+    let versions = without_dropped(&view.lines.text, known, versions);
+    let [before, after] = versions.each_ref().map(|text| &text[..]);
     let standing = Text { bytes: present.lines.text.clone(), blame: Blame::of_view(present) };
     let (standing, new) = (standing.lines(), Vec::from_iter(split_lines(after)));
     let (in_view, in_after) = (places(before, &view.lines.text), places(before, after));

@@ -131,3 +131,48 @@ async fn a_second_import_gives_way_to_one_that_is_running() {
     assert!(second.unwrap_err().retryable());
     assert_eq!((world.blame("f").await, world.conflicts().await), ("199@ben".into(), vec![]));
 }
+
+/// Makes the same decision on every open conflict.
+async fn decide_all(world: &World, decision: Decision) {
+    while let Some(view) = world.conflicted().await.pop() {
+        let mut draft = Draft::new();
+        draft.decide(&view, &[], view.conflicts[0].id, &decision).unwrap();
+        world.client.land(draft, "Decide").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_line_that_people_moved_is_neither_doubled_nor_removed_unheard() {
+    for gits in ["a c d e f g h", "a c d b e f g h"] {
+        let (world, base) = imported(&[("f", "a b c d e f g h")]).await;
+        world.write("f", "a c d e f g b h").await;
+        world.import(world.commit("ben", &[base], &tree(&[("f", gits)]))).await;
+        assert_eq!(world.conflicts().await, ["f: admin ben"]);
+    }
+}
+
+#[tokio::test]
+async fn a_held_removal_is_of_the_line_that_git_has_brought_back() {
+    let (world, mut tip) = imported(&[("f", "a b c d e")]).await;
+    world.write("f", "mine b c d e").await;
+    for words in ["a b c new e", "a b c d e", "a"] {
+        tip = world.commit("ben", &[tip], &tree(&[("f", words)]));
+    }
+    world.import(tip).await;
+    decide_all(&world, Decision::All).await;
+    assert_eq!(world.tree().await, tree(&[("f", "mine")]));
+}
+
+#[tokio::test]
+async fn a_held_commit_does_not_redo_a_dropped_one_beside_it() {
+    for (dropped, next) in [("one b c e f", "two b c next f"), ("one b c x e f", "two b c x next f")] {
+        let (world, base) = imported(&[("f", "a b c d e f")]).await;
+        world.write("f", "mine b c d e f").await;
+        let first = world.commit("ben", &[base], &tree(&[("f", dropped)]));
+        world.import(first).await;
+        decide_all(&world, Decision::Drop).await;
+        world.import(world.commit("cy", &[first], &tree(&[("f", next)]))).await;
+        decide_all(&world, Decision::All).await;
+        assert_eq!(world.tree().await, tree(&[("f", "mine two b c d next f")]));
+    }
+}

@@ -109,12 +109,19 @@ pub fn edits_to_merge(view: &FileView, conflict: ConflictId) -> Result<Vec<Vec<E
 
 /// What keeping a held edit takes, of the `held` ones: itself, and the earlier ones that its working copy had in the
 /// file, which it keeps. None of them is built on another.
-pub fn kept_with<'a>(view: &FileView, held: &[&'a Contender], kept: &'a Contender) -> Vec<&'a Contender> {
-    let (author, keeps) = (view.source(kept.source).author, BTreeSet::from_iter(&kept.keeps));
+pub fn kept_with<'a>(
+    draft: &Draft,
+    view: &FileView,
+    held: &[&'a Contender],
+    kept: &'a Contender,
+) -> Vec<&'a Contender> {
+    let (author, keeps) = (view.source(kept.source), BTreeSet::from_iter(&kept.keeps));
     let mut taken =
         Vec::from_iter(held.iter().copied().filter(|each| !sides(each).is_empty() && !each.in_tree));
     let by_source = BTreeMap::from_iter(taken.iter().map(|each| (each.source, *each)));
-    taken.retain(|each| keeps.contains(&each.source) && view.source(each.source).author == author);
+    taken.retain(|each| {
+        keeps.contains(&each.source) && draft.have_one_author(view.source(each.source), author)
+    });
     taken.push(kept);
     let (mut under, mut todo) = (BTreeSet::new(), taken.clone());
     while let Some(each) = todo.pop() {
@@ -260,7 +267,7 @@ impl Draft {
                 let treatment = if is_reverted {
                     Treatment::Revert
                 } else {
-                    Treatment::Take(kept_with(view, held, taken))
+                    Treatment::Take(kept_with(self, view, held, taken))
                 };
                 self.treat(contest, conflict, held, treatment)?;
                 // The subjects of a drop were decided against, by whoever signed it.

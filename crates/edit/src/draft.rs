@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
-    Blob, ConflictId, Contender, Edit, Entry, FileId, FileView, Hash, Manner, Mode, OpId, Piece, Receipt,
-    RepoPath, Result, SourceIx, Span, TrackKind, fail, limits, split_lines,
+    Blob, ConflictId, Contender, Edit, Entry, FileId, FileView, Hash, Manner, Mode, OpId, Piece, PublicKey,
+    Receipt, RepoPath, Result, Source, SourceIx, Span, TrackKind, fail, limits, split_lines,
 };
 
 use crate::copies::Copied;
@@ -37,6 +37,8 @@ pub struct Draft {
     pub reopens: BTreeSet<ConflictId>,
     /// Files that may end up in a conflict over their path or their deletion, because the draft means them to.
     pub tolerant: BTreeSet<FileId>,
+    /// Of a decision, the key of each grant that has written in its files.
+    pub keys: BTreeMap<OpId, PublicKey>,
     /// The least stamp that it should be signed with.
     pub not_before: u64,
     pub claiming: Claiming,
@@ -46,6 +48,12 @@ pub struct Draft {
 impl Draft {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Whether one key signed both, which may have been renewed between them.
+    pub fn have_one_author(&self, a: &Source, b: &Source) -> bool {
+        a.author == b.author
+            || self.keys.get(&a.author).is_some_and(|key| self.keys.get(&b.author) == Some(key))
     }
 
     /// Whether it may hold an edit of this existing file.
@@ -275,7 +283,7 @@ impl Draft {
 
     /// Makes a change to other files, and adds it only if it succeeds.
     pub(crate) fn apart(&mut self, make: impl FnOnce(&mut Draft) -> Result<()>) -> Result<()> {
-        let mut other = Draft::new();
+        let mut other = Draft { keys: self.keys.clone(), ..Draft::new() };
         make(&mut other).and_then(|()| self.join(other))
     }
 

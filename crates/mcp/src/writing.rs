@@ -213,7 +213,7 @@ async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Resu
             if reader.shown_conflict(&id).is_none() {
                 fail!(Invalid, "a decision covers what you have seen"; "call `conflicts` with id={id:?} first");
             }
-            let (seen, choice) = reader.choice(client, &id, state.as_deref(), verdict)?;
+            let (seen, choice) = reader.choice(client, &id, state.as_deref(), verdict).await?;
             Prepared {
                 plan: client.plan_decision(&seen, choice).await?,
                 dry_run: false,

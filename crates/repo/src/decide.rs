@@ -102,10 +102,25 @@ impl Client {
 
     async fn decide_in(&self, plan: &mut Plan, reading: Arc<Reading>, decision: Decision) -> Result<()> {
         self.refuse_half_of_another(&reading, &decision).await?;
+        plan.draft.keys.extend(self.draft_for(reading.case().files().map(|(view, _)| view)).await?.keys);
         plan.decide(reading.clone(), decision)?;
         self.carry_moves(&mut plan.draft, &reading).await?;
         plan.decides.last_mut().expect("it has been added").edits = plan.draft.edits().count();
         Ok(())
+    }
+
+    /// An empty draft that knows which of the writers of some files have one key.
+    pub(crate) fn draft_for<'a>(
+        &self,
+        views: impl IntoIterator<Item = &'a FileView>,
+    ) -> impl Future<Output = Result<Draft>> {
+        let grants =
+            BTreeSet::from_iter(views.into_iter().flat_map(|view| &view.sources).map(|it| it.author));
+        async move {
+            let mut draft = Draft::new();
+            draft.keys.extend(self.authors(grants).await?.0.iter().map(|(grant, it)| (*grant, it.grant.key)));
+            Ok(draft)
+        }
     }
 
     /// A held change has the lines of any held change that it is built on, but only in its own files.
@@ -301,7 +316,8 @@ impl Client {
         let covered = BTreeSet::from_iter(
             contenders(then).filter(|(_, it)| !it.in_tree).map(|(source, _)| source.edit),
         );
-        let (mut draft, known) = (Draft::new(), parties(then));
+        let (mut draft, known) =
+            (self.draft_for(now.case().files().map(|(view, _)| view)).await?, parties(then));
         if place(then) != place(&now)
             || draft.close(&Case { covered: Some(&covered), ..now.case() }, decision).is_err()
         {
@@ -468,8 +484,10 @@ impl Client {
         );
         // So does the last of a chain that forks.
         let held = Vec::from_iter(named.iter().flat_map(|(_, each)| *each).filter(|each| !each.in_tree));
+        let draft = self.draft_for([&reading.view]).await?;
         let takes_all = |each: &ogv_core::Contender| {
-            each.keeps.len() + 1 >= ends.len() && kept_with(&reading.view, &held, each).len() == ends.len()
+            each.keeps.len() + 1 >= ends.len()
+                && kept_with(&draft, &reading.view, &held, each).len() == ends.len()
         };
         if let Some(last) = ends.iter().copied().find(|(_, each)| !is_change && each.is_some_and(takes_all)) {
             ends = vec![last];

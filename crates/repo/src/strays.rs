@@ -122,7 +122,10 @@ impl Client {
             let added = listed.iter().filter_map(|it| it.file).filter(|(file, _)| !draft.changes(*file));
             let mut added = live.read_all(added.map(|(file, _)| outline(file)).collect()).await?;
             // Its own author has put a later file there knowingly.
-            let is_meant = |by: &Source| by.author == op.author && by.stamp > op.stamp;
+            let namers = added.iter().map(|view| view.source(view.named_by).author).chain([op.author]);
+            let authors = live.authors(Vec::from_iter(namers)).await?;
+            let key = |grant| authors.get(grant).grant.key;
+            let is_meant = |by: &Source| key(by.author) == key(op.author) && by.stamp > op.stamp;
             added.retain(|view| {
                 view.in_tree && view.last_entry.path.is_within(from) && !is_meant(view.source(view.named_by))
             });

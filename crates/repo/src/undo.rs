@@ -228,10 +228,12 @@ impl Client {
         }
         let (mut draft, mut todo) = (Draft::new(), Vec::from_iter(chosen.files.keys().copied()));
         let (mut decisions, mut in_place, mut removed) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
-        // For each file that a decision deleted to make room for a chosen one, the chosen operations and that decision.
-        let mut displaced = BTreeMap::<FileId, ogv_edit::Undone>::new();
+        // For each file that a decision deleted as it took a chosen one: the chosen operations and that decision, and the
+        // paths that it gave.
+        let mut displaced = BTreeMap::<FileId, (ogv_edit::Undone, Vec<RepoPath>)>::new();
         // The edit that had named each file before the chosen operations, with its stamp.
         let mut namings = BTreeMap::new();
+        let mut planned = BTreeMap::new();
         while !todo.is_empty() {
             let files = todo.split_off(todo.len().saturating_sub(BATCH));
             let reads = files
@@ -242,8 +244,12 @@ impl Client {
             let needed = fuller.iter().flat_map(|(view, _)| needs_operations(view, &chosen.ops));
             let operations = client.with_claims(client.by_id(needed.collect()).await?).await?;
             for (view, earlier) in &fuller {
-                let undone = displaced.get(&view.file).unwrap_or(&chosen.ops);
+                let made_room = displaced
+                    .get(&view.file)
+                    .filter(|(_, paths)| paths.iter().any(|it| it.clashes_with(&view.last_entry.path)));
+                let undone = made_room.map_or(&chosen.ops, |(undone, _)| undone);
                 let targets = chosen.files[&view.file].iter().filter(|op| undone.contains_key(op));
+                planned.insert(view.file, view.last_entry.path.clone());
                 draft.targets.insert(view.file, (targets.copied().collect(), false));
                 draft.undo_after(view, undone, earlier, &operations)?;
                 removed.insert(view.file, std::mem::take(&mut draft.account.removed));
@@ -263,31 +269,55 @@ impl Client {
             }
             let reopeners =
                 views.iter().filter(|view| settler(view).is_some()).flat_map(|view| undos.ops_in(view.file));
-            let takers = views.iter().filter_map(|view| taker(view, &chosen)).chain(reopeners);
+            let takers = views
+                .iter()
+                .flat_map(|view| taker(view, &chosen).into_iter().chain(movers(view)))
+                .chain(reopeners);
             let takers = BTreeSet::from_iter(
                 takers.filter(|&it| !chosen.ops.contains_key(&it) && decisions.insert(it)),
             );
+            let mut is_outdated = false;
             for signed in client.by_id(takers).await?.values() {
                 let credits = |edit: &Edit| {
                     edit.terms().credits.iter().any(|it| chosen.ops.contains_key(&it.lines.edit.op))
                 };
-                let makes_one =
-                    signed.op.edits().iter().any(|it| matches!(it, Edit::Create { .. }) && credits(it));
+                let places = |edit: &&Edit| match edit {
+                    Edit::Create { .. } => credits(edit),
+                    _ => edit.settles().iter().any(|it| chosen.ops.contains_key(&it.op)),
+                };
+                let paths = Vec::from_iter(
+                    signed.op.edits().iter().filter(places).filter_map(|it| Some(it.entry()?.path.clone())),
+                );
                 for (file, edit) in files_of(signed).zip(signed.op.edits()) {
                     let deletes =
                         matches!(edit, Edit::Name { change: Some(_), .. }) && edit.entry().is_none();
-                    if chosen.files.contains_key(&file) || !(credits(edit) || deletes && makes_one) {
-                        continue;
+                    let is_given = |path: &RepoPath| paths.iter().any(|it| it.clashes_with(path));
+                    if deletes
+                        && edit.settles().is_empty()
+                        && planned.get(&file).map_or(!paths.is_empty(), is_given)
+                    {
+                        let (undone, given) =
+                            displaced.entry(file).or_insert_with(|| (chosen.ops.clone(), Vec::new()));
+                        undone.insert(signed.id, id_of(signed));
+                        given.extend_from_slice(&paths);
+                        todo.extend((!chosen.files.contains_key(&file)).then_some(file));
+                        chosen.files.entry(file).or_default().push(signed.id);
+                        chosen.only_moved.remove(&file);
+                        is_outdated |= planned.contains_key(&file);
                     }
-                    if deletes {
-                        let with = chosen.ops.clone().into_iter().chain([(signed.id, id_of(signed))]);
-                        displaced.insert(file, with.collect());
+                    if chosen.files.contains_key(&file) || !credits(edit) {
+                        continue;
                     }
                     // The copy of a new file is followed, by its fate, to the decision that took it.
                     let is_copy = matches!(edit, Edit::Create { .. }) && undos.has(signed.id);
-                    chosen.files.insert(file, Vec::from_iter((deletes || is_copy).then_some(signed.id)));
+                    chosen.files.insert(file, Vec::from_iter(is_copy.then_some(signed.id)));
                     todo.push(file);
                 }
+            }
+            // A file was planned without the decision that deleted it.
+            if is_outdated {
+                (draft, todo) = (Draft::new(), Vec::from_iter(chosen.files.keys().copied()));
+                planned.clear();
             }
         }
         // A decision gave the path to another file, and undoing it sets the two against each other again.
@@ -416,6 +446,12 @@ impl Client {
 fn taker(view: &FileView, chosen: &Chosen) -> Option<OpId> {
     let deleter = (view.entry.is_none() && !view.gaps.is_empty()).then(|| view.source(view.named_by).edit.op);
     settler(view).or(deleter).filter(|op| !chosen.ops.contains_key(op))
+}
+
+/// The operations that gave a file a name as they settled a chosen edit of it.
+fn movers(view: &FileView) -> impl Iterator<Item = OpId> {
+    let names = view.trace.iter().flat_map(|trace| &trace.names).map(|it| view.source(it.source).edit);
+    names.filter(|name| view.fates.iter().any(|(_, fate)| *fate == Fate::Settled(*name))).map(|name| name.op)
 }
 
 /// The operation that settled the creation of a file, if that is among the chosen ones.

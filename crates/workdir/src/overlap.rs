@@ -1,6 +1,8 @@
 //! What a merge does with a change that both sides have made. It counts one that is at the same place once, and
 //! one at two places twice, and neither is always right.
 
+use std::collections::BTreeSet;
+
 use ogv_core::split_lines;
 use ogv_edit::{Grain, Versions, diff_lines, merge};
 use rustc_hash::FxHashMap;
@@ -24,29 +26,41 @@ pub fn has_equal_change(Versions { base, ours, theirs }: &Versions) -> bool {
     ours.iter().any(|(place, lines)| theirs.get(place) == Some(lines))
 }
 
-/// Whether a line that both sides have added may be in their merge more often than in either.
-pub fn may_double(Versions { base, ours, theirs }: &Versions, merged: Option<&[u8]>) -> bool {
-    let mut counts = FxHashMap::<&[u8], [usize; 4]>::default();
-    for (side, text) in [base, ours, theirs, merged.unwrap_or_default()].into_iter().enumerate() {
-        split_lines(text).for_each(|line| counts.entry(line.trim_ascii_end()).or_default()[side] += 1);
+/// A decision has put some lines of ours in their version, whose numbers there are `kept`. Those that we still have are
+/// no additions of either side, so this puts them in the base. A merge then has each of them once.
+pub fn with_kept_lines(versions: Versions, kept: &BTreeSet<usize>) -> Versions {
+    let [base, ours, theirs] =
+        [&versions.base, &versions.ours, &versions.theirs].map(|text| Vec::from_iter(split_lines(text)));
+    let mut added = FxHashMap::<&[u8], usize>::default();
+    for change in diff_lines(&versions.base, &versions.ours) {
+        ours[change.after].iter().for_each(|line| *added.entry(line.trim_ascii_end()).or_default() += 1);
     }
-    counts.into_values().any(|[base, ours, theirs, both]| {
-        ours.min(theirs) > base && (merged.is_none() || both > ours.max(theirs))
-    })
+    // Beside lines that the decision has removed, they may go first or last.
+    let (mut bases, mut done) = ([Vec::new(), Vec::new()], 0);
+    for change in diff_lines(&versions.base, &versions.theirs) {
+        let is_ours = |line: &&[u8]| {
+            added
+                .get_mut(line.trim_ascii_end())
+                .filter(|count| **count > 0)
+                .map(|count| *count -= 1)
+                .is_some()
+        };
+        let shared = Vec::from_iter(kept.range(change.after).map(|&at| theirs[at]).filter(is_ours));
+        let (same, removed) = (&base[done..change.before.start], &base[change.before.clone()]);
+        bases[0].extend([same, removed, &shared].concat());
+        bases[1].extend([same, &shared, removed].concat());
+        done = change.before.end;
+    }
+    let bases = bases.map(|lines| join(lines.into_iter().chain(base[done..].iter().copied())));
+    let distance = |base: &Vec<u8>| diff_lines(base, &versions.ours).len();
+    Versions { base: bases.into_iter().min_by_key(distance).expect("there are two").into(), ..versions }
 }
 
-/// With a base against which all from the first difference between the two sides to the last is one clash.
-pub fn as_one_clash(Versions { ours, theirs, .. }: Versions) -> Versions {
-    let [one, other] = [&ours, &theirs].map(|text| Vec::from_iter(split_lines(text)));
-    let start = one.iter().zip(&other).take_while(|(a, b)| a == b).count();
-    let end = one[start..].iter().rev().zip(other[start..].iter().rev()).take_while(|(a, b)| a == b).count();
-    // A side that had nothing there would count as unchanged.
-    let is_empty = start + end == one.len().min(other.len());
-    let (start, end) = match start {
-        _ if !is_empty => (start, end),
-        0 => (start, end.saturating_sub(1)),
-        _ => (start - 1, end),
-    };
-    let base = [one[..start].concat(), one[one.len() - end..].concat()].concat().into();
-    Versions { base, ours, theirs }
+/// A line that ended its file without a newline may be followed by others now.
+fn join<'a>(lines: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
+    lines.fold(Vec::new(), |mut text, line| {
+        text.extend(text.last().is_some_and(|last| *last != b'\n').then_some(b'\n'));
+        text.extend_from_slice(line);
+        text
+    })
 }

@@ -1,5 +1,6 @@
 //! Decides what a sync does with each file, and writes the new versions aside. It changes nothing in the tree.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::OwnedFd;
 
@@ -40,8 +41,8 @@ pub struct Candidate {
     pub here: Option<(Tracked, RepoPath)>,
     pub moved_from: Option<RepoPath>,
     pub discard: bool,
-    /// Whether a decision may have put held edits in the tree that the local changes say again.
-    pub was_decided: bool,
+    /// If held edits that the local changes say again have been decided: the lines of theirs that it has at the new cut.
+    pub decided: Option<BTreeSet<usize>>,
     pub trouble: Option<Trouble>,
     /// For a merge tool, the versions that clash.
     pub clash: Option<Versions>,
@@ -241,7 +242,11 @@ impl WorkingCopy {
             return Ok((verdict, Some((Source::Theirs, mode))));
         };
         // If both raised a counter from 41 to 42, it should now be 43.
-        if leaves_clashes && !candidate.was_decided && old.edited && old.hash == hash && hash != tracked.hash
+        if leaves_clashes
+            && candidate.decided.is_none()
+            && old.edited
+            && old.hash == hash
+            && hash != tracked.hash
         {
             return leave(EQUAL);
         }
@@ -314,14 +319,15 @@ fn source(was: &Tracked, ours: &Old, theirs: &Tracked) -> Option<Source> {
 }
 
 impl Judged {
-    fn merge(&mut self, versions: Versions, to: &SyncTo) {
+    fn merge(&mut self, mut versions: Versions, to: &SyncTo) {
+        if let Some(kept) = &self.candidate.decided {
+            versions = overlap::with_kept_lines(versions, kept);
+        }
         let merged = merge(&versions.base, &versions.ours, &versions.theirs, Grain::Apart);
         if to.cut.is_some() && overlap::absorbs_ours(&versions, merged.as_deref()) {
             (self.verdict, self.source) = (Verdict::Leave(PARTLY_THERE.into()), None);
-        } else if self.candidate.was_decided && overlap::may_double(&versions, merged.as_deref()) {
-            self.overcome(Some(overlap::as_one_clash(versions)), &to.merging);
         } else if matches!(to.merging, Merging::Never)
-            && !self.candidate.was_decided
+            && self.candidate.decided.is_none()
             && merged.is_some()
             && overlap::has_equal_change(&versions)
         {

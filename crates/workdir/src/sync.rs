@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Client, Happened, Landed, Notice, Recall, Watching, is_version};
 use ogv_core::api::{Listed, Target};
-use ogv_core::{Entry, FileId, RepoPath, Result, Token, Wanted};
+use ogv_core::{Code, EditId, Entry, FileId, FileView, RepoPath, Result, Token, Wanted};
 use rayon::prelude::*;
 
 use crate::apply::IN_THE_WAY;
@@ -61,7 +61,7 @@ impl WorkingCopy {
             newest.still_held(&self.state.recalled.edits)
         )?;
         let decided = self.state.recalled.edits.iter().filter(|(file, edits)| open.get(file) != Some(edits));
-        let decided = BTreeSet::from_iter(decided.map(|(file, _)| *file));
+        let decided = lines_of(&exact, decided.collect()).await?;
         let places = held.keys().filter_map(|file| Some((*file, self.state.apart.get(file)?.place.clone()?)));
         let places = Vec::from_iter(places);
         let mut synced = self.sync_once(&exact, to, &decided, progress).await?;
@@ -86,12 +86,12 @@ impl WorkingCopy {
         Ok((resent, synced))
     }
 
-    /// `decided` are the files with recalled edits that are no longer held.
+    /// `decided` are the files with recalled edits that are no longer held, and the lines of those edits in each.
     async fn sync_once(
         &mut self,
         exact: &Client,
         to: &SyncTo,
-        decided: &BTreeSet<FileId>,
+        decided: &BTreeMap<FileId, BTreeSet<usize>>,
         progress: Progress<'_>,
     ) -> Result<Synced> {
         let leaves_clashes = matches!(to.merging, Merging::Never);
@@ -117,7 +117,7 @@ impl WorkingCopy {
         if !to_merge.is_empty() {
             candidates = self.candidates(exact).await?;
         }
-        candidates.values_mut().for_each(|it| it.was_decided = decided.contains(&it.file));
+        candidates.values_mut().for_each(|it| it.decided = decided.get(&it.file).cloned());
         let mut verdicts = self.judge_all(exact, candidates, to, progress).await?;
         let mut obstacles = self.obstacles(&mut verdicts)?;
         if !leaves_clashes {
@@ -310,4 +310,24 @@ fn plan(
         }
     }
     updates
+}
+
+/// In each file, the numbers of the lines that its edits wrote.
+async fn lines_of(
+    exact: &Client,
+    edits: Vec<(&FileId, &BTreeSet<EditId>)>,
+) -> Result<BTreeMap<FileId, BTreeSet<usize>>> {
+    let views = exact
+        .read_each(edits.iter().map(|(file, _)| (Target::File(**file), Wanted::default())).collect())
+        .await?;
+    let lines = |((file, edits), view): ((&FileId, &BTreeSet<EditId>), Result<FileView>)| match view {
+        Ok(view) => {
+            let writers = view.authors(&view.lines).enumerate();
+            Ok((*file, writers.filter(|(_, by)| edits.contains(&by.edit)).map(|(at, _)| at).collect()))
+        }
+        // A cut that the user chose may be from before the file.
+        Err(error) if error.code == Code::NotFound => Ok((*file, BTreeSet::new())),
+        Err(error) => Err(error),
+    };
+    edits.into_iter().zip(views).map(lines).collect()
 }

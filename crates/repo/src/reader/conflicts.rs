@@ -89,7 +89,7 @@ impl Reader {
     }
 
     /// What a verdict comes to. `state` is needed only if several were shown, and some text may go.
-    pub fn choice(
+    pub async fn choice(
         &self,
         client: &Client,
         prefix: &str,
@@ -145,7 +145,7 @@ impl Reader {
                     .flat_map(|side| &side.rewritten_by)
                     .chain(conflict.contenders.iter().map(|it| &it.credit));
                 let is_known = |by: &Source| shown.clone().any(|it| it.op == by.edit.op);
-                base.refuse_undoing(others, &meant, client.signer().author, is_known)?;
+                base.refuse_undoing(others, &meant, &base.grants_of(client).await?, is_known)?;
                 Choice::File(base.onto(&tree, &meant).map_err(|error| {
                     error.with_hint("look at the conflict again, and read the file again")
                 })?)

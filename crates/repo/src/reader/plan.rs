@@ -113,7 +113,10 @@ impl Reader {
                         view => Change::To(Arc::new(view?), Wish::Move(to.clone())),
                     });
                 }
-                (base, _) => plan.change(base?, version.is_some(), intents, client.signer().author)?,
+                (base, _) => {
+                    let base = base?;
+                    plan.change(base, version.is_some(), intents, &base.0.grants_of(client).await?)?
+                }
             }
         }
         Ok(plan)
@@ -212,7 +215,7 @@ impl Intended {
         (base, others): (&Version, &[Version]),
         is_named: bool,
         intents: Vec<Intent>,
-        agent: OpId,
+        agent: &BTreeSet<OpId>,
     ) -> Result<()> {
         let wishes = Vec::from_iter(intents.into_iter().map(|intent| match intent {
             Intent::Replace { old, new, every } => {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::Client;
 use crate::{Wish, rewritten};
 use bytes::Bytes;
 use ogv_core::{EditId, FileView, OpId, RepoPath, Result, Source, fail, split_lines};
@@ -52,11 +53,17 @@ impl Version {
         Self { name: new_name(), ..self.clone() }
     }
 
+    /// The grants of the client's key that have written here. It has several if it has been renewed.
+    pub async fn grants_of(&self, client: &Client) -> Result<BTreeSet<OpId>> {
+        let (key, authors) = (client.signer().key.public(), client.authors_of(&self.view).await?);
+        Ok(authors.0.into_iter().filter(|(_, it)| it.grant.key == key).map(|(grant, _)| grant).collect())
+    }
+
     /// Whether another reader than this one's holder may have asked for a change, which gives a `whole` new text or not.
-    pub fn has_rival(&self, others: &[Self], whole: Option<&[u8]>, agent: OpId) -> bool {
+    pub fn has_rival(&self, others: &[Self], whole: Option<&[u8]>, agent: &BTreeSet<OpId>) -> bool {
         let mut readers = others.iter().filter(|it| it.name != self.name);
         let Some(meant) = whole else { return readers.next().is_some() };
-        let foreign = self.lines_by(|by| by.author != agent);
+        let foreign = self.lines_by(|by| !agent.contains(&by.author));
         readers.any(|reader| reader.may_write(meant, &foreign))
     }
 
@@ -197,7 +204,7 @@ impl Version {
         &self,
         others: &[Self],
         meant: &[u8],
-        agent: OpId,
+        agent: &BTreeSet<OpId>,
         is_known: impl Fn(&Source) -> bool,
     ) -> Result<()> {
         let older = Vec::from_iter(others.iter().filter(|it| it.known != self.known));
@@ -205,8 +212,8 @@ impl Version {
         let mut undone = BTreeSet::from_iter(others.iter().any(|it| blob(it) != blob(self)).then_some(0));
         let mut doubtful = BTreeSet::new();
         if !older.is_empty() {
-            let [own, foreign] =
-                [true, false].map(|own| self.lines_by(|by| !is_known(by) && (by.author == agent) == own));
+            let [own, foreign] = [true, false]
+                .map(|own| self.lines_by(|by| !is_known(by) && agent.contains(&by.author) == own));
             let (lines, made) = (Vec::from_iter(split_lines(&self.known)), diff_lines(&self.known, meant));
             let removed = BTreeSet::from_iter(made.iter().flat_map(|it| it.before.clone()));
             let older =

@@ -52,10 +52,11 @@ impl Client {
         let under = BTreeSet::from_iter(all(conflict).flat_map(|each| &each.builds_on));
         let kept = all(conflict).find(|each| *decision == Decision::Keep(view.source(each.source).edit));
         let taken = kept.map(|kept| chosen_by(view, kept).unwrap_or(kept));
+        let draft = self.draft_for([view]).await?;
         let goes_with = |each: &Contender, taken: &Contender| {
             each.source == taken.source
                 || !each.builds_on.is_empty()
-                    && view.source(each.source).author == view.source(taken.source).author
+                    && draft.have_one_author(view.source(each.source), view.source(taken.source))
         };
         let is_needed = |each: &&Contender| match conflict.change {
             _ if *decision == Decision::Drop => false,

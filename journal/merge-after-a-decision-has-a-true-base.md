@@ -1,0 +1,18 @@
+# A merge after a decision has a true base
+
+Area: Working copies
+
+Found by a tester who ran the main job under faults. Somebody kept a held land while its author was merging it. The next `sync --merge` showed one
+clash with an empty base, so a tool brought back lines that others had removed far away.
+
+**Cause.** [An earlier fix](merging-with-a-decision-on-your-own-lines.md) forced that clash, from the first difference to the last, whenever both
+sides had added an equal line.
+
+**Fix.** The sync reads which lines of the new version its recalled edits wrote. Those that the file still has go into the base, and the merge is an
+ordinary one.
+
+**Test.** `checks/bugs/tests/copies/merge-after-a-decision-has-a-true-base.sh`.
+
+**On the way.** Finding those lines by text alone would take somebody else's `}` or blank line for the author's.
+
+**Cost.** One read of each such file.

@@ -12,6 +12,4 @@ Area: The feed and the layout
 
 **Cost.** The node that lost its shards needs a `cluster rebalance` when it is back.
 
-**Still open.** With `global` placement, the nodes that share shards may also be the seats of one group. If all of them are down, the rest have neither those files nor the packs to
-build them from, so no move can help. That is the case of `shards-are-served-with-a-node-down-in-each-region.py`. Dealing shards so that they never follow a group
-would avoid it in new layouts. That was not tried, as it changes where every write goes.
+It left open [the nodes that are also one replica group](shards-are-served-with-a-node-down-in-each-region.md).

@@ -1,8 +1,9 @@
 //! How a region's nodes share the shards.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use crate::{Layout, NodeId, Shard, ShardSet};
+use crate::{Group, Layout, NodeId, Placement, Shard, ShardSet};
 
 /// Each region lays the shards out in steps this many times the last one's, and cuts that order into runs. Of
 /// all strides, it spreads one region's run most evenly over the runs of the next two, whatever their lengths.
@@ -36,6 +37,71 @@ impl Layout {
                 self.nodes[usize::from(id.0)].shards = set.iter().copied().collect();
             }
         }
+        self.part_shards_from_groups(hot);
+    }
+
+    /// Whether `shard` would be served only by the nodes that keep one group's packs, if `to` had it in place of `from`.
+    /// No view of it could be built while those are down.
+    pub fn would_follow_a_group(&self, shard: Shard, from: NodeId, to: NodeId) -> bool {
+        let serving = Vec::from_iter(self.serving(shard).map(|id| if id == from { to } else { id }));
+        let has_all = |group: &Group| serving.iter().all(|id| group.holders().any(|holder| holder == *id));
+        self.placement == Placement::Global && serving.len() > 1 && self.groups.iter().any(has_all)
+    }
+
+    /// Takes a shard from one node, and gives it to another.
+    pub fn hand_over(&mut self, shard: Shard, from: NodeId, to: NodeId) {
+        let kept = self.node(from).shards.iter().filter(|&other| other != shard).collect();
+        self.nodes[usize::from(from.0)].shards = kept;
+        self.nodes[usize::from(to.0)].shards = self.node(to).shards.union(&[shard].into_iter().collect());
+    }
+
+    /// Trades each shard that follows a group for one of another node. The regions take turns, so that what two nodes
+    /// have in common changes little.
+    fn part_shards_from_groups(&mut self, hot: &BTreeSet<Shard>) {
+        let mut turn = 0;
+        for shard in Shard::all().filter(|shard| !hot.contains(shard)) {
+            let serving = Vec::from_iter(self.serving(shard));
+            if serving.first().is_some_and(|&id| self.would_follow_a_group(shard, id, id)) {
+                let mut nodes = serving.iter().cycle().skip(turn).take(serving.len());
+                if let Some((from, (to, other))) =
+                    nodes.find_map(|&from| Some((from, self.trade_for(shard, from, hot)?)))
+                {
+                    self.hand_over(shard, from, to);
+                    self.hand_over(other, to, from);
+                }
+                turn += 1;
+            }
+        }
+    }
+
+    /// A neighbour of `from` with a shard to give for its `shard`, so that neither follows a group.
+    fn trade_for(&self, shard: Shard, from: NodeId, hot: &BTreeSet<Shard>) -> Option<(NodeId, Shard)> {
+        let region = &self.node(from).region;
+        // Nodes that share shards must keep the same ones.
+        let is_sole = |it| self.serving(it).filter(|&id| self.node(id).region == *region).count() == 1;
+        let mut offers = Vec::new();
+        for to in
+            self.in_region(region).filter(|&to| is_sole(shard) && !self.would_follow_a_group(shard, from, to))
+        {
+            let fits =
+                |&it: &Shard| !hot.contains(&it) && is_sole(it) && !self.would_follow_a_group(it, to, from);
+            offers.extend(self.node(to).shards.iter().filter(fits).map(|other| (to, other)));
+        }
+        let in_common =
+            |other| self.serving(shard).filter(|&id| self.node(id).shards.contains(other)).count();
+        let has = |id: NodeId, other: NodeId| {
+            self.node(id).shards.iter().filter(|&it| self.node(other).shards.contains(it)).count()
+        };
+        // The pair that gains a shard should have few.
+        let crowding = |to, other| {
+            let pairs =
+                self.serving(shard).map(|id| (id, to)).chain(self.serving(other).map(|id| (id, from)));
+            pairs
+                .filter(|&(id, _)| self.node(id).region != *region)
+                .map(|(id, with)| has(id, with))
+                .sum::<usize>()
+        };
+        offers.into_iter().min_by_key(|&(to, other)| (Reverse(in_common(other)), crowding(to, other)))
     }
 
     /// The relative size of each set of a region's `nodes`. One that keeps more packs gets less, or none.

@@ -1,4 +1,3 @@
-# Known issue: With `global` placement, if the three nodes of one replica group are down and have the same shards, those files cannot be read. Start one of them. [crash or hang]
 """Input: nine nodes in three regions. In each region one node is killed, and those three have the same shards.
 Happens: no view has those shards. The three are also one group, so no other node has the packs to build them from.
 Right: within a minute, every file can be read."""

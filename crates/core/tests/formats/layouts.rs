@@ -93,7 +93,10 @@ fn a_nodes_shards_are_spread_over_every_node_of_each_other_region() {
             );
             for other in layout.nodes.iter().filter(|other| other.region != node.region) {
                 let shared = node.shards.iter().filter(|&shard| other.shards.contains(shard)).count() as f64;
-                assert!((shared - size(node) * size(other) / 256.0).abs() < 2.5, "{sizes:?}: {shared}");
+                let even = size(node) * size(other) / 256.0;
+                // Those that the third region would give to the same group are traded.
+                let traded = even / sizes[0] as f64;
+                assert!((shared - even).abs() < 2.5 + traded, "{sizes:?}: {shared}");
             }
         }
     }
@@ -163,4 +166,16 @@ fn only_losses_from_before_the_first_rescue_are_final() {
     layout.set_rescuers(&[]);
     layout.check().unwrap();
     assert!(layout.rescuer().is_none() && layout.losses().eq([old, new]) && layout.final_losses().eq([old]));
+}
+
+#[test]
+fn no_shard_is_served_by_the_seats_of_one_group_alone() {
+    for sizes in [[2, 2, 2], [3, 3, 3], [2, 3, 4], [8, 8, 8], [10, 8, 6], [32, 32, 32]] {
+        let layout = plan_of(Placement::Global, sizes);
+        layout.check().unwrap();
+        for group in &layout.groups {
+            let outlives = |shard| layout.serving(shard).any(|id| !group.seats.contains(&id));
+            assert!(Shard::all().all(outlives), "{sizes:?}: {group:?}");
+        }
+    }
 }

@@ -59,12 +59,13 @@ pub fn relieve(layout: &mut Layout, node: NodeId, loads: &BTreeMap<NodeId, Load>
     shards.pop();
     let mut busy = load.busy;
     for shard in shards {
-        let Some((to, theirs)) = others.iter_mut().min_by(|a, b| a.1.total_cmp(&b.1)) else { return };
+        let fit = others.iter_mut().filter(|(to, _)| !layout.would_follow_a_group(shard, node, *to));
+        let Some((to, theirs)) = fit.min_by(|a, b| a.1.total_cmp(&b.1)) else { continue };
         if busy - cost < mean.max(*theirs + cost) || *theirs + cost > mean * (1.0 + UNEVEN) / 2.0 {
             return;
         }
         (busy, *theirs) = (busy - cost, *theirs + cost);
-        hand_over(layout, shard, node, *to);
+        layout.hand_over(shard, node, *to);
     }
 }
 
@@ -85,10 +86,11 @@ pub fn replace(layout: &mut Layout, gone: &BTreeSet<NodeId>, loads: &BTreeMap<No
                 continue;
             }
             let receivers = Vec::from_iter(turns.by_ref().take(RECEIVERS.min(shards.iter().count())));
-            shards
-                .iter()
-                .zip(receivers.iter().cycle())
-                .for_each(|(shard, &to)| hand_over(layout, shard, node, to));
+            for (shard, &next) in shards.iter().zip(receivers.iter().cycle()) {
+                let mut choices = [next].into_iter().chain(receivers.iter().copied());
+                let to = choices.find(|&to| !layout.would_follow_a_group(shard, node, to));
+                layout.hand_over(shard, node, to.unwrap_or(next));
+            }
         }
     }
 }
@@ -132,12 +134,6 @@ pub fn retire_filling(layout: &mut Layout, loads: &BTreeMap<NodeId, Load>) {
 fn has_twin(layout: &Layout, node: NodeId) -> bool {
     let own = layout.node(node);
     layout.in_region(&own.region).any(|id| id != node && layout.node(id).shards.meets(&own.shards))
-}
-
-fn hand_over(layout: &mut Layout, shard: Shard, from: NodeId, to: NodeId) {
-    let kept = layout.node(from).shards.iter().filter(|&other| other != shard).collect();
-    layout.nodes[usize::from(from.0)].shards = kept;
-    layout.nodes[usize::from(to.0)].shards = layout.node(to).shards.union(&[shard].into_iter().collect());
 }
 
 #[cfg(test)]

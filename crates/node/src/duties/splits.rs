@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{ConflictFilter, SetFacts, Target};
+use ogv_core::api::{ConflictFilter, Target};
 use ogv_core::{Age, Body, Conflict, ConflictKind, Contender, Cut, FileId, FileView, OpId, Position, Result};
 use ogv_core::{Placement, Shard, Step, Token, Wanted, WantedConflicts, fail};
-use ogv_repo::{Client, Outcome};
+use ogv_repo::{Client, Outcome, Published};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -297,21 +297,13 @@ fn outline() -> Wanted {
 
 /// The firm claims that have edits of `ops`.
 async fn firm_claims(live: &LiveView, client: &Client, ops: BTreeSet<OpId>) -> Result<Vec<Firm>> {
-    let (mut claims, mut firm) = (ops.clone(), Vec::new());
-    for op in ops {
-        claims.extend(client.set(op).await?.into_iter().flat_map(|facts| facts.claims));
-    }
-    for claim in claims {
-        let Some(SetFacts { steps, age: Some(age), .. }) = client.set(claim).await? else { continue };
-        if let Some(&(_, publish)) =
-            steps.first().filter(|_| steps.iter().all(|(step, _)| *step == Step::Publish))
-        {
-            for (publish, receipt) in client.operations(&[publish]).await? {
-                // An imported one names packs of another cluster.
-                let packs = publish.op.rests_on.meet(&live.view.cut());
-                let tried_on = live.snapshot(&Token { packs, ..client.token() }, true).await?.cut;
-                firm.push(Firm { claim, age, published_at: receipt.position, tried_on });
-            }
+    let mut firm = Vec::new();
+    for Published { claim, age, publish } in client.published_claims(ops).await? {
+        for (publish, receipt) in client.operations(&[publish]).await? {
+            // An imported one names packs of another cluster.
+            let packs = publish.op.rests_on.meet(&live.view.cut());
+            let tried_on = live.snapshot(&Token { packs, ..client.token() }, true).await?.cut;
+            firm.push(Firm { claim, age, published_at: receipt.position, tried_on });
         }
     }
     Ok(firm)

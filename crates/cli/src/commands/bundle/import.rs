@@ -9,6 +9,7 @@ use std::iter::successors;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use ogv_bundle::Reader;
 use ogv_client::Client;
 use ogv_core::api::{KeyFacts, Whose};
 use ogv_core::{Body, Code, Cut, Kind, OpId, Pack, Position, PublicKey, Signed, Tag, fail};
@@ -81,6 +82,7 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
     }
     sender.flush().await?;
     revoke_foreign_nodes(client, &own_nodes).await?;
+    let held = client.hold_what_an_import_splits(|ops| among(ops, files)).await?;
     if !sender.orphans.is_empty() {
         fail!(
             Invalid,
@@ -98,7 +100,35 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
             _ => {}
         }
     }
-    cx.print(&json!({"sent": sent, "token": token}), |out| Ok(writeln!(out, "Sent {sent} operations.")?))
+    cx.print(&json!({"sent": sent, "held": held, "token": token}), |out| {
+        writeln!(out, "Sent {sent} operations.")?;
+        tell_of_held(&held, out)
+    })
+}
+
+/// Names the changes that history has brought, and that are held so that none is split.
+pub fn tell_of_held(held: &[OpId], out: &mut impl Write) -> Result<()> {
+    for claim in held {
+        writeln!(
+            out,
+            "Change {} clashes with other work, and is held whole: see `ogv conflicts`.",
+            claim.short()
+        )?;
+    }
+    Ok(())
+}
+
+/// Those of `ops` that the bundles have.
+fn among(ops: &BTreeSet<OpId>, files: &[PathBuf]) -> ogv_core::Result<BTreeSet<OpId>> {
+    let mut found = BTreeSet::new();
+    for file in files {
+        for pack in Reader::open(file)? {
+            for encoded in pack?.ops {
+                found.extend(ops.get(&Signed::decode(encoded)?.id));
+            }
+        }
+    }
+    Ok(found)
 }
 
 /// Those that are in force.

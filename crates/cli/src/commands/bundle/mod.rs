@@ -5,6 +5,7 @@ mod sender;
 use std::path::PathBuf;
 
 use anyhow::Result;
+pub use import::tell_of_held;
 pub use sender::Sender;
 
 use crate::context::Context;

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::change::{Force, change};
 use super::rescue::{self, Rescue};
+use crate::commands::bundle::tell_of_held;
 use crate::context::Context;
 use crate::output;
 
@@ -93,7 +94,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     });
     let value = json!({
         "lost": Vec::from_iter(lost), "accepted": is_accepted, "saved_again": rescue.sent, "given_up": Vec::from_iter(left),
-        "unreadable": Vec::from_iter(unreadable),
+        "unreadable": Vec::from_iter(unreadable), "held": rescue.held,
     });
     cx.print(&value, |out| {
         for (stream, first) in &firsts {
@@ -113,6 +114,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         if rescue.sent > 0 {
             writeln!(out, "{} later operations are saved again.", rescue.sent)?;
         }
+        tell_of_held(&rescue.held, out)?;
         for (stream, packs) in &rescue.unreadable {
             let (first, last) = (packs.start, packs.end - 1);
             writeln!(out, "Packs {first} to {last} of stream {stream:?} cannot be read, so their operations are given up unlisted.")?;

@@ -21,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Rescue {
     pub sent: usize,
+    /// The changes that clash with work which was done without them.
+    pub held: Vec<OpId>,
     /// Those that need a lost operation, each with its author's grant and its message, or a tag's name.
     pub left: BTreeMap<OpId, (OpId, String)>,
     /// The packs that stores hold and cannot read. Nothing is known of their operations.
@@ -62,7 +64,16 @@ pub async fn run(client: &Client) -> Result<Rescue> {
         rescuer.sender.flush().await?;
         // What a damaged pack rested on is unknown, so a child may have come before its parent.
         if rescuer.sent.len() == before || rescuer.left.is_empty() {
-            return Ok(Rescue { sent: rescuer.sent.len(), left: rescuer.left, unreadable: packs.unreadable });
+            let is_sent = |op: &OpId| rescuer.sent.contains(op);
+            let held = client
+                .hold_what_an_import_splits(|ops| Ok(ops.iter().copied().filter(is_sent).collect()))
+                .await?;
+            return Ok(Rescue {
+                sent: rescuer.sent.len(),
+                held,
+                left: rescuer.left,
+                unreadable: packs.unreadable,
+            });
         }
     }
 }

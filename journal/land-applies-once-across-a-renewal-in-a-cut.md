@@ -10,4 +10,4 @@ Area: Keys
 
 **Test.** `checks/bugs/tests/keys/land-applies-once-across-a-renewal-in-a-cut.py`. The finder's script took it that a land succeeds during the cut. It now also lands once after the heal, which must succeed.
 
-**Cost.** Such a key's later lands wait until that node is back or replaced. Programs that use HTTP still get the refusal.
+**Cost.** Such a key's later lands wait until that node is back or replaced. Programs that use HTTP still got the refusal. So this was [replaced](copy-lands-after-a-renewal-while-a-node-is-down.md).

@@ -82,13 +82,14 @@ pub async fn admit(
         let guard = own.clone();
         answer(own.node.clone(), key, request).inspect(move |_| guard.clients.hear(guard.node.news()))
     });
-    let (client, mut revoked) = (client.without_retries(), None);
+    let (client, mut stopped) = (client.without_retries(), None);
+    let is_write = head.uri.path() == "/v1/operations";
     let is_ordinary = head.extensions.get::<Proved>().is_some() && body.is_small();
     if !body.0.is_end_stream() && !is_ordinary {
-        // Only a granted key gets room for a body. One that is revoked may ask whether its last writes were saved.
+        // Only a granted key gets room for a body. One that has stopped working may ask whether its last writes were saved.
         match Box::pin(client.call(Call::Authors { grants: vec![OpId::default()] })).await {
-            Err(error) if error.code == Code::RevokedKey && head.uri.path() == "/v1/operations" => {
-                revoked = Some(error)
+            Err(error) if is_write && matches!(error.code, Code::RevokedKey | Code::Forbidden) => {
+                stopped = Some(error)
             }
             outcome => drop(outcome?),
         }
@@ -99,14 +100,13 @@ pub async fn admit(
     }
     head.extensions.insert(Client::from(client));
     let hang_up: HangUp = head.extensions.remove().expect("every request has a connection");
-    let is_write = head.uri.path() == "/v1/operations";
     let mut response = contained(next.run(Request::from_parts(head, bytes.into()))).await?;
     if !is_write {
         response = counted(response, &guard.node.budget(), hang_up)?;
     }
     if response.status().is_success() {
         response.extensions_mut().insert(Proved);
-    } else if let Some(error) = revoked {
+    } else if let Some(error) = stopped.filter(|_| response.status().is_client_error()) {
         return Err(error.into());
     }
     Ok(response)

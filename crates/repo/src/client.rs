@@ -28,6 +28,8 @@ pub struct Client {
     pub(crate) labels: Arc<BTreeMap<String, String>>,
     /// Where unconfirmed changes are kept too.
     pub(crate) outbox: Option<Arc<Path>>,
+    /// The stamp of all that it signs, while it finishes a claim whose grant has ended.
+    pub(crate) stamp: Option<u64>,
 }
 
 pub(crate) struct Session {
@@ -66,7 +68,7 @@ impl Client {
         let (previous, outbox, claims, rules, lists) = Default::default();
         let session =
             Arc::new(Session { cluster, signers, previous, outbox, claims, rules, lists, is_proxy });
-        Self { calls, session, labels: Arc::default(), outbox: None }
+        Self { calls, session, labels: Arc::default(), outbox: None, stamp: None }
     }
 
     /// The same client with an empty outbox of its own, for one of many callers that share a key. It neither
@@ -140,6 +142,7 @@ impl Client {
             session: self.session.clone(),
             labels: self.labels.clone(),
             outbox: self.outbox.clone(),
+            stamp: self.stamp,
         }
     }
 

@@ -44,8 +44,12 @@ pub(crate) enum Sent {
 impl Client {
     /// The time, `message`, this client's labels and the repository's level.
     pub fn about(&self, message: &str) -> About {
-        let (stamp, labels, level) = (self.cluster().now(), (*self.labels).clone(), self.level());
-        About { stamp, message: message.into(), labels, level, ..About::default() }
+        let (stamp, nonce) = match self.stamp {
+            Some(stamp) => (stamp, Some(self.cluster().nonce())),
+            None => (self.cluster().now(), None),
+        };
+        let (labels, level) = ((*self.labels).clone(), self.level());
+        About { stamp, nonce, message: message.into(), labels, level, ..About::default() }
     }
 
     /// Lands a [`Plan`] or a [`Draft`], and reads back its outcome. An empty message stands for the plan's own.
@@ -251,10 +255,20 @@ impl Client {
         };
         let mut read_back = ReadBack::of(sealed, notes);
         read_back.is_new = manner.is_new;
-        if let Some(claim) = sealed.claim().and_then(|signed| signed.op.claim()) {
+        if let Some((signed, claim)) = sealed.claim().and_then(|signed| Some((signed, signed.op.claim()?))) {
             let edits = claim.lists.iter().fold(0, |sum: u32, listing| sum.saturating_add(listing.count));
             let client = client.with_timeout(client.timeout().saturating_add(PATIENCE_PER_EDIT * edits));
-            return Box::pin(client.land_claim(sealed, saving, read_back, manner.plan)).await;
+            let sent = Box::pin(client.land_claim(sealed, saving, read_back, manner.plan)).await?;
+            // Only the claim's grant can take its steps, and one that has ended signs nothing with a later stamp.
+            if matches!(&sent, Sent::Landed(it) if it.held && !it.read_back)
+                && self.stamp.is_none()
+                && self.has_other_grant(signed.op.author).await
+            {
+                let (mut client, again) = (self.clone(), Manner { plan: manner.plan, ..Manner::default() });
+                client.stamp = Some(signed.op.stamp);
+                return Box::pin(client.send_change(sealed, notes, again)).await;
+            }
+            return Ok(sent);
         }
         let reads = read_back.prepare(self);
         let (acks, mut replies) =

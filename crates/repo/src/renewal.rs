@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
-use ogv_core::api::{Health, KeyFacts, NodeStatus, Whose};
-use ogv_core::{Code, Error, Level, Limits, OpId, Result, Signed, fail};
+use ogv_core::api::Whose;
+use ogv_core::{Code, Error, Level, Limits, OpId, Result};
 use ogv_edit::{Sealed, Signer};
 
 use crate::{Client, wrong_reply};
@@ -28,52 +28,31 @@ impl Signers {
 impl Client {
     /// After the `refusal` of what was signed under `grant`: whether the key has another by now, which signs from here on.
     pub(crate) async fn is_renewed(&self, grant: OpId, refusal: &Error) -> bool {
-        if refusal.code == Code::Forbidden
-            && self.signer().author == grant
+        refusal.code == Code::Forbidden && self.has_other_grant(grant).await
+    }
+
+    pub(crate) async fn has_other_grant(&self, grant: OpId) -> bool {
+        if self.signer().author == grant
             && let Ok(welcome) = Box::pin(self.live().welcome()).await
             && welcome.caller.id != grant
             && welcome.caller.grant.key == self.signer().key.public()
         {
             self.go_on_under(welcome.caller.id);
         }
-        refusal.code == Code::Forbidden && self.signer().author != grant
+        self.signer().author != grant
     }
 
-    /// If `sealed` is refused, what is signed next may have a new grant. The same change could then be made again, so
-    /// the refusal is final only if no silent node can have taken a copy while the old grant lasted.
+    /// If `sealed` is refused, what is signed next may have a new grant.
     pub(crate) async fn noting_renewal<T>(
         &self,
         sealed: &Sealed,
         sending: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let sent = sending.await;
-        if let (Err(refusal), Some(first)) = (&sent, sealed.operations().next())
-            && Box::pin(self.has_outlived(first, refusal)).await
-            && let Some(node) = Box::pin(self.silent_writer()).await?
-        {
-            fail!(
-                NotConfirmed,
-                "the change's grant has ended, and {node} may have taken it before and does not answer";
-                "send it again once that node is back or replaced"
-            );
+        if let (Err(refusal), Some(first)) = (&sent, sealed.operations().next()) {
+            self.is_renewed(first.op.author, refusal).await;
         }
         sent
-    }
-
-    /// Whether `signed` is refused under a grant of this key which has expired, and the key has another.
-    async fn has_outlived(&self, signed: &Signed, refusal: &Error) -> bool {
-        let (grant, now) = (signed.op.author, self.cluster().now());
-        let has_ended =
-            |it: &KeyFacts| it.author.grant.key == self.signer().key.public() && it.limits.has_expired(now);
-        self.is_renewed(grant, refusal).await
-            && self.live().keys(Whose::Grant(grant)).await.map_or(true, |found| found.iter().any(has_ended))
-    }
-
-    async fn silent_writer(&self) -> Result<Option<String>> {
-        let (statuses, signed) = (self.live().status().await?, self.cluster().layout());
-        let is_silent =
-            |it: &&NodeStatus| it.health == Health::Unreachable && signed.layout.takes_writes(it.node);
-        Ok(statuses.iter().find(is_silent).map(|it| signed.layout.node(it.node).name.clone()))
     }
 
     fn go_on_under(&self, grant: OpId) {

@@ -1,4 +1,3 @@
-# Known issue: While any node is down, a working copy whose unconfirmed land has outlived its grant can neither land nor sync, though the key is renewed. Start or replace the node, or use a new clone. [broken promise]
 # Input: one of three nodes is dead from the start. Ada's link is too slow for a land, which is not confirmed and reaches no node. Her key expires and is renewed.
 # Wrong: every `ogv land` and `ogv sync` fails while the first node is down, though it died before the change was signed. Right: they succeed. CONTROL=1 starts that node.
 from storelab import *

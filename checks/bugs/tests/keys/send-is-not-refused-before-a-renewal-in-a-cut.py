@@ -1,4 +1,3 @@
-# Known issue: If a key expires while its change waits in a cut-off node, `send` refuses that change for good until the key is renewed, and it still lands at the heal. Send it again after the renewal, and do not make it again. [wrong answer]
 # Input: just before Ada's grant ends, her land goes to east, which has just been cut off, and is not confirmed. She sends the change again, as the error says, and is finally refused: her key has expired.
 # So she has it renewed, and makes the change again. East comes back.
 # Wrong: the refused change lands too, and her line is there twice. Right: it is there once. CONTROL=1 renews the key before she sends again.

@@ -86,6 +86,8 @@ pub enum PeerCall {
     Voiding(Vec<OpId>),
     /// The same for a `Hold` of these edits.
     Holding(Vec<Held>),
+    /// How long each other seat of its group has not called it. It fails if its own packs are not being saved.
+    Silences,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use ogv_core::api::{Ack, IfStale, Reply, Response, Saved, Saving, Submission};
 use ogv_core::{
     Body, Code, Cut, Driver, Error, OpId, Placement, Position, PublicKey, Purpose, Receipt, ReceiptKey,
 };
-use ogv_core::{Result, Signed, Step, Token, as_driven_by, fail, limits};
+use ogv_core::{Result, Signed, Step, Token, as_driven_by, error, fail, limits};
 use ogv_net::Need;
 use ogv_view::Standing;
 use tokio::sync::{Mutex, MutexGuard};
@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::cluster::Peers;
 use crate::feed::{Entrant, Feeds, Wait};
+use crate::ingest::earlier::stalled_seats;
 use crate::ingest::endings::Endings;
 use crate::ingest::keys::Keys;
 use crate::ingest::packer::{Packer, bad_signature, missing_parents};
@@ -401,7 +402,8 @@ impl Admission {
         Saved::Acked(Ack { op: signed.id, receipt })
     }
 
-    /// An operation that is saved is acknowledged again, whatever has changed since.
+    /// An operation that is saved is acknowledged again, whatever has changed since. One that has outlived its key is
+    /// refused for good only if no earlier copy can be saved later.
     async fn acknowledge_saved(
         &self,
         live: &LiveView,
@@ -414,8 +416,18 @@ impl Admission {
         if refused.is_empty() {
             return;
         }
+        let age_of = |signed: &Signed| self.rights.keys.age_if_outlived(&live.view.catalog(), signed);
+        let has_outlived = refused.iter().any(|(signed, _)| age_of(signed).is_some());
+        let stalled = if has_outlived { stalled_seats(&self.peers).await } else { Vec::new() };
         let latest = self.feeds.latest(Wait::Briefly).await;
-        live.reach(&latest.cut).await.ok();
+        let has_all = live.reach(&latest.cut).await.is_ok() && latest.is_complete;
+        let holder_of = |signed: &Signed| {
+            let age = age_of(signed)?;
+            match stalled.iter().find(|(_, idle)| *idle <= age) {
+                Some(&(seat, _)) => Some(self.peers.topology().layout().node(seat).name.clone()),
+                None => (!has_all).then(|| "another node".into()),
+            }
+        };
         let token = live.view.now().map(|now| now.token).unwrap_or_default();
         let ids = Vec::from_iter(refused.iter().map(|(signed, _)| signed.id));
         for ((signed, outcome), found) in
@@ -427,7 +439,14 @@ impl Admission {
                         if let Standing::Counts(counts) = found.standing { counts } else { found.position };
                     *outcome = Ok(self.ack(signed, position));
                 }
-                Ok(None) => {}
+                Ok(None) => {
+                    if let (Err(refusal), Some(node)) = (&outcome, holder_of(signed)) {
+                        *outcome = Err(error!(
+                            NotConfirmed, "{}, but {node} may have taken this write before, and is out of reach", refusal.message;
+                            "send it again once that node is back or replaced, or the key is renewed"
+                        ));
+                    }
+                }
                 Err(error) => *outcome = Err(error),
             }
         }

@@ -1,8 +1,9 @@
 //! Finds the grant of a key, also of one that was granted or renewed a moment ago in another region.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use ogv_core::{Body, Code, OpId, Operation, PublicKey, Result, fail};
+use ogv_core::{Body, Code, OpId, Operation, PublicKey, Result, Signed, fail};
 use ogv_view::Catalog;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -10,6 +11,7 @@ use tokio::time::Instant;
 use crate::clock::Clock;
 use crate::feed::{Feeds, Wait};
 use crate::ingest::NodeKeys;
+use crate::ingest::tuning::FIRST_CALL;
 use crate::views::LiveView;
 
 pub struct Keys {
@@ -50,14 +52,27 @@ impl Keys {
         }
     }
 
-    /// What the catalog alone cannot tell: the time, and which cluster this is.
+    /// What the catalog alone cannot tell: the time, and which cluster this is. What was signed while a grant lasted
+    /// is still taken once its key is renewed, so that a change is sent again, and need not be made again.
     pub fn check_in_force(&self, catalog: &Catalog, grant: OpId) -> Result<()> {
-        if catalog.limits(grant).has_expired(self.clock.now()) {
+        let now = self.clock.now();
+        if catalog.limits(grant).has_expired(now) && !catalog.is_renewed(grant, now) {
             fail!(Forbidden, "the key of {:?} has expired", catalog.name(grant).unwrap_or_default(); "ask for it to be renewed")
         } else if catalog.node_key(grant).is_some_and(|key| !self.own.has(key, catalog)) {
             fail!(RevokedKey, "the key is that of another cluster's nodes")
         }
         Ok(())
+    }
+
+    /// How long ago `signed` was made, if its key has stopped working since, so that an earlier copy may have been taken.
+    pub fn age_if_outlived(&self, catalog: &Catalog, signed: &Signed) -> Option<Duration> {
+        catalog.authorise_past(signed).ok()?;
+        let (grant, now) = (signed.op.author, self.clock.now());
+        let age = Duration::from_millis(now.saturating_sub(signed.op.stamp));
+        // Nothing says when a key was revoked, and one that goes on signing is to be told at once.
+        let is_revoked = age > FIRST_CALL && catalog.author(grant)?.revoked;
+        (is_revoked || catalog.limits(grant).has_expired(now) && !catalog.is_renewed(grant, now))
+            .then_some(age)
     }
 
     /// Refuses a grant that would not do what it says, and a revocation that would stop the nodes' own work.

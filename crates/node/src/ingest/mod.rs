@@ -2,6 +2,7 @@
 
 mod admit;
 mod copies;
+mod earlier;
 mod endings;
 mod keys;
 mod node_keys;

@@ -15,3 +15,9 @@ pub const BYTES_PER_EDIT: usize = 1 << 10;
 pub const DECODED_RATIO: usize = 8;
 /// How long a node is waited for that is asked which level it supports.
 pub const SUPPORT_WAIT: Duration = Duration::from_secs(2);
+/// How long a seat is waited for that is asked which others are silent.
+pub const SILENCES_WAIT: Duration = Duration::from_secs(1);
+/// A seat seals nothing so long after its last call was answered. The store stops at 1.2 s, and the rest is for clocks.
+pub const LAST_SEAL: Duration = Duration::from_secs(3);
+/// An operation that is younger has been sent by one call, whose client knows of all its copies.
+pub const FIRST_CALL: Duration = Duration::from_secs(1);

@@ -87,6 +87,7 @@ impl Service {
                 self.peers.intents.note_holds(&edits);
                 reply(Ok(()))
             }
+            PeerCall::Silences => reply(self.store.silences()),
             PeerCall::GetLayout => reply(Ok(self.membership.layout())),
             PeerCall::PutLayout(layout) => reply(self.membership.adopt(*layout).await),
         }

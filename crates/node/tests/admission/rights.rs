@@ -115,3 +115,25 @@ async fn a_limited_key_cannot_redirect_a_directory_and_an_expired_one_can_be_ren
     sleep(Duration::from_secs(1)).await;
     agent.cut().await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_was_signed_in_time_is_taken_after_a_renewal_that_allows_as_much() {
+    let cluster = Cluster::at(Level::KNOWN).await;
+    let limits = |path: &str, seconds: u64| Limits {
+        write: Some(vec![path.into()]),
+        expires: Some(EPOCH + 1000 * seconds),
+        can_grant: false,
+    };
+    let agent = cluster.limited("bot", Some(limits("docs", 60))).await;
+    let early = sign(&agent, Body::Edits(vec![creation("docs/f")]));
+    let grant = async |limits| {
+        land(&cluster.admin, Body::LimitedGrant(agent_grant("bot").1, limits)).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    };
+    sleep(Duration::from_secs(60)).await;
+    grant(limits("src", 70)).await;
+    assert_refused(send(&agent, &early).await, Code::Forbidden, "expired");
+    sleep(Duration::from_secs(10)).await;
+    grant(limits("docs", 200)).await;
+    send(&agent, &early).await.unwrap();
+}

@@ -33,6 +33,8 @@ pub struct Link {
     pub last_unpushed: u64,
     pub called_at: Duration,
     pub answered_at: Duration,
+    /// When it last called this holder.
+    pub heard_at: Duration,
     /// What the first report of its latest session listed.
     pub greeted_with: Option<Vec<Position>>,
     failed: bool,
@@ -79,6 +81,7 @@ impl Link {
             last_unpushed: 0,
             called_at: now,
             answered_at: now,
+            heard_at: now,
             greeted_with: None,
             failed: false,
             report_at: now,
@@ -164,6 +167,7 @@ impl Link {
     }
 
     pub fn called_by(&mut self, process: u64, now: Duration) {
+        self.heard_at = now;
         if !self.looked_for.contains(&process) {
             self.newcomer.get_or_insert((process, now));
         }

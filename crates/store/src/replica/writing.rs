@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ogv_core::api::Health;
-use ogv_core::{Result, StreamId, fail};
+use ogv_core::{NodeId, Result, StreamId, fail};
 
 use super::link::Link;
 use super::{Output, Replica};
@@ -61,6 +61,16 @@ impl Replica {
     pub fn has_lacked_majority(&self, time: Duration, now: Duration) -> bool {
         let heard = self.links.iter().filter(|link| link.seated && now < link.answered_at + time);
         self.is_seated() && 1 + heard.count() < self.majority
+    }
+
+    /// How long each other seat has not called. Fails if this one may hold a pack that is slow to be saved.
+    pub fn silences(&self, now: Duration) -> Result<Vec<(NodeId, Duration)>> {
+        let is_slow = |(_, sealed): &(Record, Duration)| *sealed + STALL / 2 <= now;
+        if self.health() == Health::Starting || self.own.unsaved.front().is_some_and(is_slow) {
+            fail!(Unavailable, "this node may hold a pack that is not saved yet");
+        }
+        let seats = self.links.iter().filter(|link| link.seated);
+        Ok(seats.map(|link| (link.node, now.saturating_sub(link.heard_at))).collect())
     }
 
     pub fn unsaved_packs(&self) -> usize {

@@ -292,6 +292,11 @@ impl Store {
         state.seat().is_ok_and(|(_, it)| it.lacks_from_copies(self.started.elapsed()))
     }
 
+    /// How long each other seat of this node's group has not called. Fails if its own packs are not being saved.
+    pub fn silences(&self) -> Result<Vec<(NodeId, Duration)>> {
+        self.state.lock().seat()?.1.silences(self.started.elapsed())
+    }
+
     pub fn alarms(&self) -> Vec<String> {
         let state = self.state.lock();
         let is_accepted = |pack: Position| state.is_given_up(pack);

@@ -1,9 +1,9 @@
 //! Which new grants are taken: one must do what it says, and must not pass for someone else.
 
-use ogv_core::{Grant, Kind, Limits, Operation, Result, fail};
+use ogv_core::{Grant, Kind, Limits, OpId, Operation, Result, fail};
 
 use super::Catalog;
-use super::grants::{List, granter};
+use super::grants::{Granted, List, granter};
 
 /// Whether one grant allows all that another does, for as long.
 pub fn covers((grant, limits): (&Grant, &Limits), (other, within): (&Grant, &Limits)) -> bool {
@@ -16,6 +16,17 @@ pub fn covers((grant, limits): (&Grant, &Limits), (other, within): (&Grant, &Lim
 }
 
 impl Catalog {
+    /// Whether the key of `grant` has one in force at `now` that allows all the same, under the same name and sponsor.
+    pub fn is_renewed(&self, grant: OpId, now: u64) -> bool {
+        let Some(old) = self.grants.get(grant) else { return false };
+        let holder = |it: &Granted| {
+            (it.grant.name.clone(), self.grants.sponsors(it).last().map(|sponsor| sponsor.grant.name.clone()))
+        };
+        let all = self.of_key(old.grant.key).into_iter().filter_map(|id| self.grants.get(id));
+        let mut in_force = all.filter(|it| !self.grants.is_revoked(it) && !it.limits.has_expired(now));
+        in_force.any(|new| covers(new.rights(), old.rights()) && holder(&new) == holder(&old))
+    }
+
     /// For an operation that is new at the time `now`, and whose author is authorised.
     pub fn check_grant(&self, op: &Operation, now: u64) -> Result<()> {
         let Some(new) = op.grant() else { return Ok(()) };

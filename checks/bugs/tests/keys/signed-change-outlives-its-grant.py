@@ -1,0 +1,28 @@
+# Input: one of three nodes has been dead for seconds. Ada signs two changes to two files each, and Bob one. Their keys expire. Hers is renewed, and she sends one change
+# from the same client and one from a new one. His is not.
+# Without the fix: hers are not confirmed while that node is down. Right: they land, and his is refused for good, as the dead node cannot have taken it.
+from storelab import *
+
+c = Cluster()
+admin = ogv.connect(c.url())
+c.kill("north-1")
+time.sleep(5)
+key, _ = c.key("ada", "--expires", "20s"), c.key("bob", "--expires", "20s")
+ends, ada, bob = time.time() + 20, c.client("ada", timeout=10), c.client("bob", timeout=10)
+sign = lambda who, paths: who.sign(*(ogv.create(path, "x\n") for path in paths), message=paths)
+first, second, his = sign(ada, "ab"), sign(ada, "cd"), sign(bob, "ef")
+time.sleep(max(0, ends + 1 - time.time()))
+cli("key", "grant", json.loads(Path(key).read_text())["public"], "--name", "ada", "--expires", "8h", "--url", c.url())
+
+
+def send(who, change):
+    try:
+        return "held" if who.send(change).held else "landed"
+    except ogv.Error as error:
+        return error.code
+
+
+got = [send(ada, first), send(c.client("ada", timeout=10), second), send(bob, his)]
+ada.land(ogv.create("g", "x\n"), message="under the new grant")
+tree = "".join(sorted(it.path for it in admin.at(admin.latest()).checkout()))
+verdict(got == ["landed", "landed", "forbidden"] and tree == "abcdg", got, tree)

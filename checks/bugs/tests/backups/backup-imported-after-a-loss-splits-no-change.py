@@ -1,6 +1,5 @@
-# Known issue: Importing a backup after `accept-loss`, once others have worked on, can leave a change to several files half in the tree. Import it first, or decide the conflicts. [wrong answer]
 # Input: Ada's change to `g` and `h` is in a backup, and is then lost. The admin accepts the loss. Bob changes `g` and `i`. The admin imports the backup and runs `accept-loss --yes`, as the manual says.
-# Wrong: one of the two changes stays half in the tree. Right: each is there whole, or held whole. CONTROL=1 has Bob work after the import.
+# Without the fix: one of the two changes stays half in the tree. Right: each is there whole, or held whole. CONTROL=1 has Bob work after the import.
 from rescue import *
 
 serve("ada")

@@ -1,5 +1,5 @@
 """Input: nine nodes in three regions. In each region one node is killed, and those three have the same shards.
-Happens: no view has those shards. The three are also one group, so no other node has the packs to build them from.
+Without the fix: no view has those shards. The three are also one group, so no other node has the packs to build them from.
 Right: within a minute, every file can be read."""
 
 from clusterlab import *

@@ -1,5 +1,5 @@
 # Input: one of three nodes is dead from the start. Ada's link is too slow for a land, which is not confirmed and reaches no node. Her key expires and is renewed.
-# Wrong: every `ogv land` and `ogv sync` fails while the first node is down, though it died before the change was signed. Right: they succeed. CONTROL=1 starts that node.
+# Without the fix: every `ogv land` and `ogv sync` fails while the first node is down, though it died before the change was signed. Right: they succeed. CONTROL=1 starts that node.
 from storelab import *
 
 c = Cluster(proxied=True)
@@ -16,7 +16,17 @@ for source, _, *pipes in list(c.wires.open):
     source == "client" and [c.wires.loop.call_soon_threadsafe(it.transport.abort) for it in pipes]
 time.sleep(max(0, ends + 1 - time.time()))
 c.wires.rate.clear()
-cli("key", "grant", json.loads(Path(key).read_text())["public"], "--name", "ada", "--expires", "8h", "--url", c.url())
+cli(
+    "key",
+    "grant",
+    json.loads(Path(key).read_text())["public"],
+    "--name",
+    "ada",
+    "--expires",
+    "8h",
+    "--url",
+    c.url(),
+)
 CONTROL and (c.start("north-1"), c.wait_ready())
 is_landed = until(lambda: not do("land", "-m", "once")[0], 25, 1)
 verdict(is_landed, do("land", "-m", "once"), do("sync"), len(admin.at(admin.latest()).read("LOG").text))

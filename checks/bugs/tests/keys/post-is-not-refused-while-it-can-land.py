@@ -8,7 +8,9 @@ c = Cluster(proxied=True)
 admin, names = ogv.connect(c.url("west-1")), ("ada", "bob")
 c.key("bob"), c.key("ada", "--expires", "20s")
 ends = time.time() + 20
-posts = {it: {"operations": Http(c, it, "east-1").draft(create=[{"path": it, "text": "x\n"}])} for it in names}
+posts = {
+    it: {"operations": Http(c, it, "east-1").draft(create=[{"path": it, "text": "x\n"}])} for it in names
+}
 
 
 def post_to(node):

@@ -1,6 +1,6 @@
 # Input: just before Ada's grant ends, her land goes to east, which has just been cut off, and is not confirmed. She sends the change again, as the error says, and is finally refused: her key has expired.
 # So she has it renewed, and makes the change again. East comes back.
-# Wrong: the refused change lands too, and her line is there twice. Right: it is there once. CONTROL=1 renews the key before she sends again.
+# Without the fix: the refused change lands too, and her line is there twice. Right: it is there once. CONTROL=1 renews the key before she sends again.
 from storelab import *
 
 c = Cluster(proxied=True)

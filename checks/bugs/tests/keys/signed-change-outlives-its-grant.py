@@ -12,7 +12,17 @@ ends, ada, bob = time.time() + 20, c.client("ada", timeout=10), c.client("bob", 
 sign = lambda who, paths: who.sign(*(ogv.create(path, "x\n") for path in paths), message=paths)
 first, second, his = sign(ada, "ab"), sign(ada, "cd"), sign(bob, "ef")
 time.sleep(max(0, ends + 1 - time.time()))
-cli("key", "grant", json.loads(Path(key).read_text())["public"], "--name", "ada", "--expires", "8h", "--url", c.url())
+cli(
+    "key",
+    "grant",
+    json.loads(Path(key).read_text())["public"],
+    "--name",
+    "ada",
+    "--expires",
+    "8h",
+    "--url",
+    c.url(),
+)
 
 
 def send(who, change):

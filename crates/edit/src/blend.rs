@@ -85,6 +85,8 @@ impl<'a> Blend<'a> {
         }
         let mut theirs = Vec::from_iter(rivals.iter().flat_map(|rival| sides(rival)));
         theirs.sort_by_key(|side| side.at.start);
+        let kept = FxHashSet::from_iter(versions.iter().flat_map(|it| ids(&it.lines)));
+        let going = &FxHashSet::from_iter(versions.iter().flat_map(|it| ids(&it.base))) - &kept;
         let overlaps = |a: &Version, b: &Version| b.at.start < a.at.end || a.at == b.at;
         for group in versions.chunk_by(overlaps) {
             let (first, end) = (&group[0], group.iter().map(|version| version.at.end).max().unwrap_or(0));
@@ -94,8 +96,8 @@ impl<'a> Blend<'a> {
                 within.take_while(|it| it.at.start <= first.at.end).filter(|it| it.at.end <= first.at.end);
             let mut lines = self.in_place_of(first, &Vec::from_iter(within))?;
             lines.extend_from_slice(self.rewrite.now(&(first.at.end..end))?);
-            // A decision or an undo may have put one of its lines somewhere else by now.
-            lines.retain(|line| line.id().is_none_or(|id| self.present.insert(id)));
+            // A decision or an undo may have put one of its lines somewhere else by now, or one that it removes.
+            lines.retain(|line| line.id().is_none_or(|id| !going.contains(&id) && self.present.insert(id)));
             // The first may lack a line too, if a rival had put that elsewhere in the stretch.
             let all = group.iter().map(|version| (0..lines.len(), version));
             let lines = keep_blocks(&lines, all, false, &mut |id| self.present.insert(id));

@@ -1,6 +1,5 @@
-# Known issue: Keeping a held edit that is built on a dropped one, and through that on another held edit, can take only part of what its side shows. The rest stays held: keep that too. [wrong answer]
 # Input: B's edit of two places is held, with two more that each rewrite its first. The second is undone, and the third is kept. CONTROL=1: no undo.
-# Happens: the file has only some of that side's lines. Right: it has all that the side showed.
+# Wrong: the file has only some of that side's lines. Right: it has all that the side showed.
 from story import *
 
 A, B, C = start("ABC")

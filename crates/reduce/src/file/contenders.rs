@@ -19,6 +19,8 @@ use crate::track::record::Ref;
 
 /// One answer lists no further conflict once it has this many contenders.
 const CONTENDERS: usize = 100_000;
+/// How many settled edits under a contender are searched for open ones.
+const SETTLED_BASES: usize = 1024;
 
 /// A contender that has hunks: its edit, and its place in the answer.
 struct Sided {
@@ -154,10 +156,8 @@ impl Reader<'_> {
         for kept in self.sorted(shape.keeps.iter().copied())? {
             keeps.push(sources.of(self, kept)?);
         }
-        for maker in self.sorted(shape.spends.iter().map(|span| span.edit))? {
-            if !self.record(maker)?.applied() {
-                builds_on.push(sources.of(self, maker)?);
-            }
+        for base in self.bases(edit)? {
+            builds_on.push(sources.of(self, base)?);
         }
         let proposal = match &shape.name {
             _ if record.malformed() => Proposal::Malformed,
@@ -182,6 +182,23 @@ impl Reader<'_> {
         })
     }
 
+    /// The edits out of the tree whose gaps an edit spends, and the open ones that it rests on through settled ones.
+    /// Its sides show the changes of them all.
+    fn bases(&mut self, edit: Ref) -> Result<Vec<Ref>> {
+        let (mut bases, mut seen, mut todo) = (Vec::new(), BTreeSet::new(), Vec::from([edit]));
+        while let Some(each) = todo.pop() {
+            for maker in self.record(each)?.shape.spends.iter().map(|span| span.edit) {
+                let record = self.record(maker)?;
+                if !record.applied() && seen.insert(maker) {
+                    let is_open = self.track.ledger.conflict_of(maker).is_some();
+                    bases.extend((each == edit || is_open).then_some(maker));
+                    todo.extend((record.settled_by.is_some() && seen.len() < SETTLED_BASES).then_some(maker));
+                }
+            }
+        }
+        self.sorted(bases)
+    }
+
     /// The open edits among these, and those that they are built on or are attempts at.
     fn carried(&mut self, mut edits: Vec<Ref>) -> Result<BTreeSet<Ref>> {
         let mut found = BTreeSet::new();
@@ -189,6 +206,7 @@ impl Reader<'_> {
             if self.track.ledger.conflict_of(edit).is_some() && found.insert(edit) {
                 let record = self.record(edit)?;
                 edits.extend(record.shape.needs().chain(record.shape.settles.iter().copied()));
+                edits.extend(self.bases(edit)?);
             }
         }
         Ok(found)

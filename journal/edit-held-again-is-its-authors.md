@@ -12,7 +12,7 @@ clients all follow from that. No digest has an edit's author.
 
 **Test.** `checks/bugs/tests/undo/edit-held-again-is-its-authors.py`.
 
-**On the way.** A new file that is held again is another file, and format 1 cannot name an original. Those two still have the undoer's name, though their lines
-keep their writers.
+**On the way.** A new file that is held again is another file, and format 1 cannot name an original. The first has
+[its own fix](new-file-held-again-is-its-authors.md). The second still has the undoer's name, though its lines keep their writers.
 
 **Cost.** Views are rebuilt once.

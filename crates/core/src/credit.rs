@@ -110,6 +110,14 @@ impl Edit {
         credits.sort_by_key(|it| it.first);
     }
 
+    /// If this is a new file that an undo holds again: the credit of its lines to the first such file, which it names
+    /// first in `after`.
+    pub fn held_again(&self) -> Option<&Credit> {
+        let Self::Create { terms, .. } = self else { return None };
+        let ([credit], Some(&edit)) = (&terms.credits[..], terms.after.first()) else { return None };
+        ((credit.first, credit.lines.edit, credit.lines.start) == (0, edit, 0)).then_some(credit)
+    }
+
     /// Whether its credits ascend, are apart, and each covers only lines whose bytes it has.
     pub(crate) fn has_sound_credits(&self) -> bool {
         let credits = &self.terms().credits;
@@ -126,6 +134,20 @@ impl Edit {
         let next = credits.get(credits.partition_point(|it| it.first + it.lines.count <= start));
         next.is_some_and(|it| it.first < start + count)
     }
+}
+
+/// A new file that is [held again](Edit::held_again) is listed under its first author's name, so it must be that file.
+pub fn check_held_again(edits: &[Edit], writer: &Signed) -> Result<()> {
+    for (copy, credit) in edits.iter().filter_map(|edit| Some((edit, edit.held_again()?))) {
+        let first = credit.lines.edit;
+        let has_no_more = copy.pieces().map(Piece::line_count).eq([credit.lines.count]);
+        let is_it =
+            |it: &Edit| matches!(it, Edit::Create { .. }) && it.entry() == copy.entry() && has_no_more;
+        if first.op == writer.id && !writer.op.edits().get(first.index as usize).is_some_and(is_it) {
+            fail!(Forbidden, "a new file stands for the edit {first}, which did not create it"; "do not name that edit in `after`");
+        }
+    }
+    Ok(())
 }
 
 /// The credits of one operation, ready to be compared with the operations that they name.

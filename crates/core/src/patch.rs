@@ -181,13 +181,15 @@ impl Patch {
     pub fn names_only(&self) -> Patch {
         let edits = self.edits.iter().filter_map(|(index, edit)| match edit {
             Edit::Create { entry, terms, .. } => {
-                let terms = Terms { manner: terms.manner, ..Terms::default() };
+                let bare = || Terms { manner: terms.manner, ..Terms::default() };
+                let terms = edit.held_again().map_or_else(bare, |_| terms.clone());
                 Some((*index, Edit::Create { entry: entry.clone(), content: None, terms }))
             }
             Edit::Name { .. } => Some((*index, edit.clone())),
             Edit::Content { .. } => None,
         });
-        let creates = matches!(self.edits[..], [(_, Edit::Create { .. })]);
+        let creates =
+            matches!(&self.edits[..], [(_, edit @ Edit::Create { .. })] if edit.held_again().is_none());
         Patch {
             vouched: self.vouched.clone(),
             role: self.role.clone(),

@@ -318,7 +318,10 @@ fn again(view: &FileView, draft: &mut FileDraft, dropped: &Dropped, edit: &Edit)
     };
     match edit {
         Edit::Create { entry, content, .. } => {
-            Some(Edit::Create { entry: entry.clone(), content: content.clone(), terms: written_again() })
+            let mut terms = written_again();
+            // The first original stands where an edit's copy has the deepest edit, too.
+            terms.after.splice(..0, edit.held_again().into_iter().flat_map(|it| [it.lines.edit; 2]));
+            Some(Edit::Create { entry: entry.clone(), content: content.clone(), terms })
         }
         Edit::Content { hunks, .. } if view.gaps.is_empty() => {
             let (hunks, keeps) = (hunks.clone(), Vec::new());

@@ -1,6 +1,5 @@
-# Known issue: A new file that an undo holds again is listed as the undoer's, and its author is not told. Tell them. [wrong answer]
 # Input: A and B create one path. B's file is dropped, and C undoes that. CONTROL=1: no drop and undo.
-# Happens: the held side is C's. Right: it is B's.
+# Wrong: the held side is C's. Right: it is B's.
 from story import *
 
 A, B, C = start("ABC")

@@ -215,11 +215,14 @@ impl Rights {
         let credited = Credited::new(signed.op.edits());
         let (beside, mut stored): (Vec<_>, Vec<_>) =
             credited.writers().into_iter().partition(|id| context.beside.contains_key(id));
-        beside.iter().try_for_each(|id| credited.check(&context.beside[id]))?;
+        let check = |writer: &Signed| {
+            credited.check(writer).and_then(|()| ogv_core::check_held_again(signed.op.edits(), writer))
+        };
+        beside.iter().try_for_each(|id| check(&context.beside[id]))?;
         while !stored.is_empty() {
             let writers = fetch(&self.query, &stored, context).await?;
             stored.drain(..writers.len());
-            writers.iter().try_for_each(|writer| credited.check(writer))?;
+            writers.iter().try_for_each(check)?;
         }
         Ok(())
     }

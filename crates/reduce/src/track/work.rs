@@ -145,6 +145,10 @@ impl<'a> Work<'a> {
     /// The edit that an undo has signed again as this one, whose author it is told as. The copy names it last in `after`.
     /// Anyone can do that, so it must also make that edit's change, in the same lines.
     fn original_of(&mut self, edit: &Edit, copy: &Shape) -> Result<Option<Source>> {
+        // The original of a new file is another file, which only admission can compare it with.
+        if let Some(credit) = edit.held_again() {
+            return Ok(Some(credit.source()));
+        }
         let [_, .., named] = edit.terms().after[..] else { return Ok(None) };
         let Some(original) = self.track.records.find(named, self.archive)? else { return Ok(None) };
         let original = self.load(original)?;

@@ -7,9 +7,9 @@ use ogv_core::{
     Result, Signed, Source, SourceIx, TrackKind, fail,
 };
 
-use crate::Decision;
 use crate::contest::{Contest, ends, has_rivals, is_change};
 use crate::decide::Treatment;
+use crate::{Decision, TargetPage};
 
 /// All the views are of whole files, at one cut.
 #[derive(Clone, Copy)]
@@ -131,6 +131,13 @@ impl<'a> Case<'a> {
             .map(|run| run.edit)
             .filter(|&it| !seen.contains(&view.source(it).edit.short_id()))
             .collect()
+    }
+
+    /// The operations that a held edit takes back in its file, if it is an undo's.
+    pub(crate) fn targets(&self, view: &FileView, held: &Contender) -> BTreeSet<OpId> {
+        let undo = self.operations.get(&view.source(held.source).edit.op);
+        let page = undo.and_then(|undo| TargetPage::of(self.operations.get(&TargetPage::named_by(undo)?)?));
+        page.into_iter().flat_map(|it| it.targets).filter(|it| it.file == view.file).map(|it| it.op).collect()
     }
 
     /// The held contenders that a decision covers.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use ogv_core::{
-    Conflict, Contender, Edit, Entry, FileView, Hash, Piece, Proposal, Result, Terms, TrackKind, fail,
+    Conflict, Contender, Edit, Entry, FileView, Hash, OpId, Piece, Proposal, Result, Terms, TrackKind, fail,
 };
 use rustc_hash::FxHashSet;
 
@@ -279,7 +279,7 @@ impl Draft {
                 self.unite(holder, entry, view, lines, decision)?;
                 return if is_new { Ok(()) } else { self.file(view).name(view, None, &[]) };
             }
-            (Some((_, None)), _) if merged.is_some() || combines && !implied.is_empty() => {
+            (Some((delete, None)), _) if merged.is_some() || combines && !implied.is_empty() => {
                 if matches!(decision, Decision::Merge(_)) {
                     fail!(Ambiguous, "{:?} was deleted and also edited", view.last_entry.path; "keep one of the two");
                 }
@@ -288,8 +288,16 @@ impl Draft {
                 self.account
                     .left
                     .push((Left { path: view.last_entry.path.clone(), line: None, reason }, None));
-                let Some(Treatment::Write { merged, .. }) = merged else { return Ok(()) };
-                return self.merge_into(view, merged, &[], None).and_then(|()| self.revive(view));
+                if let Some(Treatment::Write { merged, .. }) = merged {
+                    return self.merge_into(view, merged, &[], None).and_then(|()| self.revive(view));
+                }
+                // An undo takes back lines as well, and only others' work is to keep the file.
+                let targets = case.targets(view, delete);
+                if targets.is_empty() || view.entry.is_none() || is_opaque(lines) {
+                    return Ok(());
+                } else if current.is_empty() {
+                    return self.remove_creators_lines(view, &targets);
+                }
             }
             (Some((_, Some(entry))), _) if is_new => {
                 holders.iter().try_for_each(|holder| self.rename_by(holder, None, &[]))?;
@@ -339,6 +347,24 @@ impl Draft {
         };
         self.treat(contest, conflict, &content, treatment)?;
         self.revive(view)
+    }
+
+    /// If a file's creation is among `undone`, takes out the lines that it began with, and those that they wrote.
+    fn remove_creators_lines(&mut self, view: &FileView, undone: &BTreeSet<OpId>) -> Result<()> {
+        let is_undone = |source| undone.contains(&view.source(source).edit.op);
+        let mut rewrite = Rewrite::new(view);
+        let mut first = 0;
+        for run in view.lines.origins.iter().filter(|_| is_undone(0)) {
+            if is_undone(run.edit) || is_undone(view.copyable(*run).edit) {
+                rewrite.put(first..first + run.count, Vec::new());
+            }
+            first += run.count;
+        }
+        self.account.remove(view, &Vec::from_iter(rewrite.removed()?.into_iter().cloned()));
+        self.file(view).leaves_a_target = Some(rewrite.leaves_a_target());
+        let replacements = rewrite.replacements(self.file(view))?;
+        self.replace(view, replacements, &[])?;
+        self.fit_link(view)
     }
 
     /// Drops what is left of edits whose work the decision has done otherwise.

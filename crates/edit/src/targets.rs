@@ -41,6 +41,11 @@ pub struct Target {
 }
 
 impl TargetPage {
+    /// The first page of an undo's list. Anyone can set a label, but a parent is sure to exist.
+    pub fn named_by(undo: &Signed) -> Option<OpId> {
+        undo.op.labels.get(TARGETS_LABEL)?.parse().ok().filter(|page| undo.op.parents.contains(page))
+    }
+
     /// `None` for any other operation, since anyone can set a label.
     pub fn of(signed: &Signed) -> Option<Self> {
         let Body::Chunk(data) = &signed.op.body else { return None };

@@ -30,7 +30,7 @@ pub(crate) struct Reading {
     pub view: FileView,
     /// The change's other files, and then those that have the paths in question.
     pub others: Vec<FileView>,
-    /// All those of a held change. For any other conflict, none.
+    /// All those of a held change, and if it is an undo, its list of targets. For any other conflict, none.
     pub operations: BTreeMap<OpId, Signed>,
     /// The contender's operation that turned a file into a link or out of one, and its mode before.
     pub retyped: BTreeMap<FileId, (OpId, Mode)>,
@@ -144,6 +144,8 @@ impl Client {
     ) -> Result<()> {
         let id = reading.id;
         reading.operations = self.with_parts(self.by_id(attempts).await?.into_values()).await?;
+        let pages = reading.operations.values().filter_map(ogv_edit::TargetPage::named_by).collect();
+        reading.operations.extend(self.by_id(pages).await?);
         let mut needs_lines = BTreeMap::new();
         for signed in reading.operations.values() {
             for (file, edit) in files_of(signed).zip(signed.op.edits()) {

@@ -11,3 +11,6 @@ Area: Decisions
 **Tests.** `checks/bugs/tests/undo/level-0-list-entry-lands.py`, and one in `crates/client/tests/lines/lists.rs`.
 
 **Cost.** That client signs a decision. An entry that is posted over HTTP has no such client, and waits for the next or for `ogv resolve`.
+
+**Why that stays so.** Only a decision can put the entry in, and it must be signed after the rival is known. A post carries signatures that were made before, a node at level 0 has no key,
+and the rule for stored operations cannot change. The answer to the post says that the entry is held.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, SourceIx, Span, TrackKind};
+use crate::{Entry, OpId, SourceIx, Span, TrackKind};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trace {
@@ -14,6 +14,11 @@ pub struct Trace {
     pub gone: Vec<Gone>,
     /// The names that the file has had, from the one before the first of those edits to the one that it has.
     pub names: Vec<Named>,
+}
+
+impl Trace {
+    /// No operation has this id. Among those to trace, it stands for the latest edits of the file's lines.
+    pub const LATEST: OpId = OpId([0xff; 32]);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,8 +6,9 @@ use ogv_core::{Contender, FileView, Proposal, RepoPath, Source};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
+use crate::contest::sides;
 use crate::decide::lines_by;
-use crate::line::{Line, LineId};
+use crate::line::{Line, LineId, line_ids};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
@@ -43,7 +44,10 @@ impl Account {
     /// Notes what is missing of some held edits that are settled, given the lines that the file will have.
     pub(crate) fn drop(&mut self, view: &FileView, edits: &[&Contender], present: &FxHashSet<LineId>) {
         for edit in edits.iter().filter(|edit| edit.proposal != Proposal::Drop) {
-            let lines = Vec::from_iter(lines_by(view, edit));
+            // One that it only gives another ending is no line of its own.
+            let old = FxHashSet::from_iter(sides(edit).iter().flat_map(|side| line_ids(view, &side.base)));
+            let lines = lines_by(view, edit).filter(|line| line.id().is_none_or(|id| !old.contains(&id)));
+            let lines = Vec::from_iter(lines);
             let missing = lines.iter().filter(|line| line.id().is_none_or(|id| !present.contains(&id)));
             self.dropped.extend(by_writer(view, missing.filter_map(|line| Some(line.origin?.0))));
             if lines.is_empty() && present.is_empty() || edit.proposal == Proposal::Omitted {

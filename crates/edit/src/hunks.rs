@@ -49,6 +49,8 @@ pub(crate) struct FileDraft {
     pub leaves_a_target: Option<bool>,
     /// It becomes a link or ceases to be one, which must not happen without the change to its lines.
     pub is_retyped: bool,
+    /// It deletes a deleted file again, in order to open a conflict there.
+    pub reopens_delete: bool,
     /// For a large text: its new bytes, and the file's gaps. Without claims it may have to go as a blob.
     pub whole: Option<(Bytes, Vec<Span>)>,
 }
@@ -231,16 +233,15 @@ impl FileDraft {
         Ok(())
     }
 
-    /// Makes its delete one that has seen this edit too, unless that takes over the gaps of one that it has not.
+    /// Has its delete come after an edit of its own. It follows another delete. It has seen a change to the lines,
+    /// unless that takes over the gaps of one that it has not.
     pub fn see(&mut self, id: EditId, made: &Edit) {
         for edit in &mut self.edits {
-            if let Edit::Name { change: Some(Rename { seen, .. }), .. } = edit
-                && made
-                    .hunks()
-                    .iter()
-                    .flat_map(|hunk| &hunk.spends)
-                    .all(|span| seen.binary_search(&span.edit).is_ok())
-            {
+            let Edit::Name { change: Some(Rename { spends, seen, .. }), .. } = edit else { continue };
+            let mut spent = made.hunks().iter().flat_map(|hunk| &hunk.spends);
+            if made.is_on(TrackKind::Name) {
+                *spends = id;
+            } else if spent.all(|span| seen.binary_search(&span.edit).is_ok()) {
                 seen.insert(seen.partition_point(|it| *it < id), id);
             }
         }

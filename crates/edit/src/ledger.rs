@@ -69,7 +69,7 @@ pub(crate) struct Ledger<'a> {
     pub standing: FxHashMap<LineId, usize>,
     /// The held edits that only carried the lines of others.
     copiers: &'a BTreeSet<SourceIx>,
-    /// For each held edit with no lines that an undo has signed again, the operation that it stands for.
+    /// For each held edit that an undo has signed again, the operation that it stands for.
     pub originals: BTreeMap<SourceIx, OpId>,
     /// For each line that is gone, the edit that took it out and the gap where it would stand.
     ghosts: FxHashMap<LineId, Vec<(SourceIx, u32)>>,
@@ -275,7 +275,8 @@ impl<'a> Ledger<'a> {
     /// The operations whose work a held edit only carried.
     fn stands_for(&self, held: &Step) -> BTreeSet<OpId> {
         let writers = held.new_lines().filter(|_| self.copiers.contains(&held.edit.source)).map(|id| id.0.op);
-        writers.chain(self.originals.get(&held.edit.source).copied()).collect()
+        let original = self.originals.get(&held.edit.source).filter(|_| held.new_lines().next().is_none());
+        writers.chain(original.copied()).collect()
     }
 
     /// Counts an edit that stays, with the held edits that it took.
@@ -300,7 +301,11 @@ impl<'a> Ledger<'a> {
         let is_for_nobody = !settled.is_empty() && settled.is_subset(&void_edits);
         let removals = taken.iter().filter(|(_, hunk)| hunk.new.is_empty()).flat_map(|(_, hunk)| &hunk.old);
         let removals = &FxHashSet::from_iter(removals) - &step.old().collect();
-        let gaps = |id: &LineId| self.ghosts.get(id).into_iter().flatten().map(|it| it.1);
+        let gaps = |id: &LineId| {
+            // An undo may have put it back since.
+            let beside = self.standing.get(id).into_iter().flat_map(|&at| [at as u32, at as u32 + 1]);
+            self.ghosts.get(id).into_iter().flatten().map(|it| it.1).chain(beside)
+        };
         let (removal_gaps, is_anywhere) = (
             FxHashSet::from_iter(removals.iter().flat_map(|id| gaps(id))),
             removals.iter().any(|id| !self.ghosts.contains_key(id)),

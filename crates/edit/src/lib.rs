@@ -24,6 +24,7 @@ mod line;
 mod markers;
 mod merge;
 mod moves;
+mod order;
 mod parts;
 mod pool;
 pub mod predict;

@@ -155,7 +155,7 @@ impl Draft {
             stages.extend(self.sign_senior_names(signer, about)?);
         }
         let Claiming { by_node, first, mut listed, moves, read, .. } = std::mem::take(&mut self.claiming);
-        if let Some(first) = self.take_edits_of_deleted() {
+        if let Some(first) = self.take_edits_of_deleted(about.level) {
             // Nothing can build on a staged part.
             let first = first.seal_as(signer, about, if is_claimed { Kind::Claimed } else { Kind::Alone })?;
             for (id, edit) in first.edits() {
@@ -196,11 +196,14 @@ impl Draft {
     }
 
     /// Takes out its changes to the lines of files that it deletes, as each delete must name those.
-    fn take_edits_of_deleted(&mut self) -> Option<Draft> {
+    /// It also has the first of the deletes that are [signed twice](FileDraft::deletes_twice).
+    fn take_edits_of_deleted(&mut self, level: Level) -> Option<Draft> {
         let mut first = Draft::new();
-        for (&id, file) in self.changed.iter_mut().filter(|(_, file)| file.edits_and_deletes()) {
+        for (&id, file) in self.changed.iter_mut().filter(|(_, file)| file.deletes_in_two_steps(level)) {
             let own = first.changed.entry(id).or_default();
             own.edits.extend(file.edits.extract_if(.., |edit| !edit.hunks().is_empty()));
+            let deletes = file.edits.iter().filter(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
+            own.edits.extend(deletes.filter(|_| file.deletes_twice(level)).cloned());
             (own.receipts, own.copied) = (file.receipts.clone(), file.copied.clone());
         }
         (!first.is_empty()).then_some(first)
@@ -238,7 +241,7 @@ impl Draft {
     fn marked<'a>(&self, about: &'a About, is_claimed: bool) -> Cow<'a, About> {
         let mut about = Cow::Borrowed(about);
         if !self.reopened.is_empty() && (is_claimed || self.reopens_apart())
-            || !is_claimed && self.changed.values().any(FileDraft::edits_and_deletes)
+            || !is_claimed && self.changed.values().any(|file| file.deletes_in_two_steps(about.level))
         {
             let mark = self.mark(&about).short();
             about.to_mut().labels.insert(UNDO_LABEL.into(), mark);
@@ -425,8 +428,15 @@ impl Draft {
 }
 
 impl FileDraft {
-    fn edits_and_deletes(&self) -> bool {
+    fn deletes_in_two_steps(&self, level: Level) -> bool {
         self.entry() == Some(&None) && self.edits.iter().any(|edit| !edit.hunks().is_empty())
+            || self.deletes_twice(level)
+    }
+
+    /// In format 1 two racing deletes count once, whatever each has seen, and the one that opens a conflict might be
+    /// passed over. With a second built on it, it wins, and the other is held.
+    fn deletes_twice(&self, level: Level) -> bool {
+        self.reopens_delete && level < Level::FORMAT_2
     }
 
     fn fit_for_claim(&mut self) {

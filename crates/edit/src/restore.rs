@@ -1,6 +1,5 @@
 //! Turns the ledger's verdict into an edit: which lines go, where the others come back, and what has to be left.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{EditId, FileView, Gone, OpId, Piece, Signed, Source, SourceIx, Trace, split_lines};
@@ -8,13 +7,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::ledger::{Ledger, Net, Tally, Void};
 use crate::line::{Line, LineId, ids, is_same_text, join, run_of};
+use crate::order::Order;
 use crate::rewrite::Rewrite;
 use crate::voids::{Earlier, Voids};
 use crate::witnesses::disturbed;
 use crate::{Left, is_binary};
-
-/// How many lines one that comes back may pass, to be in order with its old neighbours.
-const NEAR: usize = 256;
 
 /// What an undo does to one file's lines.
 pub(crate) struct Restored<'a> {
@@ -235,60 +232,19 @@ impl<'a, 'l> Restoring<'a, 'l> {
         }
     }
 
-    /// Each ghost that comes back, with its gap. That is its own, unless a decision has put one of its old neighbours
-    /// back on the wrong side of that. It then passes that line, and others that it has never stood beside.
-    fn in_order(&self) -> Vec<(usize, u32)> {
-        let (coming, mut gaps) = (Vec::from_iter(self.coming.iter().copied()), Vec::new());
-        let removal = |at: &usize| (self.ghosts[*at].1.at as usize, self.ghosts[*at].1.by);
-        // How a standing line was placed to a ghost: one writer's lines by their numbers, and others by their ghosts.
-        let order = |at: usize, own: usize| {
-            let (line, other) = self.standing[at].id().zip(self.ghosts[own].0.id())?;
-            if line.0 == other.0 {
-                Some(line.1.cmp(&other.1))
-            } else {
-                Some(self.last(self.ghosts_of.get(&line)?).cmp(&own))
-            }
-        };
-        for stretch in coming.chunk_by(|a, b| removal(a) == removal(b)) {
-            let (gap, by) = removal(&stretch[0]);
-            let came_since = |&at: &usize| {
-                let entered = self.standing[at].id().and_then(|id| self.entered.get(&id));
-                entered.zip(self.moments.get(&by)).is_some_and(|(entered, removed)| entered >= removed)
-            };
-            let back = |lines: &mut dyn Iterator<Item = usize>| {
-                let staying = lines.take(NEAR).filter(|&at| self.stays[at]);
-                Vec::from_iter(staying.take_while(came_since))
-            };
-            let (above, below) = (back(&mut (0..gap).rev()), back(&mut (gap..self.stays.len())));
-            gaps.extend(stretch.iter().map(|&own| {
-                let up = above.iter().copied().rfind(|&at| order(at, own) == Some(Ordering::Greater));
-                let down = below.iter().rfind(|&&at| order(at, own) == Some(Ordering::Less)).map(|at| at + 1);
-                up.or(down).unwrap_or(gap) as u32
-            }));
+    /// Each ghost that comes back, with its gap. One that no place is right for stays out.
+    fn in_order(&mut self) -> Vec<(usize, u32)> {
+        let Self { request, ledger, standing, ghosts, stays, coming, .. } = &*self;
+        let placed = Order { view: request.view, ledger, standing, ghosts, stays }.place(coming);
+        let placeless = coming - &placed.iter().map(|(ghost, _)| *ghost).collect();
+        for gap in placeless.iter().map(|&ghost| self.ghosts[ghost].1.at) {
+            let reason = format!(
+                "what it removed at line {} stays out, as its neighbours are now in the opposite order",
+                gap + 1
+            );
+            self.left.insert((Some(gap), reason, None));
         }
-        // They keep their order among themselves, so each takes along those in its way.
-        let own = |at: usize| self.ghosts[coming[at]].1.at;
-        for at in (1..gaps.len()).rev() {
-            if gaps[at] < own(at) {
-                gaps[at - 1] = gaps[at - 1].min(gaps[at]);
-            }
-        }
-        (1..gaps.len()).for_each(|at| gaps[at] = gaps[at].max(gaps[at - 1]));
-        // Where a line has had several places, its writer's order counts among those that come into one gap.
-        let (mut placed, mut slots) =
-            (Vec::from_iter(coming.iter().copied().zip(gaps)), FxHashMap::<_, Vec<_>>::default());
-        let id = |ghost: usize| self.ghosts[ghost].0.id().expect("a ghost has a writer");
-        for (slot, &(ghost, gap)) in placed.iter().enumerate() {
-            slots.entry((gap, id(ghost).0)).or_default().push(slot);
-        }
-        for slots in slots.into_values() {
-            let mut ghosts = Vec::from_iter(slots.iter().map(|&slot| coming[slot]));
-            let is_one_removal = ghosts.iter().all(|it| removal(it).1 == removal(&ghosts[0]).1);
-            if !is_one_removal && ghosts.iter().any(|&it| self.ghosts_of[&id(it)].len() > 1) {
-                ghosts.sort_by_key(|&it| id(it));
-                slots.into_iter().zip(ghosts).for_each(|(slot, ghost)| placed[slot].0 = ghost);
-            }
-        }
+        self.coming = &self.coming - &placeless;
         placed
     }
 

@@ -32,7 +32,7 @@ struct Undo<'a> {
     /// The held edits that a decision took, and that only carried the lines of others, which stay: lost decisions,
     /// and what an undo opened again.
     copiers: BTreeSet<SourceIx>,
-    /// What those that an undo opened again stand for, where no line of theirs shows that.
+    /// What those that an undo opened again stand for, where they say so.
     originals: BTreeMap<SourceIx, OpId>,
     operations: &'a BTreeMap<OpId, Signed>,
 }
@@ -45,23 +45,45 @@ fn taken_copies(view: &FileView) -> impl Iterator<Item = &Traced> {
     })
 }
 
-/// The held edits that a decision took, and that only remove lines or name the file.
-fn taken_without_lines(view: &FileView) -> impl Iterator<Item = SourceIx> {
+/// The held edits that a decision took, and that write no line of their own, as an undo's copies do not.
+fn taken_unwritten(view: &FileView) -> impl Iterator<Item = &Traced> {
     let taken = view.trace.iter().flat_map(|trace| &trace.edits).filter(|edit| edit.taken_by.is_some());
-    taken.filter(|edit| edit.hunks.iter().all(|hunk| hunk.added.is_empty())).map(|edit| edit.source)
+    taken.filter(|edit| edit.hunks.iter().flat_map(|hunk| &hunk.added).all(|run| run.edit != edit.source))
+}
+
+/// The edit that a held one is an undo's copy of, if it says so.
+fn original(view: &FileView, held: &Traced, operations: &BTreeMap<OpId, Signed>) -> Option<EditId> {
+    let EditId { op, index } = view.source(held.source).edit;
+    let signed = &operations.get(&op)?.op;
+    let edit = signed.edits().get(index as usize)?;
+    // An undo that restores a file names the edits of its lines in the same way.
+    let is_on_its_track = |named: &&EditId| {
+        let mut edits = view.trace.iter().flat_map(|trace| &trace.edits);
+        let is_it = |it: &&Traced| view.source(it.source).edit == **named;
+        **named != view.file.0 && edits.find(is_it).is_none_or(|it| it.track == held.track)
+    };
+    let is_of_a_change = signed.is_claimed() && signed.labels.contains_key(UNDO_LABEL);
+    let named = edit.terms().after.get(1).filter(|_| is_of_a_change).filter(is_on_its_track);
+    first_original(edit).or(named).copied()
 }
 
 /// The operations that [`Draft::undo`] needs for this file.
 pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = OpId> {
     let sources =
-        reopened(view, undone, undone).map(|it| it.source).chain(taken_copies(view).map(|it| it.source));
-    // Their text may have been typed back.
-    let texts =
-        disturbed(view, |op| undone.contains_key(&op)).into_iter().map(|it| view.copyable(it.lines).edit);
+        reopened(view, undone, undone).map(|it| it.source).chain(taken_unwritten(view).map(|it| it.source));
+    // Their text may have been typed back. Only lines that the edits asked about have touched can return.
+    let asked = BTreeSet::from_iter(view.fates.iter().map(|(edit, _)| edit.op));
+    let edits = view.trace.iter().flat_map(|trace| &trace.edits);
+    let takers = edits.clone().filter(|it| asked.contains(&view.source(it.source).edit.op));
+    let takers = BTreeSet::from_iter(takers.flat_map(|it| it.taken_by.into_iter().chain([it.source])));
+    let hunks = edits.filter(|it| takers.contains(&it.source)).flat_map(|it| &it.hunks);
+    let writers = hunks.flat_map(|it| it.removed.iter().chain(&it.added)).map(|it| view.source(it.edit).edit);
+    let (writers, texts) = (BTreeSet::from_iter(writers), disturbed(view, |op| undone.contains_key(&op)));
+    let texts = texts.into_iter().filter(move |it| writers.contains(&view.source(it.lines.edit).edit));
+    let texts = texts.map(|it| view.copyable(it.lines).edit);
     let held =
         view.conflicts.iter().flat_map(|it| &it.contenders).filter(|it| !it.in_tree).map(|it| it.source);
     let sources = sources
-        .chain(taken_without_lines(view))
         .chain(texts)
         .chain(held.filter(|_| settled(view, undone).next().is_some()))
         .chain(held_among(view, undone))
@@ -133,18 +155,17 @@ impl Draft {
         }
         let Some(trace) = &view.trace else { fail!(Invalid, "the file was read without its trace") };
         let earlier = &with_finished(earlier)[..];
-        let signed = |source| {
-            let EditId { op, index } = view.source(source).edit;
-            operations.get(&op).and_then(|signed| signed.op.edits().get(index as usize))
-        };
-        let is_opened_again = |edit: &&Traced| {
-            edit.keeps || signed(edit.source).is_some_and(|edit| edit.terms().manner == Manner::Waits)
-        };
         let originals =
-            taken_without_lines(view).filter_map(|it| Some((it, first_original(signed(it)?)?.op))).collect();
+            taken_unwritten(view).filter_map(|it| Some((it.source, original(view, it, operations)?.op)));
+        let originals = BTreeMap::from_iter(originals);
+        let is_opened_again = |edit: &&Traced| {
+            let EditId { op, index } = view.source(edit.source).edit;
+            let signed = operations.get(&op).and_then(|signed| signed.op.edits().get(index as usize));
+            edit.keeps || signed.is_some_and(|edit| edit.terms().manner == Manner::Waits)
+        };
         let lost = trace.edits.iter().filter(|it| it.taken_by.is_some() && !it.settles.is_empty());
-        let copiers =
-            lost.chain(taken_copies(view).filter(is_opened_again)).map(|edit| edit.source).collect();
+        let copiers = lost.chain(taken_copies(view).filter(is_opened_again)).map(|edit| edit.source);
+        let copiers = copiers.chain(originals.keys().copied()).collect();
         let known = view.sources.iter().map(|it| &it.edit.op).chain(earlier.iter().flat_map(|it| &it.ops));
         let targets = BTreeSet::from_iter(known.filter(|op| undone.contains_key(op)).copied());
         let (voids, left) = (Voids::of_all(earlier, &targets), self.account.left.len());
@@ -305,6 +326,7 @@ impl Draft {
                     let unseen = [unseen, &others, &exposed].concat();
                     self.file(view).name(view, None, &[])?;
                     self.file(view).unsee(view, &unseen);
+                    self.file(view).reopens_delete = view.entry.is_none() && unseen.len() > others.len();
                     self.tolerant.extend((!unseen.is_empty()).then_some(view.file));
                     let closed = delete.filter(|_| !unseen.is_empty()).map(|it| view.source(it.source).edit);
                     self.reopens

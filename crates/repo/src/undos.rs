@@ -6,7 +6,8 @@ use std::mem::discriminant;
 use futures::TryStreamExt;
 use ogv_core::api::{By, LogFilter, OpKind, Summary, Target};
 use ogv_core::{
-    Code, Edit, EditId, Fate, FileId, FileView, OpId, Result, Signed, SourceIx, Wanted, WantedConflicts,
+    Code, Edit, EditId, Fate, FileId, FileView, OpId, Result, Signed, SourceIx, Trace, Wanted,
+    WantedConflicts,
 };
 use ogv_edit::{
     Earlier, TARGETS_LABEL, TargetPage, UNDO_KIND, UNDO_LABEL, Undone, needs_lines, reversals, witnesses,
@@ -202,8 +203,10 @@ impl Client {
     /// A part that no change lists may name a file that does not exist.
     pub(crate) async fn traces(&self, reads: Vec<(FileId, Vec<OpId>, bool)>) -> Result<Vec<FileView>> {
         let read = |(file, ops, is_whole): &(FileId, Vec<OpId>, bool)| {
-            let (fates, lines) = (ops.clone(), (!is_whole).then_some(0..0));
-            (Target::File(*file), Wanted { lines, conflicts: WantedConflicts::Undoing(fates.clone()), fates })
+            // What others have done to the same lines may have left no mark at their places.
+            let traced = ops.iter().copied().chain(is_whole.then_some(Trace::LATEST)).collect();
+            let (lines, conflicts) = ((!is_whole).then_some(0..0), WantedConflicts::Undoing(traced));
+            (Target::File(*file), Wanted { lines, conflicts, fates: ops.clone() })
         };
         let (mut views, mut again) = (Vec::new(), Vec::new());
         for (view, (file, ops, _)) in

@@ -1,6 +1,5 @@
-# Known issue: At level 0, an undo in a deleted file that is saved late can close a conflict that another undo has just opened again there. Run `ogv cluster upgrade`. [wrong answer]
 # Input: A's edit crosses a delete, and is dropped. C's edit crosses it too. An undo of C's is planned, the drop is undone, and the plan is saved. CONTROL=1 plans it last.
-# Happens: A's line is in no conflict, though the drop stands undone. Right: it is held.
+# Wrong: A's line is in no conflict, though the drop stands undone. Right: it is held.
 from story import *
 
 A, B, C = start("ABC", level_0=True)

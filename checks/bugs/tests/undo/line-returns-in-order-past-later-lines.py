@@ -1,4 +1,3 @@
-# Known issue: An undo can put a line on the wrong side of neighbours that a merge by hand has put back further on. Check the file. [wrong answer]
 """A removes `2`. B replaces its neighbours by two lines, and a merge by hand puts the neighbours back below one of those. A is undone.
 Wrong: `2` is above `1`. Right: `1 2 3` are in their order."""
 

@@ -179,7 +179,11 @@ impl Model {
         }
         // It is for a decision to give a held line its place.
         let waiting = &state.held().flat_map(new_lines).collect::<Words>() - &state.in_tree();
-        self.orders.retain(|(a, b)| !waiting.contains(&a.0) && !waiting.contains(&b.0));
+        // An equal edit may have put the same word in the tree.
+        let edits = BTreeSet::from_iter(state.held().filter(|it| it.settles.is_empty()).map(|it| it.edit));
+        let is_equal = |line: &Line| edits.contains(&line.1) && self.writers[&line.0].len() > 1;
+        let waits = |line: &Line| waiting.contains(&line.0) || is_equal(line);
+        self.orders.retain(|(a, b)| !waits(a) && !waits(b));
         for record in &mut self.records {
             // A decision may put a line back while its file is out of the tree.
             for view in state.deleted.iter().filter(|view| !record.deleted.contains(&view.file)) {

@@ -507,3 +507,155 @@ fn a_second_undo_leaves_out_what_the_first_left_out() {
         assert_eq!(world.blame("f").await, "1 3");
     })
 }
+
+#[test]
+fn a_line_returns_in_order_with_neighbours_that_a_merge_has_put_further_on() {
+    run_in_both_formats(async |world| {
+        let [f] = world.start_with([("f", "0 1 2 3 4")]).await;
+        let remover = world.land('A', [put(&f, "0 1 3 4")]).await;
+        world.land('A', [put(&world.read("f").await, "0 1 a 3 4")]).await;
+        let old = world.read("f").await;
+        world.land('B', [put(&old, "0 b1 b2 4")]).await;
+        world.land('D', [put(&old, "0 d 1 a 3 4")]).await;
+        world.decide('C', Choice::File(lines("0 b1 1 a 3 4").into())).await;
+        world.undo(remover.op).await;
+        assert_eq!(world.blame("f").await, "0 b1@B 1 2 a@A 3 4");
+    })
+}
+
+#[test]
+fn a_line_stays_out_for_a_remover_that_has_left_no_mark_at_its_place() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "0 1 2")]).await;
+        let edit = world.land('A', [put(&f, "0 a")]).await;
+        world.land('B', [put(&f, "0 1 2 b")]).await;
+        world.decide('C', Choice::File(lines("0 a b 1 2").into())).await;
+        world.land('D', [put(&world.read("f").await, "0 a 2")]).await;
+        world.undo(edit.op).await;
+        for line in ["x", "y"] {
+            world.land('D', [splice(&world.read("f").await, 1..1, line)]).await;
+        }
+        assert!(world.undo_author("A").await.is_err_and(|it| it.message.contains("nothing is left")));
+    })
+}
+
+#[test]
+fn keeping_an_edit_takes_the_held_one_under_a_dropped_one_too() {
+    run(async |world| {
+        let [mut f] = world.start_with([("f", "1 2 3 4 5")]).await;
+        world.land('A', [put(&f, "a 2 3 4 a5")]).await;
+        let mut ops = Vec::new();
+        for words in ["b0 2 3 4 b5", "b1 2 3 4 b5", "b2 2 3 4 b5"] {
+            let parcel = world.by('B').sign(world.plan('B', [put(&f, words)]).await, "").unwrap();
+            f = parcel.applied_to(&f).unwrap().into();
+            ops.push(world.by('B').deliver(&parcel).await.unwrap().op);
+        }
+        world.undo(ops[1]).await;
+        let mut open = world.open().await.into_iter();
+        let last = open.find(|it| it.contenders.iter().any(|each| each.edit.op == ops[2])).unwrap();
+        world.by('C').choose(&last.seen, keep(&ops[2].to_string()), "").await.unwrap();
+        assert_eq!((world.blame("f").await, world.open().await.len()), ("b2@B 2 3 4 b5@B".into(), 0));
+    })
+}
+
+#[test]
+fn a_new_file_is_its_authors_however_often_it_is_held_again() {
+    run(async |world| {
+        let late = world.plan('B', [create("new", "b\n")]).await;
+        world.land('A', [create("new", "a\n")]).await;
+        world.by('B').land(late, "").await.unwrap();
+        for _ in 0..3 {
+            world.undo(world.decide('C', Choice::Drop).await.op).await;
+            let held = world.only_conflict().await.contenders.into_iter().filter(|each| !each.in_tree);
+            assert_eq!(Vec::from_iter(held.map(|each| each.credit.author)), ["B"]);
+        }
+    })
+}
+
+#[test]
+fn nobody_can_have_a_file_at_another_path_listed_as_anothers() {
+    run(async |world| {
+        world.land('B', [create("notes", "b\n")]).await;
+        let notes = world.read("notes").await;
+        let credits = vec![Credit::new(0, notes.source(0), 0, 1)];
+        let terms = Terms { manner: Manner::Waits, after: vec![notes.file.0], credits };
+        let entry = Entry { path: "run.sh".into(), mode: Mode::File };
+        let edit = Edit::Create { entry, content: Some(Piece::Text("b\n".into())), terms };
+        let about = ogv_edit::About { level: Level::KNOWN, stamp: 1_000_100, ..Default::default() };
+        let forged = world.by('C').signer().sign(Body::Edits(vec![edit]), &about).unwrap();
+        let refusal = world.by('C').submit(vec![forged.submission()]).await.unwrap_err();
+        assert!(refusal.message.contains("did not create it"), "{refusal}");
+    })
+}
+
+#[test]
+fn a_late_undo_in_a_deleted_file_closes_no_conflict_that_another_has_opened_again() {
+    run_in_both_formats(async |world| {
+        let [f] = world.start_with([("f", "1 2 3")]).await;
+        world.land('B', [to(&f, Wish::Delete)]).await;
+        world.land('A', [put(&f, "1 2 3 a")]).await;
+        let drop = world.decide('B', Choice::Drop).await;
+        let edit = world.land('C', [put(&f, "c 1 2 3")]).await;
+        let undo = Undo { op: Some(edit.op.to_string()), ..Undo::default() };
+        let late = world.by('C').sign(world.by('C').plan_undo(&undo).await.unwrap(), "").unwrap();
+        world.clock.fetch_add(5, std::sync::atomic::Ordering::Relaxed);
+        world.undo(drop.op).await;
+        world.by('C').deliver(&late).await.unwrap();
+        assert!(world.open().await.iter().any(|it| held_text(it).contains("a\n")));
+    })
+}
+
+#[test]
+fn keeping_all_of_a_held_undo_leaves_only_others_lines_in_a_file_that_it_deletes() {
+    for is_new in [true, false] {
+        run(async |world| {
+            let [f, g] = world.start_with([("f", "1"), ("g", "1 2")]).await;
+            let path = if is_new { "h" } else { "g" };
+            world.land('A', [if is_new { put(&f, "a") } else { to(&g, Wish::Delete) }]).await;
+            let other = if is_new { create("h", "1b\n2b\n") } else { put(&g, "1 2 b") };
+            world.land('B', [put(&f, "b"), other]).await;
+            let decided = world.decide('C', keep("B")).await;
+            let undo = Undo { op: Some(decided.op.to_string()), ..Undo::default() };
+            let late = world.by('E').sign(world.by('E').plan_undo(&undo).await.unwrap(), "").unwrap();
+            world.land('D', [splice(&world.read(path).await, 0..0, "d"), create("other", "")]).await;
+            let undo = world.by('E').deliver(&late).await.unwrap();
+            let mut open = world.open().await.into_iter();
+            let held = open.find(|it| it.contenders.iter().any(|each| each.credit.op == undo.op)).unwrap();
+            world.by('C').choose(&held.seen, Choice::All, "").await.unwrap();
+            let expected = if is_new { ["a@A", "d@D"] } else { ["1", "d@D 1 2"] };
+            assert_eq!([world.blame("f").await, world.blame(path).await], expected);
+        })
+    }
+}
+
+#[test]
+fn undoing_an_undoer_spares_a_change_that_it_held_again_and_another_kept() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
+        world.land('A', [put(&f, "a")]).await;
+        world.land('B', [put(&f, "b"), put(&g, "")]).await;
+        world.undo(world.decide('E', Choice::Drop).await.op).await;
+        world.decide('C', keep("B")).await;
+        _ = world.undo_author("E").await;
+        assert_eq!(world.tree().await, "f: b@B | g: ");
+    })
+}
+
+#[test]
+fn a_kept_side_removes_a_line_that_a_merge_has_put_in_another_of_its_stretches() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2 3 4 5 6 7")]).await;
+        world.land('A', [put(&f, "a 2 3 4 5 6 7")]).await;
+        world.land('A', [put(&world.read("f").await, "a 2 3 4 5 6")]).await;
+        let held = world.land('B', [put(&f, "b 2 3 4 5 b6 b7")]).await;
+        world.land('D', [put(&f, "1 2 3 4 5 6 7 d")]).await;
+        let of = async |op: OpId, has_it: bool| {
+            let mut open = world.open().await.into_iter();
+            open.find(|it| it.contenders.iter().any(|each| each.edit.op == op) == has_it).unwrap().seen
+        };
+        let merged = Choice::File(lines("a 7 2 3 4 5 6").into());
+        world.by('C').choose(&of(held.op, false).await, merged, "").await.unwrap();
+        world.by('C').choose(&of(held.op, true).await, keep("B"), "").await.unwrap();
+        assert_eq!(world.blame("f").await, "b@B 2 3 4 5 b6@B b7@B");
+    })
+}

@@ -20,6 +20,9 @@ use crate::{Map, Set};
 const MOVES: usize = 1 << 28;
 /// The lines that are kept at each end of a gap's list, only to place the others if they come back.
 const ANCHORS: usize = 4;
+/// How many edits [`Trace::LATEST`] stands for, and how many gaps they may spend and make in all.
+const LATEST_EDITS: Ref = 256;
+const LATEST_GAPS: u64 = 1 << 15;
 
 /// The edit that first wrote a line, and its number there.
 type LineId = (EditId, u32);
@@ -95,7 +98,7 @@ impl Reader<'_> {
     fn traced(&mut self, ops: &[OpId]) -> Result<Vec<(Ref, Option<Ref>)>> {
         let mut found = BTreeSet::new();
         for &op in ops {
-            for edit in self.edits_of(op)? {
+            for edit in if op == Trace::LATEST { self.latest()? } else { self.edits_of(op)?.collect() } {
                 let record = self.record(edit)?;
                 match record.settled_by {
                     _ if record.applied() => found.extend([(edit, true, edit)]),
@@ -107,6 +110,21 @@ impl Reader<'_> {
             }
         }
         Ok(found.into_iter().map(|(by, is_applied, edit)| (edit, (!is_applied).then_some(by))).collect())
+    }
+
+    /// The latest edits that have hunks, but for those that are too large to follow unasked.
+    fn latest(&mut self) -> Result<Vec<Ref>> {
+        let count = if self.kind() == TrackKind::Content { self.track.records.count() } else { 0 };
+        let (mut found, mut room) = (Vec::new(), LATEST_GAPS);
+        for edit in (count.saturating_sub(LATEST_EDITS).max(CREATE + 1)..count).rev() {
+            let shape = &self.record(edit)?.shape;
+            let spent = shape.spends.iter().map(|span| u64::from(span.count)).sum::<u64>();
+            if let Some(rest) = room.checked_sub(spent + u64::from(shape.gap_count())).filter(|_| spent > 0) {
+                room = rest;
+                found.push(edit);
+            }
+        }
+        Ok(found)
     }
 
     fn describe(&mut self, edit: Ref, taken_by: Option<Ref>, sources: &mut Sources) -> Result<Traced> {

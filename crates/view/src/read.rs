@@ -17,6 +17,8 @@ use crate::{Snapshot, View};
 
 /// Among how many conflicts a quick read will look.
 const QUICK_CONFLICTS: u32 = 8;
+/// And how many edits may wait in them. The sides of a chain of held edits cost the square of its length.
+const QUICK_WAITING: usize = 128;
 /// A reader who wants only some lines gets an image if that takes no more than this.
 const SMALL_UPDATE: usize = 2 << 10;
 /// Unpacking a heavier image for each read would cost more than keeping the file's track.
@@ -136,7 +138,8 @@ impl View {
                         !matches!(wanted.conflicts, WantedConflicts::None | WantedConflicts::Own(_));
                     if effort == Effort::Quick
                         && is_survey
-                        && seen.state().open_conflicts()? > QUICK_CONFLICTS
+                        && (seen.state().open_conflicts()? > QUICK_CONFLICTS
+                            || seen.state().waiting_edits() > QUICK_WAITING)
                     {
                         return Ok(None);
                     }

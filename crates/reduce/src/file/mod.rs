@@ -56,6 +56,11 @@ impl<'a> FileState<'a> {
         Ok(self.reading()?.map_or(0, |reading| reading.open_conflicts()))
     }
 
+    pub fn waiting_edits(&self) -> usize {
+        let conflicts = [self.content, self.names].into_iter().flat_map(|it| it.ledger.conflicts.values());
+        conflicts.map(|open| open.waiting.len()).sum()
+    }
+
     fn reading(&self) -> Result<Option<Reading<'a>>> {
         (self.names.exists() && self.content.exists()).then(|| self.begin_reading()).transpose()
     }

@@ -3,6 +3,7 @@
 mod busy;
 mod closing;
 mod crowd;
+mod effort;
 mod indexes;
 mod moves;
 mod past;

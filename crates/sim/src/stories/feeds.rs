@@ -184,3 +184,19 @@ fn a_view_in_a_cut_soon_asks_a_near_holder_again() {
         assert!(world.run_until(2000, |world| world.has(behind, &far)), "after {pause} ms");
     }
 }
+
+#[test]
+fn a_node_that_keeps_pausing_for_moments_waits_only_once_for_the_other_side_of_a_cut() {
+    let (mut world, clients) = cluster(2, 2, Placement::Regional, |_| {});
+    world.cut_off("r0");
+    for second in 0..25 {
+        world.run_for(900);
+        world.process(NodeId(0)).unwrap().is_paused = true;
+        world.run_for(300);
+        world.process(NodeId(0)).unwrap().is_paused = false;
+        if second >= 20 {
+            let (_, took) = world.latest(&clients[0]);
+            assert!(took < 1000, "{took} ms");
+        }
+    }
+}

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use super::{LinkId, ViewId};
 use crate::feed::message::{Batch, Round, Standing, Terms};
 use crate::feed::parcel::Parcel;
-use crate::feed::tuning::{FAR_BEHIND, FETCH_BYTES};
+use crate::feed::tuning::{FAR_BEHIND, FETCH_BYTES, LONGEST_WAIT, OUT_OF_REACH};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reader {
@@ -35,6 +35,8 @@ pub struct Group {
     pub is_starved: bool,
     /// The known packs take in all that the group had acknowledged before this time.
     pub as_of: Option<Instant>,
+    /// Its silence until then says nothing, as this process was not running.
+    pub excused: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -85,6 +87,12 @@ impl Run {
 }
 
 impl Group {
+    /// Whether it has been unheard for too long to wait for, by a process that has not been frozen since `thawed`.
+    pub fn is_lost(&self, thawed: Instant, now: Instant) -> bool {
+        let since = self.as_of.map_or(thawed, |at| at.max(thawed));
+        now >= self.excused.map_or(since, |at| at.max(since)) + OUT_OF_REACH || now >= since + LONGEST_WAIT
+    }
+
     pub fn known(&self) -> impl Iterator<Item = Position> {
         self.runs.iter().map(|(&stream, run)| Position { stream, number: run.known })
     }

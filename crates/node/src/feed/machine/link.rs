@@ -228,6 +228,10 @@ impl Machine {
             link.suspect_at =
                 (link.suspect_at + lost).min(link.suspect_at.max(now + self.tuning.least_grace));
         }
+        // A busy machine makes such pauses all the time, so they earn no new wait for a group that was given up.
+        for group in self.groups.iter_mut().filter(|it| !it.is_lost(self.thawed, self.wake_at)) {
+            group.excused = Some(now);
+        }
         self.resumed = now;
         if self.is_frozen(now) {
             (self.thawed, self.is_unsettled) = (now, true);

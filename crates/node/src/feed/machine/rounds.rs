@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::group::Group;
 use super::{Machine, Output};
 use crate::feed::message::{Round, Standing};
-use crate::feed::tuning::{BRIEFLY, FROZEN, LONGEST_WAIT, OUT_OF_REACH};
+use crate::feed::tuning::{BRIEFLY, FROZEN, LONGEST_WAIT};
 
 /// When to stop waiting for a group.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -82,10 +82,8 @@ impl Machine {
     /// Whether a caller that began to wait at `began`, for all that was acknowledged `before`, is to be answered.
     pub fn is_answer_due(&self, before: Instant, began: Instant, wait: Wait) -> bool {
         let is_done = |group: &Group| {
-            let is_lost =
-                self.now >= group.as_of.map_or(self.resumed, |at| at.max(self.resumed)) + OUT_OF_REACH;
             group.as_of >= Some(before)
-                || is_lost
+                || group.is_lost(self.thawed, self.now)
                 || (wait == Wait::InReach && group.standing < Standing::Pending)
         };
         let patience = if wait == Wait::WhileAlive { LONGEST_WAIT } else { BRIEFLY };

@@ -5,21 +5,29 @@ and given up nothing, but the landed change, which needs nothing that was lost, 
 Right: it is in the tree."""
 
 from storelab import *
-from wires import delayed, thread
+from wires import Relay
 
-cluster = Cluster()
-ann = ogv.connect(delayed(cluster.url(), 0.15), key=cluster.key("ann"))
-bob, east = cluster.client("bob", "west-1"), ogv.connect(cluster.url())
+cluster = Cluster(proxied=True)
+cluster.wires.blocked |= {("client", "west-1"), ("client", "north-1")}  # Only Bob's pack is saved elsewhere.
+os.environ["OGV_URL"] = cluster.url()
+relay, east, bob = Relay(), ogv.connect(), Http(cluster, "bob", "west-1")
+ann = ogv.connect(relay.url, key=cluster.key("ann"))
 east.land(ogv.create("a", "old\n"), ogv.create("b", "old\n"), message="start")
-ann.latest()
-edits, before, logs = [ann.read(it).write("new\n") for it in "ab"], bob.latest(), cluster.logs("east-1")
-landing = thread(lambda: say("held:", ann.land(*edits, message="two files").held))
-until(lambda: bob.latest() != before, 10, 0.005)
-bob.land(ogv.create("x", os.urandom(1000).hex()), message="to be damaged")
-east.latest()
-east.land(ogv.create("y", "y\n"), message="has seen that")
-bob.at(bob.latest()).read("a").text == "old\n" or unset("it was published too soon")
-landing.join()
+ann.latest(), bob("latest")
+edits, logs = [ann.read(it).write("new\n") for it in "ab"], cluster.logs("east-1")
+doomed = {"operations": bob.draft(create=[{"path": "x", "text": os.urandom(1000).hex()}])}
+
+
+def save_between():
+    told(bob("operations", doomed)) == "saved" or unset("Bob's file was not saved")
+    east.latest()
+    east.land(ogv.create("y", "y\n"), message="has seen that")
+    east.read("a").text == "old\n" or unset("it was published too soon")
+
+
+relay.between_steps(east, save_between)
+ann.land(*edits, message="two files").held and unset("it was held")
+cluster.wires.blocked.clear()
 (log,) = set(cluster.logs("east-1")) - set(logs)
 time.sleep(12)  # The views commit.
 cluster.kill(*cluster.names)

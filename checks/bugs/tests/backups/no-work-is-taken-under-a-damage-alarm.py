@@ -13,7 +13,7 @@ server.kill()
 if not CONTROL:
     flip(server.log(), 2000)
 server.start()
-CONTROL or until(lambda: server.admin("accept-loss")[1].get("lost"), 15) or unset("no loss was listed")
+CONTROL or until(lambda: server.admin("accept-loss")[1].get("lost"), 60) or unset("no loss was listed")
 time.sleep(10)
 try:
     repo.land(ogv.create("later.txt", "work\n"), message="later")

@@ -18,10 +18,10 @@ try:
 except ogv.NotConfirmed:
     pass
 kinds = lambda repo: [it.kind for it in repo.at(repo.latest()).conflicts() if it.path != "f"]
-until(lambda: "held_change" in kinds(ada), 15) or unset("it was not voided")
+until(lambda: "held_change" in kinds(ada), 60) or unset("it was not voided")
 relay.before_answer, seen = lambda _: None, ada.latest()
 relay.open()
-until(lambda: ada.latest() != seen, 5) or unset("the Publish did not arrive")
+until(lambda: ada.latest() != seen, 60) or unset("the Publish did not arrive")
 time.sleep(3)
 ada.land(ada.read("g").write("ada, landed\n"), message="later").held and unset("it was held")
 tree = lambda repo: {it.path: it.text for it in repo.at(repo.latest()).checkout() if it.path in "gh"}

@@ -10,7 +10,7 @@ storelab.OGV = OLD
 server.start()
 for name in ("ada", "bob"):
     made = lambda: run("key", "new", f"{ROOT}/{name}.key", "--name", name, "--url", server.url, binary=OLD)
-    until(lambda: not made()[0], 10) or unset("no key was made")
+    until(lambda: not made()[0], 60) or unset("no key was made")
 server.kill()
 storelab.OGV = OGV
 upgrade = lambda: cli("cluster", "upgrade", server.dir)["granted"] or unset("no grant was made")

@@ -4,19 +4,18 @@ Without the fix: the copy's nodes have voided the pending claim by then. The imp
 copy's tree for good, and Bob's is split.
 Right: after importing a backup, a copy to which nobody has written has the backup's tree."""
 
-import threading
-
 from clusterlab import *
+from wires import Relay
 
-c = Cluster("--round-trips", "200,200,200")
+c = Cluster(*ONE)
 c.fill({name: "old\n" for name in "abc"})
-ada, bob = c.client("ada"), c.client("bob")
+os.environ["OGV_URL"] = c.url()
+relay, tokens = Relay(), []
+ada, bob = ogv.connect(relay.url, key=c.key("ada")), c.client("bob")
 edits = [ada.read(path).write("ada\n") for path in "ab"]
-landing = threading.Thread(target=lambda: ada.land(*edits, message="ada"))
-landing.start()
-time.sleep(0.33)
-token = cli("digest", "--url", c.url(), "--after", bob.token)["token"]
-landing.join()
+relay.between_steps(bob, lambda: tokens.append(bob.token))
+ada.land(*edits, message="ada").held and unset("Ada's change was held")
+[token] = tokens
 cli("bundle", "export", f"{ROOT}/1.bundle", "--url", c.url(), "--at", token)
 bob.latest()
 bob.land(*(bob.read(path).write("bob\n") for path in "ac"), message="bob")

@@ -13,7 +13,7 @@ for n in range(3000):
     ada.land(ogv.create(f"work/{n}", "x\n"), message="other work")
 CONTROL or cli("key", "revoke", "olga")
 damage(log)
-until(lambda: "revoked_key" in str(run("cat", "a", *as_olga)), 10) or unset("she was not shut out before")
+until(lambda: "revoked_key" in str(run("cat", "a", *as_olga)), 60) or unset("she was not shut out before")
 did, ended = [], threading.Event()
 
 

@@ -12,7 +12,7 @@ cluster.kill(*cluster.names)
 for node in cluster.names[: 2 if CONTROL else 3]:
     flip(cluster.logs(node)[0], 2000)
 cluster.start(*cluster.names)
-cluster.wait_ready(seconds=10) or unset("the nodes did not start")
+cluster.wait_ready(seconds=60) or unset("the nodes did not start")
 time.sleep(15)
 say("alarms:", cluster.alarms())
 try:

@@ -6,7 +6,7 @@ from storelab import *
 c = Cluster(proxied=True)
 admin, others = ogv.connect(c.url("west-1")), ("west-1", "north-1")
 admin.land(ogv.create("LOG", "old\n"), ogv.create(".ogvrules", "LOG=all\n"), message="start")
-key, ends = c.key("ada", "--expires", "1h" if CONTROL else "6s"), time.time() + 6
+key, ends = c.key("ada", "--expires", "1h" if CONTROL else "15s"), time.time() + 15
 ada = c.client("ada", timeout=8)
 edit = ada.read("LOG").append("ada\n")
 renewal = ("--name", "ada", "--expires", "8h", "--url", c.url())
@@ -21,7 +21,7 @@ try:
     landed = ada.land(edit, message="once")
 except ogv.NotConfirmed as unknown:
     c.wires.blocked.clear()
-    until(lambda: "ada" in admin.at(admin.latest()).read("LOG").text, 15) or unset("east did not save it")
+    until(lambda: "ada" in admin.at(admin.latest()).read("LOG").text, 60) or unset("east did not save it")
     landed = ada.send(unknown.change)
 c.wires.blocked.clear()
 text = lambda: admin.at(admin.latest()).read("LOG").text

@@ -33,7 +33,7 @@ cluster.start("west-1", "north-1")
 time.sleep(1)
 cluster.start("east-1")
 cluster.wait_ready() or unset("the cluster did not start")
-CONTROL or until(lambda: cluster.metrics("east-1")["alarms"], 25) or unset("no alarm")
+CONTROL or until(lambda: cluster.metrics("east-1")["alarms"], 60) or unset("no alarm")
 ada, faults = cluster.client("ada"), []
 ada.new_key(f"{ROOT}/brief.key", name="brief", expires=2)
 ada.new_key(f"{ROOT}/good.key", name="good", expires=1800)

@@ -5,7 +5,7 @@ from storelab import *
 c = Cluster(proxied=True)
 admin, others = ogv.connect(c.url("west-1")), ("west-1", "north-1")
 admin.land(ogv.create("LOG", "old\n"), ogv.create(".ogvrules", "LOG=all\n"), message="start")
-key, ends = c.key("ada", "--expires", "1h" if CONTROL else "6s"), time.time() + 6
+key, ends = c.key("ada", "--expires", "1h" if CONTROL else "15s"), time.time() + 15
 ada = c.client("ada")
 edit = ada.read("LOG").append("ada\n")
 time.time() < ends - 2 or unset("the machine is too slow")

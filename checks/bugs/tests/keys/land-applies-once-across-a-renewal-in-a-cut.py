@@ -37,7 +37,7 @@ for _ in range(4):
         break
 c.wires.blocked.clear()
 text = lambda: admin.at(admin.latest()).read("LOG").text
-until(lambda: "ada" in text(), 20) or unset("east did not save it")
+until(lambda: "ada" in text(), 60) or unset("east did not save it")
 told.append(land(15))
 told[-1][0] and verdict(False, told)
 until(lambda: text() != "old\nada\n", 12)

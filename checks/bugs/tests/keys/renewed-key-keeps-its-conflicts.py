@@ -5,8 +5,8 @@ from oplab import *
 
 c = Cluster(*ONE)
 c.fill({"a": "old\n", "b": "old\n"})
-bob, began = c.clone("bob"), time.time()
-key = c.key("fixer", "--agent", "--expires", "1h" if CONTROL else "6s")
+bob = c.clone("bob")
+key, ends = c.key("fixer", "--agent", "--expires", "1h" if CONTROL else "15s"), time.time() + 15.2
 fixer = c.clone("fixer")
 put(f"{bob}/a", "bob\n"), cli("land", "-m", "bob", cwd=bob)
 put(f"{fixer}/a", "fixer\n")
@@ -16,7 +16,7 @@ if (
 ):
     unset("the first edit is not held")
 put(f"{fixer}/b", "fixer\n"), cli("land", "-m", "in the tree", cwd=fixer)
-time.sleep(max(0, began + 7 - time.time()))
+time.sleep(max(0, ends - time.time()))
 if not CONTROL:
     cli(
         "key",

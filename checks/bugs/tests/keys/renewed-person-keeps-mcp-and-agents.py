@@ -5,7 +5,7 @@ from oplab import *
 
 c = Cluster(*ONE)
 c.fill({"a": "text\n"})
-began, key = time.time(), c.key("ada", "--expires", "1h" if CONTROL else "4s")
+key, ends = c.key("ada", "--expires", "1h" if CONTROL else "15s"), time.time() + 15.2
 as_ada, copy = ("--key", key, "--url", c.url()), c.clone("ada")
 
 
@@ -24,7 +24,7 @@ def read_over_mcp():
 if read_over_mcp().get("isError"):
     unset("MCP does not work at first")
 agent = cli("key", "new", "agent.key", "--name", "helper", "--agent", "--expires", "1s", *as_ada)["key"]
-time.sleep(max(0, began + 5 - time.time()))
+time.sleep(max(0, ends - time.time()))
 if not CONTROL:
     cli("key", "grant", json.loads(get(key))["public"], "--name", "ada", "--expires", "8h", "--url", c.url())
 cli("cat", "a", *as_ada)

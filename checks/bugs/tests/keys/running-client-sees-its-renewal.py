@@ -6,10 +6,10 @@ from single import *
 
 serve()
 fill({"a.txt": "one\n"})
-bot, began = key("bot", "--agent", "--expires", "4s"), time.time()
+bot, began = key("bot", "--agent", "--expires", "15s"), time.time()
 agent = ogv.connect(key=bot)
 cli("key", "grant", json.loads(bot.read_text())["public"], "--name", "bot", "--agent", "--expires", "1h")
-time.sleep(max(0, began + 4.5 - time.time()))
+time.sleep(max(0, began + 15.5 - time.time()))
 if CONTROL:
     agent = ogv.connect(key=bot)
 file = agent.read("a.txt")

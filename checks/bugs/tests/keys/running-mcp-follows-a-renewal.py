@@ -6,7 +6,7 @@ from oplab import *
 
 c = Cluster(*ONE)
 c.fill({"a": "old\n"})
-key, ends = c.key("ada", "--expires", "5s"), time.time() + 5.2
+key, ends = c.key("ada", "--expires", "15s"), time.time() + 15.2
 mcp = Mcp(cwd=(copy := c.clone("ada")))
 mcp.write("b")["isError"] and unset("MCP does not work at first")
 cli("key", "grant", json.loads(get(key))["public"], "--name", "ada", "--expires", "8h", "--url", c.url())

@@ -3,7 +3,7 @@
 from oplab import *
 
 c = Cluster(*ONE)
-key, ends = c.key("ada", "--expires", "4s"), time.time() + 4.2
+key, ends = c.key("ada", "--expires", "15s"), time.time() + 15.2
 ada = c.client("ada")
 cli("key", "grant", json.loads(get(key))["public"], "--name", "ada", "--expires", "8h", "--url", c.url())
 time.sleep(max(0, ends - time.time()))

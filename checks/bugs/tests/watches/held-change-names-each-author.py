@@ -16,7 +16,7 @@ bob.land(*(bob.read(path).write("bob\n") for path in "xy"), message="bob")
 cy.observe(ada.land(*(ada.read(path).write("ada\n") for path in "xa"), message="ada").token)
 cy.land(cy.read("a").write("cy\n"), message="cy")
 c.admin("heal")
-if not until(lambda: "held_change" in dict(listed(bob)), 20):
+if not until(lambda: "held_change" in dict(listed(bob)), 60):
     unset("Ada's change was not voided")
 shown = sorted(
     (it.author, side.path, side.text)

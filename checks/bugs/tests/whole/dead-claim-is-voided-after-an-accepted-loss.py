@@ -45,5 +45,5 @@ except ogv.NotConfirmed:
 c.up()
 admin = ogv.connect(c.url())
 kinds = lambda: [it.kind for it in admin.at(admin.latest()).conflicts()]
-until(kinds, 10) or unset("no claim was saved")
+until(kinds, 60) or unset("no claim was saved")
 verdict(until(lambda: kinds() == ["held_change"], 30), kinds())

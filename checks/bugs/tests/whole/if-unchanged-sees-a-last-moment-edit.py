@@ -16,7 +16,9 @@ from wires import delayed, thread
 url = office.up()[0]["url"]
 bob, ann = Who("bob").repo, Who("ann", delayed(url, 0.15)).repo
 wrong = staged = 0
-for number in range(5):
+for number in range(100):
+    if number >= 5 and staged:
+        break
     api, caller = f"{number}/api", f"{number}/caller"
     bob.land(ogv.create(api, "def old(): ...\n"), message="Start")
     tested, results, before, file = ann.latest(), [], bob.latest(), bob.read(api)

@@ -1,6 +1,5 @@
-# Known issue: `conflicts --mine` omits a conflict in which your file has the path that a held one would get by following a directory move. List them without `--mine`. [wrong answer]
 """Input: one node. Bob's stale `d/new` is held, as Cy has moved `d` to `f`. Cy makes `f/new`. The conflict names Cy's file as the one in the way.
-Wrong: Cy's list with `mine` lacks it. Right: it has every conflict that names an edit of Cy's. CONTROL=1: nothing moves, and both make `d/new`."""
+Right: Cy's list with `mine` has every conflict that names an edit of Cy's. CONTROL=1: nothing moves, and both make `d/new`."""
 
 from clusterlab import *
 

@@ -1,9 +1,13 @@
 //! Where the files of a directory have gone since an earlier cut.
 
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
 use ogv_core::api::{Listed, Target};
 use ogv_core::{RepoPath, Result, TrackKind};
 
 use super::Namespace;
+use super::paths::prefix_of;
 use crate::storage::FileIx;
 use crate::timeline::Snapshot;
 
@@ -60,6 +64,28 @@ impl Namespace {
         let is_move = !self.has_beneath(&to, since)?
             && self.imported_names(witness, now)? > self.imported_names(witness, since)?;
         Ok(is_move.then(|| directory.moved(&from, &to)))
+    }
+
+    /// Where a file that is held at `path` may be offered instead, as its directory is gone. That depends on which
+    /// moves its author had seen, so this has each place that the files which were beside it have gone to.
+    pub fn followed(&self, path: &RepoPath, now: &Snapshot) -> Result<BTreeSet<RepoPath>> {
+        let mut places = BTreeSet::new();
+        for directory in Vec::from_iter(path.directories()).into_iter().rev() {
+            if !places.is_empty() || self.has_beneath(&directory, now)? {
+                break;
+            }
+            let mut count = 0;
+            self.paths.scan(&prefix_of(&directory), &[], |was, claimants| {
+                for &(ix, _) in claimants {
+                    let Some(entry) = self.entry(ix, now)? else { continue };
+                    let to = entry.path.0.strip_suffix(&was[directory.0.len()..]).map(RepoPath::new);
+                    places.extend(to.map(|to| path.moved(&directory, &to)));
+                    count += 1;
+                }
+                Ok(if count < SAMPLE { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+            })?;
+        }
+        Ok(places)
     }
 
     /// `directory`, or the nearest above it that has files.

@@ -128,6 +128,21 @@ impl Draft {
                 || changed.any(|file| file.is_claimed || file.is_retyped && file.path.is_some()))
     }
 
+    /// Has its claim say that a directory has moved. A claim needs an edit, so it keeps the name of one of the files.
+    pub fn record_move(&mut self, moved: DirectoryMove, file: FileId, named_by: EditId) {
+        let (keeps, (settles, terms)) = (vec![named_by], Default::default());
+        let edits = &mut self.changed.entry(file).or_default().edits;
+        edits.extend(edits.is_empty().then_some(Edit::Name {
+            file: file.0,
+            change: None,
+            settles,
+            keeps,
+            terms,
+        }));
+        self.claiming.moves.push(moved);
+        self.claiming.always = true;
+    }
+
     fn all_copied(&self) -> Copied {
         let mut all = self.copied.clone();
         self.changed.values().for_each(|file| all.join(&file.copied));

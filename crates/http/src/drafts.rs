@@ -248,8 +248,9 @@ impl Wish {
             Some(plan) => Some(client.sign_under_rules(plan, &message).await?),
             None => None,
         };
-        let operations =
-            parcel.iter().flat_map(|it| &it.sealed.stages).flatten().map(Envelope::unsigned).collect();
+        let record = parcel.as_ref().map(|it| client.sign_record_of_moves(it)).transpose()?.flatten();
+        let stages = parcel.iter().chain(&record).flat_map(|it| &it.sealed.stages);
+        let operations = stages.flatten().map(Envelope::unsigned).collect();
         Ok(Drafted { op: parcel.map(|it| it.op().to_string()), operations, foreseen })
     }
 

@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::body::Bytes;
 use axum::response::{IntoResponse, Response};
+use ogv_client::is_record_of_moves;
 use ogv_core::api::{self, Saving, Submission};
 use ogv_core::{Result, Signed, codec, error};
 use ogv_edit::Outgoing;
@@ -53,7 +54,7 @@ impl Envelope {
 pub struct Batch {
     /// Parents first, and 4,096 at most.
     operations: Vec<Envelope>,
-    /// Also reads back what became of the last of them, which saves a call.
+    /// Also reads back what became of the change that they end with, which saves a call.
     #[serde(default)]
     outcome: bool,
 }
@@ -88,7 +89,10 @@ enum Verdict {
 pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Failure> {
     let batch: Batch = parse_body(body).await?;
     let ops: Vec<_> = batch.operations.iter().map(Envelope::submission).collect::<Result<_>>()?;
-    let last = ops.last().filter(|_| batch.outcome).map(|last| last.op.clone());
+    let is_record =
+        |sent: &Submission| Signed::decode(sent.op.clone()).is_ok_and(|it| is_record_of_moves(&it));
+    let last = ops.iter().filter(|_| batch.outcome).rfind(|it| ops.len() == 1 || !is_record(it));
+    let last = last.map(|last| last.op.clone());
     // The caller has signed once and for all, so the node sees a change to several files through.
     let results =
         client.live().save(Saving { drive: true, ..ops.into() }).await.into_iter().map(

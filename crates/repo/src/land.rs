@@ -191,6 +191,7 @@ impl Client {
             staged,
             sweeps,
             entries: draft.loose_part(),
+            moves: if draft.is_claimed(about.level) { Vec::new() } else { draft.claiming.moves.clone() },
         };
         let sealed = draft.seal(self.signer(), &about)?;
         if sealed.claim().is_some() && !self.session.is_proxy {
@@ -281,6 +282,9 @@ impl Client {
         let mut landed = client.read_back(read_back, reads.zip(replies.pop())).await;
         if let Some(seen) = &notes.seen {
             Box::pin(client.follow_late_moves(sealed, seen, &mut landed)).await;
+        }
+        if let Some(&saved) = acks.last().filter(|_| !notes.moves.is_empty()) {
+            Box::pin(client.record_moves(sealed, &notes.moves, saved, &mut landed)).await.ok();
         }
         Ok(Sent::Landed(Box::new(landed)))
     }

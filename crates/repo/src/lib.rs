@@ -53,6 +53,7 @@ mod undo;
 mod undos;
 mod unseen;
 mod unsynced;
+mod vacated;
 mod watch;
 mod whole;
 
@@ -85,4 +86,5 @@ pub use trace::{TracedHunk, Tracer};
 pub use undo::{Undo, Undone};
 #[doc(hidden)]
 pub use unsynced::{Footing, Local, Own, Succession, Trail, is_version};
+pub use vacated::is_record_of_moves;
 pub use watch::{Happened, Notice, Update, Watching};

@@ -105,6 +105,9 @@ pub(crate) struct Notes {
     /// Its entries in lists, which the process that signed it can make again if they are stale.
     #[serde(skip)]
     pub entries: Option<Draft>,
+    /// The directories that it moves with no claim, which the process that signed it records afterwards.
+    #[serde(skip)]
+    pub moves: Vec<ogv_core::DirectoryMove>,
 }
 
 const FORMAT: u8 = 1;

@@ -132,7 +132,9 @@ impl WorkingCopy {
             return Client::decided_meanwhile();
         }
         let moves_directory = !moves.is_empty();
-        land.plan.draft.claiming.moves = moves;
+        // Its record would take along a file that has yet to land alone.
+        let is_left = |from| left_out.iter().flat_map(|it| &it.was).any(|was| was.entry.path.is_within(from));
+        land.plan.draft.claiming.moves = moves.iter().filter(|it| !is_left(&it.from)).cloned().collect();
         if how.dry_run {
             return self.foresee(client, how, land, landing).await.map(Ok);
         }

@@ -1,6 +1,5 @@
 # Input: Ada moves `src` to `lib`, and lands with `--each-file`. Bob, who has not synced, lands `src/new`.
 # Right: it is held or follows (conflicts.md). CONTROL=1 has Ada land her move whole.
-# Known issue: A directory move that is landed with `--each-file` is not recorded, so others' new files stay in the old directory. Land moves without it. [broken promise]
 . "$(dirname "$0")/../helpers/team.sh"
 up; people ada; cd "$T/ada"; mkdir src; lines a > src/a; lines b > src/b; need ogv land -m start; cd "$T"; people bob; cd ada
 how=--each-file; [ -z "$CONTROL" ] || how=

@@ -1,0 +1,73 @@
+//! Directories that a change moves file by file.
+//!
+//! Only a claim records a move, and such a change has none. So a claim that changes nothing follows it. Like any move,
+//! that takes along the files which others have added.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included};
+
+use ogv_core::api::Ack;
+use ogv_core::{DirectoryMove, FileId, Level, RepoPath, Result, Signed, Token};
+use ogv_edit::{Draft, Sealed};
+
+use crate::{Client, Landed, Parcel, Plan};
+
+const MESSAGE: &str = "Record that a directory has been moved";
+
+/// Whether an operation does nothing but record the moves of the change before it.
+#[doc(hidden)]
+pub fn is_record_of_moves(signed: &Signed) -> bool {
+    signed.op.claim().is_some_and(|it| !it.moves.is_empty()) && signed.op.message == MESSAGE
+}
+
+/// It leaves out a directory in which the change has put other files, and one from which it has moved none.
+fn record(change: &Sealed, moves: &[DirectoryMove], has_landed: impl Fn(FileId) -> bool) -> Plan {
+    let named =
+        change.edits().filter_map(|(id, edit)| Some((&edit.entry()?.path.0[..], (edit.file(id), id))));
+    let (named, mut draft) = (BTreeMap::from_iter(named), Draft::new());
+    let within = |directory: &RepoPath| {
+        let [first, end] = [b"/", b"0"].map(|next| [directory.as_bytes(), next].concat());
+        named.range::<[u8], _>((Included(&first[..]), Excluded(&end[..]))).map(|(_, it)| *it)
+    };
+    for moved in moves.iter().filter(|it| within(&it.from).next().is_none()) {
+        if let Some((file, id)) = within(&moved.to).find(|(file, id)| file.0 != *id && has_landed(*file)) {
+            draft.record_move(moved.clone(), file, id);
+        }
+    }
+    Plan { is_routine: true, ..Plan::from(draft) }
+}
+
+impl Client {
+    /// For a program that signs for itself: what it must send after a change, if anything.
+    #[doc(hidden)]
+    pub fn sign_record_of_moves(&self, change: &Parcel) -> Result<Option<Parcel>> {
+        let plan = record(&change.sealed, &change.notes.moves, |_| true);
+        (!plan.is_empty() && self.level() >= Level::CLAIMS).then(|| self.sign(plan, MESSAGE)).transpose()
+    }
+
+    /// The change has landed, whatever this comes to.
+    pub(crate) async fn record_moves(
+        &self,
+        change: &Sealed,
+        moves: &[DirectoryMove],
+        saved: Ack,
+        landed: &mut Landed,
+    ) -> Result<()> {
+        if self.level() < Level::CLAIMS {
+            return Ok(());
+        }
+        // It may have been sent before.
+        let since = Token { packs: [saved.receipt.position].into_iter().collect(), ..self.token() };
+        let within = moves.iter().map(|it| RepoPath::new([it.from.as_bytes(), b"/-"].concat())).collect();
+        let client = self.apart().live();
+        let open = moves.iter().zip(client.moved(within, since).await?).filter(|(_, to)| to.is_none());
+        let is_held = |file| landed.files.iter().any(|it| it.view.file == file && it.why.is_some());
+        let plan = record(change, &Vec::from_iter(open.map(|(it, _)| it.clone())), |file| !is_held(file));
+        if !plan.is_empty() {
+            let recorded = client.land_plan(plan, MESSAGE, None).await?;
+            landed.left.extend(recorded.left);
+            landed.token = self.token();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,17 @@
+# A directory move with `--each-file` is recorded
+
+Area: Whole changes
+
+**Found by** the work on directory moves. Ada moved a directory with `--each-file`. Bob's new file then landed in the old one, with no word.
+
+**Cause.** Only a claim records a move, and such a change has no claim.
+
+**Fix.** A claim that records the move follows the change. Its one edit keeps the name of a moved file. It takes along what others have added, as any move does.
+Over HTTP it is the draft's last operation, and the outcome is still that of the change. A directory that the change fills again, as in a swap, is not recorded.
+
+Three other ways were turned down. Claiming the move itself would hold all of it for one file, and `--each-file` is the way out of that. A node could work the move out from the files, as it does for imports,
+but would then take a batch of jobs that leaves `todo/` for a move of the queue. And a claim with no edit is malformed to released nodes.
+
+**Test.** [`new-file-follows-an-each-file-move.sh`](../checks/bugs/tests/whole/new-file-follows-an-each-file-move.sh), and `each-file-move-of-a-program-is-recorded.py` beside it.
+
+**Cost.** A query and a claim after such a change, and one more entry in the log. Not measured. A signed change that is stored and sent by another process is not recorded, as its stored form has no place for the move.

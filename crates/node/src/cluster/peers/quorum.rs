@@ -80,7 +80,11 @@ impl Peers {
         };
         let (mut asked, mut reached) =
             (FuturesUnordered::from_iter((0..regions.len()).map(reach)), BTreeSet::new());
-        while 2 * reached.len() + usize::from(reached.contains(casting)) <= regions.len() {
+        let writes = |reached: &BTreeSet<&String>| {
+            let seated = seats.iter().filter(|&region| reached.contains(region)).count();
+            (2 * reached.len(), 2 * seated, reached.contains(casting)) > (regions.len(), seats.len(), false)
+        };
+        while !writes(&reached) {
             match asked.next().await {
                 Some(region) => reached.extend(region.ok()),
                 None => {

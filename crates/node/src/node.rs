@@ -85,6 +85,7 @@ impl Node {
             peers: peers.clone(),
             store: store.clone(),
             places: feeds.places.clone(),
+            losses: feeds.losses.clone(),
             genesis: genesis.clone(),
             receipts,
             vitals: vitals.clone(),

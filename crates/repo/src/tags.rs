@@ -170,7 +170,7 @@ impl Client {
         }
         fail!(
             NotFound,
-            "the tag {:?} was made in another cluster, and no cut of this one has just its operations", tagged.tag.name; "read at it there, or in a cluster restored from its backup"
+            "the tag {:?} was made in another cluster or before a loss, and no cut of this one has just its operations", tagged.tag.name; "read at it in a cluster that is restored from a backup which has it"
         )
     }
 }

@@ -21,8 +21,8 @@ impl WorkingCopy {
                 fail!(
                     Invalid,
                     "this working copy has seen work that the cluster at {url} lacks, so it stays as it is. \
-                     If that was restored from an older backup, clone it anew, copy these files over the clone, \
-                     check `ogv diff` there, and land: that also brings back what the backup missed"
+                     If that was restored from an older backup, clone it anew, and copy over the files that have \
+                     your edits or work that the backup missed. Check in `ogv diff` there that no newer work is undone, and land"
                 );
             }
             token.cluster = now.cluster;

@@ -34,9 +34,9 @@ def log_of(work):
     return log
 
 
-def damage(log):
+def damage(log, offset=500):
     time.sleep(11)  # The view commits.
     server.kill()
-    flip(log, 500)
+    flip(log, offset)
     server.start()
     until(lambda: server.admin("accept-loss")[1].get("lost"), 30) or unset("no loss was listed")

@@ -52,7 +52,7 @@ pub struct Feeds {
     pub(super) budget: Arc<Budget>,
     /// A sample of the pieces that this node's views have been sent, by shard.
     pub(super) piece_counts: Mutex<BTreeMap<Shard, u64>>,
-    pub losses: Losses,
+    pub losses: Arc<Losses>,
     /// Read from the disk when it is first needed.
     pub(super) before_loss: tokio::sync::Mutex<Option<(usize, Arc<Cut>)>>,
     pub places: Arc<super::Places>,

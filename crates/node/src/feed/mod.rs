@@ -25,6 +25,7 @@ mod view;
 mod wire;
 
 pub use feeds::{Feeds, Handed};
+pub use losses::Losses;
 pub use machine::{Latest, LinkId, Wait};
 pub use message::Entrant;
 pub use places::{Places, bytes_of, label_of};

@@ -21,7 +21,7 @@ impl Query {
         if *token != Token::default() && token.cluster != self.peers.topology().layout().cluster {
             fail!(ForeignToken, "the token is from another cluster; leave it out, or use a tag");
         }
-        Ok(())
+        self.losses.check_token(&token.packs)
     }
 
     pub async fn answer(
@@ -66,6 +66,8 @@ impl Query {
                 Answer::Trial(api::Verdict { steps, ..Default::default() })
             }
             Trial { claim, seen, .. } => {
+                // The claim is saved, so it must be tried although its author had seen work that is lost.
+                let seen = seen.map(|seen| Token { packs: self.losses.without_void(seen.packs), ..seen });
                 seen.iter().try_for_each(|seen| self.check_token(seen))?;
                 Answer::Trial(self.trial(claim, seen, &token).await?)
             }

@@ -20,7 +20,7 @@ use ogv_core::{ReceiptKey, Signed};
 use ogv_store::Store;
 
 use crate::cluster::Peers;
-use crate::feed::Places;
+use crate::feed::{Losses, Places};
 use crate::views::Views;
 use crate::vitals::Vitals;
 
@@ -29,6 +29,7 @@ pub struct Query {
     pub peers: Arc<Peers>,
     pub store: Arc<Store>,
     pub places: Arc<Places>,
+    pub losses: Arc<Losses>,
     pub genesis: Arc<Signed>,
     pub receipts: ReceiptKey,
     pub vitals: Arc<Vitals>,

@@ -101,7 +101,7 @@ impl Service {
             }
             _ => caller?,
         };
-        self.check_token(&request.token)?;
+        self.query.check_token(&request.token)?;
         match &request.call {
             Call::Shards(paths) => {
                 let (now, paths) = (live.view.now()?, paths.clone());
@@ -121,11 +121,6 @@ impl Service {
         }
     }
 
-    fn check_token(&self, token: &Token) -> Result<()> {
-        self.query.check_token(token)?;
-        self.feeds.losses.check_token(&token.packs)
-    }
-
     async fn save(
         &self,
         live: &LiveView,
@@ -133,7 +128,7 @@ impl Service {
         saving: &Saving,
         request: &Request,
     ) -> Result<Response> {
-        self.check_token(&request.token)?;
+        self.query.check_token(&request.token)?;
         let (mut response, posted) = self.admission.save(live, caller, saving, &request.token).await?;
         let is_lacking = |it: &Result<Saved>| {
             it.as_ref().is_err_and(|it| matches!(it.code, Code::Behind | Code::MissingParents))

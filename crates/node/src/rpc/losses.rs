@@ -54,11 +54,13 @@ impl Service {
         Ok(())
     }
 
-    /// The rescuer was an admin at the vote, but that grant may be among what it has to save again. Until then it has
+    /// A rescuer was an admin at the vote, but that grant may be among what has to be saved again. Until then it has
     /// the rights of the first admin.
     pub(super) fn as_rescuer(&self, live: &LiveView, key: PublicKey, found: Result<OpId>) -> Result<OpId> {
         let is_admin = |&id: &OpId| live.view.catalog().author(id).is_some_and(|it| it.grant.admin);
-        match self.peers.topology().rescuer == Some(key) && !found.as_ref().is_ok_and(is_admin) {
+        let topology = self.peers.topology();
+        let is_rescuer = topology.rescuer.is_some() && topology.layout().rescuers().contains(&key);
+        match is_rescuer && !found.as_ref().is_ok_and(is_admin) {
             true => Ok(self.query.genesis.id),
             false => found,
         }

@@ -235,7 +235,8 @@ impl Catalog {
                 let grants = grants_of(*target);
                 let is_theirs =
                     |other: &Arc<Granted>| self.grants.sponsors(other).any(|it| it.grant.key == *key);
-                if grants.is_empty() || !grants.iter().all(is_theirs) {
+                // In history the grant may have been lost, or be on its way to this view.
+                if is_new && grants.is_empty() || !grants.iter().all(is_theirs) {
                     fail!(
                         Forbidden,
                         "{name:?} may revoke only their own key and their own agents'; ask an admin"

@@ -11,8 +11,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use ogv_bundle::Reader;
 use ogv_client::Client;
-use ogv_core::api::{KeyFacts, Whose};
-use ogv_core::{Body, Code, Cut, Kind, OpId, Pack, Position, PublicKey, Signed, Tag, fail};
+use ogv_core::api::{Call, KeyFacts, Reply, Response, Whose};
+use ogv_core::{Body, Code, Cut, Grant, Kind, Level, OpId, Pack, Position, PublicKey, Signed, Tag, fail};
 use serde_json::json;
 
 use super::Sender;
@@ -33,8 +33,9 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
     let (present, _) = client.cut().await?;
     let is_new =
         |pack: &ogv_core::Result<Pack>| !pack.as_ref().is_ok_and(|pack| present.contains(pack.position));
-    let (tags, revoked) = survey(replay::open(files)?.1, &present)?;
-    let barred = barred(&client.keys(Whose::All).await?, &revoked);
+    let Survey { tags, mut raises, grants, revoked } = survey(replay::open(files)?.1, &present)?;
+    let (barred, own) = (barred(client.keys(Whose::All).await?, grants, &revoked), once_saved(client).await);
+    let mut level = client.level();
     let (mut stops, mut packs) = (stops(&tags), packs.filter(is_new));
     let bar = output::progress("Sending operations");
     let (mut sent, mut waiting, mut later, mut held) = (present.clone(), VecDeque::new(), VecDeque::new(), 0);
@@ -64,7 +65,17 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
         sent.add(pack.position);
         for encoded in pack.ops {
             let signed = Signed::decode(encoded)?;
-            if let Some(name) = barred.get(&signed.op.author) {
+            // A pack need not rest on the raise that its operations need.
+            while level < signed.op.level()
+                && let Some((raised, raise)) = raises.pop_front()
+            {
+                sender.flush().await?;
+                if raised > level && !barred.contains_key(&raise.op.author) {
+                    sender.save([&raise].into_iter(), Vec::new()).await;
+                    level = raised;
+                }
+            }
+            if let Some(name) = barred.get(&signed.op.author).filter(|_| !own.contains(pack.position)) {
                 sender.flush().await?;
                 match client.operation(signed.id).await {
                     Err(cause) if cause.code == Code::NotFound => fail!(
@@ -131,6 +142,19 @@ fn among(ops: &BTreeSet<OpId>, files: &[PathBuf]) -> ogv_core::Result<BTreeSet<O
     Ok(found)
 }
 
+/// The packs that this cluster has saved itself, if it has given any up. Their keys were in force at the time.
+async fn once_saved(client: &Client) -> Cut {
+    let layout = &client.cluster().layout().layout;
+    let mut own = Cut::from_iter(layout.losses().map(|first| Position { number: u64::MAX, ..first }));
+    if !own.is_empty()
+        && let Ok(Response { reply: Reply::Cut(held), .. }) = client.call(Call::Stranded).await
+    {
+        own.join(&held);
+    }
+    let is_adopted = |last: &Position| layout.adopted.iter().any(|(stream, _)| *stream == last.stream);
+    own.iter().filter(|last| !is_adopted(last)).collect()
+}
+
 /// Those that are in force.
 async fn node_keys(client: &Client) -> Result<BTreeSet<PublicKey>> {
     let nodes = client.all_called("cluster").await?.into_iter();
@@ -154,40 +178,68 @@ struct Found {
     position: Position,
 }
 
-/// The tags beyond `present`, smallest first, and the keys that the packs revoke.
-fn survey(
-    packs: impl Iterator<Item = ogv_core::Result<Pack>>,
-    present: &Cut,
-) -> Result<(Vec<Found>, HashSet<PublicKey>)> {
-    let (mut tags, mut revoked) = (Vec::new(), HashSet::new());
+#[derive(Default)]
+struct Survey {
+    /// Those beyond the present cut, smallest first.
+    tags: Vec<Found>,
+    raises: VecDeque<(Level, Signed)>,
+    /// Each with its own id and its granter's.
+    grants: Vec<(OpId, Grant, OpId)>,
+    /// The keys that any pack revokes.
+    revoked: HashSet<PublicKey>,
+}
+
+fn survey(packs: impl Iterator<Item = ogv_core::Result<Pack>>, present: &Cut) -> Result<Survey> {
+    let Survey { mut tags, mut raises, mut grants, mut revoked } = Survey::default();
     for pack in packs {
         let Pack { position, ops, .. } = pack?;
         for signed in ops.into_iter().map(Signed::decode) {
             let signed = signed?;
             match &signed.op.body {
-                Body::Tag(tag) if !present.contains(position) => {
-                    tags.push(Found { tag: tag.clone(), signed, position })
-                }
                 Body::Revoke(key) => _ = revoked.insert(*key),
+                _ if present.contains(position) => {}
+                Body::Tag(tag) => tags.push(Found { tag: tag.clone(), signed, position }),
+                Body::Level(raise) => raises.push_back((raise.level, signed)),
+                Body::Grant(grant) | Body::LimitedGrant(grant, _) => {
+                    grants.push((signed.id, grant.clone(), signed.op.author))
+                }
                 _ => {}
             }
         }
     }
     tags.sort_by_cached_key(|found| found.tag.cut.iter().map(|last| u128::from(last.number)).sum::<u128>());
-    Ok((tags, revoked))
+    Ok(Survey { tags, raises, grants, revoked })
 }
 
 /// The grants that this cluster has stopped and the bundles have not, with their names. The key of the bundles' nodes
 /// is revoked in every restored copy, and what it has signed is part of the history.
-fn barred(keys: &[KeyFacts], revoked: &HashSet<PublicKey>) -> HashMap<OpId, String> {
-    let by_id = HashMap::<_, _>::from_iter(keys.iter().map(|it| (it.author.id, it)));
-    let sponsor = |it: &KeyFacts| by_id.get(&it.by).copied().filter(|_| it.author.grant.kind == Kind::Agent);
-    let is_barred = |it: &&KeyFacts| {
-        it.author.revoked
-            && it.author.grant.kind != Kind::Node
-            && !successors(Some(*it), |it| sponsor(it)).any(|it| revoked.contains(&it.author.grant.key))
+///
+/// A grant that they bring is stopped if its key is, or its sponsor's.
+fn barred(
+    present: Vec<KeyFacts>,
+    brought: Vec<(OpId, Grant, OpId)>,
+    revoked: &HashSet<PublicKey>,
+) -> HashMap<OpId, String> {
+    let (mut is_stopped, mut grants) = (HashMap::new(), HashMap::new());
+    for KeyFacts { author, by, .. } in present {
+        *is_stopped.entry(author.grant.key).or_insert(true) &= author.revoked;
+        grants.insert(author.id, (author.grant, by, author.revoked));
+    }
+    for (id, grant, by) in brought {
+        let is_revoked = is_stopped.get(&grant.key) == Some(&true);
+        grants.entry(id).or_insert((grant, by, is_revoked));
+    }
+    let with_sponsors = |own| {
+        successors(Some(own), |(grant, by, _): &&(Grant, _, _)| {
+            grants.get(by).filter(|_| grant.kind == Kind::Agent)
+        })
     };
-    keys.iter().filter(is_barred).map(|it| (it.author.id, it.author.grant.name.clone())).collect()
+    let barred = grants.iter().filter(|(_, own)| {
+        own.0.kind != Kind::Node
+            && with_sponsors(*own).any(|(.., is_revoked)| *is_revoked)
+            && !with_sponsors(*own).any(|(grant, ..)| revoked.contains(&grant.key))
+    });
+    barred.map(|(id, (grant, ..))| (*id, grant.name.clone())).collect()
 }
 
 /// Tags to send as soon as all of a cut is sent.

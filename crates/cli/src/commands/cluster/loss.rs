@@ -94,7 +94,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     });
     let value = json!({
         "lost": Vec::from_iter(lost), "accepted": is_accepted, "saved_again": rescue.sent, "given_up": Vec::from_iter(left),
-        "unreadable": Vec::from_iter(unreadable), "held": rescue.held,
+        "unreadable": Vec::from_iter(unreadable), "held": rescue.held, "spoilt_tags": rescue.spoilt_tags,
     });
     cx.print(&value, |out| {
         for (stream, first) in &firsts {
@@ -118,6 +118,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         for (stream, packs) in &rescue.unreadable {
             let (first, last) = (packs.start, packs.end - 1);
             writeln!(out, "Packs {first} to {last} of stream {stream:?} cannot be read, so their operations are given up unlisted.")?;
+        }
+        for name in &rescue.spoilt_tags {
+            writeln!(out, "The tag {name:?} names lost work, so nothing can be read at it. Later work needs it, so its name stays taken.")?;
         }
         for (op, (_, message)) in &rescue.left {
             writeln!(out, "Operation {} needs lost work, and is given up: {message:?}", op.short())?;

@@ -25,6 +25,8 @@ pub struct Rescue {
     pub held: Vec<OpId>,
     /// Those that need a lost operation, each with its author's grant and its message, or a tag's name.
     pub left: BTreeMap<OpId, (OpId, String)>,
+    /// The tags that are saved for what follows from them, and name packs which are given up.
+    pub spoilt_tags: Vec<String>,
     /// The packs that stores hold and cannot read. Nothing is known of their operations.
     pub unreadable: Vec<(StreamId, Range<u64>)>,
 }
@@ -35,8 +37,8 @@ pub async fn run(client: &Client) -> Result<Rescue> {
         fail!(Malformed, "the node gave a wrong reply")
     };
     let ((cut, _), sender) = (client.cut().await?, Sender::new(client).await?);
-    let ((sent, left), reserve) = (Default::default(), kept_grants(client).await?);
-    let mut rescuer = Rescuer { client, cut: &cut, sender, sent, left, reserve };
+    let ((sent, left, tags), reserve) = (Default::default(), kept_grants(client).await?);
+    let mut rescuer = Rescuer { client, cut: &cut, sender, sent, left, tags, reserve };
     // Operations need the feature level without naming what raised it.
     let raises = rescuer.reserve.values().filter(|it| matches!(it.op.body, Body::Level(_)));
     for raise in Vec::from_iter(raises.cloned()) {
@@ -71,6 +73,7 @@ pub async fn run(client: &Client) -> Result<Rescue> {
             return Ok(Rescue {
                 sent: rescuer.sent.len(),
                 held,
+                spoilt_tags: rescuer.spoilt_tags().await?,
                 left: rescuer.left,
                 unreadable: packs.unreadable,
             });
@@ -116,6 +119,8 @@ struct Rescuer<'a> {
     sender: Sender<'a>,
     sent: HashSet<OpId>,
     left: BTreeMap<OpId, (OpId, String)>,
+    /// The tags that name packs which are given up.
+    tags: BTreeMap<OpId, String>,
     /// What is saved only for a child: the nodes' lost grants with what they need, and the tags that name packs which are
     /// given up. Such a tag would only take its name for good.
     reserve: BTreeMap<OpId, Signed>,
@@ -132,6 +137,11 @@ impl Rescuer<'_> {
             }
         }
         for signed in ops {
+            if let Body::Tag(tag) = &signed.op.body
+                && !self.cut.covers(&tag.cut)
+            {
+                self.tags.insert(signed.id, tag.name.clone());
+            }
             if self.sent.contains(&signed.id) || is_saved(self.client, signed.id).await? {
                 continue;
             }
@@ -143,7 +153,7 @@ impl Rescuer<'_> {
             if unheld.contains(&signed.id) || !self.has_parents(&signed).await? {
                 continue;
             }
-            if matches!(&signed.op.body, Body::Tag(tag) if !self.cut.covers(&tag.cut)) {
+            if self.tags.contains_key(&signed.id) {
                 self.reserve.insert(signed.id, signed);
             } else {
                 self.send(signed).await?;
@@ -151,6 +161,17 @@ impl Rescuer<'_> {
         }
         self.sender.end_pack();
         Ok(())
+    }
+
+    async fn spoilt_tags(&self) -> Result<Vec<String>> {
+        let mut spoilt = Vec::new();
+        for (_, name) in self.tags.iter().filter(|(op, _)| !self.left.contains_key(op)) {
+            // While the cluster is closed, the last look for a tag's packs fails too.
+            if self.client.without_retries().at_named(name).await.is_err() {
+                spoilt.push(name.clone());
+            }
+        }
+        Ok(spoilt)
     }
 
     async fn has_parents(&self, signed: &Signed) -> Result<bool> {

@@ -46,7 +46,11 @@ fn hubs_of_leaves(layout: &Layout) -> BTreeMap<NodeId, NodeId> {
 }
 
 fn table(out: &mut Out, layout: &Layout, statuses: &[NodeStatus]) -> Result<()> {
-    let width = layout.nodes.iter().map(|node| node.name.len().max(node.region.len())).fold(6, usize::max);
+    let width = layout
+        .members()
+        .map(|id| layout.node(id))
+        .map(|it| it.name.len().max(it.region.len()))
+        .fold(6, usize::max);
     let (palette, line) = (out.palette, format!("{:width$}  {:width$}", "NODE", "REGION"));
     writeln!(out, "{line}  HEALTH       GROUP       SHARDS       LAG      MEMORY        DISK")?;
     let hubs = hubs_of_leaves(layout);

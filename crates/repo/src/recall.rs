@@ -6,10 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{Ack, Content, Target};
 use ogv_core::{
-    Code, ConflictId, ConflictKind, EditId, Entry, FileId, FileView, Result, Wanted, WantedConflicts, fail,
+    Code, ConflictId, ConflictKind, Edit, EditId, Entry, Fate, FileId, FileView, RepoPath, Result, Wanted,
+    WantedConflicts, fail,
 };
 use ogv_edit::{About, Draft};
 
+use crate::log::no_lines;
+use crate::outcome::files_of;
 use crate::unsynced::content_of;
 use crate::{Client, Landed, Parcel, Plan, Trail};
 
@@ -84,6 +87,43 @@ impl Client {
         let views = self.outlines(recalled.keys().copied()).await?;
         let open = views.iter().map(|view| (view.file, open_among(view, &recalled[&view.file])));
         Ok(open.filter(|(_, edits)| !edits.is_empty()).collect())
+    }
+
+    /// Of the held new files among these, each that a decision has kept, and that is now at another path than its own:
+    /// that one, and the other.
+    pub async fn kept_elsewhere(&self, files: Vec<FileId>) -> Result<Vec<(RepoPath, RepoPath)>> {
+        let read = |file: FileId| (Target::File(file), Wanted { fates: vec![file.0.op], ..no_lines() });
+        let mut decided = BTreeMap::<_, Vec<_>>::new();
+        for view in self.read_all(files.into_iter().map(read).collect()).await? {
+            if let Some((_, Fate::Settled(by))) = view.fates.iter().find(|(edit, _)| *edit == view.file.0) {
+                decided.entry(by.op).or_default().push((view.file, view.last_entry.path));
+            }
+        }
+        let (mut paths, mut heirs) = (Vec::new(), Vec::new());
+        for (decision, files) in decided {
+            let operations = self.change_of(decision).await?.operations;
+            let (mut by_lines, mut empty) = (BTreeMap::new(), Vec::new());
+            for (heir, edit) in operations.iter().flat_map(|it| files_of(it).zip(it.op.edits())) {
+                let Edit::Create { entry, content, terms } = edit else { continue };
+                by_lines.extend(terms.credits.iter().map(|it| (it.lines.edit, heir)));
+                empty.extend(content.is_none().then_some((&entry.path, heir)));
+            }
+            for (file, path) in files {
+                // An empty file has no lines to be known by, but following a directory leaves the end of its path.
+                let names =
+                    |path: &RepoPath| Vec::from_iter(path.0.rsplit(|&byte| byte == b'/').map(Vec::from));
+                let shared =
+                    |other| names(&path).into_iter().zip(names(other)).take_while(|(a, b)| a == b).count();
+                let alike = || empty.iter().filter(|it| shared(it.0) > 0).max_by_key(|it| shared(it.0));
+                if let Some(heir) = by_lines.get(&file.0).or_else(|| alike().map(|(_, heir)| heir)) {
+                    heirs.push((Target::File(*heir), no_lines()));
+                    paths.push(path);
+                }
+            }
+        }
+        let kept = paths.into_iter().zip(self.read_all(heirs).await?);
+        let elsewhere = kept.filter(|(path, heir)| heir.in_tree && heir.last_entry.path != *path);
+        Ok(elsewhere.map(|(path, heir)| (path, heir.last_entry.path)).collect())
     }
 
     /// Has a land drop the held edits that it replaces in the very call that saves it, so that no cut has both. That
@@ -171,7 +211,7 @@ impl Client {
         )
     }
 
-    async fn outlines(&self, files: impl Iterator<Item = FileId>) -> Result<Vec<FileView>> {
+    pub(crate) async fn outlines(&self, files: impl Iterator<Item = FileId>) -> Result<Vec<FileView>> {
         let wanted = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
         self.read_all(files.map(|file| (Target::File(file), wanted.clone())).collect()).await
     }

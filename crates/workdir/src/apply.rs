@@ -286,6 +286,9 @@ impl WorkingCopy {
                     updates.extend(step.new.clone().map(|(path, new)| (path, Some(new))));
                     state.apart.remove(&step.file);
                     moves.extend(step.leaving().map(|old| &old.path).zip(step.arriving()));
+                    // If the user has moved it too, what is recalled knows it by its path in the tree.
+                    let was = self.state.apart.get(&step.file).and_then(|it| it.moved_from.as_ref());
+                    moves.extend(was.zip(step.moved_from.as_ref().or(step.new.as_ref().map(|new| &new.0))));
                     if step.moved_from.is_some() {
                         state
                             .set_apart(step.file, Some(path.clone()))

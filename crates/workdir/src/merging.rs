@@ -123,7 +123,7 @@ impl WorkingCopy {
         Ok(moved)
     }
 
-    fn move_file(&self, from: &RepoPath, to: &RepoPath) -> Result<()> {
+    pub(crate) fn move_file(&self, from: &RepoPath, to: &RepoPath) -> Result<()> {
         let parents =
             self.tree.directory(&split(from).0, false)?.zip(self.tree.directory(&split(to).0, true)?);
         let moved = parents

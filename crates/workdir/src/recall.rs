@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::changes::{Change, hash_of};
 use crate::index::{Tracked, Updates};
 use crate::state::State;
+use crate::tree::split;
 use crate::{Skipped, WorkingCopy};
 
 /// The files whose earlier versions are in memory at once.
@@ -126,6 +127,37 @@ impl WorkingCopy {
             return Err(Error::new(Code::Invalid, message).with_hint(hint));
         }
         Ok(true)
+    }
+
+    /// A recalled new file is not tracked. If a decision has kept it and it has another path by now, this moves it
+    /// there, where the sync meets it. `open` are the recalled edits that are still held.
+    pub(crate) async fn follow_kept(&mut self, exact: &Client, open: &HeldEdits) -> Result<()> {
+        let has_creation =
+            |edits: &HeldEdits, file: &FileId| edits.get(file).is_some_and(|it| it.contains(&file.0));
+        let recalled = &self.state.recalled.edits;
+        let decided =
+            recalled.keys().filter(|file| has_creation(recalled, file) && !has_creation(open, file));
+        let mut moved = Vec::new();
+        for (from, to) in exact.kept_elsewhere(decided.copied().collect()).await? {
+            if self.state.recalled.paths.contains(&from)
+                && self.state.covers(&to)
+                && self.index.get([from.clone(), to.clone()])?.is_empty()
+                && self.tree.look(&from)?.is_some()
+                && !self.tree.has(&to)?
+                && self.tree.directory(&split(&to).0, true)?.is_some()
+            {
+                self.move_file(&from, &to)?;
+                self.tree.prune(&from)?;
+                moved.push([from, to]);
+            }
+        }
+        if moved.is_empty() {
+            return Ok(());
+        }
+        self.tree.flush(moved.iter().flatten(), false)?;
+        let mut state = self.state.clone();
+        state.recalled.follow(moved.iter().map(|[from, to]| (from, to)).collect());
+        self.commit(&Updates::new(), state)
     }
 
     /// Forgets the recalled edits that have been decided, once a sync has brought what became of them. `open` are

@@ -62,6 +62,9 @@ impl WorkingCopy {
         )?;
         let decided = self.state.recalled.edits.iter().filter(|(file, edits)| open.get(file) != Some(edits));
         let decided = lines_of(&exact, decided.collect()).await?;
+        if to.cut.is_none() {
+            self.follow_kept(&exact, &open).await?;
+        }
         let places = held.keys().filter_map(|file| Some((*file, self.state.apart.get(file)?.place.clone()?)));
         let places = Vec::from_iter(places);
         let mut synced = self.sync_once(&exact, to, &decided, progress).await?;

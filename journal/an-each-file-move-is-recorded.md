@@ -12,6 +12,8 @@ Over HTTP it is the draft's last operation, and the outcome is still that of the
 Three other ways were turned down. Claiming the move itself would hold all of it for one file, and `--each-file` is the way out of that. A node could work the move out from the files, as it does for imports,
 but would then take a batch of jobs that leaves `todo/` for a move of the queue. And a claim with no edit is malformed to released nodes.
 
-**Test.** [`new-file-follows-an-each-file-move.sh`](../checks/bugs/tests/whole/new-file-follows-an-each-file-move.sh), and `each-file-move-of-a-program-is-recorded.py` beside it.
+**On the way.** At first the claim also took along a file whose own move was held, and so opened a second conflict on it. Such a file now waits for its decision.
+
+**Test.** [`new-file-follows-an-each-file-move.sh`](../checks/bugs/tests/whole/new-file-follows-an-each-file-move.sh), and `each-file-move-of-a-program-is-recorded.py` and `each-file-move-leaves-a-held-file-alone.sh` beside it.
 
 **Cost.** A query and a claim after such a change, and one more entry in the log. Not measured. A signed change that is stored and sent by another process is not recorded, as its stored form has no place for the move.

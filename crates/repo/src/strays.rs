@@ -7,11 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
 use ogv_core::api::{Answer, Call, FILES_PER_READ, Hindrance, Listed, Query, Reply, Target};
 use ogv_core::{
-    DirectoryMove, Driver, EditId, FileId, Hash, Level, OpId, RepoPath, Result, Signed, Source, Step, Token,
-    Wanted, limits,
+    DirectoryMove, Driver, EditId, FileId, FileView, Hash, Level, OpId, Proposal, RepoPath, Result, Signed,
+    Source, Step, Token, Wanted, limits,
 };
 use ogv_edit::{Draft, Left, Sealed};
 use tokio::time::timeout;
@@ -256,7 +256,12 @@ impl Client {
         let mut paths = BTreeMap::new();
         paths.extend(placed.iter().map(|&(_, &(_, path))| (directory_of(path), path.clone())));
         // The change has landed, whatever this comes to.
-        let Ok(moved) = self.moved_at_last(paths.values().cloned().collect(), seen).await else { return };
+        let asked = Vec::from_iter(paths.values().cloned());
+        // If some group is out of reach, this node may have heard of the move all the same.
+        let heard = async |_| {
+            timeout(LOOK, self.moved(asked.clone(), seen.clone())).await.map_err(|_| wrong_reply())?
+        };
+        let Ok(moved) = self.moved_at_last(asked.clone(), seen).or_else(heard).await else { return };
         let moves =
             paths.into_iter().zip(moved).filter_map(|((from, _), to)| Some((from?, directory_of(&to?)?)));
         let moves = BTreeMap::from_iter(moves);
@@ -295,13 +300,22 @@ impl Client {
         Ok(())
     }
 
-    /// Moves the files that a published claim has left in the directories that it moves.
+    /// Moves the files that a published claim has left in the directories that it moves. One whose move by this author
+    /// is held waits for that decision.
     pub(crate) async fn take_along(
         &self,
         moves: &[DirectoryMove],
         files: Vec<(FileId, RepoPath)>,
     ) -> Vec<Left> {
-        let strays = files.into_iter().filter_map(|(file, at)| {
+        let views = self.live().outlines(files.iter().map(|(file, _)| *file)).await.unwrap_or_default();
+        let is_held = |view: &&FileView| {
+            view.conflicts.iter().flat_map(|it| &it.contenders).any(|it| {
+                let is_own = view.source(it.source).author == self.signer().author;
+                is_own && !it.in_tree && matches!(it.proposal, Proposal::Name(Some(_)))
+            })
+        };
+        let held = BTreeSet::from_iter(views.iter().filter(is_held).map(|view| view.file));
+        let strays = files.into_iter().filter(|(file, _)| !held.contains(file)).filter_map(|(file, at)| {
             let moved = moves.iter().filter(|it| at.is_within(&it.from)).max_by_key(|it| it.from.0.len())?;
             Some(Stray { file, named_by: None, to: at.moved(&moved.from, &moved.to), at })
         });

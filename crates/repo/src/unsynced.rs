@@ -247,7 +247,8 @@ impl Existing {
             let was_held =
                 |edit: &EditId| now.fates.iter().any(|(it, fate)| it == edit && *fate != Fate::Applied);
             let changed = change.now.as_ref().map(|(entry, hash)| (entry, *hash));
-            footing.caught_up = is_version(now, Some((own.entry, own.hash)))
+            let had_agreed = is_version(now, Some((own.entry, own.hash)));
+            footing.caught_up = had_agreed
                 || is_version(now, changed)
                     && (changed.is_none() || change.built_on(own, &view).iter().any(was_held));
             if view.last_entry.path != own.entry.path {
@@ -272,9 +273,9 @@ impl Existing {
                     "run `ogv sync --merge`, and land again"
                 );
             }
-            let is_replaced = |edit: &EditId| {
-                !footing.caught_up && held.contains_key(edit) && own.trail.ahead.contains(edit)
-            };
+            // A change to the tree's version needs no edit, but takes back the held ones all the same.
+            let is_replaced =
+                |edit: &EditId| !had_agreed && held.contains_key(edit) && own.trail.ahead.contains(edit);
             footing.replaced = change.built_on(own, &view).into_iter().filter(is_replaced).collect();
             lineage.view(&mut footing.replaced)?;
             is_on_held_change = lineage
@@ -282,7 +283,7 @@ impl Existing {
                 .iter()
                 .any(|(id, signed)| footing.replaced.contains(id) && has_several_files(signed));
             // A line that two edits wrote could be kept twice, so the change then builds on the first.
-            if change.keeps_lines_of(&footing.replaced, &view) {
+            if !footing.caught_up && change.keeps_lines_of(&footing.replaced, &view) {
                 footing.replaced.retain(|edit| held.get(edit) == Some(&TrackKind::Name));
             }
         }

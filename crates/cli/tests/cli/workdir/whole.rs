@@ -87,6 +87,31 @@ fn a_land_that_builds_on_part_of_a_held_change_replaces_all_of_it() {
 }
 
 #[test]
+fn what_a_copy_takes_back_leaves_its_held_change() {
+    let (_cluster, ann, bob) = story(&[("f", "a"), ("edited", "e"), ("moved", "m")]);
+    ann.put("f", "ann").land();
+    bob.ok(&["mv", "moved", "away"]);
+    bob.put("f", "bob").put("edited", "e debug").land();
+    bob.put("edited", "e").land();
+    bob.ok(&["mv", "away", "moved"]);
+    let conflicts = bob.land();
+    bob.ok(&["decide", &conflicts[0], "--keep", "bob"]);
+    assert_eq!(tree(&ann), ["edited: e", "f: bob@bob", "moved: m"]);
+    assert!(ann.open_conflicts().is_empty());
+}
+
+#[test]
+fn a_land_of_the_rivals_version_withdraws_a_held_edit() {
+    let (_cluster, ann, bob) = story(&[("f", "a")]);
+    ann.put("f", "ann").land();
+    assert_eq!(bob.put("f", "bob").land().len(), 1);
+    assert!(bob.put("f", "ann").land().is_empty());
+    assert!(ann.open_conflicts().is_empty());
+    assert_eq!(tree(&ann), ["f: ann@ann"]);
+    bob.assert_clean();
+}
+
+#[test]
 fn a_held_change_is_merged_in_the_copy_and_lands_in_its_place() {
     let (_cluster, ann, bob) = story(&[("f", "a"), ("gone", "g"), ("old", "1 2"), ("p", "p"), ("q", "q")]);
     ann.put("f", "ann").land();

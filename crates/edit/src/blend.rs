@@ -16,10 +16,11 @@ use crate::line::{
 use crate::merge::{merge_identified, overlay};
 use crate::pool::Pool;
 use crate::reorder::{moved_twice, other_halves};
+use crate::retyped::use_later_lines;
 use crate::rewrite::Rewrite;
 use crate::swaps::Doubts;
-use crate::version::{Version, versions_of};
-use crate::{Change, Grain, diff_lines};
+use crate::version::{Version, versions_of, versions_to_merge};
+use crate::{Change, Draft, Grain, diff_lines};
 
 /// How far around a line that comes back a decision spends, if the line may have had other places.
 pub(crate) const OTHER_PLACES: u32 = 64;
@@ -185,6 +186,7 @@ impl<'a> Blend<'a> {
         edits: &[&'a Contender],
         rivals: &[&'a Contender],
         grain: Option<Grain>,
+        draft: &Draft,
     ) -> Result<()> {
         let (view, ends) = (self.view, ends(edits));
         let mut theirs = FxHashSet::default();
@@ -203,7 +205,7 @@ impl<'a> Blend<'a> {
         {
             return Err(clash("the file is binary or large"));
         }
-        let versions = versions_of(view, &ends, |_| true)?;
+        let versions = versions_to_merge(view, &ends)?;
         if grain.is_none() && require_whole(view).is_ok() {
             self.present.extend(moved_twice(
                 view,
@@ -214,7 +216,7 @@ impl<'a> Blend<'a> {
             ));
         }
         let doubts = [rivals, edits].map(|edits| Doubts::of(view, if grain.is_some() { edits } else { &[] }));
-        for (at, cluster) in clusters(versions) {
+        for (at, mut cluster) in clusters(versions) {
             let now = self.rewrite.now(&at)?;
             // Any other line is from an edit that it was built on, and that a decision has dropped.
             let is_open = |id: LineId| self.settled.contains(&id.0) || theirs.contains(&id);
@@ -227,8 +229,8 @@ impl<'a> Blend<'a> {
                     merged
                 }
                 None => {
-                    for version in &cluster {
-                        self.present.extend(said_again(version, now, &self.settled));
+                    for version in &mut cluster {
+                        self.present.extend(use_later_lines(version, now, &self.settled, draft));
                     }
                     let within =
                         |it: &Version| (it.at.start - at.start) as usize..(it.at.end - at.start) as usize;
@@ -241,6 +243,13 @@ impl<'a> Blend<'a> {
                     let firsts =
                         starting.chain((at.start == 0).then_some(now)).filter_map(|it| it.first()?.id());
                     mark_once(&mut kept, &firsts.collect());
+                    let ending =
+                        cluster.iter().filter(|it| it.at.end == view.total_lines).map(|it| &it.lines[..]);
+                    if ends_file
+                        && ending.chain([now]).all(|lines| lines.last().is_some_and(Line::is_unfinished))
+                    {
+                        kept.last_mut().into_iter().for_each(Line::lose_its_ending);
+                    }
                     kept
                 }
             };
@@ -426,24 +435,6 @@ fn merge_cluster<'a>(
         merged = merge_identified(&base, &merged, &theirs, grain)?;
     }
     Some(merged)
-}
-
-/// A working copy withdraws held lines once it has landed them again. If a late decision or an undo brings back such a
-/// block, and all of it stands there `now` in its author's later words: its lines. Those of `open` edits are new.
-fn said_again(version: &Version, now: &[Line], open: &FxHashSet<EditId>) -> Vec<LineId> {
-    let [old, standing] = [&version.base[..], now].map(|lines| FxHashSet::from_iter(ids(lines)));
-    let returns = |id: LineId| !old.contains(&id) && !standing.contains(&id) && !open.contains(&id.0);
-    let block = Vec::from_iter(version.lines.iter().filter(|line| line.id().is_some_and(returns)));
-    let mut since = now.iter().filter(|line| line.id().is_some_and(|id| !old.contains(&id)));
-    let is_there = |line: &&Line| {
-        since.any(|later| {
-            let writers = line.origin.zip(later.origin);
-            writers.is_some_and(|((first, _), (next, _))| {
-                first.author == next.author && first.stamp < next.stamp
-            }) && is_same_text(&line.text, &later.text)
-        })
-    };
-    if block.iter().all(is_there) { block.iter().filter_map(|line| line.id()).collect() } else { Vec::new() }
 }
 
 /// To add below a last line that lacks its newline, or above a first one with a byte-order mark, is to write that line

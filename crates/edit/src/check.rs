@@ -1,11 +1,13 @@
 //! Whether a draft still fits a file as it is now.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{Edit, Fate, FileId, FileView, OpId, RepoPath, Span};
+use ogv_core::{Edit, EditId, Fate, FileId, FileView, OpId, RepoPath, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::Draft;
+use crate::contest::{contenders, sides};
+use crate::line::line_ids;
 
 /// Why an edit is not in the tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +59,15 @@ impl Draft {
     /// The path that a file whose lines it changes had.
     pub fn path_of(&self, file: FileId) -> Option<&RepoPath> {
         self.changed.get(&file)?.path.as_ref()
+    }
+
+    /// The lines from before a contest that it puts back in a whole file, each as its writer and its number there.
+    pub fn restored(&self, view: &FileView) -> BTreeSet<(EditId, u32)> {
+        let Some(file) = self.changed.get(&view.file) else { return BTreeSet::new() };
+        let old = contenders(view).flat_map(sides).flat_map(|side| line_ids(view, &side.base));
+        let mut restored = BTreeSet::from_iter(old.filter(|id| file.placed.contains(id)));
+        line_ids(view, &view.lines).for_each(|id| _ = restored.remove(&id));
+        restored
     }
 
     /// Takes out all that it does to one file.

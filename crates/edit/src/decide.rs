@@ -20,7 +20,7 @@ use crate::hunks::require_whole;
 use crate::line::{Line, LineId, ids, join, line_ids, lines_of, own_lines};
 use crate::replacement::Replacement;
 use crate::rewrite::Rewrite;
-use crate::version::{Version, families, versions_of, weave};
+use crate::version::{Version, families, versions_to_merge, weave};
 use crate::{Case, Draft, Grain, Left, is_written_merge};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,7 +68,7 @@ fn versions_with(view: &FileView, group: &[EditId], given: &mut FxHashSet<LineId
     if view.lines.blob.is_some() || ends.iter().flat_map(|end| sides(end)).any(is_blob) {
         fail!(Invalid, "the file is too large to merge"; "keep one contender");
     }
-    let mut stretches = versions_of(view, &ends, |_| true)?;
+    let mut stretches = versions_to_merge(view, &ends)?;
     if stretches.iter().any(|version| version.is_torn) {
         fail!(Ambiguous, "two edits that are built on one held edit change the same lines of it"; "keep one, keep all, or give the merged file");
     }
@@ -306,7 +306,7 @@ impl Draft {
                 if self.mode(view) == Mode::Symlink {
                     fail!(Ambiguous, "the contenders cannot be merged, as the file is now a link"; "keep one");
                 }
-                blend.combine(&with_text(view, &settled, *revives), &rivals, *grain)?
+                blend.combine(&with_text(view, &settled, *revives), &rivals, *grain, self)?
             }
             Treatment::Write { merged, .. } if !has_lines(view, merged) => {
                 let whole = self.rewrite(view, Bytes::clone(merged), None)?;

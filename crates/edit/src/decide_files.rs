@@ -219,17 +219,17 @@ impl Draft {
             |edit: &Contender| content.iter().any(|it| it.settles.iter().any(|(it, _)| *it == edit.source));
         let current =
             Vec::from_iter(content.iter().copied().filter(|each| has_hunks(each) && !is_remade(each)));
-        let mut holders = Vec::from_iter(
+        let holders = Vec::from_iter(
             implied.iter().filter_map(|it| if let Implied::Holder(view) = it { Some(*view) } else { None }),
         );
-        // Another file of the change may have that path by now. Both are kept, and go on to contend for it.
-        let own = holders.extract_if(.., |holder| case.files().any(|(file, _)| file.file == holder.file));
-        for holder in own {
-            // The merge started from that file's lines, and would be written to this one.
-            if merged.is_some() {
-                fail!(Ambiguous, "two different files of the change claim {:?}", holder.last_entry.path; "keep a side, or keep all");
-            }
-            self.tolerant.insert(holder.file);
+        // Another file of the change may have that path by now. It cannot give way, and neither can wait without the rest.
+        if let Some(own) =
+            holders.iter().find(|holder| case.files().any(|(file, _)| file.file == holder.file))
+        {
+            fail!(
+                Ambiguous, "two different files of the change claim {:?}", own.last_entry.path;
+                "move the one that is there and decide again, or drop the change"
+            );
         }
         let is_by_hand = matches!(decision, Decision::File(_) | Decision::Files(_) | Decision::Amend(..));
         if is_by_hand && merged.is_none() && case.is_contested(view) {

@@ -33,6 +33,7 @@ mod reopen;
 mod reorder;
 mod replacement;
 mod restore;
+mod retyped;
 mod rewrite;
 mod routine;
 mod seal;

@@ -43,6 +43,18 @@ impl<'a> Line<'a> {
     pub fn carried(self) -> Self {
         Self { copy: None, ..self }
     }
+
+    /// For the last line of a file with no final newline. A blank one would be no line at all.
+    pub fn lose_its_ending(&mut self) {
+        if !self.bare().is_empty() && !self.is_unfinished() {
+            (self.text, self.copy) = (self.bare().to_vec().into(), None);
+        }
+    }
+
+    /// Its text, without the newline.
+    pub fn bare(&self) -> &[u8] {
+        self.text.strip_suffix(b"\r\n").or(self.text.strip_suffix(b"\n")).unwrap_or(&self.text)
+    }
 }
 
 impl PartialEq for Line<'_> {

@@ -10,7 +10,7 @@ use ogv_core::{Contender, EditId, FileView, Result, Side, SourceIx};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contest::{contenders, copied_lines, ends, is_decision, require_sides, sides};
-use crate::line::{Line, LineId, ids, line_ids, lines_of};
+use crate::line::{Line, LineId, ids, line_ids, lines_of, own_lines};
 
 /// A side, or the sides that a family has in one place, ready to be compared.
 pub(crate) struct Version<'a> {
@@ -105,15 +105,62 @@ pub(crate) fn versions_of<'a>(
     ends: &[&'a Contender],
     wanted: impl Fn(&Side) -> bool,
 ) -> Result<Vec<Version<'a>>> {
-    let (known, mut all) = (if ends.len() > 1 { by_source(view) } else { BySource::new() }, Vec::new());
-    for family in branches(view, &known, ends) {
+    let known = if ends.len() > 1 { by_source(view) } else { BySource::new() };
+    versions_over(view, &known, ends, wanted, &BTreeMap::new())
+}
+
+/// As [`versions_of`], to be merged with the tree and with one another.
+///
+/// A side's base is from before the held edits under it. So if one of those brought a line that the side removes, neither
+/// has that line. Where it can come another way too, as by an equal decision, this puts it in the base.
+pub(crate) fn versions_to_merge<'a>(view: &'a FileView, ends: &[&'a Contender]) -> Result<Vec<Version<'a>>> {
+    if ends.iter().all(|end| end.builds_on.is_empty()) {
+        return versions_of(view, ends, |_| true);
+    }
+    let (known, standing) = (by_source(view), FxHashSet::from_iter(line_ids(view, &view.lines)));
+    let under = BTreeSet::from_iter(known.values().flat_map(|each| &each.builds_on));
+    let shared = |each: &&'a Contender| {
+        let written = sides(each).iter().flat_map(|side| own_lines(view, side)).filter_map(|line| line.id());
+        let own = view.source(each.source).edit;
+        let lines = written.filter(|id| id.0 == own && standing.contains(id)).chain(copied_lines(view, each));
+        Some((each.source, FxHashSet::from_iter(lines))).filter(|(_, lines)| !lines.is_empty())
+    };
+    let shared = under.into_iter().filter_map(|it| known.get(it)).filter(|it| !it.in_tree).filter_map(shared);
+    versions_over(view, &known, ends, |_| true, &shared.collect())
+}
+
+/// `shared` has, of some held edits, the lines that they bring and that may come another way too.
+fn versions_over<'a>(
+    view: &'a FileView,
+    known: &BySource<'a>,
+    ends: &[&'a Contender],
+    wanted: impl Fn(&Side) -> bool,
+    shared: &BTreeMap<SourceIx, FxHashSet<LineId>>,
+) -> Result<Vec<Version<'a>>> {
+    let mut all = Vec::new();
+    for family in branches(view, known, ends) {
         let mut versions = Vec::new();
-        for Branch { end, .. } in &family {
-            let sides = require_sides(end)?.iter().filter(|side| wanted(side));
-            let removes = !is_decision(view, end);
-            versions.extend(sides.map(|side| Version { removes, ..Version::of(view, side) }));
+        for Branch { end, under } in &family {
+            let (own, removes) =
+                (require_sides(end)?.iter().filter(|side| wanted(side)), !is_decision(view, end));
+            let mut own = Vec::from_iter(own.map(|side| Version { removes, ..Version::of(view, side) }));
+            for (source, lines) in under.iter().filter_map(|source| shared.get_key_value(source)) {
+                let had = FxHashSet::from_iter(own.iter().flat_map(|it| ids(&it.lines).chain(ids(&it.base))));
+                let gone = lines - &had;
+                for side in sides(known[source]).iter().filter(|_| !gone.is_empty()) {
+                    let has_it = |it: &&mut Version| it.at.start <= side.at.start && side.at.end <= it.at.end;
+                    if let Some(Version { base, .. }) = own.iter_mut().find(has_it) {
+                        let (old, mut then) = (FxHashSet::from_iter(ids(base)), lines_of(view, &side.lines));
+                        then.retain(|line| {
+                            line.id().is_some_and(|id| old.contains(&id) || gone.contains(&id))
+                        });
+                        *base = weave([&base[..], &then].into_iter(), &FxHashSet::default()).0;
+                    }
+                }
+            }
+            versions.extend(own);
         }
-        all.extend(if family.len() > 1 { joined(view, &known, &family, versions)? } else { versions });
+        all.extend(if family.len() > 1 { joined(view, known, &family, versions)? } else { versions });
     }
     Ok(all)
 }

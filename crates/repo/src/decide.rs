@@ -343,6 +343,10 @@ impl Client {
         let meant = dropped(&plan.draft);
         let drops_more =
             !were_omitted && dropped(&draft).iter().any(|(op, lines)| lines > meant.get(op).unwrap_or(&0));
+        let restored = |draft: &Draft, reading: &Reading| {
+            BTreeSet::from_iter(reading.case().files().flat_map(|(view, _)| draft.restored(view)))
+        };
+        let restores_more = !were_omitted && !restored(&draft, &now).is_subset(&restored(&plan.draft, then));
         // A rival that has come since may have only deleted, and then no removed line shows it.
         let is_new = |(source, each): (&Source, &ogv_core::Contender)| {
             each.in_tree && !known.contains_key(&source.edit)
@@ -352,7 +356,7 @@ impl Client {
             || renames_unseen(&draft, then, &now)
             || place(&now) == Some(false) && contenders(&now).any(is_new)
             || !matches!(decision, Decision::All | Decision::Merge(_))
-                && (drops_more || !draft.account.removed.iter().all(is_seen))
+                && (drops_more || restores_more || !draft.account.removed.iter().all(is_seen))
         {
             return Ok(false);
         }

@@ -43,8 +43,10 @@ impl Conflict {
     pub fn with_unopposed(&self) -> Option<Vec<u8>> {
         let lines = Vec::from_iter(split_lines(self.text.as_ref()?));
         let all = self.contenders.iter().flat_map(|each| each.sides.iter().map(|side| (each.in_tree, side)));
-        let mut all = Vec::from_iter(all.filter(|(_, side)| side.path == self.path));
+        let mut all = Vec::from_iter(all.filter(|(_, side)| side.path == self.path && !side.is_built_on));
         all.sort_by_key(|(_, side)| (side.start, side.end));
+        // Edits that are built on one held edit each show its changes.
+        all.dedup_by_key(|(in_tree, side)| (*in_tree, side.start, side.end, &side.text));
         let (mut merged, mut done, mut reached): (Vec<&[u8]>, _, _) = (Vec::new(), 0, None);
         for (place, &(in_tree, side)) in all.iter().enumerate() {
             let is_alone =

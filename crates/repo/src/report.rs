@@ -170,6 +170,9 @@ pub struct Side {
     pub below: Bytes,
     /// For a large or binary file: the size and hash of `base`, and of `text`.
     pub opaque: [Option<(u64, ogv_core::Hash)>; 2],
+    /// Another contender is built on this one, and its sides have this change too.
+    #[serde(skip)]
+    pub is_built_on: bool,
 }
 
 /// The lines that a side shows around itself.

@@ -78,6 +78,7 @@ impl Reporter<'_> {
             let under =
                 conflict.contenders.iter().filter(|each| is_part(each)).flat_map(|each| &each.builds_on);
             let under = BTreeSet::from_iter(under);
+            let built_on = BTreeSet::from_iter(conflict.contenders.iter().flat_map(|each| &each.builds_on));
             let rival = conflict.contenders.first().filter(|first| first.in_tree);
             for each in
                 conflict.contenders.iter().filter(|each| each.in_tree || !remade.contains(&each.source))
@@ -89,7 +90,9 @@ impl Reporter<'_> {
                     (_, true) => &mut parts,
                     (_, false) => &mut held,
                 };
-                list.push(self.contender(view, page.as_ref(), conflict.kind, each, &contending));
+                let mut made = self.contender(view, page.as_ref(), conflict.kind, each, &contending);
+                made.sides.iter_mut().for_each(|side| side.is_built_on = built_on.contains(&each.source));
+                list.push(made);
             }
             in_tree.extend(implied.iter().map(|&it| self.implied(it)));
             if rival.is_some() || case.is_some_and(|case| case.is_contested(view)) {
@@ -309,6 +312,7 @@ impl Reporter<'_> {
             above: around(at.start.saturating_sub(CONTEXT)..at.start),
             below: around(at.end..at.end + CONTEXT),
             opaque: [&side.base, lines].map(opaque),
+            is_built_on: false,
         }
     }
 }
@@ -358,6 +362,7 @@ fn whole(path: ogv_core::RepoPath, now: &FileView, base: &Lines, text: &Lines) -
         above,
         below,
         opaque,
+        is_built_on: false,
     }
 }
 

@@ -519,3 +519,18 @@ fn in_a_listed_file_every_insertion_lands_with_no_bot() {
         assert_eq!(world.blame("log").await, "start a@A b@B c@C");
     })
 }
+
+#[test]
+fn a_merge_by_hand_starts_with_the_unopposed_lines_of_a_chain() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "a b c d e f g h")]).await;
+        world.land('A', [put(&f, "a A c d e f g h")]).await;
+        let first = world.by('B').sign(world.plan('B', [put(&f, "a B c d e f B1 h")]).await, "").unwrap();
+        assert!(world.by('B').deliver(&first).await.unwrap().held);
+        world.land('B', [put(&first.applied_to(&f).unwrap().into(), "a B c d e f B1 B2 h")]).await;
+        assert_eq!(
+            world.only_conflict().await.with_unopposed().unwrap(),
+            lines("a A c d e f B1 B2 h").as_bytes()
+        );
+    })
+}

@@ -18,13 +18,13 @@ impl Service {
     pub(super) async fn forward(&self, caller: Caller, mut request: Request, own: Error) -> Result<Response> {
         let Caller { key, hops, avoid } = caller;
         let ((mut route, is_aimed), topology) = (self.route_for(&request), self.peers.topology());
-        let mut tried = BTreeMap::new();
+        route.retain(|&id| Some(id) != avoid);
+        let (all, mut tried) = (route.clone(), BTreeMap::new());
         route.retain(|&id| {
             let region = tried.entry(&topology.layout().node(id).region).or_insert(0);
             *region += usize::from(id != self.peers.me);
             id != self.peers.me && *region <= FORWARDS
         });
-        route.retain(|&id| Some(id) != avoid);
         // It may be only this node's link that is down, so one other tries. If that fails too, the next call goes to another.
         let is_up = |id: &NodeId| *id != self.peers.me && !self.peers.is_down(*id);
         let (turn, mut is_detour) = (self.failed_detours.load(Relaxed), false);
@@ -35,7 +35,7 @@ impl Service {
         };
         let mut onward = if is_aimed { 0 } else { hops - 1 };
         if own.code == Code::Unavailable && self.lacks_a_shard_for(&request.call) {
-            route = Vec::from_iter(in_turn(&route));
+            route = Vec::from_iter(in_turn(&all));
         } else if hops > 1
             && matches!(request.call.aim().0, Aim::Shard(_) | Aim::Path(_))
             && !route.iter().any(is_up)

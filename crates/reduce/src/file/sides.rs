@@ -133,8 +133,12 @@ impl Reader<'_> {
             if !budget.spend(new.len(), 0) || side.replace(spends, &new).is_none() {
                 return Ok(None);
             }
-            // What has been decided is no part of this contest. Its lines may stand in the file by now.
-            if record.settled_by.is_none()
+            // What has been decided is no part of this contest, and nor is a decision that only repeats the one in the tree.
+            // Its lines may stand in the file by now.
+            let is_repeat = !shape.settles.is_empty()
+                && !record.applied()
+                && self.track.ledger.conflict_of(each).is_none();
+            if record.settled_by.is_none() && !is_repeat
                 || each == edit
                 || spends.iter().any(|span| open.contains(&span.edit))
             {

@@ -10,6 +10,6 @@ Area: Whole changes
 
 **Test.** `checks/bugs/tests/whole/change-that-fails-over-in-a-cut-stays.py`.
 
-**Still open.** A decision is never listed again, and a node cannot list the edits of a change that is posted over HTTP. This is known from the code, and no script shows it.
+**Mended later.** [A decision or a posted change](decision-or-posted-change-that-fails-over-stays.md), [a claim that was sent both ways](change-that-lands-at-home-in-a-cut-stays.md), and [a `Publish` that fails over](change-published-beyond-a-cut-stays.md).
 
 **Cost.** One more round trip and two more operations for such a change. Not measured.

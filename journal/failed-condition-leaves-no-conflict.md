@@ -10,6 +10,6 @@ Area: Whole changes
 
 **Test.** `checks/bugs/tests/whole/failed-condition-leaves-no-conflict.py`.
 
-A node may not sign a `Withdraw`, so a change that is never sent again stays held.
+A change that is never sent again [was mended later](dead-clients-failed-condition-leaves-no-conflict.md).
 
 **Cost.** None.

@@ -15,7 +15,7 @@ what it checked before it stood still for a second. To refuse every check of tha
 **Tests.** `checks/bugs/tests/whole/unconfirmed-edit-displaces-nothing.py`, `late-edit-gives-way-after-a-heal.py` and `late-edit-gives-way-after-a-freeze.py` beside it, and the simulator's stories in `stories/late.rs`.
 
 **Still open.** The late edit is in the tree until that `Hold` is saved, which `edit-stalled-in-a-cut-displaces-nothing.py` can see. It stays there if every node of the file has restarted meanwhile.
-A [list](late-edit-of-a-list-gives-way.md) was mended later.
+A [list](late-edit-of-a-list-gives-way.md), a [`Publish`](stalled-publish-gives-way.md) and an [outage](late-edit-gives-way-after-an-outage.md) were mended later.
 
 **Why the moment remains.** These were thought through, and not built.
 

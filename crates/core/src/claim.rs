@@ -3,7 +3,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cut, Edit, EditId, FileId, OpId, RepoPath, TrackKind};
+use crate::{
+    Body, Cut, Edit, EditId, FileId, OpId, Operation, Purpose, RepoPath, Result, SecretKey, Seed, Signed,
+    TrackKind, Unsigned,
+};
+
+/// On a `Renew`, its value is the signature of a spare `Withdraw`. On that `Withdraw`, it is `true`.
+pub const SPARE_LABEL: &str = "ogv.spare";
 
 /// One attempt to land a change. Its edits are saved outside the tree until a [`Step::Publish`] puts them all in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +107,35 @@ pub enum Step {
     Withdraw,
     /// Says that its driver is still at work. It changes no file.
     Renew,
+}
+
+impl Operation {
+    /// Signs a `Renew` that carries a spare `Withdraw` of its claim. Only the author may sign that step, and may be gone
+    /// when it is due.
+    pub fn sign_with_spare(mut self, key: &SecretKey) -> Result<Signed> {
+        if let Some(spare) = self.spare() {
+            let signature = key.sign(Purpose::Operation, &spare.id.0);
+            self.labels.insert(SPARE_LABEL.into(), hex::encode(signature.as_bytes()));
+        }
+        self.sign(key)
+    }
+
+    /// The `Withdraw` that this `Renew` carries. Its signature has not been checked.
+    pub fn signed_spare(&self) -> Option<Signed> {
+        let mut bytes = self.spare()?.bytes;
+        bytes.extend(hex::decode(self.labels.get(SPARE_LABEL)?).ok()?);
+        Signed::decode(bytes.into()).ok()
+    }
+
+    /// It has no text to hide, so its seed is fixed.
+    fn spare(&self) -> Option<Unsigned> {
+        let Body::Step { claim, step: Step::Renew } = self.body else { return None };
+        let labels = [(SPARE_LABEL.into(), "true".into())].into();
+        let body = Body::Step { claim, step: Step::Withdraw };
+        Operation { body, labels, message: String::new(), nonce: None, ..self.clone() }
+            .unsigned(Seed([0; 16]))
+            .ok()
+    }
 }
 
 /// An unclaimed edit that a node found to be contested when it came. It waits, as if its author had said so.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use ogv_core::api::{Hindrance, Target};
 use ogv_core::{
-    Age, Edit, EditId, Fate, FileId, FileView, OpId, RepoPath, Result, Signed, TrackKind, Wanted,
+    Age, Body, Claim, Edit, EditId, Fate, FileId, FileView, Listing, OpId, RepoPath, Result, Signed,
+    TrackKind, Wanted,
 };
 use ogv_edit::{About, Draft, Left, Sealed};
 use tokio::time::Instant;
@@ -155,6 +156,21 @@ impl<'a> Attempts<'a> {
             self.listed.entry(edit.file(id)).or_default().push(Listed { id, track, settles });
         }
     }
+}
+
+/// The attempt that a node may make at a claim which it drives: one with the same edits.
+pub(crate) fn listing_again(client: &Client, first: &Signed) -> Result<Sealed> {
+    let claim = first.op.claim().expect("it is one");
+    let own = Listing { op: first.id, start: 0, count: claim.edits.len() as u32 };
+    let mut lists = Vec::from_iter(claim.lists.iter().copied().chain([own]).filter(|it| it.count > 0));
+    lists.sort_unstable_by_key(|it| (it.op, it.start));
+    let (age, moves) = (Some(claim.age(first.op.stamp, first.id)), claim.moves.clone());
+    let again = Claim { first: age, driver: claim.driver, lists, moves, ..Claim::new(Vec::new()) };
+    let after = vec![ogv_core::api::Ack { op: first.id, receipt: Default::default() }];
+    let (labels, nonce) = (first.op.labels.clone(), Some(client.cluster().nonce()));
+    let about = About { labels, nonce, after, ..client.about(&first.op.message) };
+    let outgoing = client.signer().sign(Body::Claim(again.into()), &about)?;
+    Ok(Sealed { op: outgoing.signed.id, stages: vec![vec![outgoing]] })
 }
 
 /// Moves a file that came into a directory while the claim was moving that.

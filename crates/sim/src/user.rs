@@ -281,6 +281,10 @@ impl User {
     }
 
     fn note(&mut self, landed: ogv_core::Result<Landed>, is_whole: bool) -> Result<()> {
+        // A decision that comes too late is made again, and may be refused then.
+        if landed.as_ref().is_err_and(|error| error.code == Code::Ambiguous) {
+            return Ok(());
+        }
         let Some(landed) = excuse(landed)?.filter(|landed| landed.saved) else { return Ok(()) };
         let fates =
             landed.files.iter().flat_map(|file| file.view.fates.iter().map(|it| (file.view.file, it)));

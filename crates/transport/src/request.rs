@@ -164,6 +164,9 @@ impl Client {
                 while is_bound && nodes.iter().zip(&*trials.lock()).any(is_in_hand) {
                     sleep(WATCH).await;
                 }
+                if is_regional && plan.bytes_saved.is_some() {
+                    self.note_writer(routes, node);
+                }
                 let attempt = Attempt { approach, is_repeat: false, avoid };
                 let answers = self.attempt(peer, plan, attempt, chain, retry).await?;
                 if plan.pace == Pace::Quick {
@@ -184,6 +187,17 @@ impl Client {
         };
         let transferred = || nodes.iter().filter_map(|&node| routes.peer(node).transferred()).max();
         retry.bound(hedged_by(0..nodes.len(), attempt), transferred).await
+    }
+
+    fn note_writer(&self, routes: &Routes, node: NodeId) {
+        let region = |id: NodeId| routes.layout.layout.nodes.get(usize::from(id.0)).map(|it| &it.region);
+        let (last, crossings) = &mut *self.session.last_writer.lock();
+        *crossings += u64::from(last.replace(node).is_some_and(|last| region(last) != region(node)));
+    }
+
+    /// With regional placement, how often this session has sent a write to another region than the one before.
+    pub fn crossings(&self) -> u64 {
+        self.session.last_writer.lock().1
     }
 
     /// With regional placement both sides of a cut answer, and neither could serve a token with packs of both. So if

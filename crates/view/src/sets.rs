@@ -92,6 +92,8 @@ pub struct PendingClaim {
     pub age: Age,
     /// It rises with each renewal.
     pub renewed: Tick,
+    /// It may carry a spare `Withdraw`.
+    pub first_renewal: Option<OpId>,
     /// How many tracks of this view it has edits on.
     tracks: usize,
 }
@@ -272,8 +274,15 @@ impl Sets {
         };
         let row = self.note(id, members, pass.has(id).then_some(own), new, pass)?;
         if let Some(row) = row.filter(|row| row.steps.is_empty()) {
-            let pending =
-                PendingClaim { id, author, driver, age, renewed: pack.tick, tracks: row.members.len() };
+            let pending = PendingClaim {
+                id,
+                author,
+                driver,
+                age,
+                renewed: pack.tick,
+                first_renewal: None,
+                tracks: row.members.len(),
+            };
             self.claims.lock().begin(pending);
         }
         Ok(())
@@ -289,7 +298,10 @@ impl Sets {
         pass: Pass,
     ) -> Result<Vec<Member>> {
         if step == Step::Renew {
-            self.claims.lock().pending.entry(set).and_modify(|claim| claim.renewed = claim.renewed.max(tick));
+            self.claims.lock().pending.entry(set).and_modify(|claim| {
+                claim.renewed = claim.renewed.max(tick);
+                claim.first_renewal.get_or_insert(op);
+            });
             return Ok(Vec::new());
         }
         if kind == Kind::Claim {

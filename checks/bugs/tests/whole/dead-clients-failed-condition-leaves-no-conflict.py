@@ -1,6 +1,5 @@
-# Known issue: If the client of an `--if-unchanged` change dies after its condition has failed, the change stays as a conflict. Drop it. [wrong answer]
 """Input: Ann lands with `if_unchanged`, and her client stops for good once the claim is saved. Bob changes what she had tested.
-Happens: a node voids the claim, which stays as a conflict. Whoever keeps that puts the change into a tree that nobody tested.
+Without the fix: a node voids the claim, which stays as a conflict. Whoever keeps that puts the change into a tree that nobody tested.
 Right: "If the condition fails ... no conflict is left" (docs/python.md)."""
 
 import contextlib

@@ -88,6 +88,8 @@ pub enum PeerCall {
     Holding(Vec<Held>),
     /// How long each other seat of its group has not called it. It fails if its own packs are not being saved.
     Silences,
+    /// Whether this pack of the node's own has been saved for seconds.
+    HasLongSaved(Position),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -47,6 +47,10 @@ impl Duties {
                 let is_ended = drives && !is_refused(client.drive(&claim).await)?;
                 if !is_ended {
                     await_end(&client, claim.id).await?;
+                    // Its driver may have listed the edits again.
+                    for later in client.set(claim.id).await?.into_iter().flat_map(|set| set.claims) {
+                        await_end(&client, later).await?;
+                    }
                 }
                 Ok(client.token())
             };

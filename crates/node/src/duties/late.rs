@@ -1,22 +1,27 @@
-//! Holds an edit that was saved long after its check, and so has displaced work that landed in between.
+//! Holds an edit or a change that was saved long after its check, and so has displaced work that landed in between.
 //!
 //! Its pack was sealed just before a cut, a freeze or a crash. No node can take a sealed pack back, as another may have
 //! it. But the nodes that worked on meanwhile know that they had the other edit while this one was not saved yet.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::Target;
-use ogv_core::{Body, Code, ConflictKind, Cut, EditId, Fate, FileId, FileView, Held, Level, OpId, Position};
-use ogv_core::{RepoPath, Result, Shard, Signed, StreamId, Token, TrackKind, Wanted, WantedConflicts};
+use ogv_core::{
+    Body, Code, Conflict, ConflictKind, Contender, Cut, EditId, Fate, FileId, FileView, Held, Level, OpId,
+    Position,
+};
+use ogv_core::{RepoPath, Result, Shard, Signed, Step, StreamId, Token, TrackKind, Wanted, WantedConflicts};
 use ogv_repo::Client;
 use ogv_view::Snapshot;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::cluster::PeerCall;
 use crate::duties::Duties;
-use crate::duties::tuning::{GLANCE, LATELY, MENDED_AT_ONCE, ROUND, STOOD};
+use crate::duties::splits::{Firm, firm_claims};
+use crate::duties::tuning::{GLANCE, LATELY, MENDED_AT_ONCE, MOMENTS, ROUND, STOOD};
 use crate::views::LiveView;
 
 /// Recent moments, oldest first.
@@ -31,12 +36,18 @@ struct Moment {
     apart: Vec<usize>,
 }
 
+/// How far this node's own stream was saved, at each of the last moments when that had changed. Oldest first.
+#[derive(Default)]
+pub struct Saved(Mutex<VecDeque<(Instant, Position)>>);
+
 /// Packs of one stream that were saved late.
 struct Late {
     first: Position,
     /// The last cut without them, and what had been in the tree for long by then.
     without: Arc<Token>,
     stood: Arc<Cut>,
+    /// This node has been out of touch since that cut, so they may have come long ago.
+    is_old: bool,
 }
 
 impl Duties {
@@ -59,7 +70,30 @@ impl Duties {
                 }
             }
         };
-        tokio::join!(noting, holding);
+        let saving = async {
+            loop {
+                sleep(GLANCE).await;
+                self.note_saved();
+            }
+        };
+        tokio::join!(noting, holding, saving);
+    }
+
+    fn note_saved(&self) {
+        let (store, mut saved) = (&self.query.store, self.saved.0.lock());
+        let last = Position { stream: store.stream(), number: store.frontier().get(store.stream()) };
+        if saved.back().is_none_or(|(_, known)| *known != last) {
+            saved.push_back((Instant::now(), last));
+        }
+        while saved.get(1).is_some_and(|(at, _)| at.elapsed() >= STOOD) {
+            saved.pop_front();
+        }
+    }
+
+    /// If so, the pack has not stalled, although others may hear of it only now.
+    pub fn has_long_saved(&self, pack: Position) -> bool {
+        let has_it = |last: &Position| last.stream == pack.stream && last.number >= pack.number;
+        self.saved.0.lock().iter().any(|(at, last)| at.elapsed() >= STOOD && has_it(last))
     }
 
     async fn note_present(&self, past: &Past) -> Result<()> {
@@ -70,7 +104,9 @@ impl Duties {
         let (Snapshot { cut, token, .. }, mut past) = (live.view.now()?, past.lock());
         // A slow look says little of when the view had what.
         if began.elapsed() < STOOD / 2 {
-            past.retain(|it| it.at.elapsed() < 2 * LATELY);
+            if past.len() == MOMENTS {
+                past.pop_front();
+            }
             past.push_back(Moment { at: Instant::now(), cut, token, apart });
         }
         Ok(())
@@ -102,6 +138,9 @@ impl Duties {
             if self.is_history(first).await.unwrap_or(false) {
                 continue;
             }
+            if late.is_old {
+                live.reach(&*self.feeds.news().await?).await?;
+            }
             let (since, until) = (seen.clone(), now.clone());
             let changed = live
                 .slowly(move |view| view.changed(&since, &RepoPath::default(), None, usize::MAX - 1, &until));
@@ -118,6 +157,12 @@ impl Duties {
     /// Puts back what `late` has displaced in a file. To hold one edit may let in another that is as late.
     async fn restore(&self, live: &LiveView, file: FileId, late: &Late) -> Result<()> {
         let (client, mut done) = (self.client(live, OpId::default()), BTreeSet::new());
+        if late.is_old {
+            let last = live.watch(live.view.history(&Target::File(file), u64::MAX, 1, &live.view.now()?))?;
+            if !last.iter().any(|&(.., pack)| late.has(pack)) {
+                return Ok(());
+            }
+        }
         loop {
             let now = live.view.now()?;
             let wanted =
@@ -125,7 +170,23 @@ impl Duties {
             let view = client.at(Token::clone(&now.token)).read(Target::File(file), wanted).await?;
             let is_list =
                 !view.conflicts.is_empty() && client.rules().await?.keeps_all(&view.last_entry.path);
-            let mut held = intruders(&client.at(Token::clone(&late.without)), &view, is_list, late).await?;
+            let before = client.at(Token::clone(&late.without));
+            let (mut held, mut has_voided) = (BTreeSet::new(), false);
+            for (winner, lost_at) in intruders(&before, &view, is_list, late).await? {
+                let (&Contender { file, track, .. }, source) = (winner, view.source(winner.source));
+                if winner.claimed {
+                    has_voided |= self.void_late(live, &client, source.edit.op, lost_at, late).await?;
+                // Another copy of it may have been saved in time.
+                } else if fates(&before, file, [source.edit.op])
+                    .await?
+                    .is_none_or(|then| then.fates.is_empty())
+                {
+                    held.insert(Held { file, track, edit: source.edit });
+                }
+            }
+            if has_voided {
+                continue;
+            }
             // A `Hold` does nothing to a claim's loose edit.
             held.retain(|it| done.insert(*it));
             if held.is_empty() {
@@ -136,6 +197,39 @@ impl Duties {
             self.signer.vitals.holds.add(1);
             self.signer.save(live, hold, Cut::clone(&now.cut)).await?;
         }
+    }
+
+    /// Voids each claim of the edits of `op` whose `Publish` has stalled, and was tried without the pack `lost_at`. As a
+    /// rule such a claim is voided for being idle, but that takes word of every group.
+    async fn void_late(
+        &self,
+        live: &LiveView,
+        client: &Client,
+        op: OpId,
+        lost_at: Position,
+        late: &Late,
+    ) -> Result<bool> {
+        let mut has_voided = false;
+        for Firm { claim, published_at, tried_on, .. } in firm_claims(live, client, [op].into()).await? {
+            if !late.has(published_at) || tried_on.contains(lost_at) {
+                continue;
+            }
+            // Its group may have gone out of reach just after it had saved the step. Then the change was the first to land.
+            let (writer, call) = (published_at.stream.writer(), PeerCall::HasLongSaved(published_at));
+            if !self.peers.call_within(STOOD, writer, &call).await.unwrap_or(false) {
+                let (void, _) = self.signer.sign(live, Body::Step { claim, step: Step::Void }, &[]).await?;
+                self.signer.vitals.voided_claims.add(1);
+                self.signer.save(live, void, Cut::clone(&live.view.cut())).await?;
+                has_voided = true;
+            }
+        }
+        Ok(has_voided)
+    }
+}
+
+impl Late {
+    fn has(&self, pack: Position) -> bool {
+        pack.stream == self.first.stream && pack.number >= self.first.number
     }
 }
 
@@ -148,7 +242,10 @@ fn late(
 ) -> Result<Option<Late>> {
     let past = past.lock();
     let together = || past.iter().rev().filter(|it| group.is_none_or(|group| !it.apart.contains(&group)));
-    let found = together().find(|it| it.at.elapsed() < LATELY && !it.cut.contains(first));
+    if past.iter().any(|it| it.at.elapsed() >= LATELY && it.cut.contains(first)) {
+        return Ok(None);
+    }
+    let found = together().find(|it| !it.cut.contains(first));
     let Some(Moment { at: then, token: without, .. }) = found else { return Ok(None) };
     let Some(Moment { cut: stood, .. }) = together().find(|it| it.at + STOOD <= *then) else {
         return Ok(None);
@@ -158,24 +255,36 @@ fn late(
         return Ok(None);
     }
     let sealed_on = live.view.at(&Token { cluster: without.cluster, packs: Cut::from_iter([first]) })?.cut;
-    Ok((!sealed_on.covers(stood)).then(|| Late { first, without: without.clone(), stood: stood.clone() }))
+    let is_old = then.elapsed() >= LATELY;
+    Ok((!sealed_on.covers(stood)).then(|| Late {
+        first,
+        without: without.clone(),
+        stood: stood.clone(),
+        is_old,
+    }))
 }
 
-/// The edits of `late` that are in the tree, in the place of one that had stood there. `before` reads without them.
-async fn intruders(before: &Client, view: &FileView, is_list: bool, late: &Late) -> Result<BTreeSet<Held>> {
-    let mut held = BTreeSet::new();
-    for conflict in
-        view.conflicts.iter().filter(|it| it.kind.track().is_some() || it.kind == ConflictKind::PathTaken)
-    {
+/// The edits in the tree that are claimed or of `late`, each with the pack of one that had stood in its place. `before`
+/// reads without `late`.
+async fn intruders<'a>(
+    before: &Client,
+    view: &'a FileView,
+    is_list: bool,
+    late: &Late,
+) -> Result<Vec<(&'a Contender, Position)>> {
+    let mut found = Vec::new();
+    let takes_the_file =
+        |it: &Conflict| matches!(it.kind, ConflictKind::PathTaken | ConflictKind::DeletedAndEdited);
+    for conflict in view.conflicts.iter().filter(|it| it.kind.track().is_some() || takes_the_file(it)) {
         let side = |in_tree| {
             let contenders = conflict.contenders.iter().filter(move |it| it.in_tree == in_tree);
             contenders.map(|it| (it, view.source(it.source)))
         };
-        let is_late = |at: Position| at.stream == late.first.stream && at.number >= late.first.number;
         let winners =
-            Vec::from_iter(side(true).filter(|(it, source)| !it.claimed && is_late(source.receipt.position)));
+            Vec::from_iter(side(true).filter(|(it, source)| it.claimed || late.has(source.receipt.position)));
         let losers = side(false).filter(|(_, source)| late.stood.contains(source.receipt.position));
-        let losers = BTreeSet::from_iter(losers.map(|(_, source)| source.edit));
+        let packs = BTreeMap::from_iter(losers.map(|(_, source)| (source.edit, source.receipt.position)));
+        let losers = BTreeSet::from_iter(packs.keys().copied());
         if winners.is_empty() || losers.is_empty() {
             continue;
         }
@@ -186,19 +295,16 @@ async fn intruders(before: &Client, view: &FileView, is_list: bool, late: &Late)
         {
             continue;
         }
-        let had_stood =
-            fates(before, view.file, losers.iter().map(|edit| edit.op)).await?.is_some_and(|then| {
-                (then.in_tree || conflict.kind != ConflictKind::PathTaken)
-                    && then.fates.iter().any(|(edit, fate)| *fate == Fate::Applied && losers.contains(edit))
-            });
-        for (winner, source) in winners.into_iter().filter(|_| had_stood) {
-            // Another copy of it may have been saved in time.
-            if fates(before, winner.file, [source.edit.op]).await?.is_none_or(|then| then.fates.is_empty()) {
-                held.insert(Held { file: winner.file, track: winner.track, edit: source.edit });
-            }
+        let Some(then) = fates(before, view.file, losers.iter().map(|edit| edit.op)).await? else { continue };
+        let applied = then.fates.iter().filter(|(_, fate)| *fate == Fate::Applied);
+        for pack in applied
+            .filter_map(|(edit, _)| packs.get(edit))
+            .filter(|_| then.in_tree || !takes_the_file(conflict))
+        {
+            found.extend(winners.iter().map(|(winner, _)| (*winner, *pack)));
         }
     }
-    Ok(held)
+    Ok(found)
 }
 
 async fn only_insert(client: &Client, edits: &BTreeSet<EditId>) -> Result<bool> {

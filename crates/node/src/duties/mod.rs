@@ -40,6 +40,7 @@ pub struct Duties {
     driven: Mutex<BTreeSet<OpId>>,
     /// Those that someone has waited for since the pending claims were last looked at.
     awaited: Mutex<BTreeSet<OpId>>,
+    saved: late::Saved,
     lists: lists::Lists,
     splits: splits::Splits,
 }
@@ -66,6 +67,7 @@ impl Duties {
             disk,
             clients,
             query,
+            saved: Default::default(),
             lists: Default::default(),
             splits: Default::default(),
             driven: Mutex::default(),

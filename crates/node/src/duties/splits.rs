@@ -7,8 +7,10 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{ConflictFilter, Target};
-use ogv_core::{Age, Body, Conflict, ConflictKind, Contender, Cut, FileId, FileView, OpId, Position, Result};
-use ogv_core::{Placement, Shard, Step, Token, Wanted, WantedConflicts, fail};
+use ogv_core::{
+    Age, Body, Conflict, ConflictKind, Contender, Cut, Edit, EditId, FileId, FileView, OpId, Position, Result,
+};
+use ogv_core::{Placement, Shard, Signed, Step, Token, Wanted, WantedConflicts, fail};
 use ogv_repo::{Client, Outcome, Published};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -33,12 +35,12 @@ impl Splits {
 }
 
 /// A claim that is published and not voided.
-struct Firm {
-    claim: OpId,
+pub(super) struct Firm {
+    pub claim: OpId,
     age: Age,
     /// Where its `Publish` is, and the cut that it was tried on.
-    published_at: Position,
-    tried_on: Arc<Cut>,
+    pub published_at: Position,
+    pub tried_on: Arc<Cut>,
 }
 
 impl Duties {
@@ -252,7 +254,12 @@ impl Duties {
         let waiting =
             view.conflicts.iter().flat_map(|it| &it.contenders).filter(|it| it.claimed && !it.in_tree);
         let unseen = patches.into_iter().filter(|(.., pack)| !is_seen(*pack)).map(|(op, ..)| op);
-        let ops = unseen.chain(waiting.map(|it| view.source(it.source).edit.op)).collect();
+        let mut ops = BTreeSet::from_iter(unseen.chain(waiting.map(|it| view.source(it.source).edit.op)));
+        for (signed, _) in client.operations(&Vec::from_iter(ops.iter().copied())).await? {
+            if only_drops(&signed, view.file) {
+                ops.remove(&signed.id);
+            }
+        }
         let (naming, mut losers) = (view.source(view.named_by).edit, Vec::new());
         for firm in firm_claims(live, client, ops).await? {
             let Firm { claim, published_at, ref tried_on, .. } = firm;
@@ -279,6 +286,18 @@ impl Duties {
     }
 }
 
+/// Such a claim has put nothing in the file, and so loses nothing with it.
+fn only_drops(Signed { id, op, .. }: &Signed, file: FileId) -> bool {
+    let own =
+        (0..).zip(op.edits()).filter(|(index, edit)| edit.file(EditId { op: *id, index: *index }) == file);
+    let mut changes = own.map(|(_, edit)| {
+        !edit.hunks().is_empty()
+            || edit.entry().is_some()
+            || matches!(edit, Edit::Name { change: Some(_), .. })
+    });
+    op.claim().is_some_and(|claim| claim.lists.is_empty()) && !changes.any(|it| it)
+}
+
 async fn was_open(client: &Client, packs: Cut, file: FileId, conflict: &Conflict) -> Result<bool> {
     let then = client.at(Token { packs, ..client.token() }).read(Target::File(file), outline()).await?;
     Ok(then.conflicts.iter().any(|it| (it.id, it.kind) == (conflict.id, conflict.kind)))
@@ -296,7 +315,7 @@ fn outline() -> Wanted {
 }
 
 /// The firm claims that have edits of `ops`.
-async fn firm_claims(live: &LiveView, client: &Client, ops: BTreeSet<OpId>) -> Result<Vec<Firm>> {
+pub(super) async fn firm_claims(live: &LiveView, client: &Client, ops: BTreeSet<OpId>) -> Result<Vec<Firm>> {
     let mut firm = Vec::new();
     for Published { claim, age, publish } in client.published_claims(ops).await? {
         for (publish, receipt) in client.operations(&[publish]).await? {

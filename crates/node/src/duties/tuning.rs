@@ -27,6 +27,8 @@ pub const MENDED_AT_ONCE: usize = 8;
 pub const GLANCE: Duration = Duration::from_millis(40);
 /// An edit that was in the view this long before its rival was saved is put back. Closer ones have raced.
 pub const STOOD: Duration = Duration::from_millis(1500);
+/// So many rounds' cuts are remembered. They do not age while nothing can be saved.
+pub const MOMENTS: usize = 40;
 /// After this long, the late edit has stood too.
 pub const LATELY: Duration = Duration::from_secs(5);
 /// So many of a file's last patches are searched for the changes that have lost it.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use futures::future::join_all;
 use ogv_core::api::{Ack, IfStale, Reply, Response, Saved, Saving, Submission};
 use ogv_core::{
-    Body, Code, Cut, Driver, Error, OpId, Placement, Position, PublicKey, Purpose, Receipt, ReceiptKey,
+    Body, Code, Cut, Driver, Error, Kind, OpId, Placement, Position, PublicKey, Purpose, Receipt, ReceiptKey,
 };
-use ogv_core::{Result, Signed, Step, Token, as_driven_by, error, fail, limits};
+use ogv_core::{Result, SPARE_LABEL, Signed, Step, Token, as_driven_by, error, fail, limits};
 use ogv_net::Need;
 use ogv_view::Standing;
 use tokio::sync::{Mutex, MutexGuard};
@@ -56,7 +56,7 @@ struct Candidate {
     parents: Parents,
     /// Its receipt for a claim shows that it is that claim's driver, so there is nothing to look up.
     drives: bool,
-    /// That receipt is so new that no node can find the claim idle before this is saved.
+    /// That receipt is of this region, and so new that no node can find the claim idle before this is saved.
     is_prompt: bool,
     /// `None` until it has been vetted.
     finding: Option<Finding>,
@@ -201,12 +201,14 @@ impl Admission {
         turn
     }
 
-    /// The claims in `batch` that are for a node to drive.
+    /// The claims in `batch` that are for a node to drive. A node's own attempt has its driver.
     async fn posted(&self, batch: &Batch<'_>) -> Result<Vec<Posted>> {
         let mut posted = Vec::new();
-        for claim in
-            batch.ops.values().filter(|it| it.op.claim().is_some_and(|claim| claim.driver == Driver::Node))
-        {
+        let is_left = |it: &&Arc<Signed>| {
+            it.op.claim().is_some_and(|claim| claim.driver == Driver::Node)
+                && batch.live.view.catalog().author(it.op.author).is_none_or(|it| it.grant.kind != Kind::Node)
+        };
+        for claim in Vec::from_iter(batch.ops.values().filter(is_left)) {
             let is_new = async {
                 batch.live.reach(&*self.feeds.news().await?).await?;
                 self.query.set(claim.id, &batch.live.view.now()?.token).await.map(|found| found.is_none())
@@ -225,6 +227,13 @@ impl Admission {
     ) -> Result<Candidate> {
         let (op, is_import) = (&signed.op, batch.if_stale == IfStale::Ignore);
         let (key, granted_at) = self.rights.of_author(batch.live, &signed, is_import).await?;
+        // Anyone can read it out of its `Renew`.
+        if matches!(op.body, Body::Step { step: Step::Withdraw, .. })
+            && op.labels.contains_key(SPARE_LABEL)
+            && !is_import
+        {
+            fail!(Forbidden, "only a node may save the spare withdrawal of a claim"; "sign another");
+        }
         let (mut parents, mut drives, mut is_prompt) = (Parents::default(), false, false);
         parents.needs.add(granted_at);
         for (&parent, receipt) in
@@ -237,7 +246,8 @@ impl Admission {
                 Some(receipt) if self.claim_receipts.accepts(as_driven_by(parent, op.author), receipt) => {
                     if matches!(op.body, Body::Step { claim, step: Step::Publish | Step::Renew } if claim == parent)
                     {
-                        (drives, is_prompt) = (true, self.feeds.is_fresh(receipt.position));
+                        let is_here = !self.peers.topology().is_from_abroad(receipt.position);
+                        (drives, is_prompt) = (true, is_here && self.feeds.is_fresh(receipt.position));
                     }
                     parents.needs.add(receipt.position);
                 }
@@ -273,6 +283,12 @@ impl Admission {
                 (Ok(candidate), Ok(finding)) => candidate.finding = Some(finding),
                 (_, finding) => **candidate = Err(finding.err().expect("only candidates are vetted")),
             }
+        }
+        // A `Renew` that comes with its claim would wait for that in vain.
+        if let [.., Err(refusal), last] = candidates
+            && last.as_ref().is_ok_and(|it| matches!(it.signed.op.body, Body::Step { claim, step: Step::Renew } if batch.ops.contains_key(&claim)))
+        {
+            *last = Err(refusal.clone());
         }
     }
 
@@ -313,6 +329,9 @@ impl Admission {
                 feeds: &self.feeds,
                 live: batch.live,
             };
+            if batch.has_tested {
+                endings.check_region(claim, context.token).await?;
+            }
             endings.before_publish(claim, &context.token.packs).await?;
         }
         if batch.has_tested {

@@ -4,7 +4,9 @@
 //! which may have been idle first tells most seats of one group. So some seat hears of both, and warns the second.
 
 use futures::future::join_all;
-use ogv_core::{Body, Cut, OpId, Result, Step, Token, fail};
+use ogv_core::api::Hindrance;
+use ogv_core::{Body, Cut, Driver, Group, OpId, Placement, Result, Signed, Step, Token, fail};
+use ogv_view::PendingClaim;
 
 use crate::cluster::PeerCall;
 use crate::feed::{Feeds, Latest, Wait};
@@ -57,13 +59,62 @@ impl Endings<'_> {
         if self.has_ended(claim, token).await? {
             return Ok(());
         }
+        // A claim that cannot be withdrawn must end all the same.
+        if let Ok(Some(withdrawal)) = self.withdrawal(claim, token).await
+            && self.signer.save(self.live, withdrawal, cut.clone()).await.is_ok()
+        {
+            self.signer.vitals.voided_claims.add(1);
+            return Ok(());
+        }
         let (signed, _) = self.signer.sign(self.live, Body::Step { claim, step: Step::Void }, &[]).await?;
         self.signer.vitals.voided_claims.add(1);
         self.signer.save(self.live, signed, cut.clone()).await
     }
 
+    /// A change whose condition has failed leaves no conflict, as if its driver had ended it.
+    async fn withdrawal(&self, claim: OpId, token: &Token) -> Result<Option<Signed>> {
+        if !self.live.watch(self.live.view.is_conditional(claim))? {
+            return Ok(None);
+        }
+        let pending = self.live.view.pending_claims().into_iter().find(|it| it.id == claim);
+        let Some(PendingClaim { driver, first_renewal, .. }) = pending else { return Ok(None) };
+        let has_failed = self
+            .query
+            .trial(claim, None, token)
+            .await?
+            .obstacles
+            .iter()
+            .any(|(_, it)| *it == Hindrance::Changed);
+        Ok(match (driver, first_renewal) {
+            (Driver::Node, _) if has_failed => {
+                Some(self.signer.sign(self.live, Body::Step { claim, step: Step::Withdraw }, &[]).await?.0)
+            }
+            (Driver::Author, Some(renewal)) if has_failed => {
+                let stored = self.query.operations(&[renewal], &self.live.view.at(token)?).await?;
+                Signed::decode(stored[0].op.clone())?.op.signed_spare()
+            }
+            _ => None,
+        })
+    }
+
     async fn has_ended(&self, claim: OpId, token: &Token) -> Result<bool> {
         Ok(self.query.set(claim, token).await?.is_some_and(|facts| !facts.steps.is_empty()))
+    }
+
+    /// In a cut, the region that has saved a claim voids it if it is idle there. It would not hear of a `Publish` that
+    /// another had saved just before.
+    pub async fn check_region(&self, claim: OpId, token: &Token) -> Result<()> {
+        let topology = self.query.peers.topology();
+        let layout = topology.layout();
+        let writes_here = |(index, group): (usize, &Group)| !group.retired && !topology.is_abroad(index);
+        if layout.placement == Placement::Global || !layout.groups.iter().enumerate().any(writes_here) {
+            return Ok(());
+        }
+        let found = self.query.locate(&[claim], token, false).await.remove(0)?;
+        if found.is_some_and(|it| topology.is_from_abroad(it.position)) {
+            fail!(Unavailable, "another region has saved the claim"; "send its last step there");
+        }
+        Ok(())
     }
 
     /// If a `Void` may be on its way, this node saves one at once. The `Publish` then puts nothing in the tree.

@@ -18,12 +18,12 @@ use ogv_edit::{About, Outgoing, Sealed};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::attempt::{Attempts, is_stale};
+use crate::attempt::{Attempts, is_stale, listing_again};
 use crate::land::{Sent, with_receipts};
 use crate::outcome::ReadBack;
 use crate::plan::Notes;
 use crate::strays::{Placed, only_move};
-use crate::{Client, Landed, Plan, wrong_reply};
+use crate::{Client, Landed, Plan, Standing, wrong_reply};
 
 /// On the step that holds a change because it has a path in a directory whose move its author had not seen.
 /// That step rests on the cut that its author had seen.
@@ -106,14 +106,14 @@ enum Rights {
 struct Driver<'a> {
     client: &'a Client,
     /// The first attempt.
-    first: OpId,
+    first: &'a Signed,
     age: Age,
     rights: Rights,
     lease: &'a Lease,
     /// Whether it has made a new attempt because the lease had lapsed. One is enough, as more would feed an overload.
     has_relisted: bool,
-    /// The first attempt may have a copy beyond a cut, where it is idle and will be voided.
-    may_have_twin: bool,
+    /// The session's crossings before the latest attempt was sent. `None` if it may have been sent before that.
+    crossings: Option<u64>,
     /// It may land only while what it has read is unchanged.
     is_conditional: bool,
     /// Rivals on the other side of a cut, which it meets at the heal.
@@ -130,7 +130,7 @@ struct Driver<'a> {
     left_behind: Vec<(FileId, RepoPath)>,
     /// It leaves no conflict if it cannot land.
     withdraws: bool,
-    /// `None` for a node, which cannot list another's edits.
+    /// `None` for a node, which cannot make another's edits again.
     attempts: Option<Attempts<'a>>,
     /// When the latest attempt was sent.
     sent: Instant,
@@ -139,10 +139,10 @@ struct Driver<'a> {
 impl Drop for Driver<'_> {
     fn drop(&mut self) {
         let mut claims = self.client.session.claims.0.lock();
-        if self.rights == Rights::All && self.lease.claim().op == self.first {
-            claims.insert(self.first, Known::Unpublished);
+        if self.rights == Rights::All && self.lease.claim().op == self.first.id {
+            claims.insert(self.first.id, Known::Unpublished);
         } else {
-            claims.remove(&self.first);
+            claims.remove(&self.first.id);
         }
     }
 }
@@ -164,12 +164,12 @@ impl Client {
         let seen = packs.map(|packs| Token { cluster: self.cluster().layout().layout.cluster, packs });
         let mut driver = Driver {
             client: &client,
-            first: claim.id,
+            first: claim,
             age: body.age(claim.op.stamp, claim.id),
             rights: Rights::All,
             lease: &lease,
             has_relisted: false,
-            may_have_twin: false,
+            crossings: None,
             is_conditional: body.read.is_some(),
             beyond_cut: BTreeSet::new(),
             tolerant: &tolerant,
@@ -199,12 +199,12 @@ impl Client {
         let (known, lease) = (known.map_err(unconfirmed)?, Lease::new(signed));
         let mut driver = Driver {
             client: self,
-            first: signed.id,
+            first: signed,
             age: body.age(signed.op.stamp, signed.id),
             rights: if known.is_some() { Rights::All } else { Rights::Publish },
             lease: &lease,
             has_relisted: false,
-            may_have_twin: false,
+            crossings: read_back.is_new.then(|| self.crossings()),
             is_conditional: body.read.is_some(),
             beyond_cut: BTreeSet::new(),
             tolerant: &notes.tolerant,
@@ -223,15 +223,12 @@ impl Client {
         let (reads, mut is_saved) = (read_back.prepare(self), false);
         lease.start_again(signed);
         let driving = async {
-            let (acks, replies) = match self.save_and(saving, driver.look_calls()).await? {
+            let (acks, replies) = match driver.save(saving).await? {
                 Ok(saved) => saved,
                 Err(stale) => return Ok(Err(stale)),
             };
             lease.acknowledged(*acks.last().ok_or_else(wrong_reply)?);
             is_saved = true;
-            // Another process may have sent it anywhere. This one has tried its own region first.
-            let is_at_home = self.region_of(lease.claim().receipt.position) == Some(self.region());
-            driver.may_have_twin = !self.is_complete() && (known.is_none() || !is_at_home);
             let restored = Box::pin(self.restored_with_others(sealed, notes)).await?;
             driver.contending.iter_mut().for_each(|files| files.retain(|file| !restored.contains(file)));
             driver.run(driver.look(replies).await?, reads.as_ref().map(|it| it.call(false))).await.map(Ok)
@@ -256,7 +253,9 @@ impl Client {
             }
             Err(error) => return Err(unconfirmed(error)),
         };
-        if end.step == Step::Withdraw {
+        // While it was held, someone may have kept it.
+        if end.step == Step::Withdraw && !(driver.is_conditional && Box::pin(self.is_kept(sealed.op)).await?)
+        {
             // One that gave way to a rival has no obstacle to name, but that rival has ended by now.
             if let Some(basis) = body.read.as_ref().filter(|_| end.obstacles.is_empty()) {
                 return Ok(Sent::Stale(Box::pin(self.changed_within(basis)).await?));
@@ -287,10 +286,21 @@ impl Client {
         }
     }
 
+    async fn is_kept(&self, change: OpId) -> Result<bool> {
+        let outcome = self.outcome(change).await.map_err(unconfirmed)?;
+        Ok(outcome.files.iter().any(|file| file.fate == Standing::Settled) && !outcome.is_dropped())
+    }
+
     async fn is_published(&self, claim: OpId) -> Result<bool> {
         self.latest().await.map_err(unconfirmed)?;
-        let (verdict, _) = self.trial(claim, Vec::new(), None).await.map_err(unconfirmed)?;
-        Ok(verdict.steps.iter().any(|(step, _)| *step == Step::Publish))
+        let later = self.set(claim).await.map_err(unconfirmed)?.map(|set| set.claims).unwrap_or_default();
+        for attempt in later.into_iter().chain([claim]) {
+            let (verdict, _) = self.trial(attempt, Vec::new(), None).await.map_err(unconfirmed)?;
+            if verdict.steps.iter().any(|(step, _)| *step == Step::Publish) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// `regional` placement exists to keep writing in a cut, so there a look covers only the groups in reach.
@@ -338,6 +348,28 @@ impl Driver<'_> {
         let catch_up = if self.is_conditional { Call::Everything } else { self.client.catch_up_call() };
         let trial = Query::Trial { claim: self.lease.claim().op, after: Vec::new(), seen: self.seen.clone() };
         vec![catch_up, Call::Query(trial)]
+    }
+
+    /// Saves the first attempt, with the look's calls. One with a condition goes with a spare `Withdraw`, which a node
+    /// saves if this driver is gone and the condition has failed.
+    async fn save(&self, saving: Saving) -> Result<Result<(Vec<Ack>, Vec<Result<Reply>>), Vec<FileId>>> {
+        if self.is_conditional {
+            let renewal = self.client.sign_step(self.lease.claim(), Step::Renew, None)?;
+            let signed = renewal.signed.op.sign_with_spare(&self.client.signer().key)?;
+            let spare = Outgoing { signed, receipts: renewal.receipts }.submission();
+            // The look finds what is stale. If the claim were refused for that, the `Renew` would wait for it.
+            let both = Saving { ops: [&saving.ops[..], &[spare]].concat(), ..Saving::default() };
+            match self.client.save_and(both, self.look_calls()).await {
+                Ok(Ok((mut acks, replies))) => {
+                    acks.pop();
+                    return Ok(Ok((acks, replies)));
+                }
+                // A claim that is saved already is acknowledged again, even if its key can sign nothing more.
+                Err(error) if !error.retryable() => {}
+                other => return other,
+            }
+        }
+        self.client.save_and(saving, self.look_calls()).await
     }
 
     /// Each rival was saved before it looked, so of any two, one sees the other. `replies` are those to the
@@ -397,12 +429,25 @@ impl Driver<'_> {
                 && !self.is_lost(&obstacles);
             if !is_voided && older.is_empty() && obstacles.is_empty() {
                 let may_relist = self.rights == Rights::All && self.attempts.is_some() && !self.withdraws;
-                let may_be_voided =
-                    self.lease.has_lapsed() || self.may_have_twin && self.lease.claim().op == self.first;
-                if !(may_be_voided && may_relist && may_go_on && !self.has_relisted)
-                    && let Some(end) = self.publish(then.clone()).await?
-                {
-                    return Ok(end);
+                if self.may_have_twin() && may_go_on {
+                    verdict = self.list_again().await?;
+                    continue;
+                }
+                if !(self.lease.has_lapsed() && may_relist && may_go_on && !self.has_relisted) {
+                    match self.publish(then.clone()).await {
+                        Ok(Some(end)) => return Ok(end),
+                        Ok(None) => {}
+                        // Only the region that has saved the claim takes its `Publish`, and that may be out of reach.
+                        Err(error) if error.retryable() && self.may_move() && may_go_on => {
+                            verdict = self.look(Vec::new()).await?;
+                            if verdict.steps.is_empty() && !(self.has_relisted && self.client.is_complete()) {
+                                self.has_relisted = true;
+                                verdict = self.list_again().await?;
+                            }
+                            continue;
+                        }
+                        Err(error) => return Err(error),
+                    }
                 }
                 // A `Void` may be on its way, and cannot touch a new claim of the same edits.
                 self.has_relisted = true;
@@ -448,6 +493,25 @@ impl Driver<'_> {
     fn is_overtaken(&self) -> bool {
         let is_wide = self.attempts.as_ref().is_some_and(Attempts::is_wide);
         self.sent.elapsed() > FRESH_VERDICT && (!is_wide || self.lease.has_lapsed())
+    }
+
+    /// Whether the latest attempt may have a copy beyond a cut, where it is idle and will be voided.
+    fn may_have_twin(&self) -> bool {
+        self.may_move() && !self.client.is_complete() && self.crossings != Some(self.client.crossings())
+    }
+
+    /// Whether the change can go on in another region, if that of its claim is lost.
+    fn may_move(&self) -> bool {
+        self.client.cluster().layout().layout.placement == Placement::Regional && !self.is_conditional
+    }
+
+    /// Puts a claim of the same edits in the place of the latest attempt, which may be published or voided elsewhere.
+    async fn list_again(&mut self) -> Result<Verdict> {
+        let next = match &mut self.attempts {
+            Some(attempts) => attempts.next(self.client, self.age, &[]).await?.ok_or_else(wrong_reply)?,
+            None => listing_again(self.client, self.first)?,
+        };
+        self.try_again(&next, (self.rights == Rights::All).then(|| self.lease.claim())).await
     }
 
     fn allows(&self, file: FileId, hindrance: &Hindrance) -> bool {
@@ -533,13 +597,14 @@ impl Driver<'_> {
         Ok(())
     }
 
-    /// Saves the next attempt, then voids the one before it unless that is done, and looks.
+    /// Saves the next attempt, then ends the one before it unless that is done, and looks.
     async fn try_again(&mut self, next: &Sealed, voids: Option<Ack>) -> Result<Verdict> {
         let (client, (last, earlier)) = (self.client, next.stages.split_last().ok_or_else(wrong_reply)?);
         let receipts = client.save_stages(earlier).await?;
-        self.sent = Instant::now();
+        (self.sent, self.crossings) = (Instant::now(), Some(client.crossings()));
         let after = Some(Ack { op: next.op, receipt: Default::default() });
-        let void = voids.map(|claim| client.sign_step(claim, Step::Void, after)).transpose()?;
+        let step = if self.withdraws { Step::Withdraw } else { Step::Void };
+        let void = voids.map(|claim| client.sign_step(claim, step, after)).transpose()?;
         let ops = last.iter().chain(&void).map(|outgoing| with_receipts(outgoing, &receipts)).collect();
         // The look makes the check.
         let saving = Saving { ops, checked_ms_ago: Some(0), ..Saving::default() };
@@ -590,10 +655,14 @@ impl Driver<'_> {
                 .sign_step_after(self.lease.claim_to_end(self.client), step, None, missed_since)?
                 .submission(),
         ];
-        // To say how old its test of the condition is asks the node for another.
-        let checked_ms_ago = self.is_conditional.then(|| self.sent.elapsed().as_millis() as u32);
+        // To say how old its trial is lets the node refuse the step, for a failed condition or for the claim's region.
+        let may_move = step == Step::Publish && self.may_move();
+        let checked_ms_ago =
+            (self.is_conditional || may_move).then(|| self.sent.elapsed().as_millis() as u32);
         let saving = Saving { ops, checked_ms_ago, ..Saving::default() };
-        Ok(self.client.save_and(saving, Vec::from_iter(then)).await?.map(|(acks, mut replies)| {
+        let timeout = self.client.timeout();
+        let client = self.client.with_timeout(if may_move { timeout.min(BEYOND_CUT) } else { timeout });
+        Ok(client.save_and(saving, Vec::from_iter(then)).await?.map(|(acks, mut replies)| {
             self.rights = Rights::Publish;
             *self.client.session.previous.lock() = acks.last().map(|&ack| (ack, BTreeSet::new()));
             replies.pop()

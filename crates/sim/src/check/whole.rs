@@ -6,18 +6,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use ogv_core::api::Target;
 use ogv_core::{
-    Body, ConflictKind, Cut, Edit, EditId, Fate, FileId, Manner, OpId, Placement, Position, Signed, Step,
-    Wanted, WantedConflicts,
+    Body, ConflictKind, Cut, Edit, EditId, Fate, FileId, Manner, OpId, Placement, Position, Rename, Signed,
+    Step, Wanted, WantedConflicts,
 };
 
 use super::{Truth, is_decision_or_undo};
 use crate::history::{Counts, History};
+
+const WAITS_FOR_PATH: &str = "put in a path conflict by a decision or undo";
 
 /// One attempt, and what has followed it in a cut.
 #[derive(Default)]
 struct Attempt<'a> {
     edits: Vec<(EditId, &'a Edit)>,
     steps: BTreeSet<Step>,
+    /// Where its `Publish` is, and the cut that it was tried on.
+    published_at: Vec<Position>,
+    tried_on: Cut,
 }
 
 impl Attempt<'_> {
@@ -38,6 +43,13 @@ impl Attempt<'_> {
 pub fn is_drop(edit: &Edit) -> bool {
     matches!(edit, Edit::Name { change: None, .. })
         || matches!(edit, Edit::Content { hunks, .. } if hunks.is_empty())
+}
+
+fn seen_by_delete(edit: &Edit) -> Option<&[EditId]> {
+    match edit {
+        Edit::Name { change: Some(Rename { entry: None, seen, .. }), .. } => Some(seen),
+        _ => None,
+    }
 }
 
 /// What one cut holds.
@@ -113,9 +125,17 @@ impl<'a> Scene<'a> {
                 _ => {}
             }
         }
+        for signed in ops.values() {
+            if let Body::Step { claim, step: Step::Publish } = signed.op.body {
+                let attempt = attempts.entry(claim).or_default();
+                attempt.published_at.extend(&truth.places[&signed.id]);
+                attempt.tried_on.join(&truth.close(&signed.op.rests_on)?);
+            }
+        }
         let mut asked = BTreeMap::<FileId, BTreeSet<OpId>>::new();
         for (id, edit) in attempts.values().flat_map(|attempt| &attempt.edits) {
-            asked.entry(edit.file(*id)).or_default().insert(id.op);
+            let seen = seen_by_delete(edit).into_iter().flatten().map(|it| it.op);
+            asked.entry(edit.file(*id)).or_default().extend(seen.chain([id.op]));
         }
         let (mut fates, mut pathless) = (BTreeMap::new(), BTreeMap::new());
         for (file, ops) in asked {
@@ -174,8 +194,15 @@ impl<'a> Scene<'a> {
                     && !(is_done && self.placement == Placement::Regional);
                 // A drop does not change its file, which may have had no path all along.
                 let has_lost_path = !is_drop(edit) && self.pathless.contains_key(&edit.file(id));
+                if attempt.is_firm() && is_done && self.placement == Placement::Regional {
+                    exceptions.insert(("overtaken by a decision from the other side of a cut", claim));
+                }
                 if attempt.is_firm() && (is_out || has_lost_path) {
-                    let Some(kind) = self.exception(edit.file(id), fate, may_split) else {
+                    let has_waited = exceptions.contains(&(WAITS_FOR_PATH, claim));
+                    let Some(kind) = self
+                        .exception(edit.file(id), fate, may_split)
+                        .or_else(|| self.later_delete(attempt, edit.file(id), has_waited))
+                    else {
                         bail!(
                             "Whole: the claim {claim:?} is firm, and {id:?} is {fate:?} or its file has no path{}",
                             self.story_of(edit.file(id))
@@ -208,10 +235,22 @@ impl<'a> Scene<'a> {
         match () {
             () if unclaimed_names.any(is_party) => Some("split by an unclaimed Name edit"),
             () if is_about_name && self.pathless.contains_key(&file) && self.contends_on_purpose(file) => {
-                Some("put in a path conflict by a decision or undo")
+                Some(WAITS_FOR_PATH)
             }
             () => may_split.then_some("split until regions met"),
         }
+    }
+
+    /// A change is no less whole if a later one, which was tried with it, deletes its file. Its lines then count as unseen
+    /// only if the file was out of the tree, or if an edit that had replaced them has left the tree since.
+    fn later_delete(&self, earlier: &Attempt, file: FileId, has_waited: bool) -> Option<&'static str> {
+        let is_later = |it: &&Attempt| earlier.published_at.iter().any(|at| it.tried_on.contains(*at));
+        let edits = self.attempts.values().filter(is_later).flat_map(|it| &it.edits);
+        let is_applied = |id: &EditId| self.fates.get(id) == Some(&Fate::Applied);
+        let mut deletes = edits.filter(|(id, edit)| edit.file(*id) == file && is_applied(id));
+        let seen = deletes.find_map(|(_, edit)| seen_by_delete(edit))?;
+        let has_lost = |id: &EditId| self.attempts.values().any(|it| it.is_crossed()) && !is_applied(id);
+        (has_waited || seen.iter().any(has_lost)).then_some("deleted by a later change, and in a conflict")
     }
 
     /// Whether a firm decision or undo has named `file`. Those may bring a file back to wait for a path that is taken.

@@ -2,8 +2,8 @@
 
 use futures::TryStreamExt;
 use ogv_client::{Change, Parcel, Wish};
-use ogv_core::api::Saving;
-use ogv_core::{Basis, Body, Level, Shard, Step};
+use ogv_core::api::{Saving, Submission};
+use ogv_core::{Basis, Body, Code, Level, Shard, Step};
 
 use super::*;
 use crate::scenario::found_at;
@@ -135,6 +135,47 @@ fn a_late_edit_gives_way_while_another_region_is_down() {
     assert_eq!(world.text(0, &other, "f"), "landed\n");
 }
 
+/// A node seals a `Publish` while its group is out of reach, so nobody can void the claim. If the group `has_saved` it,
+/// the change was the first to land.
+#[test]
+fn a_publish_that_is_saved_late_gives_way_to_an_edit_that_has_landed_meanwhile() {
+    for (paths, has_saved, stays) in
+        [(&["f"], false, false), (&["new"], false, false), (&["other"], false, true), (&["f"], true, true)]
+    {
+        let (mut world, clients) = start(6, 3, Placement::Global);
+        let edit = world.sign(0, &clients[0], paths, "landed");
+        let claim = world.sign(0, &clients[0], &["f", "g", "new"], "late");
+        // The other group serves the edit's file.
+        let shard = edit.sealed.edits().map(|(id, edit)| Shard::of_file(edit.file(id))).next().unwrap();
+        let mut groups = Vec::from_iter(world.layout().groups.iter().map(|it| it.seats.clone()));
+        groups.sort_by_key(|seats| seats.iter().any(|&it| world.layout().node(it).shards.contains(shard)));
+        let [seats, others] = groups.try_into().unwrap();
+        let (other, driver) = (clients[1].on_node(others[1]), clients[0].on_node(seats[0]));
+        let (sender, ops) = (driver.clone(), claim.sealed.submissions().concat());
+        let acks = world.wait(0, async move { Ok(sender.submit(ops).await?) });
+        world.run_for(200);
+        seats.iter().for_each(|&seat| others.iter().for_each(|&node| world.separate(seat, node)));
+        seats[1..].iter().for_each(|&mate| world.process(mate).unwrap().is_paused = !has_saved);
+        let driver = driver.without_retries();
+        world.wait(0, async move {
+            let (about, claim) = (About { after: acks, ..driver.about("") }, claim.op());
+            let publish = driver.signer().sign(Body::Step { claim, step: Step::Publish }, &about)?;
+            let answer = driver.submit(vec![publish.submission()]).await;
+            assert_eq!(answer.is_ok(), has_saved, "{answer:?}");
+            Ok(())
+        });
+        world.run_for(4000);
+        let (sender, ops) = (other.clone(), edit.sealed.submissions().concat());
+        world.wait(1, async move { Ok(sender.submit(ops).await?) });
+        world.run_for(4000);
+        world.come_back();
+        let texts = ["g", paths[0]].map(|path| world.text(1, &other, path));
+        let expected =
+            [if stays { "late\n" } else { "text\n" }, if has_saved { "late\n" } else { "landed\n" }];
+        assert_eq!(texts, expected, "{paths:?} {has_saved}");
+    }
+}
+
 /// The only seat freezes while the edit of a leaf is on its way to it.
 #[test]
 fn a_hub_that_wakes_seals_no_edit_that_was_handed_to_it_before() {
@@ -248,8 +289,22 @@ fn a_void_that_is_saved_late_takes_out_no_change_that_has_landed() {
 }
 
 #[test]
-fn a_dead_drivers_change_is_held_whether_or_not_its_condition_has_failed() {
-    for changed in [&["g"], &["other"]] {
+fn only_a_node_saves_a_spare_withdrawal() {
+    let (mut world, clients) = start(3, 3, Placement::Global);
+    let (claim, client) = (world.sign(0, &clients[0], &["f", "g"], "new"), clients[0].clone());
+    assert!(world.post(0, &client, &claim));
+    let refusal = world.wait(0, async move {
+        let renewal =
+            client.signer().sign(Body::Step { claim: claim.op(), step: Step::Renew }, &client.about(""))?;
+        let spare = renewal.signed.op.sign_with_spare(&client.signer().key)?.op.signed_spare().unwrap();
+        Ok(client.submit(vec![Submission { op: spare.bytes, receipts: Vec::new() }]).await.unwrap_err())
+    });
+    assert_eq!(refusal.code, Code::Forbidden);
+}
+
+#[test]
+fn a_dead_drivers_change_is_withdrawn_if_its_condition_has_failed_and_else_held() {
+    for (changed, conflicts) in [(&["g"], 0), (&["other"], 1)] {
         let (mut world, clients) = start(3, 3, Placement::Global);
         let client = clients[0].clone();
         let claim = world.wait(0, async move {
@@ -258,11 +313,15 @@ fn a_dead_drivers_change_is_held_whether_or_not_its_condition_has_failed() {
             Ok(client.sign(draft, "")?)
         });
         let edit = world.sign(1, &clients[1], changed, "changed");
-        assert!(world.post(0, &clients[0], &claim) && !world.deliver(1, &clients[1], &edit));
+        let (driver, saved) = (clients[0].clone(), world.metric(0, "acknowledged_total"));
+        let driving = world.spawn(0, async move { driver.deliver(&claim).await });
+        assert!(world.run_until(5000, |world| world.metric(0, "acknowledged_total") > saved));
+        driving.abort();
+        assert!(!world.deliver(1, &clients[1], &edit));
         world.run_for(6000);
         let client = clients[0].clone();
         let open: Vec<_> =
             world.wait(0, async move { Ok(client.list_conflicts(Default::default()).try_collect().await?) });
-        assert_eq!((open.len(), &*world.text(0, &clients[0], "f")), (1, "text\n"));
+        assert_eq!((open.len(), &*world.text(0, &clients[0], "f")), (conflicts, "text\n"));
     }
 }

@@ -1,0 +1,13 @@
+# A drop is not voided with its file
+
+Area: Whole changes
+
+**Found by** the simulator, once it excused only the `Void` of a change that was split. After a `regional` heal, a decision that had only dropped edits was voided, so its conflict opened again.
+
+**Cause.** One of its files had gone to the other side. A node voided every claim with an edit there that the winner had not seen, even one that changes nothing.
+
+**Fix.** It spares a claim that only drops in that file.
+
+**Test.** The simulator's check of Lasting. No story shows it by itself.
+
+**Cost.** One read of those claims at a heal.

@@ -13,5 +13,5 @@ The scripts that sleep or time anything were then run eight at a time on two bus
 |---|---|---|
 | `copying-back-fits-in-memory` | Its limit counted from its own start, so a slow set-up used it all | It counts from the node's start |
 | `directory-works-after-snapshots` | It took a retryable failure for its bug, which is a lasting refusal | It tries again on status 75, and still fails on 0.2.0 |
-| `cut-off-claim-blocks-nothing` | A change that takes 6 s had no answer in 15 s | Unchanged, as that limit is what it tests. It passed 9 of 9 on more cores. |
-| `saved-undo-is-not-too-large` | A connection closed during its set-up | Unchanged. The cause was not found. |
+| `cut-off-claim-blocks-nothing` | A change that takes 6 s had no answer in 15 s | Unchanged, as that limit is what it tests. It passed 9 of 9 on more cores. [A busy node waited too often](busy-node-waits-once-in-a-cut.md). |
+| `saved-undo-is-not-too-large` | A connection closed during its set-up | Unchanged. The cause was [found later](long-chain-is-no-quick-read.md). |

@@ -112,7 +112,7 @@ def confine():
 
     `cluster cut` parts only the nodes. A client that finds its node slow for 50 ms asks another region, and so takes
     its work to the wrong side of the cut. So the nodes get a network of their own, with a door to each.
-    A watch needs every node of its region, as do clients of version 0.2, so give each region one node if you can.
+    A watch needs every node of its region, so give each region one node if you can.
     """
     script = "ip link set lo up && echo && exec sleep infinity"
     keeper = spawn("unshare", "--net", "sh", "-c", script, stdout=subprocess.PIPE)

@@ -115,7 +115,10 @@ impl Reader {
                 }
                 (base, _) => {
                     let base = base?;
-                    plan.change(base, version.is_some(), intents, &base.0.grants_of(client).await?)?
+                    // It may take a call, and only what is about the whole text asks who wrote its lines.
+                    let is_whole = intents.iter().any(|it| matches!(it, Intent::Write(_) | Intent::Delete));
+                    let own = if is_whole { base.0.grants_of(client).await? } else { BTreeSet::new() };
+                    plan.change(base, version.is_some(), intents, &own)?
                 }
             }
         }

@@ -11,3 +11,5 @@ Area: Backups
 **Test.** `checks/bugs/tests/whole/import-leaves-no-void-for-later.py`.
 
 **Cost.** Before a `Void`, one call for each unseen pack in the conflict. Not measured.
+
+The command now [holds the imported change whole](import-after-a-loss-splits-a-change.md), so the script also takes that for its scene, and asks the same of what follows.

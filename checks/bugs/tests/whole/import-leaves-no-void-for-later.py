@@ -1,7 +1,7 @@
 """Input: regional placement. A cluster is restored from an old backup, and Ada lands a change to `a` and `b`. A newer backup turns up and is imported. It has Bob's change, which wins `a`.
 Ada's edit of `b` stays, and Cy lands changes on top of it. Later Cy adds a line at the end of `a`. If no sweep follows, a node restarts.
 Without the fix: the node voids Ada's change only now, and then each of Cy's. `b`, `c` and `d` go back to the backup, with no client at work.
-Right: Ada's change is held at the import, or it stays. CONTROL=1 leaves out the line in `a`."""
+Right: one of the changes is held at the import, and nothing leaves the tree later. CONTROL=1 leaves out the line in `a`."""
 
 from clusterlab import *
 
@@ -25,8 +25,8 @@ cli("bundle", "import", ROOT / "newer", "--url", c.url())
 firsts = lambda: {path: text.split()[0] for path, text in tree(cy).items()}
 if until(lambda: firsts()["b"] == "old", 10):
     verdict(True, "Ada's change was held at the import")
-if firsts()["a"] != "bob":
-    unset("Bob's change did not win")
+if (firsts()["a"], firsts()["e"]) not in [("bob", "bob"), ("ada", "old")]:
+    unset(f"Bob's change has neither won nor been held: {firsts()}")
 for paths, text in (("bc", "cy-1"), ("cd", "cy-2")):
     if cy.land(*(cy.read(path).splice(0, 1, f"{text}\n") for path in paths), message=text).held:
         unset("Cy's change was held")

@@ -7,8 +7,9 @@ Each was read by someone who had not written it.
 | Change | As strict as before? |
 |---|---|
 | The simulator lets a landed edit be displaced if its file waited for a path, is then deleted, and the edit is in an open conflict | No, by that one case, and rightly: the edit was in no tree, so Lasting does not cover it. Any claimed delete is excused there, and not only a decision. The same change is stricter about quiet edits, whose twin must now be applied. |
-| Three stories in place of replayed seeds: a stand-in, a view in a cut, and a refusal of a level | Stricter, as the seeds no longer played their faults. MUTATIONS The last holds the node to its rule, and does not stage the race. |
+| Three stories in place of replayed seeds: a stand-in, a view in a cut, and a refusal of a level | Stricter, as the seeds no longer played their faults. Each failed when its fix was taken out again. The last holds the node to its rule, and does not stage the race. |
 | A wait of 5.5 s after the cut, in four scripts of a heal | Yes. They judge what happens at the heal, and all four still fail on 0.2.0. The wait did not rule out what it was added for, so [conditions replace it](scripts-keep-clients-on-their-side.md). |
+| A wider bound on how evenly shards are spread, once none may follow one group | No. Of its seven layouts only that of 2, 3 and 4 nodes needs it, being off by 6.83 shards. The other six have the old bound of 2.5 again. |
 
 ## The two checks that may fail
 

@@ -94,9 +94,9 @@ fn a_nodes_shards_are_spread_over_every_node_of_each_other_region() {
             for other in layout.nodes.iter().filter(|other| other.region != node.region) {
                 let shared = node.shards.iter().filter(|&shard| other.shards.contains(shard)).count() as f64;
                 let even = size(node) * size(other) / 256.0;
-                // Those that the third region would give to the same group are traded.
-                let traded = even / sizes[0] as f64;
-                assert!((shared - even).abs() < 2.5 + traded, "{sizes:?}: {shared}");
+                // With two groups, a large part of the shards would follow one, and is traded.
+                let slack = if sizes[0] == 2 { 7.0 } else { 2.5 };
+                assert!((shared - even).abs() < slack, "{sizes:?}: {shared}");
             }
         }
     }

@@ -6,8 +6,12 @@ Area: Decisions
 
 **Cause.** A side shows every open edit under it. A contender named only the makers of its own gaps, so a decision stopped at the dropped edit.
 
-**Fix.** A contender also names the open edits that it rests on through settled ones. That serves older clients too.
+**Fix.** A contender also names the open edits that it rests on through settled ones, so a decision takes those too. But where a settled hunk between them removes lines, the lower edit
+stays held, and the side no longer shows its other hunks. A held change is always named, so that it is not split. All this serves older clients too.
 
 **Tests.** `checks/bugs/tests/undo/kept-side-is-whole-over-a-dropped-edit.py`, and one in `crates/client/tests/lines/undo.rs`.
 
-**Cost.** A read walks up to 1,024 settled edits under such a contender. The time was not measured.
+**On the way.** The first fix named every open edit under a settled one, and the account of lines soon lost two lines to it. `--all` settled an edit that was under another hunk of the dropped one,
+and keeping a side settled one whose line only the dropped edit had removed.
+
+**Cost.** A read walks up to 1,024 settled hunks under such a contender. The time was not measured.

@@ -14,13 +14,14 @@ use super::Reading;
 use super::budget::{Budget, SOURCE_BYTES};
 use super::conflicts::{Found, Member};
 use super::reader::{Reader, Sources};
+use super::sides::{cuts_off, is_taken_whole};
 use crate::track::Lookup;
 use crate::track::record::Ref;
 
 /// One answer lists no further conflict once it has this many contenders.
 const CONTENDERS: usize = 100_000;
-/// How many settled edits under a contender are searched for open ones.
-const SETTLED_BASES: usize = 1024;
+/// How many hunks of settled edits under a contender are searched for open ones.
+const SETTLED_HUNKS: usize = 1024;
 
 /// A contender that has hunks: its edit, and its place in the answer.
 struct Sided {
@@ -182,18 +183,27 @@ impl Reader<'_> {
         })
     }
 
-    /// The edits out of the tree whose gaps an edit spends, and the open ones that it rests on through settled ones.
-    /// Its sides show the changes of them all.
+    /// The edits out of the tree whose gaps an edit spends, and the open ones that its sides show whole although it rests
+    /// on them through settled ones.
     fn bases(&mut self, edit: Ref) -> Result<Vec<Ref>> {
-        let (mut bases, mut seen, mut todo) = (Vec::new(), BTreeSet::new(), Vec::from([edit]));
-        while let Some(each) = todo.pop() {
-            for maker in self.record(each)?.shape.spends.iter().map(|span| span.edit) {
-                let record = self.record(maker)?;
-                if !record.applied() && seen.insert(maker) {
-                    let is_open = self.track.ledger.conflict_of(maker).is_some();
-                    bases.extend((each == edit || is_open).then_some(maker));
-                    todo.extend((record.settled_by.is_some() && seen.len() < SETTLED_BASES).then_some(maker));
-                }
+        let (mut bases, mut seen) = (Vec::new(), BTreeSet::new());
+        let mut todo = Vec::from_iter(self.record(edit)?.shape.spends.iter().map(|&span| (span, None)));
+        while let Some((span, is_cut_off)) = todo.pop() {
+            let record = self.record(span.edit)?;
+            if record.applied() {
+                continue;
+            }
+            let is_open = self.track.ledger.conflict_of(span.edit).is_some();
+            let counts = is_cut_off.is_none_or(|is_cut_off| is_open && is_taken_whole(&record, is_cut_off));
+            bases.extend(counts.then_some(span.edit));
+            let hunk = record.shape.hunk_of(span.start);
+            let is_cut_off = is_cut_off == Some(true) || cuts_off(&record, hunk);
+            if record.settled_by.is_some()
+                && seen.len() < SETTLED_HUNKS
+                && seen.insert((span.edit, hunk, is_cut_off))
+            {
+                let under = record.shape.spends_of(&record.shape.hunks[hunk]);
+                todo.extend(under.iter().map(|&span| (span, Some(is_cut_off))));
             }
         }
         self.sorted(bases)

@@ -3,7 +3,7 @@
 //! Its hunks, after any held ones under them, are put into the [base](super::base) of those stretches. The lines
 //! that the result shares with the file as it is divide the sides.
 
-use alloc::{vec, vec::Vec};
+use alloc::{collections::BTreeSet, vec, vec::Vec};
 use core::ops::Range;
 
 use ogv_core::{Proposal, Result, Side, Span};
@@ -13,7 +13,7 @@ use super::budget::{Budget, SOURCE_BYTES};
 use super::reader::{Reader, Sources};
 use crate::Set;
 use crate::track::Lookup;
-use crate::track::record::{CREATE, Ref, Shape};
+use crate::track::record::{CREATE, Record, Ref, Shape};
 use crate::track::runs::{NONE, Runs};
 
 /// A hunk costs as much as this many runs.
@@ -65,32 +65,35 @@ impl Reader<'_> {
     /// Its own hunks and those of the held edits that it is built on, in an order in which they can be put in.
     /// An applied edit that was cut into parts has those of the parts that go on with it.
     fn hunks_under(&mut self, edit: Ref, budget: &mut Budget) -> Result<Option<Vec<HunkRef>>> {
-        let mut hunks =
-            Vec::from_iter((0..self.record(edit)?.shape.hunks.len() as u32).map(|hunk| (edit, hunk)));
+        let own = 0..self.record(edit)?.shape.hunks.len() as u32;
+        let mut hunks = Vec::from_iter(own.map(|hunk| ((edit, hunk), false)));
         let (mut seen, mut next, own) = (Set::from_iter(hunks.iter().copied()), 0, hunks.len());
-        while let Some(&(each, index)) = hunks.get(next) {
+        while let Some(&((each, index), is_cut_off)) = hunks.get(next) {
             if !budget.spend(STEPS_FOR_A_HUNK, 0) || hunks.len() - own > budget.under {
                 return Ok(None);
             }
             let record = self.record(each)?;
-            let mut reach = |hunk: HunkRef| hunks.extend(seen.insert(hunk).then_some(hunk));
+            let mut reach = |hunk: HunkRef, is_cut_off| {
+                hunks.extend(seen.insert((hunk, is_cut_off)).then_some((hunk, is_cut_off)))
+            };
+            let is_whole = record.settled_by.is_none() && is_taken_whole(&record, is_cut_off);
+            let ends_chain = !is_whole && is_cut_off || each != edit && cuts_off(&record, index as usize);
             for &span in record.shape.spends_of(&record.shape.hunks[index as usize]) {
                 let maker = self.record(span.edit)?;
                 if !maker.applied() {
-                    reach((span.edit, maker.shape.hunk_of(span.start) as u32));
+                    reach((span.edit, maker.shape.hunk_of(span.start) as u32), ends_chain);
                 }
             }
-            // An edit is taken whole. But of one that a decision has settled, only what is built on comes back.
-            if record.settled_by.is_none() {
-                reach((each, (index + 1) % record.shape.hunks.len() as u32));
+            // Of any other, such as one that a decision has settled, only what is built on comes back.
+            if is_whole {
+                reach((each, (index + 1) % record.shape.hunks.len() as u32), false);
             }
             if index as usize + 1 == record.shape.hunks.len() {
-                self.next_part(each)?.into_iter().for_each(|part| reach((part, 0)));
+                self.next_part(each)?.into_iter().for_each(|part| reach((part, 0), is_cut_off));
             }
             next += 1;
         }
-        hunks.sort_unstable();
-        Ok(Some(hunks))
+        Ok(Some(Vec::from_iter(BTreeSet::from_iter(hunks.into_iter().map(|(hunk, _)| hunk)))))
     }
 
     /// The edit of the same claim that spends an applied edit's last gap.
@@ -149,6 +152,18 @@ impl Reader<'_> {
         }
         Ok(Some([base, side]))
     }
+}
+
+/// Whether this is a settled edit's hunk that removes lines. To take the open edits under it with one that is built on it
+/// would settle them without those lines, which nobody has chosen.
+pub(super) fn cuts_off(record: &Record, hunk: usize) -> bool {
+    let spent = record.shape.spends_of(&record.shape.hunks[hunk]).iter().map(|span| span.count);
+    record.settled_by.is_some() && spent.sum::<u32>() > 1
+}
+
+/// Whether an open edit is taken whole with one that rests on it. A held change is never taken in part.
+pub(super) fn is_taken_whole(record: &Record, is_cut_off: bool) -> bool {
+    !is_cut_off || record.is_claimed()
 }
 
 /// Cuts both versions at the lines that `side` shares with the file as it is. The file's end is one of those.

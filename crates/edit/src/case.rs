@@ -9,7 +9,7 @@ use ogv_core::{
 
 use crate::contest::{Contest, ends, has_rivals, is_change};
 use crate::decide::Treatment;
-use crate::{Decision, TargetPage};
+use crate::{Decision, TargetPage, UNDO_LABEL};
 
 /// All the views are of whole files, at one cut.
 #[derive(Clone, Copy)]
@@ -131,6 +131,14 @@ impl<'a> Case<'a> {
             .map(|run| run.edit)
             .filter(|&it| !seen.contains(&view.source(it).edit.short_id()))
             .collect()
+    }
+
+    /// Whether the undo that holds an edit again gave the file the name that it has, which is then no rival's.
+    /// The operations of one undo share a stamp.
+    pub(crate) fn is_named_by_its_undo(&self, view: &FileView, held: &Contender) -> bool {
+        let Source { edit, stamp, .. } = view.source(held.source);
+        let is_copy = self.operations.get(&edit.op).is_some_and(|it| it.op.labels.contains_key(UNDO_LABEL));
+        is_copy && view.source(view.named_by).stamp == *stamp
     }
 
     /// The operations that a held edit takes back in its file, if it is an undo's.

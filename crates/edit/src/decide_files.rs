@@ -263,7 +263,10 @@ impl Draft {
         } else {
             lines_of(view, &view.lines)
         };
-        if is_merged && name.is_some() && in_tree(conflict).any(|each| each.track == TrackKind::Name) {
+        if is_merged
+            && name.is_some_and(|(name, _)| !case.is_named_by_its_undo(view, name))
+            && in_tree(conflict).any(|each| each.track == TrackKind::Name)
+        {
             fail!(Ambiguous, "the contenders give {:?} different names or modes", view.last_entry.path; "keep one of them");
         }
         match (name, &holders[..]) {

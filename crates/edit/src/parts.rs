@@ -273,7 +273,8 @@ impl Draft {
                     keeps.clear();
                 }
             }
-            if change.is_none() || edits.len() == 1 {
+            // A name is claimed even alone, so that its conflict shows who has the path, or has edited the file.
+            if change.is_none() || matches!(edits[..], [Edit::Content { .. } | Edit::Create { .. }]) {
                 waiting.extend(edits);
                 continue;
             }

@@ -178,7 +178,12 @@ impl<'a> Ledger<'a> {
             Some(*lowest)
         }));
         lowest.reverse();
-        let applied = FxHashMap::from_iter(self.steps.iter().rev().map(|step| (step.id.op, step.at)));
+        let applied = self.steps.iter().rev().flat_map(|step| {
+            let quiet = self.view.quiet_copies.iter().filter(|(applied, _)| *applied == step.edit.source);
+            let twins = quiet.map(|(_, copy)| *copy).chain(step.edit.twins.iter().map(|it| it.source));
+            twins.chain([step.edit.source]).map(|it| (self.view.source(it).edit.op, step.at))
+        });
+        let applied = FxHashMap::from_iter(applied);
         let moment_of = |undo: &Earlier| {
             let own = undo.ops.iter().filter_map(|op| applied.get(op)).min().map(|&at| (at, 0));
             let after_targets = undo.targets.iter().filter_map(|op| moments.get(op)).map(|(at, _)| at + 1);
@@ -329,6 +334,13 @@ impl<'a> Ledger<'a> {
             }
         }
         let mut struck = FxHashSet::<&LineId>::default();
+        // To put back what an earlier one of them took out is no wish for a line that the file was without.
+        let (mut taken_out, mut put_back) =
+            (FxHashSet::<&LineId>::default(), FxHashSet::<&LineId>::default());
+        for each in &step.taken {
+            put_back.extend(each.new_lines().filter(|id| taken_out.contains(id) && !self.was_in(tally, id)));
+            taken_out.extend(each.old());
+        }
         for (each, hunk) in taken {
             for id in hunk
                 .new
@@ -346,13 +358,16 @@ impl<'a> Ledger<'a> {
             for &id in hunk.old.iter().filter(|id| !self.was_in(tally, id)).collect::<Vec<_>>() {
                 tally.cast(id, false, Some(each.edit.source), step.at);
             }
-            hunk.new.iter().for_each(|&id| tally.cast(id, true, Some(each.edit.source), step.at));
+            for &id in hunk.new.iter().filter(|id| !put_back.contains(id)) {
+                tally.cast(id, true, Some(each.edit.source), step.at);
+            }
         }
     }
 
     /// The hunks of held edits that a decision has carried out, in whole or in part. Newest first.
     fn taken_hunks<'l>(&self, tally: &Tally, step: &'l Step<'l>) -> Vec<(&'l Step<'l>, &'l Net)> {
         let (mut taken, mut struck) = (Vec::new(), FxHashSet::default());
+        let writers = FxHashSet::from_iter(step.taken.iter().map(|each| each.id));
         for (each, hunk) in
             step.taken.iter().rev().flat_map(|each| each.hunks.iter().map(move |it| (each, it)))
         {
@@ -360,7 +375,9 @@ impl<'a> Ledger<'a> {
                 true => hunk.old.iter().any(|id| !self.was_in(tally, id)),
                 false => hunk.new.iter().any(|id| self.was_in(tally, id) || struck.contains(id)),
             };
-            if is_taken {
+            // The line of one that it is built on has been settled with it.
+            let is_settled = |id: &LineId| writers.contains(&id.0) && !self.was_in(tally, id);
+            if is_taken || hunk.old.iter().any(is_settled) {
                 struck.extend(hunk.old.iter().copied());
                 taken.push((each, hunk));
             }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use ogv_core::{FileView, Gone, SourceIx};
+use ogv_core::{FileView, Gone};
 use rustc_hash::FxHashMap;
 
 use crate::ledger::Ledger;
@@ -27,7 +27,7 @@ pub(crate) struct Order<'a, 'l> {
 }
 
 #[derive(Clone, Copy)]
-enum Place {
+pub(crate) enum Place {
     Ghost(usize),
     Standing(usize),
 }
@@ -121,10 +121,12 @@ impl Order<'_, '_> {
         let steps = &self.ledger.steps;
         let moments = FxHashMap::from_iter(steps.iter().map(|step| (step.edit.source, step.at)));
         // Only its stamp says when an edit was that the trace lacks.
-        let moment_of = |source: SourceIx, stamp: u64| {
-            let before = || steps.partition_point(|step| self.view.source(step.edit.source).stamp < stamp);
-            moments.get(&source).copied().unwrap_or_else(|| 2 * before())
-        };
+        let stamps = steps.iter().map(|step| self.view.source(step.edit.source).stamp);
+        let highest = Vec::from_iter(stamps.scan(0, |highest, stamp| {
+            *highest = stamp.max(*highest);
+            Some(*highest)
+        }));
+        let by_stamp = |stamp: u64| 2 * highest.partition_point(|&it| it < stamp);
         let mut events = FxHashMap::<LineId, BTreeSet<(Moment, bool)>>::default();
         for (hunk, at) in steps.iter().flat_map(|step| step.hunks.iter().map(|hunk| (hunk, step.at))) {
             let kept = hunk.kept.iter().map(|(id, _)| id);
@@ -137,7 +139,7 @@ impl Order<'_, '_> {
             let (line, until) = match place {
                 Place::Ghost(ghost) => {
                     let (line, Gone { by, .. }) = &self.ghosts[ghost];
-                    (line, moment_of(*by, self.view.source(*by).stamp))
+                    (line, moments.get(by).copied().unwrap_or_else(|| by_stamp(self.view.source(*by).stamp)))
                 }
                 Place::Standing(line) => (&self.standing[line], NOW),
             };
@@ -153,7 +155,8 @@ impl Order<'_, '_> {
             let has_returned = places.len() > 1 || events.iter().any(is_copy);
             events.extend(places.iter().map(|(_, until, ..)| (*until, false)));
             let is_older = events.first().is_some_and(|(_, enters)| !enters);
-            let (mut since, mut times) = (is_older.then(|| moment_of(SourceIx::MAX, stamp)), Vec::new());
+            let written = if id.0 == self.view.file.0 { 0 } else { by_stamp(stamp) };
+            let (mut since, mut times) = (is_older.then_some(written), Vec::new());
             for (moment, enters) in events {
                 if enters {
                     since.get_or_insert(moment);

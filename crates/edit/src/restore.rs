@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{EditId, FileView, Gone, OpId, Piece, Signed, Source, SourceIx, Trace, split_lines};
+use ogv_core::{
+    EditId, FileView, Gone, Mode, OpId, Piece, Signed, Source, SourceIx, Span, Trace, split_lines,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::ledger::{Ledger, Net, Tally, Void};
-use crate::line::{Line, LineId, ids, is_same_text, join, run_of};
-use crate::order::Order;
+use crate::line::{Line, LineId, ending, finished, ids, is_same_text, join, run_of};
+use crate::order::{Order, Place};
 use crate::rewrite::Rewrite;
 use crate::voids::{Earlier, Voids};
 use crate::witnesses::disturbed;
@@ -138,13 +140,23 @@ pub(crate) fn restore(request: Request) -> Restored {
     }
 
     let placed = work.in_order();
-    let (makers, Restoring { ghosts, ghosts_of, stays, coming, left, .. }) = (gap_makers(view), work);
+    let usual = if trace.gone.iter().any(|gone| gone.is_crlf) { &b"\r\n"[..] } else { b"\n" };
+    let are_void = FxHashSet::from_iter(after.void.iter().map(|it| std::ptr::from_ref::<Net>(it.hunk)));
+    let lifted = before.void.iter().filter(|it| !are_void.contains(&std::ptr::from_ref(it.hunk)));
+    let last_line = work.last_line(&placed, fresh.iter().chain(lifted).map(|it| it.by), usual);
+    let (makers, Restoring { mut ghosts, ghosts_of, stays, coming, left, .. }) = (gap_makers(view), work);
     for at in (0..stays.len() as u32).filter(|&at| !stays[at as usize]) {
         rewrite.put(at..at + 1, Vec::new());
     }
     // The line is back already. This makes the undo contend with that of the decision which brought it.
     for &at in counted_on.iter().filter(|&&at| stays[at]) {
         rewrite.spend(at as u32..at as u32 + 1);
+    }
+    rewrite.ending = usual;
+    match last_line {
+        Some((Place::Ghost(at), line)) => ghosts[at].0 = line,
+        Some((Place::Standing(at), line)) => rewrite.put(at as u32..at as u32 + 1, vec![line]),
+        None => {}
     }
     for (line, gap) in placed.into_iter().map(|(at, gap)| (&ghosts[at].0, gap)) {
         // Another undo may be putting the line in another place that it has had.
@@ -246,6 +258,50 @@ impl<'a, 'l> Restoring<'a, 'l> {
         }
         self.coming = &self.coming - &placeless;
         placed
+    }
+
+    /// The line that will be last, if it must gain or lose its newline for the file to end as it does now. That is
+    /// left to the lines if one of the edits that are `turned` changed how the file ends.
+    fn last_line(
+        &self,
+        placed: &[(usize, u32)],
+        turned: impl Iterator<Item = SourceIx>,
+        usual: &'static [u8],
+    ) -> Option<(Place, Line<'a>)> {
+        let (now, Request { view, trace, .. }) = (self.standing.last()?, self.request);
+        let staying = self.stays.iter().rposition(|&stays| stays);
+        let (place, line) = match placed.last().filter(|(_, gap)| staying.is_none_or(|at| at < *gap as usize))
+        {
+            Some(&(ghost, _)) => (Place::Ghost(ghost), &self.ghosts[ghost].0),
+            None => (Place::Standing(staying?), &self.standing[staying?]),
+        };
+        // Each ending that a line has had is another origin.
+        let ends = trace.gone.iter().filter(|gone| gone.unfinished.is_some()).map(|gone| &gone.lines);
+        let ends = ends.chain(view.lines.origins.last().filter(|_| now.is_unfinished()));
+        let end_of = |run: &Span<SourceIx>| {
+            let Span { edit, start, count } = view.copyable(*run);
+            (edit, start + count)
+        };
+        let unfinished = BTreeSet::from_iter(ends.map(end_of));
+        let has_one = |runs: &[Span<SourceIx>]| runs.iter().any(|run| unfinished.contains(&end_of(run)));
+        let turned = BTreeSet::from_iter(turned);
+        let hunks =
+            trace.edits.iter().filter(|edit| turned.contains(&edit.source)).flat_map(|edit| &edit.hunks);
+        if line.is_unfinished() == now.is_unfinished()
+            || hunks.into_iter().any(|hunk| has_one(&hunk.removed) != has_one(&hunk.added))
+        {
+            return None;
+        }
+        let text = match place {
+            Place::Ghost(ghost) if !line.is_unfinished() => self.texts(&[ghost])?[0],
+            _ => &line.text[..],
+        };
+        let text = match ending(text) {
+            Some(ending) => text[..text.len() - ending.len()].to_vec(),
+            None => finished(text, ending(&now.text).unwrap_or(usual)),
+        };
+        let is_text = [&line.text[..], &now.text, &text].iter().all(|it| !it.is_empty() && !is_binary(it));
+        (is_text && view.last_entry.mode != Mode::Symlink).then(|| (place, line.with_text(text)))
     }
 
     /// Whether a decision may be what brought a line back.

@@ -18,11 +18,19 @@ pub(crate) struct Rewrite<'a> {
     /// They do not overlap.
     changes: Vec<(Range<u32>, Vec<Line<'a>>)>,
     spent: Vec<Range<u32>>,
+    /// For a line that needs one, if no line of the file shows which it should be.
+    pub ending: &'static [u8],
 }
 
 impl<'a> Rewrite<'a> {
     pub fn new(view: &'a FileView) -> Self {
-        Self { view, standing: lines_of(view, &view.lines), changes: Vec::new(), spent: Vec::new() }
+        Self {
+            view,
+            standing: lines_of(view, &view.lines),
+            changes: Vec::new(),
+            spent: Vec::new(),
+            ending: b"\n",
+        }
     }
 
     /// The lines that stand there.
@@ -152,7 +160,7 @@ impl<'a> Rewrite<'a> {
         if lines[..followed].iter().any(Line::is_unfinished) {
             let (above, below) = self.standing.split_at((at.start - self.view.first_line) as usize);
             let near = above.iter().rev().chain(below).chain(&*lines);
-            let ending = near.into_iter().find_map(|line| ending(&line.text)).unwrap_or(b"\n");
+            let ending = near.into_iter().find_map(|line| ending(&line.text)).unwrap_or(self.ending);
             for line in lines[..followed].iter_mut().filter(|line| line.is_unfinished()) {
                 *line = line.with_text(finished(&line.text, ending));
             }

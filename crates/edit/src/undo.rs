@@ -1,5 +1,6 @@
 //! Taking operations back, while everyone else's later work stays.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::filing::{Tag, conflict_id};
@@ -79,7 +80,13 @@ pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iter
     let hunks = edits.filter(|it| takers.contains(&it.source)).flat_map(|it| &it.hunks);
     let writers = hunks.flat_map(|it| it.removed.iter().chain(&it.added)).map(|it| view.source(it.edit).edit);
     let (writers, texts) = (BTreeSet::from_iter(writers), disturbed(view, |op| undone.contains_key(&op)));
-    let texts = texts.into_iter().filter(move |it| writers.contains(&view.source(it.lines.edit).edit));
+    // One that comes back at the end of a file with no final newline must lose its own.
+    let is_unfinished = !view.lines.text.is_empty() && !view.lines.text.ends_with(b"\n");
+    let undone_writers = view.authors(&view.lines).map(|it| undone.contains_key(&it.edit.op));
+    let end = undone_writers.enumerate().filter(|(_, is_undone)| !is_undone).last().map_or(0, |it| it.0);
+    let gone = view.trace.iter().flat_map(|trace| &trace.gone);
+    let texts = texts.into_iter().chain(gone.filter(move |it| is_unfinished && it.at as usize >= end));
+    let texts = texts.filter(move |it| writers.contains(&view.source(it.lines.edit).edit));
     let texts = texts.map(|it| view.copyable(it.lines).edit);
     let held =
         view.conflicts.iter().flat_map(|it| &it.contenders).filter(|it| !it.in_tree).map(|it| it.source);
@@ -154,7 +161,9 @@ impl Draft {
             require_whole(view)?;
         }
         let Some(trace) = &view.trace else { fail!(Invalid, "the file was read without its trace") };
-        let earlier = &with_finished(earlier)[..];
+        let returns = trace.names.windows(2).filter(|pair| pair[0].deletes && !pair[1].deletes);
+        let restorers = returns.map(|pair| view.source(pair[1].source).edit.op).collect();
+        let earlier = &with_finished(earlier, &restorers)[..];
         let originals =
             taken_unwritten(view).filter_map(|it| Some((it.source, original(view, it, operations)?.op)));
         let originals = BTreeMap::from_iter(originals);
@@ -178,13 +187,19 @@ impl Draft {
         }
         // What stands undone has opened its conflicts again already, unless this drops what that holds. The copy of a
         // new file is another file.
-        let drops = view.gaps.is_empty() || held_among(view, undone).next().is_some();
+        let drops = view.gaps.is_empty()
+            || held_among(view, undone).next().is_some()
+            || settled(view, undone).any(|(_, by)| undone.contains_key(&by.op));
         let (before, is_dropped) = (Voids::of_all(earlier, &BTreeSet::new()), |op: &OpId| {
             let mut undos = earlier.iter().filter(|it| it.targets.contains(op));
             drops && undos.any(|it| !it.ops.is_disjoint(&undo.targets))
         });
         let standing = undo.targets.iter().filter(|op| before.undone_at(**op).is_none() || is_dropped(op));
-        self.open_again(view, undone, &standing.map(|op| (*op, undone[op])).collect(), operations)?;
+        // An undo that was dropped for an equal edit counts already, so it is not held again.
+        let twins = trace.edits.iter().flat_map(|edit| &edit.twins).map(|it| view.source(it.source).edit.op);
+        let mut closed = Cow::Borrowed(undone);
+        twins.filter(|&op| undo.voids.is_undo(op)).for_each(|op| _ = closed.to_mut().insert(op, op));
+        self.open_again(view, &closed, &standing.map(|op| (*op, undone[op])).collect(), operations)?;
         // The copies of others are not dropped: they made the same change, and have not taken it back.
         for &(applied, copy) in view.quiet_copies.iter().filter(|(_, copy)| undo.is_undone(*copy)) {
             let track = if applied == view.named_by { TrackKind::Name } else { TrackKind::Content };
@@ -275,7 +290,7 @@ impl Draft {
                         && trace.names.iter().nth_back(1).is_some_and(|it| {
                             it.entry.mode == Mode::Symlink && !undo.stands_undone(it.source)
                         })
-                        && undo.targets.len() == 1;
+                        && undo.targets.iter().eq([&op(view.named_by)]);
                 let becomes_link = !rewrite.is_empty() || !was_link;
                 if entry.mode == Mode::Symlink && becomes_link && !is_as_left && !rewrite.leaves_a_target() {
                     entry.mode = Mode::File;
@@ -344,7 +359,15 @@ impl Draft {
                     trace.edits.iter().filter(|it| !it.hunks.is_empty() && undo.is_undone(it.source));
                 let is_more = edits.any(|edit| !returned.contains(&view.source(edit.source).edit.op))
                     || restores && view.entry.is_none();
-                if is_more && changes_lines {
+                // An earlier undo may have put the lines back before it deleted the file.
+                let is_repeated = view.entry.is_none()
+                    && !goes
+                    && trace
+                        .edits
+                        .iter()
+                        .filter(|it| undo.is_undone(it.source))
+                        .any(|edit| edit.hunks.iter().any(|hunk| !hunk.removed.is_empty()));
+                if is_more && (changes_lines || is_repeated) {
                     left = vec![(
                         undo.left(None, "the file has been deleted".into()),
                         delete.map(|delete| view.source(delete.source).clone()),

@@ -23,11 +23,12 @@ pub struct Earlier {
 
 /// An undo that restores a file lists the targets of those that had left its lines as they were, and takes those lines
 /// back. That is their doing, and ends if they are undone.
-pub(crate) fn with_finished(undos: &[Earlier]) -> Vec<Earlier> {
+pub(crate) fn with_finished(undos: &[Earlier], restorers: &BTreeSet<OpId>) -> Vec<Earlier> {
     let (voids, mut all) = (Voids::of_all(undos, &BTreeSet::new()), undos.to_vec());
     for (at, waited) in undos.iter().enumerate().filter(|(_, it)| !it.took_lines && !it.targets.is_empty()) {
         let finishes = |it: &Earlier| {
             it.took_lines
+                && !it.ops.is_disjoint(restorers)
                 && it.stamp > waited.stamp
                 && it.targets.len() > waited.targets.len()
                 && it.targets.is_superset(&waited.targets)

@@ -215,7 +215,7 @@ impl Client {
             fail!(NotFound, "no operation that changes a file was chosen"; "the log lists them");
         }
         let (client, since) = (self.snapshot().await?, chosen.since.unwrap_or_default());
-        let undos = client.undos_since(since).await?;
+        let mut undos = client.undos_since(since).await?;
         // An undo may have voided edits in a file that it had no need to change.
         for (file, op) in undos.files_of(&chosen.ops) {
             if chosen.files.get(&file).is_none_or(|ops| !ops.contains(&op)) {
@@ -225,12 +225,15 @@ impl Client {
         let files = Vec::from_iter(chosen.files.keys().copied());
         for (copy, whole) in client.copies_of(&undos, &chosen.ops, &files).await? {
             chosen.add(&copy, whole);
+            undos.part_from(copy.id);
         }
         let (mut draft, mut todo) = (Draft::new(), Vec::from_iter(chosen.files.keys().copied()));
         let (mut decisions, mut in_place, mut removed) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
         // For each file that a decision deleted as it took a chosen one: the chosen operations and that decision, and the
         // paths that it gave.
         let mut displaced = BTreeMap::<FileId, (ogv_edit::Undone, Vec<RepoPath>)>::new();
+        // For each copy of a chosen new file that an undo has made: the chosen operations and that undo's.
+        let mut copies = BTreeMap::<FileId, ogv_edit::Undone>::new();
         // The edit that had named each file before the chosen operations, with its stamp.
         let mut namings = BTreeMap::new();
         let mut planned = BTreeMap::new();
@@ -247,7 +250,8 @@ impl Client {
                 let made_room = displaced
                     .get(&view.file)
                     .filter(|(_, paths)| paths.iter().any(|it| it.clashes_with(&view.last_entry.path)));
-                let undone = made_room.map_or(&chosen.ops, |(undone, _)| undone);
+                let undone =
+                    made_room.map(|(undone, _)| undone).or(copies.get(&view.file)).unwrap_or(&chosen.ops);
                 let targets = chosen.files[&view.file].iter().filter(|op| undone.contains_key(op));
                 planned.insert(view.file, view.last_entry.path.clone());
                 draft.targets.insert(view.file, (targets.copied().collect(), false));
@@ -305,11 +309,16 @@ impl Client {
                         chosen.only_moved.remove(&file);
                         is_outdated |= planned.contains_key(&file);
                     }
-                    if chosen.files.contains_key(&file) || !credits(edit) {
+                    // The copy of a new file is dropped, or followed by its fate to the decision that took it.
+                    let is_copy = matches!(edit, Edit::Create { .. }) && undos.has(signed.id);
+                    let is_named = edit.terms().after.iter().any(|it| chosen.ops.contains_key(&it.op));
+                    if chosen.files.contains_key(&file) || !(credits(edit) || is_copy && is_named) {
                         continue;
                     }
-                    // The copy of a new file is followed, by its fate, to the decision that took it.
-                    let is_copy = matches!(edit, Edit::Create { .. }) && undos.has(signed.id);
+                    if is_copy && is_named && !signed.op.is_claimed() {
+                        let with = chosen.ops.clone().into_iter().chain([(signed.id, signed.id)]);
+                        copies.insert(file, with.collect());
+                    }
                     chosen.files.insert(file, Vec::from_iter(is_copy.then_some(signed.id)));
                     todo.push(file);
                 }

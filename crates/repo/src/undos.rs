@@ -29,6 +29,8 @@ const PARENTS: usize = 32;
 #[derive(Default)]
 struct Saved {
     ops: BTreeSet<OpId>,
+    /// The first page of its list of targets.
+    page: OpId,
     stamp: u64,
     /// Whether some of `ops` may only hold others' changes again.
     is_marked: bool,
@@ -58,6 +60,16 @@ impl Undos {
             .iter()
             .filter_map(|undo| Some((undo, *undo.ops.iter().find(|op| ops.contains_key(op))?)));
         chosen.flat_map(|(undo, op)| undo.targets.keys().map(move |&file| (file, op))).collect()
+    }
+
+    /// Parts a copy that is taken back with its original from the undo that made it, which stands all the same.
+    pub fn part_from(&mut self, copy: OpId) {
+        for &index in self.by_op.get(&copy).into_iter().flatten() {
+            let Saved { ops, page, .. } = &mut self.all[index];
+            if ops.remove(&copy) && ops.is_empty() {
+                ops.insert(*page);
+            }
+        }
     }
 
     pub fn has(&self, op: OpId) -> bool {
@@ -154,6 +166,7 @@ impl Client {
             }
         }
         found.retain(|_, undo| !undo.ops.is_empty());
+        found.iter_mut().for_each(|((_, page), undo)| undo.page = *page);
         let mut undos = Undos { all: found.into_values().collect(), ..Undos::default() };
         for (index, undo) in undos.all.iter().enumerate() {
             undo.targets.keys().for_each(|&file| undos.by_file.entry(file).or_default().push(index));
@@ -268,7 +281,10 @@ impl Client {
             views.iter().filter_map(|first| Some((first, files.remove(&first.file)?)))
         {
             keep_unseen(first, &mut view);
-            let applied = applied(&view);
+            // An undo that repeated an edit in the tree has been carried out by that.
+            let twins = view.trace.iter().flat_map(|trace| &trace.edits).flat_map(|edit| &edit.twins);
+            let twins = twins.map(|it| it.source).chain(view.quiet_copies.iter().map(|(_, copy)| *copy));
+            let applied = &applied(&view) | &twins.map(|it| view.source(it).edit.op).collect();
             let earlier = found.iter().map(|&index| &undos.all[index]).filter_map(|undo| {
                 let ops = match undo.edited.contains(&view.file) {
                     true => &undo.ops & &applied,
@@ -334,7 +350,10 @@ fn copied_by(copy: &Edit) -> Option<EditId> {
 
 /// Of the operations whose fates were read, those that have an applied edit in the file.
 fn applied(view: &FileView) -> BTreeSet<OpId> {
-    view.fates.iter().filter(|(_, fate)| *fate == Fate::Applied).map(|(edit, _)| edit.op).collect()
+    // One that a delete has not seen is reported as waiting in that conflict.
+    let traced = view.trace.iter().flat_map(|trace| &trace.edits).filter(|edit| edit.taken_by.is_none());
+    let fates = view.fates.iter().filter(|(_, fate)| *fate == Fate::Applied).map(|(edit, _)| edit.op);
+    fates.chain(traced.map(|edit| view.source(edit.source).edit.op)).collect()
 }
 
 /// What a delete has not seen is told without the traced edits. Only the undo's own targets may be left out of that.

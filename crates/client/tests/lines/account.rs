@@ -138,7 +138,16 @@ impl Play {
         }
         let (was, is) = (self.states.last().map(|it| it.in_tree()).unwrap_or_default(), state.in_tree());
         for record in &mut self.model.records[self.seen..] {
+            record.reends = self.states.last().is_some_and(|it| it.ends() != state.ends());
             (record.took, record.gave) = (&was - &is, &is - &was);
+            // A decision may put a line in a file that is out of the tree.
+            let deleted = self.states.last().into_iter().flat_map(|it| &it.deleted);
+            for (old, new) in deleted.flat_map(|old| state.deleted.iter().map(move |new| (old, new))) {
+                let lines = |view: &FileView| Words::from_iter(words(&view.lines.text));
+                if old.file == new.file && !record.decided.is_empty() {
+                    record.gave.extend(&lines(new) - &lines(old));
+                }
+            }
             let files = self.states.last().into_iter().flat_map(|it| &it.files).map(|view| view.file);
             record.deleted = files.filter(|file| state.files.iter().all(|it| it.file != *file)).collect();
         }
@@ -160,6 +169,7 @@ impl Play {
         if let [own @ .., last] = &self.model.records[count..] {
             let is_fresh = own.is_empty() && step.age == 0 && !matches!(step.action, Action::Repeat);
             self.before_last = is_fresh.then_some((last.op, before));
+            self.model.records.last_mut().unwrap().is_fresh = is_fresh;
         }
         Ok(())
     }
@@ -545,6 +555,9 @@ impl Play {
                 );
             }
             record.reopened = after.held().map(|each| each.edit).collect();
+            let held = |state: &State| BTreeSet::from_iter(state.held().map(|each| each.credit.op));
+            record.copies = &held(&after) - &held(&before);
+            record.copies.retain(|op| self.model.records.iter().all(|it| it.op != *op));
             (taking.own, taking.left) =
                 (Some(self.model.records.len()), self.model.meant_by(&landed.left, read));
             taking.is_fresh &= !landed.held;

@@ -47,9 +47,15 @@ pub struct Record {
     pub is_undo: bool,
     /// Of an undo, the edits that it holds again.
     pub reopened: BTreeSet<EditId>,
+    /// Of an undo, the operations in which it does so.
+    pub copies: BTreeSet<OpId>,
     /// The files that left the tree in its step, and whether one has come back.
     pub deleted: Vec<FileId>,
     pub is_restored: bool,
+    /// Its step changed whether some file ends in a newline, or whether it has lines.
+    pub reends: bool,
+    /// It was made from the newest cut.
+    pub is_fresh: bool,
     /// Some of it has been out of the tree.
     pub was_held: bool,
 }
@@ -120,6 +126,12 @@ impl State {
 
     pub fn in_tree(&self) -> Words {
         self.files.iter().flat_map(|view| words(&view.lines.text)).collect()
+    }
+
+    /// Whether each file that has lines ends in a newline. A link has none to have.
+    pub fn ends(&self) -> BTreeMap<FileId, bool> {
+        let files = self.files.iter().filter(|it| it.total_lines > 0 && it.last_entry.mode != Mode::Symlink);
+        files.map(|view| (view.file, view.lines.text.ends_with(b"\n"))).collect()
     }
 
     pub fn held(&self) -> impl Iterator<Item = &Contender> {

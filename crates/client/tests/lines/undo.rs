@@ -540,7 +540,7 @@ fn a_line_stays_out_for_a_remover_that_has_left_no_mark_at_its_place() {
 }
 
 #[test]
-fn keeping_an_edit_takes_the_held_one_under_a_dropped_one_too() {
+fn keeping_an_edit_takes_what_it_shows_and_spares_one_whose_line_a_dropped_one_removed() {
     run(async |world| {
         let [mut f] = world.start_with([("f", "1 2 3 4 5")]).await;
         world.land('A', [put(&f, "a 2 3 4 a5")]).await;
@@ -553,8 +553,11 @@ fn keeping_an_edit_takes_the_held_one_under_a_dropped_one_too() {
         world.undo(ops[1]).await;
         let mut open = world.open().await.into_iter();
         let last = open.find(|it| it.contenders.iter().any(|each| each.edit.op == ops[2])).unwrap();
+        let kept = last.contenders.iter().find(|each| each.edit.op == ops[2]).unwrap();
+        assert_eq!(Vec::from_iter(kept.sides.iter().flat_map(|side| side.text.clone())), ["b2\n"]);
         world.by('C').choose(&last.seen, keep(&ops[2].to_string()), "").await.unwrap();
-        assert_eq!((world.blame("f").await, world.open().await.len()), ("b2@B 2 3 4 b5@B".into(), 0));
+        assert_eq!(world.blame("f").await, "b2@B 2 3 4 a5@A");
+        assert_eq!(held_text(&world.only_conflict().await), "b0\nb5\n");
     })
 }
 
@@ -657,5 +660,189 @@ fn a_kept_side_removes_a_line_that_a_merge_has_put_in_another_of_its_stretches()
         world.by('C').choose(&of(held.op, false).await, merged, "").await.unwrap();
         world.by('C').choose(&of(held.op, true).await, keep("B"), "").await.unwrap();
         assert_eq!(world.blame("f").await, "b@B 2 3 4 5 b6@B b7@B");
+    })
+}
+
+#[test]
+fn an_undo_leaves_a_final_newline_alone_unless_its_target_changed_that() {
+    let stories: [(&[&str], &[usize], &str); 6] = [
+        (&["a\nb", "a\nb\nc", "a\nb\nc\nd"], &[0, 1], "a\nb"),
+        (&["a\nb\nc", "a\nc", "a"], &[0], "a\nb"),
+        (&["a\nb", "a", "a\n"], &[0], "a\nb\n"),
+        (&["a\nb\n", "a\nb\nc", "x\na\nb\nc"], &[0], "x\na\nb\n"),
+        (&["a\nb", "a\nb\n"], &[0], "a\nb"),
+        (&["a\r\nb", "a", "x"], &[0], "x\r\nb"),
+    ];
+    for (texts, undone, expected) in stories {
+        run(async |world| {
+            let (mut f, mut ops) = (world.file("f", texts[0]).await, Vec::new());
+            for text in &texts[1..] {
+                ops.push(world.land('A', [crate::world::write(&f, *text)]).await.op);
+                f = world.read("f").await;
+            }
+            for &at in undone {
+                world.undo(ops[at]).await;
+            }
+            assert_eq!(world.text("f").await, expected, "{texts:?}");
+        })
+    }
+}
+
+#[test]
+fn an_undo_stands_although_a_change_that_it_held_again_is_taken_back() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1 2 3"), ("g", "1")]).await;
+        let edit = world.land('D', [put(&f, "1 2 3 d"), put(&g, "d")]).await;
+        world.undo(edit.op).await;
+        let old = [world.read("f").await, world.file("h", "1\n").await];
+        world.land('A', [put(&old[0], "a 2 3")]).await;
+        world.land('B', [put(&old[0], "b 2 3"), put(&old[1], "b")]).await;
+        world.decide('E', Choice::Drop).await;
+        world.land('D', [put(&world.read("f").await, "a 2 e 3")]).await;
+        let undo = |author: &str| Undo { author: Some(author.into()), ..Undo::default() };
+        for (who, author) in [('B', "D"), ('C', "E"), ('A', "B")] {
+            world.now().await;
+            world.by(who).land(world.by(who).plan_undo(&undo(author)).await.unwrap(), "").await.unwrap();
+        }
+        assert_eq!(world.blame("g").await, "d@D");
+    })
+}
+
+#[test]
+fn an_undo_stands_although_an_equal_edit_did_its_work() {
+    crate::world::run_at(Level::FORMAT_1, async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        let edit = world.land('B', [put(&f, "1 b")]).await;
+        let undo = Undo { op: Some(edit.op.to_string()), ..Undo::default() };
+        let (f, late) = (world.read("f").await, world.by('C').plan_undo(&undo).await.unwrap());
+        let equal = world.land('A', [put(&f, "1")]).await;
+        world.clock.fetch_add(5, std::sync::atomic::Ordering::Relaxed);
+        world.race(world.by('C'), late).await.unwrap();
+        world.land('D', [put(&world.read("f").await, "1 d")]).await;
+        _ = world.undo_author("A").await;
+        assert!(equal.saved && world.open().await.is_empty());
+        assert_eq!(world.blame("f").await, "1 d@D");
+    })
+}
+
+#[test]
+fn an_undo_makes_no_link_of_a_document_that_was_one_again_in_between() {
+    run(async |world| {
+        let ([_], mut ops) = (world.start_with([("f", "1")]).await, Vec::new());
+        for (text, mode) in
+            [("t", Mode::Symlink), ("2\n", Mode::File), ("u", Mode::Symlink), ("3\n", Mode::File)]
+        {
+            let f = world.read("f").await;
+            ops.push(world.land('A', [crate::world::write(&f, text), to(&f, Wish::Chmod(mode))]).await.op);
+        }
+        let undo = Undo { op: Some(ops[1].to_string()), ..Undo::default() };
+        assert!(world.by('A').plan_undo(&undo).await.is_err_and(|it| it.message.contains("nothing is left")));
+    })
+}
+
+#[test]
+fn keeping_all_takes_an_edit_that_is_under_another_hunk_of_a_dropped_one() {
+    run(async |world| {
+        let [mut f] = world.start_with([("f", "1 2 3 4 5")]).await;
+        world.land('A', [put(&f, "a 2 3 4 a5")]).await;
+        let mut ops = Vec::new();
+        for words in ["1 2 3 4 5 b", "c1 2 3 4 5 b c", "d1 2 3 4 5 b c"] {
+            let parcel = world.by('B').sign(world.plan('B', [put(&f, words)]).await, "").unwrap();
+            f = parcel.applied_to(&f).unwrap().into();
+            ops.push(world.by('B').deliver(&parcel).await.unwrap().op);
+        }
+        world.undo(ops[1]).await;
+        world.resolve('C', Remedy::All).await;
+        assert!(world.text("f").await.contains("b\n"), "{}", world.tree().await);
+    })
+}
+
+#[test]
+fn a_held_removal_and_its_undo_bring_back_no_line_that_is_undone() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2 3")]).await;
+        let edit = world.land('D', [put(&f, "1 2 3 d")]).await;
+        let mut f = world.read("f").await;
+        let late = world.plan('C', [put(&f, "1 3 d")]).await;
+        let removal = world.land('A', [put(&f, "1 2")]).await;
+        world.undo(removal.op).await;
+        f = world.read("f").await;
+        let second = world.plan('B', [put(&f, "1 2 3")]).await;
+        world.clock.fetch_sub(500, std::sync::atomic::Ordering::Relaxed);
+        world.race(world.by('C'), late).await.unwrap();
+        world.undo(edit.op).await;
+        world.by('B').land(second, "").await.unwrap();
+        world.resolve('C', Remedy::All).await;
+        _ = world.undo_author("B").await;
+        assert!(!world.text("f").await.contains('d'), "{}", world.tree().await);
+    })
+}
+
+#[test]
+fn an_undo_stands_although_a_delete_has_not_seen_it() {
+    crate::world::run_at(Level::FORMAT_1, async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        world.land('B', [put(&f, "1 b")]).await;
+        let delete = world.land('B', [to(&f, Wish::Delete)]).await;
+        let late =
+            world.by('C').plan_decision(&world.only_conflict().await.seen, Choice::Drop).await.unwrap();
+        world.clock.fetch_add(500, std::sync::atomic::Ordering::Relaxed);
+        world.undo_author("B").await.unwrap();
+        world.clock.fetch_sub(400, std::sync::atomic::Ordering::Relaxed);
+        world.race(world.by('C'), late).await.unwrap();
+        assert_eq!(world.tree().await, "");
+        world.undo(world.undo(delete.op).await.op).await;
+        assert_eq!(world.tree().await, "");
+    })
+}
+
+#[test]
+fn a_second_undo_says_again_that_the_file_has_been_deleted() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2")]).await;
+        world.land('E', [put(&f, "2")]).await;
+        world.undo(world.land('A', [to(&world.read("f").await, Wish::Delete)]).await.op).await;
+        let undo = Undo { author: Some("E".into()), ..Undo::default() };
+        world.now().await;
+        world.by('C').land(world.by('C').plan_undo(&undo).await.unwrap(), "").await.unwrap();
+        let refusal = world.by('C').plan_undo(&undo).await.map(drop).unwrap_err();
+        assert!(refusal.message.contains("the file has been deleted"), "{refusal}");
+    })
+}
+
+#[test]
+fn undoing_a_decider_who_undid_a_decision_and_decided_again_holds_the_edit_again() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        world.land('A', [put(&f, "1 a")]).await;
+        world.land('B', [put(&f, "1 b")]).await;
+        world.undo(world.decide('E', Choice::All).await.op).await;
+        world.decide('E', keep("B")).await;
+        world.undo_author("E").await.unwrap();
+        assert_eq!(world.blame("f").await, "1 a@A");
+        assert!(held_text(&world.only_conflict().await).contains("b\n"));
+    })
+}
+
+#[test]
+fn an_undo_that_restored_no_file_has_finished_no_other() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2")]).await;
+        world.land('B', [put(&f, "b1 1 2")]).await;
+        let second = world.land('B', [put(&world.read("f").await, "b1 1 2 b2")]).await;
+        world.land('A', [to(&world.read("f").await, Wish::Delete)]).await;
+        world.land('D', [put(&f, "1 d 2")]).await;
+        world.land('B', [put(&world.file("g", "").await, "b")]).await;
+        let waiting = Undo { author: Some("B".into()), ..Undo::default() };
+        world.now().await;
+        let waiting = world.by('C').land(world.by('C').plan_undo(&waiting).await.unwrap(), "").await.unwrap();
+        world.decide('D', Choice::All).await;
+        world.land('B', [splice(&world.read("f").await, 0..0, "b3")]).await;
+        world.undo_author("B").await.unwrap();
+        let redo = Undo { op: Some(waiting.op.to_string()), ..Undo::default() };
+        if let Ok(plan) = world.by('E').plan_undo(&redo).await {
+            world.by('E').land(plan, "").await.unwrap();
+        }
+        assert_eq!((second.held, world.blame("f").await), (false, "1 d@D 2".into()));
     })
 }

@@ -57,10 +57,10 @@ impl Model {
     fn stands(&self, record: usize) -> bool {
         let Record { op, decided, was_held, .. } = &self.records[record];
         let mut named = self.takings.iter().flat_map(|it| &it.targets).map(|&at| self.records[at].op);
-        // What an undo holds again has the undo's id.
+        // What an undo holds again has the undo's id, or that of an operation which is saved with it.
         let mut undos = self.records.iter().filter(|it| it.is_undo);
         !was_held
-            && undos.all(|it| !decided.contains(&it.op))
+            && undos.all(|it| !decided.contains(&it.op) && decided.is_disjoint(&it.copies))
             && named.all(|it| it != *op && !decided.contains(&it))
     }
 
@@ -121,7 +121,25 @@ impl Model {
                 !it.left.contains(word) && past.iter().skip(own).all(|it| !it.gave.contains(word))
             };
             let mut undos = self.writer_of(word).into_iter().flat_map(|writer| self.undos_of(writer));
-            require!(!undos.any(keeps_it_out), "an undone line is back: {word}");
+            // One that found its work done says nothing once the undo that did it has been pushed out of the tree.
+            let is_pushed_out = |it: &Taking| {
+                let own = it.own.and_then(|own| past.get(own));
+                own.is_some_and(|own| {
+                    own.took.contains(word) && before.held().any(|each| each.credit.op == own.op)
+                })
+            };
+            require!(
+                !undos.any(keeps_it_out) || self.takings.iter().any(is_pushed_out),
+                "an undone line is back: {word}"
+            );
+        }
+        // Any other edit may do more, or less, than its step showed.
+        let is_plain =
+            |it: &Record| !it.reends && !it.was_held && !it.is_undo && it.decided.is_empty() && it.is_fresh;
+        if undo.targets.iter().all(|&at| is_plain(&past[at])) {
+            let now = after.ends();
+            let stays = before.ends().iter().all(|(file, was)| now.get(file).is_none_or(|is| is == was));
+            require!(stays, "an undo changed a final newline");
         }
         // No place is right for a line that has been moved, or that something undone has put back.
         let placed = (0..past.len()).filter(|&at| !past[at].decided.is_empty() && !self.stands(at));

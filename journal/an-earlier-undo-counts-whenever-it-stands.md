@@ -1,0 +1,17 @@
+# An earlier undo counts whenever it stands
+
+Area: Undo
+
+**Found by** the account of lines. In four ways a later undo took an earlier one not to have happened, and so brought back an undone line, or found nothing to do.
+
+| The earlier undo | Cause | Fix |
+|---|---|---|
+| Had held a change again, which was then undone | The copy was one of its operations, so all of it seemed undone. | A copy that goes with its original is parted from the undo. |
+| Repeated an edit in the tree, and was quiet or dropped for it | It had no applied edit. | It counts, and is not held again when its twin is undone. |
+| Was not seen by a later delete | Its fate is then that of an edit in a conflict. | The trace says whether it is applied. |
+| Had the targets of an undo that had found the file deleted, and more | It was taken to have only finished that one, and so ended with it. | Only an undo that restores the file finishes another. |
+
+**Tests.** `an_undo_that_restored_no_file_has_finished_no_other`, `an_undo_stands_although_a_change_that_it_held_again_is_taken_back`, `an_undo_stands_although_an_equal_edit_did_its_work` and `an_undo_stands_although_a_delete_has_not_seen_it`,
+in `crates/client/tests/lines/undo.rs`.
+
+**Cost.** None that was measured.

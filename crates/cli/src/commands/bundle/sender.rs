@@ -51,6 +51,13 @@ impl<'a> Sender<'a> {
         if awaits_grant || self.batch.len() >= BATCH_OPERATIONS || self.bytes >= BATCH_BYTES {
             self.flush().await?;
         }
+        // A held change has seen the moves in its own pack, so one that came later needs a later pack.
+        let starts_an_import = |last: &Signed| last.op.vouched.is_none() && signed.op.vouched.is_some();
+        if signed.op.claim().is_some_and(|claim| !claim.moves.is_empty())
+            || self.batch.last().is_some_and(starts_an_import)
+        {
+            self.end_pack_here();
+        }
         // What follows depends on these, or may have to be left out with them.
         let ends_batch = matches!(signed.op.body, Body::Tag(_) | Body::Level(_));
         self.bytes += signed.bytes.len();
@@ -62,9 +69,13 @@ impl<'a> Sender<'a> {
     /// next import of Git's history tells what people have done since.
     pub fn end_pack(&mut self) {
         if self.batch.last().is_some_and(|last| last.op.vouched.is_some()) {
-            self.pack_ends.push(self.batch.len() as u32 - 1);
-            self.pack_ends.dedup();
+            self.end_pack_here();
         }
+    }
+
+    fn end_pack_here(&mut self) {
+        self.pack_ends.extend(self.batch.len().checked_sub(1).map(|last| last as u32));
+        self.pack_ends.dedup();
     }
 
     pub async fn flush(&mut self) -> Result<()> {

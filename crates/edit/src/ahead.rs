@@ -1,12 +1,17 @@
-//! Building on a change that is signed and not yet sent.
+//! Building on one's own changes, on a version of the file that the tree does not have.
 
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
 use ogv_core::{Edit, EditId, FileView, Piece, Result, Signed, fail};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Sealed;
+use crate::draft::has_lines;
 use crate::hunks::require_whole;
-use crate::line::{join, lines_of};
-use crate::predict::{apply, places};
+use crate::line::{ids, join, lines_of};
+use crate::predict::{apply, items, places};
+use crate::replacement::Replacement;
+use crate::{Draft, Sealed, outgrows_an_edit};
 
 /// The view of a whole file once the edits of `sealed`, which were drafted on it, have applied.
 pub fn view_after(view: &FileView, sealed: &Sealed) -> Result<FileView> {
@@ -58,4 +63,40 @@ pub fn apply_signed(view: &mut FileView, signed: &Signed, index: u32) -> Result<
     text.extend(join(&old[done..]));
     apply(view, signed, index, &text.into());
     Ok(())
+}
+
+impl Draft {
+    /// [`Draft::write`] on a copy's `view`, some of whose edits a decision has `kept` in the file as it is `now`.
+    ///
+    /// If all lines between a change and such an edit are gone, the change is held, and nothing in the tree says on which
+    /// side of that edit it belongs. So it also spends the gap beside it, and its side then shows both in their order.
+    pub fn write_beside(
+        &mut self,
+        view: &FileView,
+        bytes: Bytes,
+        now: &FileView,
+        kept: &BTreeSet<EditId>,
+    ) -> Result<()> {
+        if kept.is_empty() || !has_lines(view, &bytes) || outgrows_an_edit(&bytes) {
+            return self.write(view, bytes);
+        }
+        let standing = FxHashSet::from_iter(ids(&lines_of(now, &now.lines)));
+        let lines = (0..).zip(lines_of(view, &view.lines));
+        let left = lines.filter(|(_, line)| line.id().is_some_and(|id| standing.contains(&id)));
+        let left = BTreeSet::<u32>::from_iter(left.map(|(at, _)| at));
+        let makers = Vec::from_iter(items(&view.gaps).map(|(maker, _)| view.source(maker).edit));
+        let (mut replacements, mut gaps) = (self.rewrite(view, bytes, None)?, BTreeSet::new());
+        for Replacement { at, .. } in &replacements {
+            let (above, below) = (left.range(..at.start).next_back(), left.range(at.end..).next());
+            gaps.extend(above.map(|line| line + 1).into_iter().chain(below.copied()));
+        }
+        let is_spent = |gap: u32| {
+            let next = replacements.get(replacements.partition_point(|it| it.at.end < gap));
+            next.is_some_and(|it| it.at.start <= gap)
+        };
+        gaps.retain(|&gap| kept.contains(&makers[gap as usize]) && !is_spent(gap));
+        replacements.extend(gaps.into_iter().map(|gap| Replacement::new(gap..gap, Vec::new())));
+        replacements.sort_by_key(|it| (it.at.start, it.at.end));
+        self.replace(view, replacements, &[])
+    }
 }

@@ -125,8 +125,10 @@ impl<'a> Blend<'a> {
             // Nor is what a decision has put in its place, for an edit under this one or beside it. And that
             // decision is no rival.
             let had = FxHashSet::from_iter(ids(&rival.lines));
+            // A removal has no lines to lose, so it stands until one of those that it took is back.
+            let shows = |id| if added.is_empty() { removed.contains(&id) } else { !had.contains(&id) };
             let is_overruled = ids(there).all(|id| !added.contains(&id))
-                && ids(there).any(|id| old.contains(&id) && !had.contains(&id));
+                && ids(there).any(|id| old.contains(&id) && shows(id));
             if !is_overruled && added.is_disjoint(&old) && !rival.is_taken_back(ids(there)) {
                 going.extend(&added - &own);
                 returning.extend(removed);

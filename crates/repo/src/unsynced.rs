@@ -372,10 +372,13 @@ impl Local<'_> {
         }
         let view =
             now.take_if(|_| footing.caught_up).map_or_else(|| lineage.view(&mut footing.replaced), Ok)?;
-        match self.content {
-            Some(Content::Text(bytes)) => draft.write(&view, bytes)?,
-            Some(Content::Blob(blob)) => draft.write_blob(&view, blob)?,
-            None => {}
+        match (self.content, &now) {
+            (Some(Content::Text(bytes)), Some(now)) => {
+                draft.write_beside(&view, bytes, now, &taken_in(now))?
+            }
+            (Some(Content::Text(bytes)), None) => draft.write(&view, bytes)?,
+            (Some(Content::Blob(blob)), _) => draft.write_blob(&view, blob)?,
+            (None, _) => {}
         }
         match self.now {
             Some((entry, _)) => draft.restore(&view, entry)?,

@@ -1,4 +1,3 @@
-# Known issue: If a working copy lands again without a sync after `--all` kept its held land, keeping the new land can give its lines in another order. Check the file. [wrong answer]
 # Bob deletes l3 to l5. Ada's line between l4 and l5 is held, and kept with --all. Without a sync she rewrites l3 and l4, and that is kept.
 # Right: her lines are in the order in which she has them. CONTROL=1: her first land is left held.
 . "$(dirname "$0")/../helpers/team.sh"

@@ -99,6 +99,25 @@ fn keeping_all_during_a_second_land_doubles_nothing() {
     }
 }
 
+#[test]
+fn a_land_beside_a_kept_line_stays_on_its_side_of_it() {
+    for (second, how, expected) in [
+        ("a new 2 kept 3 4 z", "--keep=bob", "a new 2 kept 3 4 z"),
+        ("a 1 2 kept 3 new z", "--keep=bob", "a 1 2 kept 3 new z"),
+        ("a new 2 kept 3 4 z", "--all", "a new kept z"),
+        ("a 1 2 kept 3 new z", "--all", "a kept new z"),
+    ] {
+        let (_cluster, ann, bob) = story(&[("f", "a 1 2 3 4 z")]);
+        ann.put("f", "a z").land();
+        let held = bob.put("f", "a 1 2 kept 3 4 z").land();
+        bob.ok(&["decide", &held[0], "--all"]);
+        let held = bob.put("f", second).land();
+        bob.ok(&["decide", &held[0], how]);
+        assert_eq!(bob.ok(&["cat", "f"]), lines(expected));
+        assert!(bob.open_conflicts().is_empty());
+    }
+}
+
 /// With two operations, a reader could have one without the other.
 #[test]
 fn a_second_land_that_keeps_held_lines_is_one_operation_and_writes_none_again() {

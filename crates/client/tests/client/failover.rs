@@ -46,8 +46,13 @@ impl Script {
         let genesis = Operation::genesis(key.public(), "ada", 1, 2).sign(&key).unwrap();
         let grant = genesis.op.grant().unwrap().clone();
         let nodes = (0..6).map(|n| (n.to_string(), format!("r{}", n % 3), n.to_string()));
+        let mut layout = Layout::plan(ClusterId(7), genesis.bytes, placement, nodes);
+        // A region's first node has the lower half of the shards.
+        for (n, node) in (0..).zip(&mut layout.nodes) {
+            node.shards = Shard::all().filter(|shard| shard.0 / 128 == n / 3).collect();
+        }
         let script = Script {
-            layout: Layout::plan(ClusterId(7), genesis.bytes, placement, nodes).sign(&key),
+            layout: layout.sign(&key),
             admin: Author { id: genesis.id, grant, sponsor: None, revoked: false },
             moods: Arc::new(Mutex::new([Mood::Well; 6])),
             heard: Arc::default(),

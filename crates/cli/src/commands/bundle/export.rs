@@ -1,7 +1,9 @@
 //! Writes a backup. The one that it replaces may be all that is left of some work, so it must have all of that.
 
 use std::collections::HashSet;
+use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context as _, Result};
@@ -20,6 +22,8 @@ pub async fn run(client: &Client, file: &Path, force: bool, cx: &Context) -> Res
     let (genesis, (cut, _)) =
         (Signed::decode(client.cluster().layout().layout.genesis.clone())?, client.cut().await?);
     let mut writer = Writer::create(file, &genesis).with_context(writing)?;
+    let version = || fs::metadata(file).ok().map(|it| (it.ino(), it.modified().ok()));
+    let first_seen = version();
     let mut unmatched = if force || !file.exists() { HashSet::new() } else { beyond(file, &genesis, &cut)? };
     let (mut packs, bar) = (client.packs(Cut::default()), output::progress("Exporting packs"));
     bar.set_length(cut.iter().map(|last| last.number).sum());
@@ -31,6 +35,12 @@ pub async fn run(client: &Client, file: &Path, force: bool, cx: &Context) -> Res
         writer.add(pack).with_context(writing)?;
         bar.inc(1);
     }
+    // Another export may have ended meanwhile, or be about to. Not every file system has locks.
+    let folder = std::path::absolute(file)?.parent().map(File::open).and_then(Result::ok);
+    folder.as_ref().map(File::lock);
+    if !force && version().is_some_and(|now| Some(now) != first_seen) {
+        unmatched = beyond(file, &genesis, &cut)?;
+    }
     if !unmatched.is_empty() {
         fail!(
             Invalid,
@@ -39,7 +49,7 @@ pub async fn run(client: &Client, file: &Path, force: bool, cx: &Context) -> Res
         );
     }
     let (bytes, token) = (writer.finish().with_context(writing)?, client.token().to_string());
-    drop(bar);
+    drop((bar, folder));
     cx.print(&json!({"bytes": bytes, "token": token}), |out| {
         Ok(writeln!(out, "Wrote {}, at {token}.", HumanBytes(bytes))?)
     })

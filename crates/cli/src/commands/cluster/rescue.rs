@@ -3,15 +3,15 @@
 //! A pack rests on all that its node had seen, but an operation needs only its parents. The packs stay on their disks,
 //! so this can be done again, as after a backup has brought a lost parent back.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
 use ogv_client::Client;
-use ogv_core::api::{Call, Reply, Response};
-use ogv_core::{Body, Code, Cut, NodeId, OpId, Pack, Position, Signed, StreamId, fail};
+use ogv_core::api::{Call, Reply, Response, Whose};
+use ogv_core::{Body, Code, Cut, NodeId, OpId, Pack, Position, PublicKey, Signed, StreamId, fail};
 
 use crate::commands::bundle::Sender;
 
@@ -32,13 +32,20 @@ pub struct Rescue {
 }
 
 /// `client` must have seen nothing that is given up.
-pub async fn run(client: &Client) -> Result<Rescue> {
-    let Reply::Cut(held) = client.call(Call::Stranded).await?.reply else {
+pub async fn run(live: &Client) -> Result<Rescue> {
+    let Response { reply: Reply::Cut(held), token } = live.call(Call::Stranded).await? else {
         fail!(Malformed, "the node gave a wrong reply")
     };
-    let ((cut, _), sender) = (client.cut().await?, Sender::new(client).await?);
+    // A node that has not heard of the vote would say that all is still there.
+    let client = &live.at(token);
+    let ((cut, _), sender) = (client.cut().await?, Sender::new(live).await?);
+    if live.cluster().layout().layout.losses().any(|first| cut.contains(first)) {
+        fail!(ForeignToken, "a node still has the work that is given up"; "run this again");
+    }
     let ((sent, left, tags), reserve) = (Default::default(), kept_grants(client).await?);
-    let mut rescuer = Rescuer { client, cut: &cut, sender, sent, left, tags, reserve };
+    let in_force = client.keys(Whose::Admins).await?.into_iter().filter(|it| !it.author.revoked);
+    let admins = in_force.map(|it| it.author.grant.key).collect();
+    let mut rescuer = Rescuer { client, cut: &cut, sender, sent, left, admins, tags, reserve };
     // Operations need the feature level without naming what raised it.
     let raises = rescuer.reserve.values().filter(|it| matches!(it.op.body, Body::Level(_)));
     for raise in Vec::from_iter(raises.cloned()) {
@@ -67,9 +74,11 @@ pub async fn run(client: &Client) -> Result<Rescue> {
         // What a damaged pack rested on is unknown, so a child may have come before its parent.
         if rescuer.sent.len() == before || rescuer.left.is_empty() {
             let is_sent = |op: &OpId| rescuer.sent.contains(op);
-            let held = client
-                .hold_what_an_import_splits(|ops| Ok(ops.iter().copied().filter(is_sent).collect()))
-                .await?;
+            let among = |ops: &BTreeSet<OpId>| Ok(ops.iter().copied().filter(is_sent).collect());
+            let held = match rescuer.sent.is_empty() {
+                true => Vec::new(),
+                false => live.hold_what_an_import_splits(among).await?,
+            };
             return Ok(Rescue {
                 sent: rescuer.sent.len(),
                 held,
@@ -119,6 +128,8 @@ struct Rescuer<'a> {
     sender: Sender<'a>,
     sent: HashSet<OpId>,
     left: BTreeMap<OpId, (OpId, String)>,
+    /// The keys of the admins so far.
+    admins: HashSet<PublicKey>,
     /// The tags that name packs which are given up.
     tags: BTreeMap<OpId, String>,
     /// What is saved only for a child: the nodes' lost grants with what they need, and the tags that name packs which are
@@ -147,7 +158,7 @@ impl Rescuer<'_> {
             }
             let about = match &signed.op.body {
                 Body::Tag(tag) => format!("the tag {}", tag.name),
-                _ => signed.op.message.clone(),
+                _ => signed.op.purpose().unwrap_or_else(|| signed.op.message.clone()),
             };
             self.left.insert(signed.id, (signed.op.author, about));
             if unheld.contains(&signed.id) || !self.has_parents(&signed).await? {
@@ -196,6 +207,14 @@ impl Rescuer<'_> {
 
     async fn send(&mut self, signed: Signed) -> Result<()> {
         self.reserve.remove(&signed.id);
+        if let Body::Revoke(key) = signed.op.body {
+            // It needs the lost grant of another admin.
+            if self.admins == HashSet::from([key]) {
+                return Ok(());
+            }
+            self.admins.remove(&key);
+        }
+        self.admins.extend(signed.op.grant().filter(|it| it.admin).map(|it| it.key));
         for parent in signed.op.parents.iter().chain([&signed.op.author]) {
             if let Some(reserved) = self.reserve.remove(parent) {
                 Box::pin(self.send(reserved)).await?;

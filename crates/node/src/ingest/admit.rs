@@ -20,7 +20,7 @@ use crate::ingest::earlier::stalled_seats;
 use crate::ingest::endings::Endings;
 use crate::ingest::keys::Keys;
 use crate::ingest::packer::{Packer, bad_signature, missing_parents};
-use crate::ingest::parents::{Finder, Parents};
+use crate::ingest::parents::{Finder, Parents, built_on_loss};
 use crate::ingest::rights::{Context, Rights};
 use crate::ingest::signer::Signer;
 use crate::ingest::staleness::{Checker, Finding};
@@ -240,6 +240,11 @@ impl Admission {
             op.parents.iter().zip(receipts.iter().map(Some).chain(std::iter::repeat(None)))
         {
             match receipt {
+                // It may have been saved again elsewhere.
+                Some(receipt) if self.feeds.losses.is_void(receipt.position) => {
+                    parents.missing.push(parent);
+                    parents.given_up.push(parent);
+                }
                 Some(receipt) if self.receipts.accepts(parent, receipt) => {
                     parents.needs.add(receipt.position)
                 }
@@ -259,6 +264,7 @@ impl Admission {
             match is_import {
                 // The packs that it names may be another cluster's.
                 true => parents.needs.join(&cut.meet(&batch.live.view.cut())),
+                false if self.feeds.losses.void_in(cut).is_some() => return Err(built_on_loss(signed.id)),
                 false => parents.needs.join(cut),
             }
         }
@@ -348,6 +354,7 @@ impl Admission {
             Box::pin(self.finder.await_parents(batch.live, signed, parents, are_expected)).await;
         }
         if !parents.missing.is_empty() {
+            Box::pin(self.finder.check_none_lost(batch.live, signed, parents)).await?;
             return Err(match key.verifies(Purpose::Operation, &signed.id.0, &signed.signature) {
                 true => missing_parents(signed.id, std::mem::take(&mut parents.missing)),
                 false => bad_signature(signed.id),
@@ -485,5 +492,8 @@ fn decode(bytes: bytes::Bytes, repository: OpId) -> Result<Arc<Signed>> {
 /// Whether it is refused for good, for a reason that an earlier copy may not have met.
 fn is_refused(outcome: &Result<Saved>) -> bool {
     use Code::*;
-    matches!(outcome, Err(Error { code: RevokedKey | Forbidden | Invalid | UnsupportedVersion, .. }))
+    matches!(
+        outcome,
+        Err(Error { code: RevokedKey | Forbidden | Invalid | UnsupportedVersion | ForeignToken, .. })
+    )
 }

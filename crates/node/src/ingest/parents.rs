@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, select_all};
-use ogv_core::{Body, Cut, OpId, Signed, Token};
+use ogv_core::{Body, Cut, Error, OpId, Result, Signed, Token, error};
 use ogv_view::{Located, Standing};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -22,6 +22,15 @@ pub struct Parents {
     /// Those that are, or are about to be, earlier in this node's stream.
     pub earlier: Vec<OpId>,
     pub missing: Vec<OpId>,
+    /// Those whose receipts name packs that an admin has given up.
+    pub given_up: Vec<OpId>,
+}
+
+pub fn built_on_loss(op: OpId) -> Error {
+    error!(
+        ForeignToken, "operation {} is built on work that the cluster has lost", op.short();
+        "read the files again, and make the change anew"
+    )
 }
 
 impl Parents {
@@ -55,6 +64,18 @@ impl Finder {
             located = timeout(PARENTS_WAIT, self.query.locate(&ops, token, false)) => located.unwrap_or_default(),
         };
         ops.into_iter().zip(located).filter_map(|(op, found)| Some((op, found.ok()??))).collect()
+    }
+
+    /// Refuses for good a child of what is given up and has not been saved again.
+    pub async fn check_none_lost(&self, live: &LiveView, child: &Signed, parents: &Parents) -> Result<()> {
+        let lost = Vec::from_iter(parents.given_up.iter().copied().filter(|it| parents.missing.contains(it)));
+        if !lost.is_empty() {
+            let located = self.query.locate(&lost, &live.view.now()?.token, false).await;
+            if located.iter().any(|found| matches!(found, Ok(None))) {
+                return Err(built_on_loss(child.id));
+            }
+        }
+        Ok(())
     }
 
     /// A parent that comes to this node wakes its children at once. One that goes elsewhere is polled for, at

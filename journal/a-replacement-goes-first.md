@@ -16,7 +16,7 @@ A kept land that was never saved is [given up](a-kept-land-after-a-decision.md) 
 together mended that. The test had pinned the bug too, by expecting a cut with neither attempt. It now expects the first attempt and then the second, with no cut between.
 
 **Cost.** A few more reads in a land that replaces held work; not measured. With a claim, a conflict names both attempts until the withdrawal is
-saved. A decision in that moment can no longer refuse the land: it meets it as any other edit would.
+saved. A decision in that moment [could double lines](decision-during-a-second-land-doubles-no-line.md).
 
 **Test.** [`killed-land-keeps-the-held-change.py`](../checks/bugs/tests/copies/killed-land-keeps-the-held-change.py),
 [`kept-land-gives-way-to-a-decision.sh`](../checks/bugs/tests/copies/kept-land-gives-way-to-a-decision.sh),

@@ -192,6 +192,7 @@ impl Client {
             sweeps,
             entries: draft.loose_part(),
             moves: if draft.is_claimed(about.level) { Vec::new() } else { draft.claiming.moves.clone() },
+            says_again: Default::default(),
         };
         let sealed = draft.seal(self.signer(), &about)?;
         if sealed.claim().is_some() && !self.session.is_proxy {

@@ -73,7 +73,7 @@ pub use ogv_transport::{Authors, CheckedOut, INCOMPLETE, Options, Stream, reply,
 pub use outbox::Unconfirmed;
 pub use plan::{Parcel, Plan, Remake, Staged};
 #[doc(hidden)]
-pub use recall::{HeldEdits, Recall};
+pub use recall::{HeldEdits, Recall, Withdrawal};
 pub use resolve::{Remedy, Resolver, Round, Rule, Tool};
 pub use rules::{RULES_PATH, Rules};
 pub use search::{Found, by_name};

@@ -108,6 +108,9 @@ pub(crate) struct Notes {
     /// The directories that it moves with no claim, which the process that signed it records afterwards.
     #[serde(skip)]
     pub moves: Vec<ogv_core::DirectoryMove>,
+    /// From [`Parcel::say_again`].
+    #[serde(skip)]
+    pub says_again: crate::HeldEdits,
 }
 
 const FORMAT: u8 = 1;

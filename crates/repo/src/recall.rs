@@ -30,6 +30,16 @@ pub enum Recall {
     Of(BTreeSet<FileId>),
 }
 
+/// What a withdrawal has found.
+#[derive(PartialEq)]
+pub enum Withdrawal {
+    AllHeld,
+    /// Some had been decided, or withdrawn before.
+    SomeGone,
+    /// Somebody has kept some that are said again. So it has dropped none.
+    Kept,
+}
+
 impl Client {
     /// The held ones among the edits that a copy has landed. One that equals its rival has nothing to merge.
     pub async fn held_edits(&self, trails: &[Trail<'_>], which: &Recall) -> Result<HeldEdits> {
@@ -169,12 +179,17 @@ impl Client {
         Ok((draft, are_all_held))
     }
 
-    /// Drops those of `replaced` that are still held, and returns whether all were. It may be done again.
+    /// Drops those of `replaced` that are still held, unless somebody has kept some of `said_again`. It may be done again.
     ///
     /// Call it once the land that replaces them is saved, so that no cut lacks both. It brings `landed` up to date.
-    pub async fn withdraw(&self, replaced: &HeldEdits, landed: Option<&mut Landed>) -> Result<bool> {
+    pub async fn withdraw(
+        &self,
+        replaced: &HeldEdits,
+        said_again: &HeldEdits,
+        landed: Option<&mut Landed>,
+    ) -> Result<Withdrawal> {
         if replaced.is_empty() {
-            return Ok(true);
+            return Ok(Withdrawal::AllHeld);
         }
         if let Some(landed) = &landed {
             let ack = Ack { op: landed.op, receipt: Default::default() };
@@ -183,6 +198,9 @@ impl Client {
         let mut were_all_held = true;
         for tries in 1.. {
             let (draft, are_all_held) = self.withdrawal(replaced).await?;
+            if !are_all_held && self.was_kept(said_again).await? {
+                return Ok(Withdrawal::Kept);
+            }
             were_all_held &= are_all_held;
             // If somebody has decided first, it must leave no conflict of its own.
             let plan = Plan { is_routine: true, ..draft.into() };
@@ -200,7 +218,7 @@ impl Client {
             landed.met = now.met.into_iter().filter(|it| landed.conflicts.contains(&it.id)).collect();
             landed.token = now.token;
         }
-        Ok(were_all_held)
+        Ok(if were_all_held { Withdrawal::AllHeld } else { Withdrawal::SomeGone })
     }
 
     /// The refusal of a land whose earlier attempt can no longer be withdrawn. It may be in the tree.

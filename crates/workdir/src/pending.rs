@@ -5,7 +5,7 @@ use std::fs;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::{Client, HeldEdits, Landed, Parcel, is_version};
+use ogv_client::{Client, HeldEdits, Landed, Parcel, Withdrawal, is_version};
 use ogv_core::api::{Ack, Target};
 use ogv_core::{EditId, Entry, Error, FileId, Hash, OpId, RepoPath, Result, Token, Wanted, error};
 use serde::{Deserialize, Serialize};
@@ -159,7 +159,14 @@ impl WorkingCopy {
         if pending.op.is_some() {
             pending.keep(&self.home)?;
         }
-        self.deliver(client, &pending, parcel).await
+        let is_conditional =
+            parcel.as_ref().and_then(|it| it.sealed.claim()?.op.claim()?.read.as_ref()).is_some();
+        match self.deliver(client, &pending, parcel).await? {
+            Some(unsaved) if !unsaved.saved && !is_conditional && pending.replaces_recalled => {
+                Client::decided_meanwhile()
+            }
+            landed => Ok(landed),
+        }
     }
 
     /// Held edits are withdrawn only once what replaces them is saved.
@@ -167,10 +174,14 @@ impl WorkingCopy {
         &mut self,
         client: &Client,
         pending: &Pending,
-        parcel: Option<Parcel>,
+        mut parcel: Option<Parcel>,
     ) -> Result<Option<Landed>> {
+        let replaced = self.replaced_by(&pending.outcomes, pending.replaces_recalled);
+        let said_again =
+            if pending.replaces_recalled { self.state.recalled.edits.clone() } else { HeldEdits::new() };
         let mut landed = None;
-        if let Some(parcel) = &parcel {
+        if let Some(parcel) = &mut parcel {
+            parcel.say_again(said_again.clone());
             match client.deliver(parcel).await {
                 Ok(saved) if saved.saved => landed = Some(saved),
                 Err(cause) if cause.retryable() => {
@@ -183,10 +194,18 @@ impl WorkingCopy {
                 refused => return self.forget(pending).and(refused.map(Some)),
             }
         }
-        let replaced = self.replaced_by(&pending.outcomes, pending.replaces_recalled);
-        let refusal = match (client.withdraw(&replaced, landed.as_mut()).await, pending.op) {
-            (Ok(false), None) => return Client::decided_meanwhile(),
-            (Ok(_), _) => None,
+        let mut found = client.withdraw(&replaced, &said_again, landed.as_mut()).await;
+        let was_kept = matches!(found, Ok(Withdrawal::Kept));
+        if was_kept && let Some(parcel) = &parcel {
+            // A land that is no claim may have come with its withdrawal.
+            if parcel.sealed.claim().is_some() && self.take_back(client, pending).await? {
+                return Ok(Some(Landed::default()));
+            }
+            found = client.withdraw(&replaced, &HeldEdits::new(), None).await;
+        }
+        let refusal = match (found, pending.op) {
+            (Ok(Withdrawal::SomeGone | Withdrawal::Kept), None) => return Client::decided_meanwhile(),
+            (Ok(_), op) => op.filter(|_| was_kept).map(kept_too),
             (Err(cause), Some(op)) if !cause.retryable() => Some(Error {
                 message: format!(
                     "land {} has landed or is held, but its earlier attempt is still held too: {}",
@@ -198,10 +217,25 @@ impl WorkingCopy {
             (Err(cause), _) => return Err(pending.unfinished(cause)),
         };
         if !pending.outcomes.is_empty() || pending.replaces_recalled {
-            self.record(client, pending).await.map_err(|cause| pending.unfinished(cause))?;
+            self.record(client, pending, was_kept).await.map_err(|cause| pending.unfinished(cause))?;
         }
         self.forget(pending).map_err(|cause| pending.unfinished(cause))?;
         refusal.map_or(Ok(landed), Err)
+    }
+
+    /// Withdraws a land if all of it is held, and says whether it did. Its changes are still in the files.
+    async fn take_back(&self, client: &Client, pending: &Pending) -> Result<bool> {
+        let edited = pending.outcomes.iter().filter(|it| !it.edits.is_empty());
+        let own = HeldEdits::from_iter(edited.map(|it| (it.file(), it.edits.iter().copied().collect())));
+        if client.still_held(&own).await.map_err(|cause| pending.unfinished(cause))? != own {
+            return Ok(false);
+        }
+        // A later command would take a withdrawn land for a saved one.
+        self.forget(pending)?;
+        if client.withdraw(&own, &own, None).await? == Withdrawal::Kept {
+            return Err(kept_too(pending.op.expect("it has edits")));
+        }
+        Ok(true)
     }
 
     fn forget(&self, pending: &Pending) -> Result<()> {
@@ -212,7 +246,8 @@ impl WorkingCopy {
     }
 
     /// Reads each file back. One that the tree has just as it was landed counts as seen there.
-    async fn record(&mut self, client: &Client, pending: &Pending) -> Result<()> {
+    /// Recalled edits that were kept stay on record, so that the next merge has their lines once.
+    async fn record(&mut self, client: &Client, pending: &Pending, was_kept: bool) -> Result<()> {
         let (exact, outcomes) = (&client.at(client.token()), &pending.outcomes);
         let own = BTreeSet::from_iter(outcomes.iter().map(Outcome::file));
         let (in_tree, missed) = futures::join!(
@@ -222,7 +257,7 @@ impl WorkingCopy {
         // Taking a file to be ahead is always right, so a saved land does not fail for want of a read.
         let in_tree = in_tree.unwrap_or_else(|_| vec![false; outcomes.len()]);
         let mut state = State { missed, ..self.state.clone() };
-        if pending.replaces_recalled {
+        if pending.replaces_recalled && !was_kept {
             state.recalled = Default::default();
         }
         state.marked.retain(|(file, _)| !own.contains(file));
@@ -253,6 +288,13 @@ impl WorkingCopy {
         (state.frontier, state.previous) = (exact.token(), ack.or(state.previous));
         self.commit(&updates, state)
     }
+}
+
+fn kept_too(op: OpId) -> Error {
+    error!(
+        Invalid, "land {} is saved, but somebody has just kept the held change that it was to replace", op.short();
+        "run `ogv sync --merge`, and look for lines that are there twice"
+    )
 }
 
 /// Whether each file is in the tree just as it was landed.

@@ -4,8 +4,10 @@
 //! cluster has acknowledged, and tries it there. The second saves the `Publish` and reads the files back.
 
 mod lease;
+mod replacing;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lease::Lease;
@@ -231,7 +233,11 @@ impl Client {
             is_saved = true;
             let restored = Box::pin(self.restored_with_others(sealed, notes)).await?;
             driver.contending.iter_mut().for_each(|files| files.retain(|file| !restored.contains(file)));
-            driver.run(driver.look(replies).await?, reads.as_ref().map(|it| it.call(false))).await.map(Ok)
+            let (verdict, then) = (driver.look(replies).await?, reads.as_ref().map(|it| it.call(false)));
+            match Box::pin(driver.withdraw_earlier(&notes.says_again, verdict)).await? {
+                ControlFlow::Continue(verdict) => driver.run(verdict, then).await.map(Ok),
+                ControlFlow::Break(end) => Ok(Ok(end)),
+            }
         };
         let end = match lease.keep(self, driving).await {
             Ok(Ok(end)) => end,

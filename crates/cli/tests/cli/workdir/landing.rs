@@ -164,6 +164,30 @@ fn a_second_attempt_at_one_file_replaces_the_first_in_one_step() {
     });
 }
 
+/// At a cut that had the one in the tree and the other held, a decision could put the same lines in again.
+#[test]
+fn a_held_change_is_withdrawn_after_its_merge_is_saved_and_before_that_is_published() {
+    let (cluster, ann, bob) = story(&[("f", "log"), ("g", "g")]);
+    ann.put("f", "log x").land();
+    let held = bob.put("f", "log y").put("g", "g y").land();
+    bob.ok(&["sync", "--merge"]);
+    let first: Token = bob.json(&["digest"])["token"].as_str().unwrap().parse().unwrap();
+    assert!(bob.put("f", "log x y").land().is_empty());
+    with_client(&cluster, async |client| {
+        let (last, mut token) = (client.cut().await.unwrap().0.iter().next().unwrap(), first.clone());
+        let mut states = Vec::new();
+        for number in first.packs.iter().next().unwrap().number..=last.number {
+            token.packs.add(ogv_core::Position { number, ..last });
+            let at = token.to_string();
+            let open = strings(&bob.json(&["conflicts", "--at", &at])["conflicts"], "id");
+            let has_landed = bob.ok(&["cat", "g", "--at", &at]) == lines("g y");
+            assert_eq!(open.is_empty(), has_landed, "{open:?}");
+            states.push((open.contains(&held[0]), has_landed));
+        }
+        assert_eq!((states[0], states[states.len() - 1]), ((true, false), (false, true)));
+    });
+}
+
 #[test]
 fn status_shows_an_edit_that_was_displaced_later() {
     let (cluster, ann, _) = story(&[("f", "off")]);

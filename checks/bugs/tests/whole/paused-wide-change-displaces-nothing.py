@@ -19,21 +19,33 @@ try:
 except ogv.Error as error:
     print(error.code, flush=True)
 """
-c = Cluster("--nodes", "6", "--round-trips", "100,100,100")
-c.fill({f"f{n}": "old\n" for n in range(70)})
-bob = c.client("bob")
-client = c.program(CLIENT, "ada")
-bob.land(bob.read("f0").write("bob\n"), message="makes the first attempt stale")
-print(file=client.stdin, flush=True)
-if client.stdout.readline().strip() != "remade":
-    unset("there was no second attempt")
-time.sleep(0.06)
-client.send_signal(signal.SIGSTOP)
-time.sleep(0.8)
-c.signal(signal.SIGSTOP, "west-2", "north-2")
-time.sleep(2.2)
-if bob.land(bob.read("f1").write("bob\n"), message="lands during the pause").held:
-    unset("the wide change was published before the pause")
+
+
+def pause_a_change(name):
+    """A new cluster, Bob and the paused client. `None` if its change was published before the pause could begin."""
+    c = Cluster("--nodes", "6", "--round-trips", "100,100,100", name=name)
+    for key in ROOT.glob("*.key"):
+        key.unlink()
+    c.fill({f"f{n}": "old\n" for n in range(70)})
+    bob = c.client("bob")
+    client = c.program(CLIENT, "ada")
+    bob.land(bob.read("f0").write("bob\n"), message="makes the first attempt stale")
+    print(file=client.stdin, flush=True)
+    if client.stdout.readline().strip() != "remade":
+        unset("there was no second attempt")
+    time.sleep(0.06)
+    client.send_signal(signal.SIGSTOP)
+    time.sleep(0.8)
+    c.signal(signal.SIGSTOP, "west-2", "north-2")
+    time.sleep(2.2)
+    file = bob.read("f1")
+    if file.text == "old\n" and not bob.land(file.write("bob\n"), message="lands during the pause").held:
+        return c, bob, client
+    client.kill(), c.kill(*c.nodes)
+
+
+scenes = filter(None, (pause_a_change(f"c{n}") for n in range(10)))
+c, bob, client = next(scenes, None) or unset("the wide change was always published before the pause")
 time.sleep(8)
 client.send_signal(signal.SIGCONT)
 time.sleep(2)

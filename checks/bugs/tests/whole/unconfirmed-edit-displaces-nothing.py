@@ -14,7 +14,7 @@ from scene import CLUSTER, ROOT, agent, cli, up, verdict
 
 urls = up("--round-trips", "100,100,100")
 ada, bob = agent("ada", urls["west"]), agent("bob", urls["east"])
-for attempt in range(4):
+for attempt in range(20):
     path = f"f{attempt}"
     ada.land(ogv.create(path, "one\n"), message="start")
     bob.latest()
@@ -30,7 +30,7 @@ repo.send(ogv.Change(pathlib.Path({str(ROOT / "change")!r}).read_bytes()))"""
     sender = subprocess.Popen([sys.executable, "-c", code], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     sender.stdout.readline()
     cli("cluster", "cut", CLUSTER, "west")
-    time.sleep(0.1 * attempt)
+    time.sleep(0.1 * (attempt % 4))
     sender.stdin.write(b"\n")
     sender.stdin.flush()
     time.sleep(0.1)

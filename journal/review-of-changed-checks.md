@@ -10,6 +10,11 @@ Each was read by someone who had not written it.
 | Three stories in place of replayed seeds: a stand-in, a view in a cut, and a refusal of a level | Stricter, as the seeds no longer played their faults. Each failed when its fix was taken out again. The last holds the node to its rule, and does not stage the race. |
 | A wait of 5.5 s after the cut, in four scripts of a heal | Yes. They judge what happens at the heal, and all four still fail on 0.2.0. The wait did not rule out what it was added for, so [conditions replace it](scripts-keep-clients-on-their-side.md). |
 | A wider bound on how evenly shards are spread, once none may follow one group | No. Of its seven layouts only that of 2, 3 and 4 nodes needs it, being off by 6.83 shards. The other six have the old bound of 2.5 again. |
+| The simulator takes a change for whole if a later one, which was tried with it, deletes its file and its lines end in a conflict | No, but it is a false alarm that goes: the delete came after the whole change. It is wider than it need be, as any claim that was both published and voided enables it. |
+| With `regional` placement it lets a node void a change of which another decision has settled or repeated a part | No. That change is in the tree in part, so the `Void` follows the rule. It does not ask that the decision came from across a cut, so it could hide a needless `Void` after any fault. |
+| Its users take `ambiguous` for a refusal | No. A decision that is made again may rightly be refused so. It is passed over for other changes too, though what they saved is still judged. |
+
+The last three were only read, and their seeds were not replayed.
 
 ## The two checks that may fail
 

@@ -25,6 +25,9 @@ Of those 23, 20 fail on 0.2.0, and two passed on it before too. `change-is-whole
 | `slow-claim-waits-for-a-younger-rival` | Its one round to take under 950 ms. It caught 0.2.0 in 3 of 8 runs. | It judges every round, and plays until eight were that quick. It caught 0.2.0 in 4 of 4. |
 | `if-unchanged-sees-a-last-moment-edit` | To win a race in one of five rounds | It goes on until it has |
 | Seven scripts of keys | Their set-up to end before a key of 4 to 6 s did | The key lasts 15 s |
+| `late-edit-of-a-list-gives-way`, `paused-wide-change-displaces-nothing`, `unconfirmed-edit-displaces-nothing` | A post or a pause within a moment | They set the scene again if that was missed |
+| `writes-stop-when-every-copy-is-damaged` | Its nodes to be `ready` before they found the damage. With pauses, 10 of 14 runs failed. | It also takes `recovering`, and 5 of 5 passed |
+| Those that damage a pack | A view's commit within 11 or 12 s, where it is due in 10. Three of ten failed with no commit. | They also wait for the commit's file |
 | Those that use `ogv serve` | It to listen within 500 ms | They wait for its port |
 
 Three more failures were faults of the product: [a long read](long-chain-is-no-quick-read.md), [a wait that began anew](busy-node-waits-once-in-a-cut.md), and a saved change that was refused as expired just after a heal.

@@ -7,7 +7,7 @@ cluster = Cluster()
 repo = cluster.client("ada", timeout=4)
 for n in range(30):
     repo.land(ogv.create(f"f{n}", os.urandom(100).hex() + "\n"), message="add")
-time.sleep(12)  # The views commit.
+let_views_commit(cluster.dir)
 if not CONTROL:
     cluster.kill(*cluster.names)
     for node in cluster.names:

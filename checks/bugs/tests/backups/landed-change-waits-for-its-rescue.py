@@ -29,7 +29,7 @@ relay.between_steps(east, save_between)
 ann.land(*edits, message="two files").held and unset("it was held")
 cluster.wires.blocked.clear()
 (log,) = set(cluster.logs("east-1")) - set(logs)
-time.sleep(12)  # The views commit.
+let_views_commit(cluster.dir)
 cluster.kill(*cluster.names)
 for node in cluster.names:
     flip(log.replace("east-1", node), 500)

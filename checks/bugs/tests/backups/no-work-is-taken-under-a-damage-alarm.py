@@ -8,7 +8,7 @@ server.start()
 repo = ogv.connect(server.url, timeout=4)
 for n in range(30):
     repo.land(ogv.create(f"f{n}", os.urandom(100).hex() + "\n"), message="add")
-time.sleep(12)  # The view commits.
+let_views_commit(server.dir)
 server.kill()
 if not CONTROL:
     flip(server.log(), 2000)

@@ -29,7 +29,7 @@ until(lambda: len(doomed()) == 3, 10) or unset("the pack was not copied")
 doomed, holders = doomed(), ("east-1", "west-1", "north-1")
 restart()
 create("east-1", "later", "sound\n")
-time.sleep(11)  # The views commit.
+let_views_commit(cluster.dir)
 if not CONTROL:
     cluster.wires.blocked |= {
         pair for n in range(2, 6) for it in cluster.names for pair in ((it, f"east-{n}"), (f"east-{n}", it))

@@ -5,7 +5,7 @@ from rescue import *
 serve("ada")
 log = log_of(lambda: (new_key("second", "--admin"), land_unrelated()))
 cli("key", "revoke", "admin")
-time.sleep(11)  # The view commits.
+let_views_commit(server.dir)
 server.kill()
 flip(log, 120)
 server.start()

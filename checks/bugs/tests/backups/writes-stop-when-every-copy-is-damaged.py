@@ -7,12 +7,14 @@ cluster = Cluster()
 repo = cluster.client("ada", timeout=4)
 for n in range(30):
     repo.land(ogv.create(f"f{n}", os.urandom(100).hex() + "\n"), message="add")
-time.sleep(12)  # The views commit.
+let_views_commit(cluster.dir)
 cluster.kill(*cluster.names)
 for node in cluster.names[: 2 if CONTROL else 3]:
     flip(cluster.logs(node)[0], 2000)
 cluster.start(*cluster.names)
-cluster.wait_ready(seconds=60) or unset("the nodes did not start")
+# Nodes that find the damage first never become ready.
+serves = lambda node: cluster.health(node) in ("recovering", "ready")
+until(lambda: all(map(serves, cluster.names)), 60) or unset("the nodes did not start")
 time.sleep(15)
 say("alarms:", cluster.alarms())
 try:

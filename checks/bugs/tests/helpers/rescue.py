@@ -35,7 +35,7 @@ def log_of(work):
 
 
 def damage(log, offset=500):
-    time.sleep(11)  # The view commits.
+    let_views_commit(server.dir)
     server.kill()
     flip(log, offset)
     server.start()

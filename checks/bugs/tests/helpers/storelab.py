@@ -180,6 +180,15 @@ class Cluster:
         return tracer
 
 
+def let_views_commit(folder):
+    """A view that has changed is committed every 10 s. That ends with a new list of its runs, and a busy disk delays it."""
+    newest = lambda data, pattern: max((it.stat().st_mtime for it in data.glob(pattern)), default=0)
+    is_committed = lambda data: newest(data, "views/*/table/runs") >= newest(data, "packs/*.log")
+    time.sleep(11)
+    # A log also changes at a start, when its view may have nothing to commit.
+    until(lambda: all(map(is_committed, Path(folder).glob("nodes/*/data"))), 15)
+
+
 def flip(path, offset):
     with open(path, "r+b") as file:
         file.seek(offset)

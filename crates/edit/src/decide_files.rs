@@ -231,6 +231,12 @@ impl Draft {
                 "move the one that is there and decide again, or drop the change"
             );
         }
+        if name.is_none() && view.entry.is_some() && !view.in_tree && case.files().nth(1).is_some() {
+            fail!(
+                Ambiguous, "the change edits a file that has lost the path {:?} to another", view.last_entry.path;
+                "decide that conflict first"
+            );
+        }
         let is_by_hand = matches!(decision, Decision::File(_) | Decision::Files(_) | Decision::Amend(..));
         if is_by_hand && merged.is_none() && case.is_contested(view) {
             fail!(Ambiguous, "the change is also contested in {:?}", view.last_entry.path; "give each contested file, or keep a side");

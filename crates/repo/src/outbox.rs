@@ -252,9 +252,9 @@ fn name_of(request: &impl Serialize) -> Hash {
 
 /// A failure must not hide what was landed on the way to it.
 fn after(earlier: &[Landed], cause: Error) -> Error {
-    let ops = Vec::from_iter(earlier.iter().map(|landed| landed.op.short())).join(", ");
-    match earlier {
-        [] => cause,
+    let ops = Vec::from_iter(earlier.iter().filter(|it| it.saved).map(|landed| landed.op.short())).join(", ");
+    match &ops[..] {
+        "" => cause,
         _ => Error {
             message: format!("the earlier operation {ops} is confirmed now, but {}", cause.message),
             ..cause

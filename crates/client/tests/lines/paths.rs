@@ -215,3 +215,19 @@ fn a_kept_change_lands_no_half_if_a_path_is_taken_after_the_decision_is_signed()
         assert_eq!((saved, &*world.tree().await), (false, "f: b@B | g: 1 | h: b@B"));
     })
 }
+
+#[test]
+fn a_change_is_kept_only_once_each_of_its_files_has_its_path() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
+        world.land('C', [to(&f, Wish::Delete)]).await;
+        world.land('A', [put(&f, "1 a")]).await;
+        let deleted = world.only_conflict().await.seen;
+        world.land('B', [create("f", "b\n"), put(&g, "b")]).await;
+        assert!(world.land('E', [put(&f, "e 1"), put(&g, "e")]).await.held);
+        world.by('D').choose(&deleted, keep("A"), "").await.unwrap();
+        let change = world.open().await.into_iter().find(|it| it.kind == ConflictKind::HeldChange).unwrap();
+        let refusal = world.by('D').choose(&change.seen, keep("E"), "").await.err().map(|it| it.code);
+        assert_eq!((refusal, &*world.tree().await), (Some(Code::Ambiguous), "f: b@B | g: b@B"));
+    })
+}

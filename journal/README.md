@@ -137,10 +137,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A guessed move stays a guess](a-guessed-move-stays-a-guess.md)
 - [A held delete that others make too](a-held-delete-that-others-make-too.md)
 - [A kept land after a decision](a-kept-land-after-a-decision.md)
+- [A kept new file is not landed again at its old path](a-kept-new-file-follows-in-its-copy.md)
 - [A land of part of a directory](a-land-of-part-of-a-directory.md)
 - [A land on a full disk](a-land-on-a-full-disk.md)
 - [A link in place of a directory](a-link-over-a-directory.md)
 - [A merge tool and two files that clash alike](a-merge-tool-and-twin-files.md)
+- [A merged land replaces its held one after both sides have moved the file](a-merged-land-after-both-move-the-file.md)
 - [A mistyped token is not kept](a-mistyped-token-is-not-kept.md)
 - [A move onto a path that the tree has filled](a-move-onto-a-taken-path.md)
 - [A move that is taken back](a-move-that-is-taken-back.md)
@@ -164,6 +166,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Backups of ignored files](backups-of-ignored-files.md)
 - [Changing a new file that has been decided](changing-a-decided-new-file.md)
 - [Changing a held new file](changing-a-held-new-file.md)
+- [A decision during a second land doubles no line](decision-during-a-second-land-doubles-no-line.md)
 - [The delete of a secret lands when its directory is named](delete-of-a-secret-lands-or-is-named.md)
 - [Empty files are no evidence of a move](empty-files-are-no-evidence.md)
 - [A copy's equal edit is not counted once](equal-edit-of-a-copy-is-not-counted-once.md)
@@ -173,9 +176,11 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [`--if-unchanged` after a sync that was cut short](if-unchanged-after-a-cut-short-sync.md)
 - [`--if-unchanged` and a move into its path](if-unchanged-and-a-move-into-its-path.md)
 - [An ignored file that is renamed before any command sees it](ignored-file-moved-to-another-name.md)
+- [Keeping a later land keeps its order](keeping-a-later-land-keeps-its-order.md)
 - [Large text in a land of each file](large-text-in-a-land-of-each-file.md)
 - [Markers of a second merge](markers-of-a-second-merge.md)
 - [Markers under another name](markers-under-another-name.md)
+- [A merge after a decision has a true base](merge-after-a-decision-has-a-true-base.md)
 - [Merges made by hand are kept](merges-made-by-hand-are-kept.md)
 - [Merging with a decision on your own lines](merging-with-a-decision-on-your-own-lines.md)
 - [A changed secret that has moved outlives the next land](moved-secret-outlives-a-second-land.md)
@@ -188,6 +193,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A sync counts no equal edit once](sync-counts-no-equal-edit-once.md)
 - [The token of the files](the-token-of-the-files.md)
 - [A tracked file that a rule hides stays when it is moved back](tracked-ignored-file-moved-back-stays.md)
+- [What a copy takes back leaves its held change](what-a-copy-takes-back-leaves-its-held-change.md)
 - [Withheld files follow their directory](withheld-files-follow-their-directory.md)
 
 ### Git
@@ -196,7 +202,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A cherry-pick of an export](a-cherry-pick-of-an-export.md)
 - [A commit on top of a held one](a-commit-on-a-held-commit.md)
 - [A follow-up move is no rival of Git's](a-follow-up-move-is-no-rival.md)
+- [A held commit does not redo a dropped one beside it](a-held-commit-redoes-no-dropped-one.md)
 - [A killed export's lock](a-killed-exports-lock.md)
+- [A killed import leaves no file in a moved directory](a-killed-import-leaves-no-strays.md)
 - [A late copy of a commit](a-late-copy-of-a-commit.md)
 - [A link from Git is held whole](a-link-from-git-is-held-whole.md)
 - [A merged export does not repeat Git's earlier commits](a-merged-export-repeats-no-commit.md)
@@ -225,7 +233,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Git's file at a path that a claim took](gits-file-at-a-claimed-path.md)
 - [Git's held append finishes the last line](gits-held-append-finishes-the-last-line.md)
 - [Git's held edit of a CRLF file stays small](gits-held-edit-keeps-crlf.md)
+- [Git's held removal is of the line that stands](gits-held-removal-of-a-reverted-line.md)
 - [Git's new file follows a directory that people have moved](gits-new-file-follows-a-move.md)
+- [Git's removal of a line that people have moved is held](gits-removal-of-a-moved-line.md)
 - [An import repeats no line that lacked its newline](import-repeats-no-unfinished-line.md)
 - [Keeping all of Git's held commits doubles no line](keep-all-of-gits-held-commits.md)
 - [Keeping Git's last held commit keeps its earlier ones](keeping-gits-last-commit.md)
@@ -283,11 +293,17 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An undo keeps a line that two authors added](an-undo-keeps-a-line-that-both-added.md)
 - [A side that has been undone offers no lines](an-undone-side-offers-no-lines.md)
 - [Bots with a tool double no line](bots-with-a-tool-double-no-line.md)
+- [A change over a dropped one takes no half of another](change-over-a-dropped-one-takes-no-half-of-another.md)
+- [A change that is held again can be merged](change-that-is-held-again-can-be-merged.md)
+- [A decision that is made again brings back no deleted line](decision-made-again-brings-back-no-deleted-line.md)
+- [A decision that is made again takes no half of another change](decision-made-again-takes-no-half-of-another.md)
+- [A deletion survives a repeated decision](deletion-survives-a-repeated-decision.md)
 - [Each held new file has its own conflict](each-held-new-file-has-its-own-conflict.md)
 - [Each merged file of a working copy is checked](each-merged-file-of-a-copy-is-checked.md)
 - [A new record in a deleted one's place](edit-follows-no-new-record-in-its-place.md)
 - [An edit of a list's entry is not taken for a new entry](edited-list-entry-is-not-doubled.md)
 - [Edits on a dropped change are all listed](edits-on-a-dropped-change-are-all-listed.md)
+- [Keeping all adds no final newline](keep-all-adds-no-final-newline.md)
 - [Keeping all doubles no first line after a byte-order mark](keep-all-doubles-no-first-line-after-a-bom.md)
 - [Keep-all leaves out a line that its author deleted](keep-all-leaves-a-deleted-line-out.md)
 - [Keep-all of a second change removes the line that it deleted](keep-all-of-a-second-change-removes-its-line.md)
@@ -296,16 +312,24 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keep-all takes a held move of many files](keep-all-takes-a-wide-move.md)
 - [A keep that was seen between an undo's steps loses nothing](keep-seen-between-an-undos-steps-loses-nothing.md)
 - [Keeping a copy's last land gives its file](keeping-a-copys-last-land-gives-its-file.md)
+- [Keeping all doubles no line of a changed block](keeping-all-doubles-no-line-of-a-changed-block.md)
 - [Keeping all doubles no line that was landed again](keeping-all-doubles-no-line-that-was-landed-again.md)
 - [Keeping all of rival decisions removes nothing](keeping-all-of-rival-decisions-removes-nothing.md)
 - [Keeping an edit leaves a rival fork out](keeping-leaves-a-rival-fork-out.md)
 - [Keeping spares a line that all sides have](keeping-spares-a-line-that-all-sides-have.md)
+- [Keeping an edit spares what was kept before it](keeping-spares-an-earlier-keep.md)
 - [Keeping a change spares a delete or move that it never showed](keeping-spares-an-unseen-delete-or-move.md)
+- [Keeping a side takes its rival's move back at both ends](keeping-takes-a-move-back-at-both-ends.md)
+- [A kept change lands no half if a path is taken late](kept-change-lands-no-half-if-a-path-is-taken-late.md)
+- [A kept change needs each file's path](kept-change-needs-each-files-path.md)
+- [A kept side is whole over a dropped edit](kept-side-is-whole-over-a-dropped-edit.md)
+- [A kept side removes a line that stands in another of its stretches](kept-side-removes-a-line-that-has-moved.md)
 - [A list entry lands at level 0](level-0-list-entry-lands.md)
 - [List entries land when notices overflow](list-entries-land-when-notices-overflow.md)
 - [Merged files keep the edits that landed since the look](merged-files-keep-edits-since-the-look.md)
 - [`--mine` has a delete or a new file that is in the tree](mine-has-a-delete-in-the-tree.md)
 - [An outcome that is read during a decision is consistent](outcome-during-a-decision-is-consistent.md)
+- [A taken change evicts no file that it moves](taken-change-evicts-no-file-that-it-moves.md)
 - [A tool is shown the lines that both decisions kept](tool-is-shown-the-lines-that-both-decisions-kept.md)
 - [Two authors who each drop their own edit leave a side](two-drops-leave-a-side.md)
 
@@ -327,6 +351,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 ### Undo
 
 - [A saved undo is not reported as too large](a-saved-undo-is-not-too-large.md)
+- [An earlier undo counts whenever it stands](an-earlier-undo-counts-whenever-it-stands.md)
 - [Any undo moves a directory back](any-undo-moves-a-directory-back.md)
 - [An undo by author follows a new file that was held again and moved](author-undo-follows-a-moved-file.md)
 - [An undo does not join a binary to text](binary-is-not-joined-to-text.md)
@@ -337,18 +362,26 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A dropped line stays out of a restored file](dropped-line-stays-out-of-a-restored-file.md)
 - [A dry run names the conflict that it would open](dry-run-names-the-conflict-it-reopens.md)
 - [An edit that is held again is its author's](edit-held-again-is-its-authors.md)
+- [An edit is held again when all its decisions are undone](edit-is-held-again-when-all-its-decisions-are-undone.md)
 - [A file stays gone while one of its undos stands](file-stays-gone-while-one-undo-stands.md)
 - [An undo restores a final newline](final-newline-is-restored.md)
+- [A held removal and its undo bring back no undone line](held-removal-and-its-undo-cast-no-vote.md)
 - [A held result names the conflict that an undo opened](held-result-names-a-reopened-conflict.md)
+- [Keeping all of a held undo leaves none of what it takes back](held-undo-that-is-merged-leaves-no-half.md)
 - [A late undo does not double a line](late-undo-does-not-double-a-line.md)
+- [At level 0 a late undo closes no conflict that another has opened](level-0-late-undo-closes-no-reopened-conflict.md)
 - [At level 0, undoing a drop does not displace the winner](level-0-undo-of-a-drop-spares-the-winner.md)
+- [A line returns in order with its old neighbours](line-returns-in-order-past-later-lines.md)
+- [A line returns when its rewrite and its kept delete are undone](line-returns-when-its-rewrite-and-its-kept-delete-are-undone.md)
 - [A line stays for a second decision that wants it](line-stays-for-a-second-decision.md)
 - [A line stays when both its remover and the decision that restored it are undone](line-stays-when-its-remover-is-undone.md)
+- [A line that a kept delete removed too stays out](line-that-a-kept-delete-removed-too-stays-out.md)
 - [A line that a kept rival also removed stays out](line-that-a-kept-rival-removed-stays-out.md)
 - [What a merge removed by itself stays out](line-that-a-merge-removed-stays-out.md)
 - [Undoing a held change says that a held line which it removed stays out](line-under-a-held-change-returns.md)
 - [A link is not restored with a document's lines](link-is-not-restored-with-a-documents-lines.md)
 - [A moved line outlives an older client's undo and redo](moved-line-outlives-an-older-clients-redo.md)
+- [A new file that is held again is its author's](new-file-held-again-is-its-authors.md)
 - [A new file does not follow a directory move that was undone](new-file-ignores-an-undone-move.md)
 - [A new file stays held when its decision is undone twice](new-file-stays-held-when-its-decision-is-undone-twice.md)
 - [Undoing the newest edit first keeps the order of lines](newest-first-keeps-the-order.md)
@@ -361,22 +394,30 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Rivals that are held again have their own ids](rivals-held-again-have-their-own-ids.md)
 - [A second undo leaves out what the first did](second-undo-leaves-out-what-the-first-did.md)
 - [A second undo of a restoring decision is not held](second-undo-of-a-restoring-decision-is-not-held.md)
+- [A second undo says again that its file is deleted](second-undo-says-that-the-file-is-deleted.md)
 - [A second undo spares a later decision](second-undo-spares-a-later-decision.md)
 - [A second undo spares a later delete](second-undo-spares-a-later-delete.md)
 - [A second undo spares a later move](second-undo-spares-a-later-move.md)
 - [A taken path does not stop the undo of a file's lines](taken-old-path-does-not-stop-lines.md)
 - [Two large changes are held again as two](two-large-changes-are-held-again-as-two.md)
 - [Text that was typed back is not doubled](typed-back-lines-are-not-doubled.md)
+- [An undo brings back the file that a kept one replaced](undo-brings-back-the-file-that-a-kept-one-replaced.md)
+- [An undo drops a new file that is held again](undo-drops-a-new-file-that-is-held-again.md)
 - [An undo drops the copy of an edit that waited](undo-drops-the-copy-of-an-edit-that-waited.md)
 - [Undoing an edit drops the copy that an earlier undo holds](undo-drops-the-copy-that-was-held-again.md)
 - [An undo fits beside 64 labels](undo-fits-beside-64-labels.md)
 - [An undo follows a change that is held again](undo-follows-a-change-that-is-held-again.md)
+- [An undo knows every copy that was held again and kept](undo-knows-every-copy-that-was-kept.md)
+- [An undo leaves a final newline alone](undo-leaves-a-final-newline-alone.md)
+- [An undo makes no link of a document after two changes of type](undo-makes-no-link-after-two-retypings.md)
 - [Undoing a line does not delete its file](undo-of-a-line-leaves-an-empty-file.md)
 - [Undoing a file that won a path brings back the one that lost it](undo-of-a-paths-winner-is-not-silent.md)
 - [Undoing a restore spares others' lines, whatever the clocks say](undo-of-a-restore-spares-others-lines.md)
 - [Undoing a side that was kept at the second try restores its rival](undo-of-a-side-kept-at-second-try-restores-its-rival.md)
 - [The undo of an undo is exact](undo-of-an-undo-is-exact.md)
 - [Undoing an undo restores a link](undo-of-undo-restores-a-link.md)
+- [An undo sees what left no mark at its lines](undo-sees-the-latest-edits.md)
+- [An undo spares a line that a later decision kept](undo-spares-a-line-that-a-later-decision-kept.md)
 - [An undo traces only the undos that left a mark](undo-traces-only-undos-that-left-a-mark.md)
 - [Undo works once old clients are refused](undo-works-once-old-clients-are-refused.md)
 - [Undoing a drop holds a chain of edits again as a chain](undone-drop-keeps-a-chain.md)
@@ -439,6 +480,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An idle node takes a large post](idle-node-takes-a-large-post.md)
 - [The log works after wide changes](log-works-after-wide-changes.md)
 - [A long author name is refused](long-author-name-is-refused.md)
+- [A long chain of held edits is no quick read](long-chain-is-no-quick-read.md)
 - [An odd claim breaks no list](odd-claim-breaks-no-list.md)
 - [A read of copied text stops no node](read-of-copied-text-stops-no-node.md)
 - [Readers of large files fit in memory](readers-of-large-files-fit-in-memory.md)
@@ -456,10 +498,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A claim is not published and voided in one call](claim-is-not-published-and-voided-at-once.md)
 - [A clock's step does not change which keys work](clock-step-does-not-change-expiry.md)
 - [A cluster recovers from the revocation of its nodes' key](cluster-recovers-from-its-revoked-key.md)
+- [A copy lands after a renewal while a node is down](copy-lands-after-a-renewal-while-a-node-is-down.md)
 - [A cut-off node does not call a renewed key expired](cut-off-node-does-not-call-a-renewed-key-expired.md)
 - [Every change is in the log](every-change-is-in-the-log.md)
 - [An import from a restored copy can be mended](import-from-a-copy-spares-the-nodes-key.md)
 - [An import leaves the old cluster's key out](import-leaves-the-old-clusters-key-out.md)
+- [Keeping a last land keeps those before a renewal](keeping-a-last-land-keeps-those-before-a-renewal.md)
 - [A land applies once across a renewal in a cut](land-applies-once-across-a-renewal-in-a-cut.md)
 - [A limited key cannot drop a move into its paths](limited-key-cannot-drop-a-move-in.md)
 - [A limited key cannot evict a file above its path](limited-key-cannot-evict-a-file-above.md)
@@ -477,6 +521,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Revoking the founder stops no edit](revoking-the-founder-stops-no-edit.md)
 - [A running client sees its renewal](running-client-sees-its-renewal.md)
 - [A running MCP server follows a renewal](running-mcp-follows-a-renewal.md)
+- [A write is not refused for good while it can still land](send-is-not-refused-before-a-renewal-in-a-cut.md)
 - [A client that signs and sends sees its renewal](signing-client-sees-its-renewal.md)
 - [A tag is saved with its cut](tag-is-saved-with-its-cut.md)
 - [A widened key keeps its conflicts](widened-key-keeps-its-conflicts.md)
@@ -484,10 +529,13 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 
 ### Backups
 
+- [A kept file follows a move after an import of a backup](a-kept-file-follows-a-move-after-an-import.md)
 - [Accepting a loss spares packs that have turned up](accept-loss-spares-found-packs.md)
 - [Accepting a loss spares later sound work](accept-loss-spares-later-sound-work.md)
 - [Adding nodes keeps the settings of the others](add-keeps-the-data-setting.md)
+- [The advice for an old copy undoes no rescued work](advice-for-an-old-copy-undoes-no-rescued-work.md)
 - [The authority and the layout are enough](authority-and-layout-are-enough.md)
+- [A backup brings back a revoked agent's lost work](backup-brings-back-a-revoked-agents-lost-work.md)
 - [A working copy recovers after an old disk](copy-recovers-after-an-old-disk.md)
 - [A damaged pack does not stop the start](damaged-pack-does-not-stop-the-start.md)
 - [The directory works after snapshots](directory-works-after-snapshots.md)
@@ -500,17 +548,22 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A Git import after a rescue holds clashes](git-import-after-a-rescue-holds-clashes.md)
 - [A tag that is given up frees its name](given-up-tag-frees-its-name.md)
 - [Health is bad when nothing can be saved](health-is-bad-when-nothing-saves.md)
-- [An import after a loss can split a change](import-after-a-loss-splits-a-change.md)
+- [An import splits no change](import-after-a-loss-splits-a-change.md)
 - [An import brings a person's revocation](import-brings-a-persons-revocation.md)
 - [An import brings many revocations](import-brings-many-revocations.md)
 - [An import by a person spoils nothing](import-by-a-person-spoils-nothing.md)
 - [An import does not decide lists again](import-does-not-decide-lists-again.md)
 - [An import leaves no Void for later](import-leaves-no-void-for-later.md)
 - [An import passes a raise of the level](import-passes-a-raise-of-the-level.md)
+- [An import passes a raise that was made under load](import-passes-a-raise-under-load.md)
+- [An import passes a sponsor's prompt revocation](import-passes-a-sponsors-prompt-revocation.md)
 - [An import passes the old cluster's holds](import-passes-the-old-clusters-hold.md)
+- [An import stops at a revoked key that was renewed](import-stops-at-a-revoked-key-that-was-renewed.md)
+- [A change from before a loss lands or is refused](key-lands-after-an-undo-during-a-loss.md)
 - [A landed change waits for its rescue](landed-change-waits-for-its-rescue.md)
 - [A late disk spoils no token](late-disk-spoils-no-token.md)
 - [A later admin can accept a loss](later-admin-can-accept-a-loss.md)
+- [A later admin can take over a rescue](later-admin-can-take-over-a-rescue.md)
 - [A leaf writes after a loss is accepted](leaf-writes-after-accept-loss.md)
 - [A lone node misses its newest log](lone-node-misses-its-newest-log.md)
 - [New parent directories are synced](new-parent-directories-are-synced.md)
@@ -519,9 +572,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A repeated import keeps landed changes](repeated-import-keeps-landed-changes.md)
 - [A seat can be replaced after another has restarted](replace-works-after-a-restart.md)
 - [A replaced node drops the old machine's monitor](replaced-node-drops-the-old-machines-monitor.md)
+- [A rescue is whole beside a cut-off node](rescue-is-whole-beside-a-cut-off-node.md)
 - [A rescue keeps a void](rescue-keeps-a-void.md)
 - [A rescue keeps the work after a held edit](rescue-keeps-work-after-a-held-edit.md)
 - [A rescue keeps later work when an upgrade's grant is lost](rescue-keeps-work-when-an-upgrades-grant-is-lost.md)
+- [A rescue leaves an admin](rescue-leaves-an-admin.md)
+- [A rescue passes the revocation of a lost agent](rescue-passes-the-revocation-of-a-lost-agent.md)
 - [A restore and an import keep a change that was landing](restore-and-import-keep-a-landing-change.md)
 - [A restore decides no old conflict](restore-decides-no-old-conflict.md)
 - [A restored cluster misses its data](restored-cluster-misses-its-data.md)
@@ -529,9 +585,11 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A revoked key stays out during a rescue](revoked-key-stays-out-during-a-rescue.md)
 - [An edit that is saved again keeps its hold](saved-again-edit-keeps-its-hold.md)
 - [A second loss is accepted](second-loss-is-accepted.md)
+- [A slow export spares a newer backup](slow-export-spares-a-newer-backup.md)
 - [A stopped import keeps revocations](stopped-import-keeps-revocations.md)
 - [Surviving work is backed up after a loss](surviving-work-is-backed-up-after-a-loss.md)
 - [Following a restore keeps an unconfirmed land](sync-restored-keeps-an-unconfirmed-land.md)
+- [A tag that a rescue spoils is listed](tag-that-a-rescue-spoils-is-listed.md)
 - [A rescue lists the packs that it cannot read](unreadable-packs-are-listed.md)
 - [Upgrading a copy spares the original](upgrade-of-a-copy-spares-the-original.md)
 - [Work that version 0.2 gave up stays out](work-given-up-by-0-2-stays-out.md)
@@ -543,7 +601,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A client stays on its own side of a cut](a-client-stays-on-its-side-of-a-cut.md)
 - [A regional write stays at home](a-regional-write-stays-at-home.md)
 - [Adding nodes does not stop claims](add-does-not-stop-claims.md)
+- [Any sound neighbour takes a search](any-sound-neighbour-takes-a-search.md)
 - [Binary files land when old clients are refused](binary-files-land-when-old-clients-are-refused.md)
+- [A busy node waits only once for the other side of a cut](busy-node-waits-once-in-a-cut.md)
 - [Copying back fits in memory](copying-back-fits-in-memory.md)
 - [A cut-off region writes with a stranded pack](cut-off-region-writes-with-a-stranded-pack.md)
 - [Edits go on while a node's own group is down](edits-go-on-while-the-own-group-is-down.md)
@@ -551,6 +611,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A full node checks stale edits after an add](full-node-checks-stale-edits-after-add.md)
 - [A full node follows a retire](full-node-follows-a-retire.md)
 - [A full node refuses revoked keys after an add](full-node-refuses-revoked-keys-after-add.md)
+- [The half with most seats of the first group writes](half-with-most-seats-of-the-first-group-writes.md)
 - [An idle client lands whole after an upgrade](idle-client-lands-whole-after-upgrade.md)
 - [A large region can be replaced](large-region-can-be-replaced.md)
 - [A leaf with an old layout starts](leaf-with-an-old-layout-starts.md)
@@ -559,6 +620,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [One broken link stops no search](one-broken-link-stops-no-search.md)
 - [A region catches up on a slow link](region-catches-up-on-a-slow-link.md)
 - [A retired hub knows saved parents](retired-hub-knows-saved-parents.md)
+- [Shards outlive their replica group](shards-are-served-with-a-node-down-in-each-region.md)
 - [Shards move when all their nodes are down](shards-move-when-all-their-nodes-are-down.md)
 - [The smaller of two regions can be replaced](smaller-of-two-regions-can-be-replaced.md)
 - [A stand-in serves in a cut](stand-in-serves-in-a-cut.md)
@@ -582,9 +644,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A directory move that is kept counts as one](a-kept-move-is-a-move.md)
 - [A kept move lists what it takes along](a-kept-move-lists-what-it-takes.md)
 - [A directory move over HTTP lands beside a new file](a-move-over-http-lands-beside-a-new-file.md)
+- [A new file stays behind a move on the other side of a cut](a-new-file-across-a-cut-stays-behind.md)
 - [A new file follows a move that is landing](a-new-file-follows-a-landing-move.md)
+- [A new file follows a move while a region is silent](a-new-file-follows-while-a-region-is-silent.md)
 - [A signed file ignores its signer's own move](a-signed-file-ignores-its-signers-move.md)
 - [A subdirectory has one vote](a-subdirectory-has-one-vote.md)
+- [A directory move with `--each-file` is recorded](an-each-file-move-is-recorded.md)
 - [An older client is not refused at its Publish](an-older-client-is-not-refused-at-its-publish.md)
 - [An unsent move excuses only itself](an-unsent-move-excuses-only-itself.md)
 - [A change is whole after a heal takes its file](change-is-whole-after-a-heal-takes-its-file.md)
@@ -592,24 +657,33 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A change is whole after losing a path](change-is-whole-after-losing-a-path.md)
 - [A change is whole while a third region is down](change-is-whole-while-a-third-region-is-down.md)
 - [A change that is built on a voided one is whole](change-on-a-voided-one-is-whole.md)
+- [Only a claim's own region takes its publish](change-published-beyond-a-cut-stays.md)
 - [A change that fails over in a cut stays](change-that-fails-over-in-a-cut-stays.md)
+- [A change that lands at home in a cut stays](change-that-lands-at-home-in-a-cut-stays.md)
 - [A cut-off claim blocks nothing](cut-off-claim-blocks-nothing.md)
 - [A dead claim blocks nothing in a cut](dead-claim-blocks-nothing-in-a-cut.md)
 - [A dead claim is voided after an accepted loss](dead-claim-is-voided-after-an-accepted-loss.md)
-- [A dead client's failed condition still leaves a conflict](dead-clients-failed-condition-leaves-no-conflict.md)
+- [A dead client's failed condition leaves no conflict](dead-clients-failed-condition-leaves-no-conflict.md)
+- [A decision or a posted change that fails over in a cut stays](decision-or-posted-change-that-fails-over-stays.md)
+- [A drop is not voided with its file](drop-is-not-voided-with-its-file.md)
 - [A lone delete with `each_file` splits no change](each-file-delete-splits-no-change.md)
 - [A lone file's edit and move are one, with `each_file` too](each-file-edit-and-move-are-one.md)
 - [With `each_file`, a file among several is held whole](each-file-holds-a-file-whole.md)
 - [A node that wakes hands no stale edit to a hub](edit-from-a-frozen-node-always-gives-way.md)
 - [A failed condition is told without a hang](failed-condition-is-told-at-once.md)
 - [A failed condition leaves no conflict](failed-condition-leaves-no-conflict.md)
+- [An edit that is passed on is not sealed after a freeze](handed-edit-is-not-sealed-after-a-freeze.md)
 - [A condition holds across a cut](if-unchanged-holds-across-a-cut.md)
 - [A condition sees a last-moment edit](if-unchanged-sees-a-last-moment-edit.md)
 - [A new directory spares an edited file](imported-directory-spares-an-edited-file.md)
 - [A kept change takes no half of one that is held again](kept-change-takes-no-half-of-one-held-again.md)
 - [A kept change takes no half of the one under it](kept-change-takes-no-half-of-the-one-under-it.md)
+- [A conditional change that was kept is not called unsaved](kept-conditional-change-is-not-called-unsaved.md)
 - [A landed change can be sent again](landed-change-can-be-sent-again.md)
+- [A late edit gives way after an outage](late-edit-gives-way-after-an-outage.md)
+- [A late edit gives way while a region is down](late-edit-gives-way-while-a-region-is-down.md)
 - [An edit that is saved late gives way](late-edit-gives-way.md)
+- [A late edit of a list gives way](late-edit-of-a-list-gives-way.md)
 - [A late hold spares a landed edit](late-hold-spares-a-landed-edit.md)
 - [A late void spares a landed change](late-void-spares-a-landed-change.md)
 - [List entries hold no change at a heal](list-entries-hold-no-change-at-a-heal.md)
@@ -626,6 +700,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A slow claim waits for a younger rival](slow-claim-waits-for-a-younger-rival.md)
 - [Stale edits are held after a freeze](stale-edits-are-held-after-a-freeze.md)
 - [Stale edits are held behind a backlog](stale-edits-are-held-behind-a-backlog.md)
+- [A stalled publish gives way](stalled-publish-gives-way.md)
 - [A stalled publish meets no late void](stalled-publish-meets-no-late-void.md)
 - [Of two regions, only one writes in a cut](two-global-regions-displace-nothing-in-a-cut.md)
 - [Two senders both hear that a change has landed](two-senders-both-hear-landed.md)
@@ -647,13 +722,16 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An exact list of conflicts stays the same](an-exact-list-stays-the-same.md)
 - [The start of an id is not taken for an age](an-id-is-not-taken-for-an-age.md)
 - [Clients without retries wait their turn](clients-without-retries-wait-their-turn.md)
+- [A cluster stays slow after a burst](cluster-stays-slow-after-a-burst.md)
 - [Contenders have one order at one token](contenders-have-one-order.md)
 - [A watch that has ended holds nothing](ended-watches-hold-nothing.md)
 - [An exact list of a decided change stays](exact-list-of-a-decided-change-stays.md)
 - [`find` goes by letters, and not by bytes](find-goes-by-letters.md)
 - [`grep` searches up to a very long line](grep-searches-up-to-a-long-line.md)
+- [A list names each rival of a held change](list-names-each-rival-of-a-held-change.md)
 - [The log marks a withdrawn change](log-marks-a-withdrawn-change.md)
 - [`--mine` has each conflict that names an edit of yours](mine-has-edits-in-the-tree.md)
+- [`--mine` has the file that is in the way of one that follows a move](mine-has-the-rival-of-a-followed-file.md)
 - [The pages of a log are the whole log](pages-of-a-log-are-the-whole-log.md)
 - [Python's watchers catch up without bringing the cluster down](python-watchers-catch-up-cheaply.md)
 - [An author hears of removed lines, however much they have written since](removals-are-told-after-a-wide-change.md)
@@ -677,6 +755,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 ### The web page
 
 - [A merge against a held delete starts with the file](merge-against-a-delete-starts-with-the-file.md)
+- [A merge by hand starts with a chain's unopposed lines](merge-by-hand-starts-with-a-chains-unopposed-lines.md)
 - [The page asks again, and takes paths as they are typed](page-asks-again.md)
 - [The page in an outage](page-in-an-outage.md)
 - [The page says what a decision did](page-says-what-a-decision-did.md)
@@ -689,6 +768,8 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [The history check has fewer excuses](history-check-has-fewer-excuses.md)
 - [Python's tests end, and may be expected to fail](python-tests-end.md)
 - [Random decisions through the command line](random-decisions.md)
+- [A review of checks that were changed](review-of-changed-checks.md)
+- [The scripts keep clients on their own side of a cut](scripts-keep-clients-on-their-side.md)
 - [The scripts share their plumbing](scripts-share-their-plumbing.md)
 
 <!-- End of what it made. -->

@@ -6,7 +6,7 @@ Area: Whole changes
 
 **Cause.** A node judged by cuts of the last 5 s, and notes none while nothing can be saved.
 
-**Fix.** It keeps its last 40, however old. If it judges by an old one, it catches up first, and leaves alone a file that has changed since the late pack: it may have been away itself.
+**Fix.** It keeps its last 240, however old. If it judges by an old one, it catches up first, and leaves alone a file that has changed since the late pack: it may have been away itself.
 
 **Test.** `checks/bugs/tests/whole/late-edit-gives-way-after-an-outage.py`.
 

@@ -6,7 +6,7 @@ Area: Whole changes
 
 **Cause.** As a rule a node voids the idle claim within seconds, and the late `Publish` does nothing. But a `Void` needs word of every group.
 
-**Fix.** A node voids a claim whose `Publish` has come late, if that has displaced work which had stood for 1.5 s, and which its trial had not seen. It first asks the pack's writer whether the pack was saved long ago.
+**Fix.** A node voids a claim whose `Publish` has come late, if that has displaced work which had stood for 1.5 s, and which its trial had not seen. It first asks the pack's writer whether the pack was saved before that.
 If so, the change landed first and only the news is late, so it stays.
 
 **Tried first.** While a group was unheard, the check held each edit that a pending claim from before would displace. That displaces nothing even for a moment, but it makes a claim a lock for as long as the group is down.

@@ -1,5 +1,7 @@
 //! What nodes ask each other. Values travel by position, so a released shape never changes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use ogv_core::api::Request;
 use ogv_core::{
@@ -88,8 +90,8 @@ pub enum PeerCall {
     Holding(Vec<Held>),
     /// How long each other seat of its group has not called it. It fails if its own packs are not being saved.
     Silences,
-    /// Whether this pack of the node's own has been saved for seconds.
-    HasLongSaved(Position),
+    /// Whether this pack of the node's own has been saved for so long.
+    HasLongSaved(Position, Duration),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::Target;
@@ -21,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::PeerCall;
 use crate::duties::Duties;
 use crate::duties::splits::{Firm, firm_claims};
-use crate::duties::tuning::{GLANCE, LATELY, MENDED_AT_ONCE, MOMENTS, ROUND, STOOD};
+use crate::duties::tuning::{GLANCE, LATELY, MENDED_AT_ONCE, MOMENTS, ROUND, SAVED_KEPT, STOOD};
 use crate::views::LiveView;
 
 /// Recent moments, oldest first.
@@ -48,6 +49,8 @@ struct Late {
     stood: Arc<Cut>,
     /// This node has been out of touch since that cut, so they may have come long ago.
     is_old: bool,
+    /// What the view had until then, oldest first.
+    earlier: Vec<(Instant, Arc<Cut>)>,
 }
 
 impl Duties {
@@ -85,15 +88,23 @@ impl Duties {
         if saved.back().is_none_or(|(_, known)| *known != last) {
             saved.push_back((Instant::now(), last));
         }
-        while saved.get(1).is_some_and(|(at, _)| at.elapsed() >= STOOD) {
+        while saved.get(1).is_some_and(|(at, _)| at.elapsed() >= SAVED_KEPT) {
             saved.pop_front();
         }
     }
 
-    /// If so, the pack has not stalled, although others may hear of it only now.
-    pub fn has_long_saved(&self, pack: Position) -> bool {
+    pub fn has_long_saved(&self, pack: Position, time: Duration) -> bool {
         let has_it = |last: &Position| last.stream == pack.stream && last.number >= pack.number;
-        self.saved.0.lock().iter().any(|(at, last)| at.elapsed() >= STOOD && has_it(last))
+        self.saved.0.lock().iter().any(|(at, last)| at.elapsed() >= time.min(SAVED_KEPT) && has_it(last))
+    }
+
+    /// Whether `pack` was saved before the pack `lost_at` had stood for long. Then only the news of it is late, as when
+    /// both parts of a split network have gone on writing.
+    async fn was_in_time(&self, pack: Position, lost_at: Position, late: &Late) -> bool {
+        let since = late.earlier.iter().find(|(_, cut)| cut.contains(lost_at));
+        let time = since.map_or(Duration::ZERO, |(at, _)| at.elapsed().saturating_sub(STOOD));
+        let call = PeerCall::HasLongSaved(pack, time);
+        self.peers.call_within(STOOD, pack.stream.writer(), &call).await.unwrap_or(false)
     }
 
     async fn note_present(&self, past: &Past) -> Result<()> {
@@ -180,6 +191,7 @@ impl Duties {
                 } else if fates(&before, file, [source.edit.op])
                     .await?
                     .is_none_or(|then| then.fates.is_empty())
+                    && !self.was_in_time(source.receipt.position, lost_at, late).await
                 {
                     held.insert(Held { file, track, edit: source.edit });
                 }
@@ -214,9 +226,7 @@ impl Duties {
             if !late.has(published_at) || tried_on.contains(lost_at) {
                 continue;
             }
-            // Its group may have gone out of reach just after it had saved the step. Then the change was the first to land.
-            let (writer, call) = (published_at.stream.writer(), PeerCall::HasLongSaved(published_at));
-            if !self.peers.call_within(STOOD, writer, &call).await.unwrap_or(false) {
+            if !self.was_in_time(published_at, lost_at, late).await {
                 let (void, _) = self.signer.sign(live, Body::Step { claim, step: Step::Void }, &[]).await?;
                 self.signer.vitals.voided_claims.add(1);
                 self.signer.save(live, void, Cut::clone(&live.view.cut())).await?;
@@ -242,7 +252,7 @@ fn late(
 ) -> Result<Option<Late>> {
     let past = past.lock();
     let together = || past.iter().rev().filter(|it| group.is_none_or(|group| !it.apart.contains(&group)));
-    if past.iter().any(|it| it.at.elapsed() >= LATELY && it.cut.contains(first)) {
+    if past.iter().rev().find(|it| it.at.elapsed() >= LATELY).is_some_and(|it| it.cut.contains(first)) {
         return Ok(None);
     }
     let found = together().find(|it| !it.cut.contains(first));
@@ -261,6 +271,7 @@ fn late(
         without: without.clone(),
         stood: stood.clone(),
         is_old,
+        earlier: past.iter().map(|it| (it.at, it.cut.clone())).collect(),
     }))
 }
 

@@ -8,7 +8,8 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{ConflictFilter, Target};
 use ogv_core::{
-    Age, Body, Conflict, ConflictKind, Contender, Cut, Edit, EditId, FileId, FileView, OpId, Position, Result,
+    Age, Body, Code, Conflict, ConflictKind, Contender, Cut, Edit, EditId, FileId, FileView, OpId, Position,
+    Result,
 };
 use ogv_core::{Placement, Shard, Signed, Step, Token, Wanted, WantedConflicts, fail};
 use ogv_repo::{Client, Outcome, Published};
@@ -274,7 +275,8 @@ impl Duties {
             let is_same_name = view.entry.is_none() || then.source(then.named_by).edit == naming;
             // Its `Publish` may have been saved just after the heal, and so have a cut with the winner.
             let has_met_late =
-                winners.iter().any(|it| it.claim != claim && !tried_on.contains(it.published_at));
+                winners.iter().any(|it| it.claim != claim && !tried_on.contains(it.published_at))
+                    || !then.in_tree && has_come_since(client, view, tried_on).await?;
             if is_same_name && (then.in_tree || has_met_late) && winners.iter().all(|it| it.claim != claim) {
                 losers.push(firm);
             }
@@ -296,6 +298,19 @@ fn only_drops(Signed { id, op, .. }: &Signed, file: FileId) -> bool {
             || matches!(edit, Edit::Name { change: Some(_), .. })
     });
     op.claim().is_some_and(|claim| claim.lists.is_empty()) && !changes.any(|it| it)
+}
+
+/// Whether the file that has this one's path has come there after `cut`, perhaps by a `Void`.
+async fn has_come_since(client: &Client, view: &FileView, cut: &Cut) -> Result<bool> {
+    let over_path = view.conflicts.iter().filter(|it| it.kind == ConflictKind::PathTaken);
+    let Some(winner) = over_path.flat_map(|it| &it.contenders).find(|it| it.in_tree) else {
+        return Ok(false);
+    };
+    let then = client.at(Token { packs: cut.clone(), ..client.token() });
+    match then.read(Target::File(winner.file), Wanted { lines: Some(0..0), ..Wanted::default() }).await {
+        Err(error) if error.code == Code::NotFound => Ok(false),
+        then => then.map(|then| then.source(then.named_by).edit != view.source(winner.source).edit),
+    }
 }
 
 async fn was_open(client: &Client, packs: Cut, file: FileId, conflict: &Conflict) -> Result<bool> {

@@ -28,7 +28,9 @@ pub const GLANCE: Duration = Duration::from_millis(40);
 /// An edit that was in the view this long before its rival was saved is put back. Closer ones have raced.
 pub const STOOD: Duration = Duration::from_millis(1500);
 /// So many rounds' cuts are remembered. They do not age while nothing can be saved.
-pub const MOMENTS: usize = 40;
+pub const MOMENTS: usize = 240;
+/// For so long a node knows when each of its packs was saved.
+pub const SAVED_KEPT: Duration = Duration::from_secs(120);
 /// After this long, the late edit has stood too.
 pub const LATELY: Duration = Duration::from_secs(5);
 /// So many of a file's last patches are searched for the changes that have lost it.

@@ -76,7 +76,7 @@ impl Service {
                 reply(Ok(()))
             }
             PeerCall::IsImported(pack) => reply(self.duties.is_imported_here(pack).await),
-            PeerCall::HasLongSaved(pack) => reply(Ok(self.duties.has_long_saved(pack))),
+            PeerCall::HasLongSaved(pack, time) => reply(Ok(self.duties.has_long_saved(pack, time))),
             PeerCall::Awaited(claim) => {
                 self.duties.note_awaited(claim);
                 reply(Ok(()))

@@ -64,7 +64,10 @@ pub fn check(
             let own = truth.signed(edit.op).map(|signed| &signed.op.edits()[edit.index as usize]);
             let is_accounted_for = match fate {
                 Some(Fate::Quiet(by)) => {
-                    self::fate(&repository, file, by) == Some(Fate::Applied) || own.is_some_and(is_drop)
+                    let twin = self::fate(&repository, file, by);
+                    twin == Some(Fate::Applied)
+                        || is_deleted && matches!(twin, Some(Fate::Open(_)))
+                        || own.is_some_and(is_drop)
                 }
                 fate => matches!(fate, Some(Fate::Open(_) | Fate::Settled(_))),
             };

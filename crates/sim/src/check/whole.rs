@@ -197,6 +197,13 @@ impl<'a> Scene<'a> {
                 if attempt.is_firm() && is_done && self.placement == Placement::Regional {
                     exceptions.insert(("overtaken by a decision from the other side of a cut", claim));
                 }
+                if attempt.is_firm()
+                    && may_split
+                    && !is_drop(edit)
+                    && self.is_deleted_apart(attempt, edit.file(id))
+                {
+                    exceptions.insert(("deleted from the other side of a cut", claim));
+                }
                 if attempt.is_firm() && (is_out || has_lost_path) {
                     let has_waited = exceptions.contains(&(WAITS_FOR_PATH, claim));
                     let Some(kind) = self
@@ -239,6 +246,18 @@ impl<'a> Scene<'a> {
             }
             () => may_split.then_some("split until regions met"),
         }
+    }
+
+    /// Whether another claim, which was tried without this one, has deleted its file.
+    fn is_deleted_apart(&self, attempt: &Attempt, file: FileId) -> bool {
+        let is_apart = |it: &&Attempt| {
+            !attempt.published_at.iter().any(|at| it.tried_on.contains(*at) || it.published_at.contains(at))
+        };
+        self.attempts.values().filter(is_apart).flat_map(|it| &it.edits).any(|(id, edit)| {
+            edit.file(*id) == file
+                && seen_by_delete(edit).is_some()
+                && self.fates.get(id) == Some(&Fate::Applied)
+        })
     }
 
     /// A change is no less whole if a later one, which was tried with it, deletes its file. Its lines then count as unseen

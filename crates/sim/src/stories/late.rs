@@ -176,6 +176,31 @@ fn a_publish_that_is_saved_late_gives_way_to_an_edit_that_has_landed_meanwhile()
     }
 }
 
+/// Each part has a whole replica group, and writes on. The later edit is stale, and may have been signed first.
+#[test]
+fn the_first_to_land_stays_when_both_parts_of_a_split_network_have_written() {
+    for order in [["first", "stale"], ["stale", "first"]] {
+        let (mut world, clients) = start(6, 3, Placement::Global);
+        let mut edits = order.map(|text| (text, world.sign(0, &clients[0], &["f"], text)));
+        edits.sort_by_key(|(text, _)| *text);
+        let groups = world.layout().groups.clone();
+        for &seat in &groups[0].seats {
+            groups[1].seats.iter().for_each(|&other| world.separate(seat, other));
+        }
+        for (side, (_, edit)) in edits.into_iter().enumerate() {
+            world.run_for(4000);
+            let sender = clients[side].on_node(groups[side].seats[side]);
+            // Only one part need serve the file.
+            let ops = edit.sealed.submissions().concat();
+            let saving = Saving { ops, checked_ms_ago: Some(0), ..Saving::default() };
+            assert!(world.wait(side, async move { Ok(sender.save(saving).await[0].is_ok()) }));
+        }
+        world.run_for(4000);
+        world.come_back();
+        assert_eq!(world.text(0, &clients[0], "f"), "first\n", "{order:?}");
+    }
+}
+
 /// The only seat freezes while the edit of a leaf is on its way to it.
 #[test]
 fn a_hub_that_wakes_seals_no_edit_that_was_handed_to_it_before() {

@@ -15,4 +15,7 @@ ordinary one.
 
 **On the way.** Finding those lines by text alone would take somebody else's `}` or blank line for the author's.
 
+If the author's merge has the lines in another order than the decision, the author's order is kept. Landing it then writes one of those lines again, under the author's name, as any
+reordering by hand does. Taking the decision's order was weighed, but a sync would then undo a local edit in silence.
+
 **Cost.** One read of each such file.

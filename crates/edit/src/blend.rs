@@ -15,7 +15,7 @@ use crate::line::{
 };
 use crate::merge::{merge_identified, overlay};
 use crate::pool::Pool;
-use crate::reorder::{moved_twice, other_halves};
+use crate::reorder::other_halves;
 use crate::retyped::use_later_lines;
 use crate::rewrite::Rewrite;
 use crate::swaps::Doubts;
@@ -60,14 +60,15 @@ impl<'a> Blend<'a> {
         carried: &[&Contender],
         rivals: &[&'a Contender],
     ) -> Result<()> {
-        let mut versions = open_versions(self.view, taken, carried)?;
-        if require_whole(self.view).is_ok() {
-            let (file, count) = (&self.rewrite.standing, versions.len());
-            versions.extend(other_halves(self.view, file, &versions, rivals));
-            let replaced = FxHashSet::from_iter(versions.iter().flat_map(|version| version.at.clone()));
-            self.present.extend(moved_twice(self.view, file, &versions[..count], rivals, &replaced));
+        let versions = open_versions(self.view, taken, carried)?;
+        self.replace(versions.clone(), rivals)?;
+        // An undo can tell the other end of a move only of a lone rival.
+        match rivals {
+            [rival] if require_whole(self.view).is_ok() => {
+                self.replace(other_halves(&self.rewrite, &versions, rival)?, rivals)
+            }
+            _ => Ok(()),
         }
-        self.replace(versions, rivals)
     }
 
     /// Puts back what stood before these applied edits.
@@ -160,6 +161,7 @@ impl<'a> Blend<'a> {
             own.contains(&id) && !standing.contains(&id) && (!old.contains(&id) || returning.contains(&id))
         };
         contested.retain(|line| !line.id().is_some_and(comes_back));
+        let lines = &version.sparing_ends(now, |id| going.contains(&id) || returning.contains(&id));
         let mut merged = overlay(&contested, now, lines);
         // A later diff may have taken a line that all sides have for a new one, among the rival's, which go.
         let [left, shared] = [&merged, &contested].map(|lines| FxHashSet::from_iter(ids(lines)));
@@ -208,15 +210,6 @@ impl<'a> Blend<'a> {
             return Err(clash("the file is binary or large"));
         }
         let versions = versions_to_merge(view, &ends)?;
-        if grain.is_none() && require_whole(view).is_ok() {
-            self.present.extend(moved_twice(
-                view,
-                &self.rewrite.standing,
-                &versions,
-                rivals,
-                &FxHashSet::default(),
-            ));
-        }
         let doubts = [rivals, edits].map(|edits| Doubts::of(view, if grain.is_some() { edits } else { &[] }));
         for (at, mut cluster) in clusters(versions) {
             let now = self.rewrite.now(&at)?;

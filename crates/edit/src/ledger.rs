@@ -324,7 +324,10 @@ impl<'a> Ledger<'a> {
             let is_rivals = !hunk.new.is_empty()
                 || is_anywhere
                 || hunk.old.iter().flat_map(gaps).any(|gap| removal_gaps.contains(&gap));
-            if !stays && (lines().any(|id| done_for.contains_key(id)) || is_for_nobody && is_rivals) {
+            let ends_a_move = !void_edits.is_empty() && self.takes_back_a_move(step, hunk);
+            if !stays
+                && (lines().any(|id| done_for.contains_key(id)) || is_for_nobody && is_rivals || ends_a_move)
+            {
                 void(tally, step, hunk, step);
                 continue;
             }
@@ -362,6 +365,19 @@ impl<'a> Ledger<'a> {
                 tally.cast(id, true, Some(each.edit.source), step.at);
             }
         }
+    }
+
+    /// Whether a hunk of a decision may only remove what the rival had moved out of the contested lines. An undo that
+    /// takes those away again must bring this back. A decider who wrote lines has merged by hand.
+    fn takes_back_a_move(&self, step: &Step, hunk: &Net) -> bool {
+        let is_rival = |writer: EditId| {
+            // The decision itself may be the first to spend a gap of the held edit.
+            let rivals = step.edit.settles.iter().map(|it| it.rival.map(|it| self.view.source(it).edit));
+            writer != self.view.file.0 && rivals.flatten().any(|it| it == writer || it == step.id)
+        };
+        hunk.new.is_empty()
+            && hunk.old.iter().all(|id| is_rival(id.0))
+            && step.new_lines().all(|id| id.0 != step.id)
     }
 
     /// The hunks of held edits that a decision has carried out, in whole or in part. Newest first.

@@ -3,11 +3,12 @@
 //! A move is stored as a removal and an insertion, and only their text ties the two. Whoever takes one half without the
 //! other has the line twice, or not at all.
 
-use ogv_core::{Contender, FileView, split_lines};
+use ogv_core::{Contender, FileView, Result, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contest::sides;
-use crate::line::{Line, LineId, ids};
+use crate::line::{Line, LineId};
+use crate::rewrite::Rewrite;
 use crate::version::Version;
 
 /// How often each text is among some lines.
@@ -49,75 +50,38 @@ fn changed_texts<'l, 'a: 'l>(versions: impl IntoIterator<Item = &'l Version<'a>>
     [0, 1].map(|which| Texts::of(changes.iter().flat_map(|change| &change[which]).copied()))
 }
 
-/// The sides of an applied edit that are still as it left them, if it has several.
-fn intact<'a>(view: &'a FileView, edit: &'a Contender, standing: &FxHashSet<LineId>) -> Vec<Version<'a>> {
-    let is_intact = |version: &Version| {
-        let [added, removed] = version.difference();
-        added.is_subset(standing) && removed.is_disjoint(standing)
-    };
-    let sides = sides(edit).iter().filter(|_| edit.settles.is_empty() && sides(edit).len() > 1);
-    sides.map(|side| Version::of(view, side)).filter(is_intact).collect()
-}
-
-/// `kept` replaces some stretches of its `rivals`. Where one of those does nothing but move lines into or out of these
-/// stretches, a version that takes it back. `file` has the lines of the view, which must be whole.
+/// `rewrite` has put `kept` in place of some stretches of its `rival`, in a whole file. For each other stretch of the
+/// rival's that does nothing but move lines into or out of those, and that nobody has changed since, a version that takes
+/// it back.
 pub(crate) fn other_halves<'a>(
-    view: &'a FileView,
-    file: &[Line],
+    rewrite: &Rewrite<'a>,
     kept: &[Version],
-    rivals: &[&'a Contender],
-) -> Vec<Version<'a>> {
-    let (standing, texts, mut halves) = (FxHashSet::from_iter(ids(file)), Texts::of(file), Vec::new());
-    let mut stretches = Vec::from_iter(kept.iter().map(|version| version.at.clone()));
-    stretches.sort_by_key(|at| at.start);
-    stretches.dedup_by(|next, last| {
-        let touches = next.start <= last.end;
-        last.end = if touches { last.end.max(next.end) } else { last.end };
-        touches
-    });
-    let met = |side: &Version| {
-        stretches
-            .get(stretches.partition_point(|at| at.end < side.at.start))
-            .filter(|at| at.start <= side.at.end)
-    };
-    for rival in rivals {
-        let (mut replaced, apart): (Vec<_>, Vec<_>) =
-            intact(view, rival, &standing).into_iter().partition(|side| met(side).is_some());
-        replaced
-            .retain(|side| met(side).is_some_and(|at| at.start <= side.at.start && side.at.end <= at.end));
-        let [added, removed] = changed_texts(&replaced);
-        let is_half = |side: &Version| {
-            let [arrived, left] = changed_texts([side]);
-            removed.covers(&arrived)
-                && added.covers(&left)
-                && arrived.telling(&texts).chain(left.telling(&texts)).next().is_some()
-        };
-        halves.extend(apart.into_iter().filter(is_half).map(Version::reversed));
+    rival: &'a Contender,
+) -> Result<Vec<Version<'a>>> {
+    let (file, sides) = (&rewrite.standing, sides(rival));
+    if !rival.settles.is_empty() || sides.len() < 2 {
+        return Ok(Vec::new());
     }
-    halves
-}
-
-/// The lines that `held` versions have only moved, where one of their `rivals` has moved them too, to a place where
-/// they stay. The `replaced` lines of the `file` may not.
-pub(crate) fn moved_twice(
-    view: &FileView,
-    file: &[Line],
-    held: &[Version],
-    rivals: &[&Contender],
-    replaced: &FxHashSet<u32>,
-) -> Vec<LineId> {
-    let applied = rivals.iter().flat_map(|rival| sides(rival)).map(|side| Version::of(view, side));
-    let applied = Vec::from_iter(applied);
-    let written = FxHashSet::from_iter(applied.iter().flat_map(|side| changed(side)[0].clone()));
-    let staying = (0..).zip(file).filter(|(at, line)| written.contains(line) && !replaced.contains(at));
-    let (placed, texts) = (Texts::of(staying.map(|(_, line)| line)), Texts::of(file));
-    let ([_, taken], [_, removed]) = (changed_texts(&applied), changed_texts(held));
-    let is_moved = |lines: &Vec<&Line>| {
-        let own = Texts::of(lines.iter().copied());
-        [&placed, &taken, &removed].iter().all(|it| it.covers(&own)) && own.telling(&texts).next().is_some()
+    let gone = FxHashSet::from_iter(rewrite.removed()?.into_iter().filter_map(Line::id));
+    // A line that the rival removed is back, or the kept side has removed it too.
+    let mut answered = rewrite.placed();
+    answered.extend(kept.iter().flat_map(|version| changed(version)[1].clone()).filter_map(Line::id));
+    let is_replaced = |side: &Version| {
+        let [added, removed] = side.difference();
+        added.is_subset(&gone) && removed.is_subset(&answered)
     };
-    let added = held.iter().map(changed).map(|[added, _]| added);
-    added.filter(is_moved).flatten().filter_map(Line::id).collect()
+    let (replaced, others): (Vec<_>, Vec<_>) =
+        sides.iter().map(|side| Version::of(rewrite.view, side)).partition(is_replaced);
+    let ([added, removed], texts) = (changed_texts(&replaced), Texts::of(file));
+    let is_half = |side: &Version| {
+        let [arrived, left] = changed_texts([side]);
+        removed.covers(&arrived)
+            && added.covers(&left)
+            && arrived.telling(&texts).chain(left.telling(&texts)).next().is_some()
+            && rewrite.now(&side.at).is_ok_and(|now| *now == side.lines)
+            && !kept.iter().any(|it| it.at.start <= side.at.end && side.at.start <= it.at.end)
+    };
+    Ok(others.into_iter().filter(is_half).map(Version::reversed).collect())
 }
 
 /// Whether a merge has a line that one side moved, although the other removed it or moved it elsewhere. Both took it

@@ -13,6 +13,7 @@ use crate::contest::{contenders, copied_lines, ends, is_decision, require_sides,
 use crate::line::{Line, LineId, ids, line_ids, lines_of, own_lines};
 
 /// A side, or the sides that a family has in one place, ready to be compared.
+#[derive(Clone)]
 pub(crate) struct Version<'a> {
     pub at: Range<u32>,
     pub base: Vec<Line<'a>>,
@@ -38,6 +39,22 @@ impl<'a> Version<'a> {
     pub fn difference(&self) -> [FxHashSet<LineId>; 2] {
         let [base, lines] = [&self.base, &self.lines].map(|lines| FxHashSet::from_iter(ids(lines)));
         [&lines - &base, &base - &lines]
+    }
+
+    /// Its lines, but with those that stand there `now` at each end of the stretch that it does not change. Such an end
+    /// reaches to a line that a decision has put back, and has no line that `is_contested`.
+    pub fn sparing_ends(&self, now: &[Line<'a>], is_contested: impl Fn(LineId) -> bool) -> Vec<Line<'a>> {
+        let [mut base, mut lines, mut now] = [&self.base, &self.lines, now].map(<[Line]>::to_vec);
+        for _ in 0..2 {
+            let free = |lines: &[Line]| ids(lines).take_while(|id| !is_contested(*id)).count();
+            let same = base.iter().zip(&lines).take_while(|(old, new)| old == new).count().min(free(&base));
+            let places = FxHashMap::from_iter(now[..free(&now)].iter().zip(0..));
+            if let Some((own, at)) = (0..same).rev().find_map(|own| Some((own, *places.get(&base[own])?))) {
+                [&mut base, &mut lines].into_iter().for_each(|it| drop(it.splice(..own, now[..at].to_vec())));
+            }
+            [&mut base, &mut lines, &mut now].into_iter().for_each(|it| it.reverse());
+        }
+        lines
     }
 
     /// Whether nothing is left of its change among the lines that stand there `now`.

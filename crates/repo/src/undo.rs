@@ -137,7 +137,7 @@ impl Client {
                 return Ok(whole);
             }
         }
-        with(Chosen::default()).await
+        with(self.choose_logged(self.records_of(&change).await?).await?).await
     }
 
     async fn choose_passing(&self, filter: Filter) -> Result<Chosen> {

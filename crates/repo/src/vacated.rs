@@ -6,13 +6,17 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 
-use ogv_core::api::Ack;
-use ogv_core::{DirectoryMove, FileId, Level, RepoPath, Result, Signed, Token};
+use futures::{TryStreamExt, future};
+use ogv_core::api::{Ack, Filter, Summary};
+use ogv_core::{DirectoryMove, Edit, FileId, Level, OpId, RepoPath, Result, Signed, Token};
 use ogv_edit::{Draft, Sealed};
 
+use crate::whole::Whole;
 use crate::{Client, Landed, Parcel, Plan};
 
 const MESSAGE: &str = "Record that a directory has been moved";
+/// On the record, and on the change that takes files along: the id of the change that moved the directory.
+const LABEL: &str = "ogv.records";
 
 /// Whether an operation does nothing but record the moves of the change before it.
 #[doc(hidden)]
@@ -38,11 +42,31 @@ fn record(change: &Sealed, moves: &[DirectoryMove], has_landed: impl Fn(FileId) 
 }
 
 impl Client {
+    fn recording(&self, change: OpId) -> Client {
+        let mut labels = (*self.labels).clone();
+        labels.insert(LABEL.into(), change.to_string());
+        self.with_labels(labels)
+    }
+
+    /// The operations that have recorded a change's moves, and taken files along. They are undone with it.
+    pub(crate) async fn records_of(&self, change: &Whole) -> Result<Vec<Summary>> {
+        let moves = |it: &&Signed| {
+            !it.op.is_claimed()
+                && it.op.edits().iter().any(|it| matches!(it, Edit::Name { change: Some(_), .. }))
+        };
+        let Some(mover) = change.operations.iter().find(moves) else { return Ok(Vec::new()) };
+        let labels = BTreeMap::from([(LABEL.into(), change.id.to_string())]);
+        let log = self.log(Filter { labels, ..Filter::default() });
+        log.try_filter(|it| future::ready(it.author == mover.op.author)).try_collect().await
+    }
+
     /// For a program that signs for itself: what it must send after a change, if anything.
     #[doc(hidden)]
     pub fn sign_record_of_moves(&self, change: &Parcel) -> Result<Option<Parcel>> {
         let plan = record(&change.sealed, &change.notes.moves, |_| true);
-        (!plan.is_empty() && self.level() >= Level::CLAIMS).then(|| self.sign(plan, MESSAGE)).transpose()
+        (!plan.is_empty() && self.level() >= Level::CLAIMS)
+            .then(|| self.recording(change.op()).sign(plan, MESSAGE))
+            .transpose()
     }
 
     /// The change has landed, whatever this comes to.
@@ -59,7 +83,7 @@ impl Client {
         // It may have been sent before.
         let since = Token { packs: [saved.receipt.position].into_iter().collect(), ..self.token() };
         let within = moves.iter().map(|it| RepoPath::new([it.from.as_bytes(), b"/-"].concat())).collect();
-        let client = self.apart().live();
+        let client = self.apart().live().recording(change.op);
         let open = moves.iter().zip(client.moved(within, since).await?).filter(|(_, to)| to.is_none());
         let is_held = |file| landed.files.iter().any(|it| it.view.file == file && it.why.is_some());
         let plan = record(change, &Vec::from_iter(open.map(|(it, _)| it.clone())), |file| !is_held(file));

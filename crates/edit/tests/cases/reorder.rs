@@ -46,10 +46,11 @@ fn keeping_a_side_spares_a_block_that_only_has_some_of_its_lines() {
 }
 
 #[test]
-fn a_line_that_both_moved_is_kept_once() {
-    let (mut story, held) = contested("a c d e f g b h i", "a c d e b f g h i x");
-    story.decide("C", &story.latest(), held, Decision::All);
-    story.expect("f", "a c d e f g b@A h i x@B");
+fn keeping_a_side_spares_what_others_wrote_at_the_other_end() {
+    let (mut story, held) = contested("a b h c d e f g i", "a b x c d e f g h i");
+    story.write("C", &story.latest(), "f", "a b h c d e f g mine i");
+    story.keep("D", &story.latest(), held);
+    assert!(story.blame("f").ends_with("g mine@C i"));
 }
 
 #[test]

@@ -13,6 +13,7 @@ Three other ways were turned down. Claiming the move itself would hold all of it
 but would then take a batch of jobs that leaves `todo/` for a move of the queue. And a claim with no edit is malformed to released nodes.
 
 **On the way.** At first the claim also took along a file whose own move was held, and so opened a second conflict on it. Such a file now waits for its decision.
+A tester then found that an undo of the move left the files that had followed it. A label now ties them to the move, and each undo of a move with no claim looks that up: `undo-of-an-each-file-move-takes-back-followers.sh`.
 
 **Test.** [`new-file-follows-an-each-file-move.sh`](../checks/bugs/tests/whole/new-file-follows-an-each-file-move.sh), and `each-file-move-of-a-program-is-recorded.py` and `each-file-move-leaves-a-held-file-alone.sh` beside it.
 

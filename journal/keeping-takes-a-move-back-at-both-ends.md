@@ -7,12 +7,19 @@ Area: Decisions
 **Cause.** Keeping replaced only the stretch that the line had left, and Ada's insertion was another stretch. It was so for any two authors. A contest at the other end lost the line instead.
 
 **Fix.** A rival's stretch is taken back too if it does nothing but move lines into or out of the contested ones, and one of those lines is in the file only once.
-If the rival's copy has to stay, or all is kept, the held side's copy is left out where that is all of its block.
+Nobody may have changed that stretch since, and the conflict must have only that rival. An undo of the kept edit takes back both ends too.
 
 A block that has other lines too is spared on purpose. A function that was extracted from the contested lines would otherwise lose its body. So a line that both sides moved in among new lines of their own is still there twice.
 
 **Test.** [`keeping-gits-reorder-doubles-no-line.sh`](../checks/bugs/tests/git/keeping-gits-reorder-doubles-no-line.sh), and `crates/edit/tests/cases/reorder.rs`.
 
-**On the way.** The first version knew only moves that were still as the rival had left them. Random histories doubled a line whose neighbour had been changed since.
+**On the way.** A wider version lost lines in three ways, which a tester of these fixes found.
+
+- It took the other end back although a third author had written there, and removed those lines too.
+- An undo of the kept edit made the rival's removal again, but not its insertion. The ledger now counts a decision's removal of the rival's lines as done for the kept edit, unless the decider wrote lines too.
+- It had `--all` leave out the held copy of a line that both had moved. An undo of the other move then removed the line altogether. That part was taken out again.
+
+Their scripts are `keeping-a-side-spares-lines-at-a-moves-other-end.py`, `undo-of-a-kept-edit-loses-no-moved-line.py` and `undo-of-one-of-two-moves-loses-no-line.py`.
+What is left open has [a script](../checks/bugs/tests/decisions/keeping-a-move-doubles-no-line-beside-a-later-edit.py).
 
 **Cost.** A decision counts the file's lines. Not measured.

@@ -2,7 +2,7 @@
 
 Area: Undo
 
-**Found by** the account of lines. In four ways a later undo took an earlier one not to have happened, and so brought back an undone line, or found nothing to do.
+**Found by** the account of lines. In six ways a later undo took an earlier one not to have happened, and so brought back an undone line, or found nothing to do.
 
 | The earlier undo | Cause | Fix |
 |---|---|---|
@@ -10,8 +10,10 @@ Area: Undo
 | Repeated an edit in the tree, and was quiet or dropped for it | It had no applied edit. | It counts, and is not held again when its twin is undone. |
 | Was not seen by a later delete | Its fate is then that of an edit in a conflict. | The trace says whether it is applied. |
 | Had the targets of an undo that had found the file deleted, and more | It was taken to have only finished that one, and so ended with it. | Only an undo that restores the file finishes another. |
+| Had no edit of the file, and a slow clock | Only its stamp places it among the file's edits. | Such an undo is stamped no earlier than the edits that it has traced. |
+| Was one of two equal undos by one key in one millisecond | They had one list of targets, and so were one undo. | The list also depends on the operation's nonce. |
 
-**Tests.** `an_undo_that_restored_no_file_has_finished_no_other`, `an_undo_stands_although_a_change_that_it_held_again_is_taken_back`, `an_undo_stands_although_an_equal_edit_did_its_work` and `an_undo_stands_although_a_delete_has_not_seen_it`,
+**Tests.** `an_undo_with_nothing_to_do_in_a_file_counts_there_although_its_clock_is_slow`, `an_undo_that_restored_no_file_has_finished_no_other`, `an_undo_stands_although_a_change_that_it_held_again_is_taken_back`, `an_undo_stands_although_an_equal_edit_did_its_work` and `an_undo_stands_although_a_delete_has_not_seen_it`,
 in `crates/client/tests/lines/undo.rs`.
 
 **Cost.** None that was measured.

@@ -5,6 +5,7 @@
 
 mod account;
 mod ahead;
+mod anchors;
 mod beside;
 mod blend;
 mod case;

@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ogv_core::{FileView, Gone};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::anchors::Anchor;
 use crate::ledger::Ledger;
 use crate::line::{Line, LineId};
 use crate::voids::{Moment, NOW};
@@ -22,6 +23,8 @@ pub(crate) struct Order<'a, 'l> {
     pub standing: &'l [Line<'a>],
     /// The lines that are gone, in the order of the file.
     pub ghosts: &'l [(Line<'a>, &'a Gone)],
+    /// Where the writers of held lines had meant them to go.
+    pub anchors: &'l FxHashMap<LineId, Anchor>,
     /// Which standing lines stay where they are.
     pub stays: &'l [bool],
 }
@@ -43,6 +46,10 @@ struct Block {
     is_coming: bool,
     /// It has been put in the file again, so it may have had other places.
     has_returned: bool,
+    /// If it was held, the line that its writer had put it beside.
+    anchor: Option<Anchor>,
+    /// Those of its anchor.
+    anchors_times: Vec<(Range<Moment>, usize)>,
 }
 
 /// What is known of the order of two blocks.
@@ -51,22 +58,40 @@ enum Known {
     Nothing,
     /// Whether the first was above the other, whenever both were in the file.
     Seen(bool),
-    /// They were not seen together, but one edit wrote both. Whether the first came first there.
+    /// They were not seen together. Whether the first came first for the writer of one of them.
     Written(bool),
     BothOrders,
 }
 
+fn seen(times: &[(Range<Moment>, usize)], others: &[(Range<Moment>, usize)]) -> Known {
+    let mut orders = times.iter().flat_map(|(own, at)| {
+        let together = others.iter().filter(|(it, _)| it.start < own.end && own.start < it.end);
+        together.map(move |(_, theirs)| at < theirs)
+    });
+    match orders.next() {
+        Some(first) if orders.all(|it| it == first) => Known::Seen(first),
+        Some(_) => Known::BothOrders,
+        None => Known::Nothing,
+    }
+}
+
 impl Block {
     fn compare(&self, other: &Block) -> Known {
-        let mut orders = self.times.iter().flat_map(|(own, at)| {
-            let together = other.times.iter().filter(|(it, _)| it.start < own.end && own.start < it.end);
-            together.map(move |(_, theirs)| at < theirs)
-        });
-        match orders.next() {
-            Some(first) if orders.all(|it| it == first) => Known::Seen(first),
-            Some(_) => Known::BothOrders,
-            None if self.id.0 == other.id.0 => Known::Written(self.id.1 < other.id.1),
-            None => Known::Nothing,
+        match seen(&self.times, &other.times) {
+            Known::Nothing if self.id.0 == other.id.0 => Known::Written(self.id.1 < other.id.1),
+            Known::Nothing => {
+                let meant = self.is_meant_above(other).or(other.is_meant_above(self).map(|it| !it));
+                meant.map_or(Known::Nothing, Known::Written)
+            }
+            known => known,
+        }
+    }
+
+    fn is_meant_above(&self, other: &Block) -> Option<bool> {
+        match (self.anchor?, seen(&self.anchors_times, &other.times)) {
+            (Anchor { line, is_above }, _) if line == other.id => Some(is_above),
+            (_, Known::Seen(is_above)) => Some(is_above),
+            _ => None,
         }
     }
 
@@ -74,7 +99,8 @@ impl Block {
         let later = self.times.iter().map(|(time, at)| (time.clone(), at + self.count));
         (self.id.0, self.id.1 + self.count as u32) == next.id
             && self.slots.as_ref().map(|it| it.end) == next.slots.as_ref().map(|it| it.start)
-            && (self.is_coming, self.has_returned) == (next.is_coming, next.has_returned)
+            && (self.is_coming, self.has_returned, self.anchor)
+                == (next.is_coming, next.has_returned, next.anchor)
             && later.eq(next.times.iter().cloned())
     }
 }
@@ -148,6 +174,7 @@ impl Order<'_, '_> {
         places.sort_unstable();
 
         let mut blocks = Vec::<Block>::new();
+        let anchors = FxHashSet::from_iter(self.anchors.values().map(|anchor| anchor.line));
         for places in places.chunk_by(|a, b| a.0 == b.0) {
             let (id, .., stamp) = places[0];
             let mut events = events.remove(&id).unwrap_or_default();
@@ -168,14 +195,22 @@ impl Order<'_, '_> {
             let slot = places.iter().find_map(|(.., at, _)| filled.binary_search(at).ok());
             let is_coming = slot.is_some_and(|slot| matches!(sequence[filled[slot]], Place::Ghost(_)));
             let slots = slot.map(|slot| slot..slot + 1);
-            let block = Block { id, times, slots, count: 1, is_coming, has_returned };
-            match blocks.last_mut().filter(|last| last.goes_on_with(&block)) {
+            let (anchor, anchors_times) = (self.anchors.get(&id).copied(), Vec::new());
+            let block = Block { id, times, slots, count: 1, is_coming, has_returned, anchor, anchors_times };
+            // An anchor is a block of its own.
+            let may_join = |last: &Block| !anchors.contains(&last.id) && !anchors.contains(&id);
+            match blocks.last_mut().filter(|last| may_join(last) && last.goes_on_with(&block)) {
                 Some(last) => {
                     last.count += 1;
                     last.slots.iter_mut().for_each(|slots| slots.end += 1);
                 }
                 None => blocks.push(block),
             }
+        }
+        for at in 0..blocks.len() {
+            let anchor =
+                blocks[at].anchor.and_then(|it| blocks.binary_search_by_key(&it.line, |it| it.id).ok());
+            blocks[at].anchors_times = anchor.map(|it| blocks[it].times.clone()).unwrap_or_default();
         }
         blocks
     }

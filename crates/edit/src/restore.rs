@@ -7,6 +7,7 @@ use ogv_core::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::anchors::anchors;
 use crate::ledger::{Ledger, Net, Tally, Void};
 use crate::line::{Line, LineId, ending, finished, ids, is_same_text, join, run_of};
 use crate::order::{Order, Place};
@@ -247,7 +248,8 @@ impl<'a, 'l> Restoring<'a, 'l> {
     /// Each ghost that comes back, with its gap. One that no place is right for stays out.
     fn in_order(&mut self) -> Vec<(usize, u32)> {
         let Self { request, ledger, standing, ghosts, stays, coming, .. } = &*self;
-        let placed = Order { view: request.view, ledger, standing, ghosts, stays }.place(coming);
+        let anchors = &anchors(request.view, ledger, request.operations);
+        let placed = Order { view: request.view, ledger, standing, ghosts, anchors, stays }.place(coming);
         let placeless = coming - &placed.iter().map(|(ghost, _)| *ghost).collect();
         for gap in placeless.iter().map(|&ghost| self.ghosts[ghost].1.at) {
             let reason = format!(
@@ -414,7 +416,7 @@ impl<'a, 'l> Restoring<'a, 'l> {
         };
         let changed = Vec::from_iter(changed.map(told));
         let stays_out = |id: &&LineId| match (self.ghosts_of.get(*id), tally.votes.get(*id)) {
-            (None, _) => is_wanted(id).then(|| {
+            (None, vote) => (is_wanted(id) || vote.is_some_and(|it| it.is_inherited)).then(|| {
                 (
                     None,
                     "a line that it removed stays out, as that was held and has no place in the file".into(),

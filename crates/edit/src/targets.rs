@@ -83,6 +83,6 @@ impl Draft {
 
     /// What the operations of one undo have in common with no other.
     pub(crate) fn mark(&self, about: &About) -> Hash {
-        Hash::of(&codec::encode(&(about.stamp, &self.reopened, Vec::from_iter(self.edits()))))
+        Hash::of(&codec::encode(&(about.stamp, &about.nonce, &self.reopened, Vec::from_iter(self.edits()))))
     }
 }

@@ -88,10 +88,19 @@ pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iter
     let texts = texts.into_iter().chain(gone.filter(move |it| is_unfinished && it.at as usize >= end));
     let texts = texts.filter(move |it| writers.contains(&view.source(it.lines.edit).edit));
     let texts = texts.map(|it| view.copyable(it.lines).edit);
+    // Only its operation says where a held insertion was meant to go, among the lines that come back.
+    let edits = view.trace.iter().flat_map(|trace| &trace.edits);
+    let restores = edits.clone().any(|edit| {
+        let is_asked = |source| asked.contains(&view.source(source).edit.op);
+        is_asked(edit.source)
+            && (edit.taken_by.is_some() || edit.hunks.iter().any(|it| !it.removed.is_empty()))
+    });
+    let insertions = edits.filter(move |edit| restores && edit.taken_by.is_some()).map(|edit| edit.source);
     let held =
         view.conflicts.iter().flat_map(|it| &it.contenders).filter(|it| !it.in_tree).map(|it| it.source);
     let sources = sources
         .chain(texts)
+        .chain(insertions)
         .chain(held.filter(|_| settled(view, undone).next().is_some()))
         .chain(held_among(view, undone))
         .chain(last_return(view));
@@ -184,6 +193,10 @@ impl Draft {
         // A file that was never in the tree has only held edits.
         if !view.gaps.is_empty() {
             self.undo_applied(&undo)?;
+        }
+        if self.changed.get(&view.file).is_none_or(|file| file.path.is_none()) {
+            let stamps = trace.edits.iter().map(|edit| view.source(edit.source).stamp);
+            self.not_before = stamps.fold(self.not_before, u64::max);
         }
         // What stands undone has opened its conflicts again already, unless this drops what that holds. The copy of a
         // new file is another file.

@@ -846,3 +846,32 @@ fn an_undo_that_restored_no_file_has_finished_no_other() {
         assert_eq!((second.held, world.blame("f").await), (false, "1 d@D 2".into()));
     })
 }
+
+#[test]
+fn lines_return_around_a_kept_block_as_its_writer_had_them() {
+    for (held, expected) in
+        [("1 b 3 4", "1 b@B 3 4"), ("1 2 b 3 4", "1 2 b@B 3 4"), ("1 b 2 3 4", "1 b@B 2 3 4")]
+    {
+        run_in_both_formats(async |world| {
+            let [f] = world.start_with([("f", "1 2 3 4")]).await;
+            let rival = world.land('A', [put(&f, "1 a 4")]).await;
+            world.land('B', [put(&f, held)]).await;
+            world.decide('C', Choice::All).await;
+            world.undo(rival.op).await;
+            assert_eq!(world.blame("f").await, expected);
+        })
+    }
+}
+
+#[test]
+fn an_undo_with_nothing_to_do_in_a_file_counts_there_although_its_clock_is_slow() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1 2")]).await;
+        let edit = world.land('B', [put(&f, "b 1"), put(&g, "1 2 b")]).await;
+        world.land('A', [put(&world.read("g").await, "1")]).await;
+        world.clock.fetch_sub(700, std::sync::atomic::Ordering::Relaxed);
+        world.undo(edit.op).await;
+        world.undo_author("A").await.unwrap();
+        assert_eq!(world.tree().await, "f: 1 | g: 1 2");
+    })
+}

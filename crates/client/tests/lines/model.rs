@@ -193,7 +193,13 @@ impl Model {
         let waiting = &state.held().flat_map(new_lines).collect::<Words>() - &state.in_tree();
         // An equal edit may have put the same word in the tree.
         let edits = BTreeSet::from_iter(state.held().filter(|it| it.settles.is_empty()).map(|it| it.edit));
-        let is_equal = |line: &Line| edits.contains(&line.1) && self.writers[&line.0].len() > 1;
+        let offered = Words::from_iter(state.held().flat_map(new_lines).filter(|word| word != BRACE));
+        let standing =
+            BTreeSet::from_iter(state.files.iter().flat_map(|view| pairs(view)).flat_map(<[_; 2]>::from));
+        let is_equal = |line: &Line| {
+            let is_held = edits.contains(&line.1) || offered.contains(&line.0) && !standing.contains(line);
+            is_held && self.writers[&line.0].len() > 1
+        };
         let waits = |line: &Line| waiting.contains(&line.0) || is_equal(line);
         self.orders.retain(|(a, b)| !waits(a) && !waits(b));
         for record in &mut self.records {

@@ -10,6 +10,9 @@ Area: Keys
 whatever the silent node holds. A claim's steps must be by the claim's grant, so when one is refused the client signs them again with the claim's stamp.
 To ask only how long the node has been silent would not do: it often fails just as the land is sent.
 
+At first nodes took such a claim from any client. A tester of the nodes showed that one of version 0.2 then had its `Publish` refused, and left a conflict. Now the sender must say that it can end the claim.
+For the others it is refused, or [in doubt](send-is-not-refused-before-a-renewal-in-a-cut.md). The test is `a_claim_that_has_outlived_its_grant_is_taken_only_from_a_sender_who_can_publish_it`.
+
 **Test.** `keys/copy-lands-after-a-renewal-while-a-node-is-down.py`, `keys/signed-change-outlives-its-grant.py`, and `what_was_signed_in_time_is_taken_after_a_renewal_that_allows_as_much`.
 
 **Cost.** A renewed key can sign under its old grant with an old stamp, which gives it no further right. Such a claim is sent twice.

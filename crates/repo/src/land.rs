@@ -253,6 +253,8 @@ impl Client {
         let saving = Saving {
             ops: last.iter().map(|outgoing| with_receipts(outgoing, &receipts)).collect(),
             if_stale: manner.if_stale,
+            // Its grant may have ended since.
+            drive: sealed.claim().is_some_and(|claim| self.is_sent_late(claim)),
             ..Saving::default()
         };
         let mut read_back = ReadBack::of(sealed, notes);

@@ -31,7 +31,8 @@ pub struct Saving {
     pub if_stale: IfStale,
     /// The places in `ops` after which a pack ends, so that the state after each has a token.
     pub pack_ends: Vec<u32>,
-    /// Answer only once the claims that the node drives have ended.
+    /// Answer only once the claims that the node drives have ended. Of an author's own claim, it says that the author can
+    /// end that even if its grant has expired and been renewed. Version 0.2 cannot, and never sets it there.
     pub drive: bool,
 }
 

@@ -79,6 +79,8 @@ struct Batch<'a> {
     is_checked: bool,
     /// Its sender has said when it last checked, and so can take a refusal of its `Publish`. Older clients cannot.
     has_tested: bool,
+    /// Its sender can end a claim whose grant has been renewed since.
+    can_drive: bool,
 }
 
 impl Admission {
@@ -147,6 +149,7 @@ impl Admission {
             if_stale: saving.if_stale,
             is_checked,
             has_tested: saving.checked_ms_ago.is_some(),
+            can_drive: saving.drive,
         };
 
         let has_tag = batch.ops.values().any(|it| matches!(it.op.body, Body::Tag(_)));
@@ -227,6 +230,9 @@ impl Admission {
     ) -> Result<Candidate> {
         let (op, is_import) = (&signed.op, batch.if_stale == IfStale::Ignore);
         let (key, granted_at) = self.rights.of_author(batch.live, &signed, is_import).await?;
+        if !is_import && !batch.can_drive {
+            self.rights.keys.check_can_be_published(&batch.live.view.catalog(), &signed)?;
+        }
         // Anyone can read it out of its `Renew`.
         if matches!(op.body, Body::Step { step: Step::Withdraw, .. })
             && op.labels.contains_key(SPARE_LABEL)

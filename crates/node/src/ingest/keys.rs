@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::{Body, Code, OpId, Operation, PublicKey, Result, Signed, fail};
+use ogv_core::{Body, Code, Driver, OpId, Operation, PublicKey, Result, Signed, fail};
 use ogv_view::Catalog;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -71,8 +71,17 @@ impl Keys {
         let age = Duration::from_millis(now.saturating_sub(signed.op.stamp));
         // Nothing says when a key was revoked, and one that goes on signing is to be told at once.
         let is_revoked = age > FIRST_CALL && catalog.author(grant)?.revoked;
-        (is_revoked || catalog.limits(grant).has_expired(now) && !catalog.is_renewed(grant, now))
-            .then_some(age)
+        let may_be_refused = || !catalog.is_renewed(grant, now) || is_for_its_author(signed);
+        (is_revoked || catalog.limits(grant).has_expired(now) && may_be_refused()).then_some(age)
+    }
+
+    /// For a sender that could not publish a claim whose grant has ended. It would be told of a refusal, and be held.
+    pub fn check_can_be_published(&self, catalog: &Catalog, signed: &Signed) -> Result<()> {
+        let grant = signed.op.author;
+        if is_for_its_author(signed) && catalog.limits(grant).has_expired(self.clock.now()) {
+            fail!(Forbidden, "the grant of {:?} that signed this change has expired", catalog.name(grant).unwrap_or_default(); "make it again")
+        }
+        Ok(())
     }
 
     /// Refuses a grant that would not do what it says, and a revocation that would stop the nodes' own work.
@@ -102,4 +111,9 @@ impl Keys {
         }
         Ok(())
     }
+}
+
+/// Whether it is the first attempt of a change that its author drives.
+fn is_for_its_author(signed: &Signed) -> bool {
+    signed.op.claim().is_some_and(|claim| claim.driver == Driver::Author && claim.first.is_none())
 }

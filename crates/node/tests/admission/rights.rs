@@ -137,3 +137,18 @@ async fn what_was_signed_in_time_is_taken_after_a_renewal_that_allows_as_much() 
     grant(limits("docs", 200)).await;
     send(&agent, &early).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_that_has_outlived_its_grant_is_taken_only_from_a_sender_who_can_publish_it() {
+    let cluster = Cluster::at(Level::KNOWN).await;
+    let limits = |seconds: u64| Limits { expires: Some(EPOCH + 1000 * seconds), ..Limits::default() };
+    let (agent, (lists, moves)) = (cluster.limited("bot", Some(limits(60))).await, Default::default());
+    let claim =
+        Claim { first: None, driver: Driver::Author, edits: vec![creation("f")], lists, moves, read: None };
+    let early = sign(&agent, Body::Claim(Box::new(claim)));
+    sleep(Duration::from_secs(60)).await;
+    land(&cluster.admin, Body::LimitedGrant(agent_grant("bot").1, limits(200))).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_refused(send(&agent, &early).await, Code::Forbidden, "expired");
+    agent.save(api::Saving { drive: true, ..saving(&early) }).await.remove(0).unwrap();
+}

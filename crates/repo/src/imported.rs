@@ -28,8 +28,8 @@ struct Split {
     losers: Set,
     /// The published claims that have its place in the tree.
     winners: Set,
-    /// All that contend in it, each with its pack.
-    contenders: Vec<(OpId, Position)>,
+    /// All that contend in it, each with its pack and its stamp.
+    contenders: Vec<(OpId, Position, u64)>,
     /// If the losers are built on a held change, the steps that have ended that.
     endings: Set,
 }
@@ -54,8 +54,10 @@ impl Client {
 
     /// For an admin who has saved history. `imported` says which of some operations are part of that. Gives the claims
     /// that it has voided. A change that is split within the history, or without it, stays as it is.
+    /// So does one that is split by work with a stamp up to `known_until`, which the history had met already.
     pub async fn hold_what_an_import_splits(
         &self,
+        known_until: u64,
         imported: impl Fn(&BTreeSet<OpId>) -> Result<BTreeSet<OpId>>,
     ) -> Result<Vec<OpId>> {
         let (mut asked, mut is_imported, mut voids, mut voided) = <(Set, Set, Set, Vec<OpId>)>::default();
@@ -64,7 +66,7 @@ impl Client {
             let splits = now.splits().await?;
             let named = splits.iter().flat_map(|it| {
                 let claims = it.losers.iter().chain(&it.winners).chain(&it.endings).copied();
-                claims.chain(it.contenders.iter().map(|(op, _)| *op))
+                claims.chain(it.contenders.iter().map(|(op, ..)| *op))
             });
             let new = Set::from_iter(named.filter(|&op| !voids.contains(&op) && asked.insert(op)));
             if !new.is_empty() {
@@ -77,7 +79,7 @@ impl Client {
                     yielding.extend(split.losers);
                 } else if !split.endings.is_subset(&is_imported) {
                     yielding.extend(losers);
-                } else if now.has_met(&split, &is_imported).await? {
+                } else if now.has_met(&split, &is_imported, known_until).await? {
                     yielding.extend(
                         [losers, winners].into_iter().find(|it| !it.is_empty()).unwrap_or(split.losers),
                     );
@@ -94,11 +96,11 @@ impl Client {
     }
 
     /// Whether `split` has imported work, and other work that was saved without knowing of that.
-    async fn has_met(&self, split: &Split, is_imported: &Set) -> Result<bool> {
-        let (imported, own): (Vec<_>, Vec<_>) =
+    async fn has_met(&self, split: &Split, is_imported: &Set, known_until: u64) -> Result<bool> {
+        let (imported, own): (Vec<(OpId, Position, u64)>, Vec<_>) =
             split.contenders.iter().partition(|it| is_imported.contains(&it.0));
-        let imported = Vec::from_iter(imported.into_iter().map(|(op, _)| op));
-        for (_, pack) in own.into_iter().filter(|_| !imported.is_empty()) {
+        let imported = Vec::from_iter(imported.into_iter().map(|(op, ..)| op));
+        for (_, pack, _) in own.into_iter().filter(|it| it.2 > known_until && !imported.is_empty()) {
             let then = self.at(Token { packs: Cut::from_iter([pack]), ..self.token() });
             match then.operations(&imported).await {
                 Err(error) if error.code == Code::NotFound => return Ok(true),
@@ -157,7 +159,7 @@ impl Client {
             endings.extend(steps.filter(|(step, _)| *step != Step::Publish).map(|(_, op)| op));
         }
         let sources = conflict.contenders.iter().map(|it| view.source(it.source));
-        let contenders = sources.map(|it| (it.edit.op, it.receipt.position)).collect();
+        let contenders = sources.map(|it| (it.edit.op, it.receipt.position, it.stamp)).collect();
         Ok(Some(Split { losers, winners: claims(in_tree).await?, contenders, endings }))
     }
 

@@ -1,16 +1,17 @@
-# Input: one of three nodes has been dead for seconds. Ada signs two changes to two files each, and Bob one. Their keys expire. Hers is renewed, and she sends one change
+# Input: Ada signs two changes to two files each, and one of three nodes dies. Seconds later Bob signs one. Their keys expire. Hers is renewed, and she sends one change
 # from the same client and one from a new one. His is not.
 # Without the fix: hers are not confirmed while that node is down. Right: they land, and his is refused for good, as the dead node cannot have taken it.
 from storelab import *
 
 c = Cluster()
 admin = ogv.connect(c.url())
+key, _ = c.key("ada", "--expires", "25s"), c.key("bob", "--expires", "25s")
+ends, ada, bob = time.time() + 25, c.client("ada", timeout=10), c.client("bob", timeout=10)
+sign = lambda who, paths: who.sign(*(ogv.create(path, "x\n") for path in paths), message=paths)
+first, second = sign(ada, "ab"), sign(ada, "cd")
 c.kill("north-1")
 time.sleep(5)
-key, _ = c.key("ada", "--expires", "20s"), c.key("bob", "--expires", "20s")
-ends, ada, bob = time.time() + 20, c.client("ada", timeout=10), c.client("bob", timeout=10)
-sign = lambda who, paths: who.sign(*(ogv.create(path, "x\n") for path in paths), message=paths)
-first, second, his = sign(ada, "ab"), sign(ada, "cd"), sign(bob, "ef")
+his = sign(bob, "ef")
 time.sleep(max(0, ends + 1 - time.time()))
 cli(
     "key",

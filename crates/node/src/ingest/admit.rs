@@ -2,16 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use ogv_core::api::{Ack, IfStale, Reply, Response, Saved, Saving, Submission};
 use ogv_core::{
     Body, Code, Cut, Driver, Error, Kind, OpId, Placement, Position, PublicKey, Purpose, Receipt, ReceiptKey,
 };
-use ogv_core::{Result, SPARE_LABEL, Signed, Step, Token, as_driven_by, error, fail, limits};
+use ogv_core::{NodeId, Result, SPARE_LABEL, Signed, Step, Token, as_driven_by, error, fail, limits};
 use ogv_net::Need;
 use ogv_view::Standing;
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Mutex, MutexGuard, OnceCell};
 use tokio::time::Instant;
 
 use crate::cluster::Peers;
@@ -81,6 +82,8 @@ struct Batch<'a> {
     has_tested: bool,
     /// Its sender can end a claim whose grant has been renewed since.
     can_drive: bool,
+    /// Asked only if some grant has ended.
+    stalled: OnceCell<Vec<(NodeId, Duration)>>,
 }
 
 impl Admission {
@@ -150,6 +153,7 @@ impl Admission {
             is_checked,
             has_tested: saving.checked_ms_ago.is_some(),
             can_drive: saving.drive,
+            stalled: OnceCell::new(),
         };
 
         let has_tag = batch.ops.values().any(|it| matches!(it.op.body, Body::Tag(_)));
@@ -230,8 +234,8 @@ impl Admission {
     ) -> Result<Candidate> {
         let (op, is_import) = (&signed.op, batch.if_stale == IfStale::Ignore);
         let (key, granted_at) = self.rights.of_author(batch.live, &signed, is_import).await?;
-        if !is_import && !batch.can_drive {
-            self.rights.keys.check_can_be_published(&batch.live.view.catalog(), &signed)?;
+        if !is_import {
+            self.check_outlived(batch, &signed).await?;
         }
         // Anyone can read it out of its `Renew`.
         if matches!(op.body, Body::Step { step: Step::Withdraw, .. })
@@ -276,6 +280,26 @@ impl Admission {
         }
         parents.earlier = self.packer.take_known(&mut parents.missing);
         Ok(Candidate { signed, key, parents, drives, is_prompt, finding: None })
+    }
+
+    /// A change whose grant has been renewed since it ended is taken only while a seat may hold an earlier copy, as it
+    /// could then not be made again. Otherwise it is refused, and so is any copy that comes late.
+    async fn check_outlived(&self, batch: &Batch<'_>, signed: &Signed) -> Result<()> {
+        let can_end = match &signed.op.body {
+            // These change no tree, or go on with a claim that is saved.
+            Body::Chunk(_) | Body::Part(_) | Body::Staged(_) | Body::Step { .. } => return Ok(()),
+            Body::Claim(claim) if claim.first.is_some() => return Ok(()),
+            Body::Claim(claim) => claim.driver == Driver::Node || batch.can_drive,
+            _ => true,
+        };
+        let Some(age) = self.rights.keys.age_if_expired(&batch.live.view.catalog(), signed) else {
+            return Ok(());
+        };
+        let stalled = batch.stalled.get_or_init(|| Box::pin(stalled_seats(&self.peers))).await;
+        if !(can_end && stalled.iter().any(|(_, idle)| *idle <= age)) {
+            fail!(Forbidden, "the grant that signed this change has expired"; "make it again under the key's new grant");
+        }
+        Ok(())
     }
 
     /// Looks up parents, and vets together the operations that lack none, so that they enter in the call's order.

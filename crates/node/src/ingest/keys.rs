@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::{Body, Code, Driver, OpId, Operation, PublicKey, Result, Signed, fail};
+use ogv_core::{Body, Code, OpId, Operation, PublicKey, Result, Signed, fail};
 use ogv_view::Catalog;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -52,8 +52,8 @@ impl Keys {
         }
     }
 
-    /// What the catalog alone cannot tell: the time, and which cluster this is. What was signed while a grant lasted
-    /// is still taken once its key is renewed, so that a change is sent again, and need not be made again.
+    /// What the catalog alone cannot tell: the time, and which cluster this is. A grant that has ended passes if its key
+    /// is renewed: admission says which of its operations are still taken.
     pub fn check_in_force(&self, catalog: &Catalog, grant: OpId) -> Result<()> {
         let now = self.clock.now();
         if catalog.limits(grant).has_expired(now) && !catalog.is_renewed(grant, now) {
@@ -64,6 +64,13 @@ impl Keys {
         Ok(())
     }
 
+    /// How long ago `signed` was made, if its grant has ended since.
+    pub fn age_if_expired(&self, catalog: &Catalog, signed: &Signed) -> Option<Duration> {
+        let now = self.clock.now();
+        let has_ended = catalog.limits(signed.op.author).has_expired(now);
+        has_ended.then(|| Duration::from_millis(now.saturating_sub(signed.op.stamp)))
+    }
+
     /// How long ago `signed` was made, if its key has stopped working since, so that an earlier copy may have been taken.
     pub fn age_if_outlived(&self, catalog: &Catalog, signed: &Signed) -> Option<Duration> {
         catalog.authorise_past(signed).ok()?;
@@ -71,17 +78,7 @@ impl Keys {
         let age = Duration::from_millis(now.saturating_sub(signed.op.stamp));
         // Nothing says when a key was revoked, and one that goes on signing is to be told at once.
         let is_revoked = age > FIRST_CALL && catalog.author(grant)?.revoked;
-        let may_be_refused = || !catalog.is_renewed(grant, now) || is_for_its_author(signed);
-        (is_revoked || catalog.limits(grant).has_expired(now) && may_be_refused()).then_some(age)
-    }
-
-    /// For a sender that could not publish a claim whose grant has ended. It would be told of a refusal, and be held.
-    pub fn check_can_be_published(&self, catalog: &Catalog, signed: &Signed) -> Result<()> {
-        let grant = signed.op.author;
-        if is_for_its_author(signed) && catalog.limits(grant).has_expired(self.clock.now()) {
-            fail!(Forbidden, "the grant of {:?} that signed this change has expired", catalog.name(grant).unwrap_or_default(); "make it again")
-        }
-        Ok(())
+        (is_revoked || catalog.limits(grant).has_expired(now)).then_some(age)
     }
 
     /// Refuses a grant that would not do what it says, and a revocation that would stop the nodes' own work.
@@ -111,9 +108,4 @@ impl Keys {
         }
         Ok(())
     }
-}
-
-/// Whether it is the first attempt of a change that its author drives.
-fn is_for_its_author(signed: &Signed) -> bool {
-    signed.op.claim().is_some_and(|claim| claim.driver == Driver::Author && claim.first.is_none())
 }

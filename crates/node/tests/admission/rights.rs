@@ -117,38 +117,14 @@ async fn a_limited_key_cannot_redirect_a_directory_and_an_expired_one_can_be_ren
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_was_signed_in_time_is_taken_after_a_renewal_that_allows_as_much() {
-    let cluster = Cluster::at(Level::KNOWN).await;
-    let limits = |path: &str, seconds: u64| Limits {
-        write: Some(vec![path.into()]),
-        expires: Some(EPOCH + 1000 * seconds),
-        can_grant: false,
-    };
-    let agent = cluster.limited("bot", Some(limits("docs", 60))).await;
-    let early = sign(&agent, Body::Edits(vec![creation("docs/f")]));
-    let grant = async |limits| {
-        land(&cluster.admin, Body::LimitedGrant(agent_grant("bot").1, limits)).await.unwrap();
-        sleep(Duration::from_secs(1)).await;
-    };
-    sleep(Duration::from_secs(60)).await;
-    grant(limits("src", 70)).await;
-    assert_refused(send(&agent, &early).await, Code::Forbidden, "expired");
-    sleep(Duration::from_secs(10)).await;
-    grant(limits("docs", 200)).await;
-    send(&agent, &early).await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_claim_that_has_outlived_its_grant_is_taken_only_from_a_sender_who_can_publish_it() {
+async fn what_is_refused_for_an_expired_key_stays_refused_after_a_renewal() {
     let cluster = Cluster::at(Level::KNOWN).await;
     let limits = |seconds: u64| Limits { expires: Some(EPOCH + 1000 * seconds), ..Limits::default() };
-    let (agent, (lists, moves)) = (cluster.limited("bot", Some(limits(60))).await, Default::default());
-    let claim =
-        Claim { first: None, driver: Driver::Author, edits: vec![creation("f")], lists, moves, read: None };
-    let early = sign(&agent, Body::Claim(Box::new(claim)));
+    let agent = cluster.limited("bot", Some(limits(60))).await;
+    let early = sign(&agent, Body::Edits(vec![creation("f")]));
     sleep(Duration::from_secs(60)).await;
+    assert_refused(send(&agent, &early).await, Code::Forbidden, "expired");
     land(&cluster.admin, Body::LimitedGrant(agent_grant("bot").1, limits(200))).await.unwrap();
     sleep(Duration::from_secs(1)).await;
     assert_refused(send(&agent, &early).await, Code::Forbidden, "expired");
-    agent.save(api::Saving { drive: true, ..saving(&early) }).await.remove(0).unwrap();
 }

@@ -93,7 +93,7 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
     }
     sender.flush().await?;
     revoke_foreign_nodes(client, &own_nodes).await?;
-    let held = client.hold_what_an_import_splits(|ops| among(ops, files)).await?;
+    let held = client.hold_what_an_import_splits(0, |ops| among(ops, files)).await?;
     if !sender.orphans.is_empty() {
         fail!(
             Invalid,

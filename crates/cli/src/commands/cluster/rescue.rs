@@ -45,7 +45,7 @@ pub async fn run(live: &Client) -> Result<Rescue> {
     let ((sent, left, tags), reserve) = (Default::default(), kept_grants(client).await?);
     let in_force = client.keys(Whose::Admins).await?.into_iter().filter(|it| !it.author.revoked);
     let admins = in_force.map(|it| it.author.grant.key).collect();
-    let mut rescuer = Rescuer { client, cut: &cut, sender, sent, left, admins, tags, reserve };
+    let mut rescuer = Rescuer { client, cut: &cut, sender, sent, left, admins, tags, reserve, last_stamp: 0 };
     // Operations need the feature level without naming what raised it.
     let raises = rescuer.reserve.values().filter(|it| matches!(it.op.body, Body::Level(_)));
     for raise in Vec::from_iter(raises.cloned()) {
@@ -75,9 +75,11 @@ pub async fn run(live: &Client) -> Result<Rescue> {
         if rescuer.sent.len() == before || rescuer.left.is_empty() {
             let is_sent = |op: &OpId| rescuer.sent.contains(op);
             let among = |ops: &BTreeSet<OpId>| Ok(ops.iter().copied().filter(is_sent).collect());
-            let held = match rescuer.sent.is_empty() {
+            // While the cluster is closed, nobody has worked without what is saved again.
+            let is_closed = live.cluster().layout().layout.rescuer().is_some();
+            let held = match rescuer.sent.is_empty() || is_closed {
                 true => Vec::new(),
-                false => live.hold_what_an_import_splits(among).await?,
+                false => live.hold_what_an_import_splits(rescuer.last_stamp, among).await?,
             };
             return Ok(Rescue {
                 sent: rescuer.sent.len(),
@@ -128,6 +130,8 @@ struct Rescuer<'a> {
     sender: Sender<'a>,
     sent: HashSet<OpId>,
     left: BTreeMap<OpId, (OpId, String)>,
+    /// The latest of any operation that was given up.
+    last_stamp: u64,
     /// The keys of the admins so far.
     admins: HashSet<PublicKey>,
     /// The tags that name packs which are given up.
@@ -148,6 +152,7 @@ impl Rescuer<'_> {
             }
         }
         for signed in ops {
+            self.last_stamp = self.last_stamp.max(signed.op.stamp);
             if let Body::Tag(tag) = &signed.op.body
                 && !self.cut.covers(&tag.cut)
             {

@@ -55,12 +55,18 @@ impl Duties {
         };
         let (mut sweeps, mut swept_at) = (SWEEPS, Instant::now());
         let (mut unheard, mut changed_at) = (Vec::new(), Instant::now());
+        let mut arrived = Cut::default();
         loop {
             sleep(ROUND).await;
             let now = self.feeds.unheard_for(CUT_OFF);
             if now != unheard {
                 (unheard, changed_at, sweeps) = (now, Instant::now(), SWEEPS);
                 self.splits.met.lock().retain(|group| !unheard.contains(group));
+            }
+            // A group that is back stays unheard until its backlog has come.
+            let now = self.work_of(&unheard, &self.feeds.known());
+            if now != arrived {
+                (arrived, changed_at) = (now, Instant::now());
             }
             // Groups come back one by one. Those that have not by then are taken to be down.
             if !unheard.is_empty() && changed_at.elapsed() < CUT_OFF {
@@ -85,7 +91,7 @@ impl Duties {
                 continue;
             }
             let files = std::mem::take(&mut *self.splits.suspects.lock());
-            let mend = async |file| match self.void_split(file, &first_cut).await {
+            let mend = async |file| match self.void_split(file, &first_cut, (&unheard, &arrived)).await {
                 Ok(has_voided) => has_voided,
                 Err(error) => {
                     tracing::debug!(%error, "cannot tell yet whether a change is split");
@@ -164,10 +170,25 @@ impl Duties {
         Ok(is_split)
     }
 
-    /// Says whether it has voided any.
-    async fn void_split(&self, file: FileId, first_cut: &Cut) -> Result<bool> {
+    fn work_of(&self, groups: &[usize], cut: &Cut) -> Cut {
+        let topology = self.peers.topology();
+        cut.iter()
+            .filter(|last| topology.layout().group_of(last.stream).is_some_and(|it| groups.contains(&it)))
+            .collect()
+    }
+
+    /// Says whether it has voided any. The groups that are `down` have been quiet since these packs of theirs `arrived`.
+    async fn void_split(
+        &self,
+        file: FileId,
+        first_cut: &Cut,
+        (down, arrived): (&[usize], &Cut),
+    ) -> Result<bool> {
         let live = self.views.any()?;
         let token = Token::clone(&live.view.now()?.token);
+        if self.work_of(down, &self.feeds.known()) != *arrived {
+            fail!(Behind, "more work of a group that was down is arriving"; "try again");
+        }
         let client = self.client(&live, OpId::default()).at(token.clone());
         let (view, mut split) = (client.read(Target::File(file), outline()).await?, BTreeSet::new());
         for conflict in &view.conflicts {

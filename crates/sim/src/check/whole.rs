@@ -215,7 +215,8 @@ impl<'a> Scene<'a> {
                             self.story_of(edit.file(id))
                         );
                     };
-                    let is_named = matches!(fate, Fate::Applied | Fate::Open(_) | Fate::Settled(_));
+                    let is_named =
+                        matches!(fate, Fate::Applied | Fate::Open(_) | Fate::Pending(_) | Fate::Settled(_));
                     ensure!(
                         is_named || is_done || is_drop(edit),
                         "Whole: {id:?} is {fate:?}, and so in no conflict"

@@ -16,4 +16,10 @@ Area: Undo
 **Tests.** `an_undo_with_nothing_to_do_in_a_file_counts_there_although_its_clock_is_slow`, `an_undo_that_restored_no_file_has_finished_no_other`, `an_undo_stands_although_a_change_that_it_held_again_is_taken_back`, `an_undo_stands_although_an_equal_edit_did_its_work` and `an_undo_stands_although_a_delete_has_not_seen_it`,
 in `crates/client/tests/lines/undo.rs`.
 
+**On the way.** The second fix also passed over an undo's *copy* of an edit, if that was dropped for the decision that it repeats, and the account lost its lines. Only an undo's own edits count so.
+`a_copy_that_was_dropped_for_the_decision_that_it_repeats_is_held_again` shows it.
+
+**Still open.** A delete that stands undone counts again when the decision that restored its file is undone. Passing over every such delete fixed that, but the undo of an undo that restores a file then
+did nothing, so it was taken out. At level 0 an undone line can also return once its removal has been displaced, as an undo counts only the undos since its target. Both have marked scripts.
+
 **Cost.** None that was measured.

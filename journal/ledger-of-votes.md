@@ -24,7 +24,7 @@ A second label, which every undo has, lets the log's index find them. Only undos
 shows the others. The search starts an hour before that target's stamp. An undo that it misses, like one of version 0.2, counts as an ordinary edit.
 
 Tracing a file's whole history would be exact, and would cost what the trace was made to save. So an undo adds only the edits that last worked at its
-targets' places, and the held edits that those settled. Where a line is not as the traced edits left it, an unknown edit has voted.
+targets' places, and the held edits that those settled. It has since been given [the file's latest edits](undo-sees-the-latest-edits.md) too. Where a line is not as the traced edits left it, an unknown edit has voted.
 
 ## What went wrong
 
@@ -53,7 +53,17 @@ The account's checks of an undo leave out these cases, so a pass says nothing ab
 | No two lines swap | A line that has been seen in both orders beside another, or that a decision put back which no longer stands. |
 
 The third hid a wrong answer: an edit that was held, and [kept at the second try](undo-of-a-side-kept-at-second-try-restores-its-rival.md), restored nothing.
-The account also reports one case that is as the manual says: of two equal undos, one is undone, and the other is then held in a conflict.
+
+Four of its checks were wrong, and have been corrected. Each now asks a little less.
+
+| Check | What was wrong |
+|---|---|
+| No two lines swap | It forgets a held line's order, but did not if an equal edit had put the same word in the tree. |
+| No removed line returns | It knew a copy that an undo holds again only by the undo's own id, and not by that of an operation saved with it. |
+| No undone line returns | It did not see a decision put a line back in a deleted file. |
+| The same | It forbade a line that undoing the last change must restore, while the undo that had removed it was held. |
+
+It now also asks that the undo of a plain edit leaves a final newline alone.
 
 ## Cost
 
@@ -64,3 +74,18 @@ A tester measured 95 ms for an undo after 900 others in one file within the hour
 The ledger ends the faults that take two or three steps, but it has not lowered the account's rate. On fresh seeds, after the fixes that came with it,
 6 of 48 runs failed in about 210,000 steps, three of them at level 0. Version 0.2 was recorded at once in 700,000 at the newest level. The stories have ten
 steps or more, and some come from other fixes or open bugs.
+
+## Later runs
+
+Each seed is 50 histories, about 1,000 steps, at both levels. The steps are those of the runs that passed. Every failure was shrunk and read. Some were the account's own, and some came from the fixes.
+
+| Code | Seeds | Steps, newest level | Steps, level 0 | Failures |
+|---|---|---|---|---|
+| `1a4f806` | 1000 to 1054 | 55,000 | 54,000 | 2 |
+| With the latest edits traced, and lines sorted by them | 1000 to 1449 | 457,000 | 459,000 | 8 |
+| `9000de6` | 1400 to 1713 | 320,000 | 320,000 | 4 |
+| While its successor was written | 1720 to 2342 | 518,000 | 519,000 | 18 |
+| `d615a79` | 2400 to 2598 | 203,000 | 201,000 | 3 |
+| `f462edb` | 3000 to 3159, 3200 to 3416 | 384,000 | 388,000 | 2 |
+
+Of the last two, one has been fixed since, and one has a marked script. No build has passed a million steps at either level.

@@ -208,10 +208,15 @@ impl Draft {
             drops && undos.any(|it| !it.ops.is_disjoint(&undo.targets))
         });
         let standing = undo.targets.iter().filter(|op| before.undone_at(**op).is_none() || is_dropped(op));
-        // An undo that was dropped for an equal edit counts already, so it is not held again.
-        let twins = trace.edits.iter().flat_map(|edit| &edit.twins).map(|it| view.source(it.source).edit.op);
+        // An undo that was dropped for an equal edit counts already, so it is not held again. What it only held again is.
+        let is_its_own = |id: &EditId| {
+            let edit = undo.edit(*id).filter(|it| it.terms().manner != Manner::Waits);
+            undo.voids.is_undo(id.op)
+                && edit.is_some_and(|it| it.keeps().is_empty() && it.terms().after.len() < 2)
+        };
+        let twins = trace.edits.iter().flat_map(|edit| &edit.twins).map(|it| view.source(it.source).edit);
         let mut closed = Cow::Borrowed(undone);
-        twins.filter(|&op| undo.voids.is_undo(op)).for_each(|op| _ = closed.to_mut().insert(op, op));
+        twins.filter(is_its_own).for_each(|id| _ = closed.to_mut().insert(id.op, id.op));
         self.open_again(view, &closed, &standing.map(|op| (*op, undone[op])).collect(), operations)?;
         // The copies of others are not dropped: they made the same change, and have not taken it back.
         for &(applied, copy) in view.quiet_copies.iter().filter(|(_, copy)| undo.is_undone(*copy)) {

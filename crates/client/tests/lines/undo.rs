@@ -875,3 +875,18 @@ fn an_undo_with_nothing_to_do_in_a_file_counts_there_although_its_clock_is_slow(
         assert_eq!(world.tree().await, "f: 1 | g: 1 2");
     })
 }
+
+#[test]
+fn a_copy_that_was_dropped_for_the_decision_that_it_repeats_is_held_again() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2 3")]).await;
+        world.land('B', [to(&f, Wish::Delete)]).await;
+        world.land('A', [put(&f, "1 a 3")]).await;
+        let kept = world.decide('C', keep("A")).await;
+        world.undo(kept.op).await;
+        let shown = world.only_conflict().await;
+        let decision = shown.contenders.iter().find(|each| each.credit.op == kept.op).unwrap();
+        world.undo(world.decide('C', keep(&decision.edit.to_string())).await.op).await;
+        assert!(world.open().await.iter().any(|it| held_text(it).contains("a\n")));
+    })
+}

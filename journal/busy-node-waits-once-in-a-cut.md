@@ -12,5 +12,6 @@ On a busy machine every `latest`, and every change to several files, took 5 to 2
 **Test.** `a_node_that_keeps_pausing_for_moments_waits_only_once_for_the_other_side_of_a_cut` in `crates/sim/src/stories/feeds.rs`. Without the fix a call took 5,015 ms.
 
 **Not done.** Leaving only the paused time out of the 5 s would shorten the first wait too. But an overloaded node would then give up sooner on groups that are only late.
+So the first wait can still take up to 20 s. With pauses of up to 300 ms, `cut-off-claim-blocks-nothing.py` overran its limit of 12 s in 2 of 12 runs, and it now runs alone.
 
 **Cost.** No calls or format. Just after a heal a busy node may give an incomplete answer, as an idle one always could.

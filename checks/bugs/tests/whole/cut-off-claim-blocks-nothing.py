@@ -1,3 +1,4 @@
+# Runs alone: it limits a wait, which every delay of 20 ms in a node can begin anew.
 """Input: nine nodes with `regional` placement. An agent in west keeps changing two files together, and west is cut off.
 3 s later an agent in east changes the same lines of those two files, with a timeout of 15 s.
 Without the fix: east has west's last claim and not its end. No node voids a claim while any group is out of reach, so

@@ -110,6 +110,11 @@ impl Endings<'_> {
         if layout.placement == Placement::Global || !layout.groups.iter().enumerate().any(writes_here) {
             return Ok(());
         }
+        // It cannot be listed again, and its `Publish` takes word of every group.
+        self.live.reach(&token.packs).await?;
+        if self.live.watch(self.live.view.is_conditional(claim))? {
+            return Ok(());
+        }
         let found = self.query.locate(&[claim], token, false).await.remove(0)?;
         if found.is_some_and(|it| topology.is_from_abroad(it.position)) {
             fail!(Unavailable, "another region has saved the claim"; "send its last step there");

@@ -37,6 +37,8 @@ const FRESH_VERDICT: Duration = Duration::from_secs(1);
 /// A rival from another region that has not ended in this time, while some group is out of reach, is beyond the cut.
 const BEYOND_CUT: Duration = Duration::from_secs(4);
 const ATTEMPTS: usize = 24;
+/// Where a client's own region refuses every write, each attempt is sent to two regions, and more would not help.
+const MOVES: usize = 2;
 const OTHER_DRIVER_POLL: Duration = Duration::from_millis(10);
 /// Claims that were signed and never sent are forgotten, past this many.
 const UNSENT: usize = 4096;
@@ -116,6 +118,8 @@ struct Driver<'a> {
     has_relisted: bool,
     /// The session's crossings before the latest attempt was sent. `None` if it may have been sent before that.
     crossings: Option<u64>,
+    /// How many attempts it has made for fear of a twin.
+    moves: usize,
     /// It may land only while what it has read is unchanged.
     is_conditional: bool,
     /// Rivals on the other side of a cut, which it meets at the heal.
@@ -172,6 +176,7 @@ impl Client {
             lease: &lease,
             has_relisted: false,
             crossings: None,
+            moves: 0,
             is_conditional: body.read.is_some(),
             beyond_cut: BTreeSet::new(),
             tolerant: &tolerant,
@@ -207,6 +212,7 @@ impl Client {
             lease: &lease,
             has_relisted: false,
             crossings: read_back.is_new.then(|| self.crossings()),
+            moves: 0,
             is_conditional: body.read.is_some(),
             beyond_cut: BTreeSet::new(),
             tolerant: &notes.tolerant,
@@ -242,6 +248,10 @@ impl Client {
         let end = match lease.keep(self, driving).await {
             Ok(Ok(end)) => end,
             Ok(Err(stale)) => return Ok(Sent::Stale(stale)),
+            // A node may have withdrawn it, which this key can no longer find out.
+            Err(error) if is_saved && has_key_stopped(&error) && driver.is_conditional => {
+                fail!(NotConfirmed, "the change is not confirmed ({})", error.message; "renew the key, and send the same change again")
+            }
             // The key can take no step and read nothing. A node holds the change, unless it was published before.
             Err(error) if is_saved && has_key_stopped(&error) => {
                 let landed = Landed {
@@ -435,7 +445,8 @@ impl Driver<'_> {
                 && !self.is_lost(&obstacles);
             if !is_voided && older.is_empty() && obstacles.is_empty() {
                 let may_relist = self.rights == Rights::All && self.attempts.is_some() && !self.withdraws;
-                if self.may_have_twin() && may_go_on {
+                if self.may_have_twin() && may_go_on && self.moves < MOVES {
+                    self.moves += 1;
                     verdict = self.list_again().await?;
                     continue;
                 }

@@ -86,6 +86,8 @@ Each seed is 50 histories, about 1,000 steps, at both levels. The steps are thos
 | `9000de6` | 1400 to 1713 | 320,000 | 320,000 | 4 |
 | While its successor was written | 1720 to 2342 | 518,000 | 519,000 | 18 |
 | `d615a79` | 2400 to 2598 | 203,000 | 201,000 | 3 |
-| `f462edb` | 3000 to 3159, 3200 to 3416 | 384,000 | 388,000 | 2 |
+| `f462edb` | 3000 to 3159, 3200 to 3429 | 397,000 | 401,000 | 2 |
+| `9fddc7d` | 5000 to 5176 | 179,000 | 183,000 | 2 |
 
-Of the last two, one has been fixed since, and one has a marked script. No build has passed a million steps at either level.
+Of the last four, one has been fixed, and one has a marked script. Two are open, with no script and no known cause. With seed 5097, a merge by hand of a held undo that deletes a file credits a line to the decider.
+With seed 5147, undoing an undo that was displaced, and then taken under a kept change, brings back lines that the change's side had left out. No build has passed a million steps at either level.

@@ -10,4 +10,6 @@ Area: Whole changes
 
 **Test.** `checks/bugs/tests/whole/change-lands-promptly-beside-a-group-with-no-majority.py`.
 
+**Still open.** That script showed the same delay in 1 of 11 runs with the fix, and is marked. The likely cause is the other loop: a `Publish` that takes over 4 s to get past the home node is given up, and listed again.
+
 **Cost.** Two needless attempts there. A third that really reaches both sides of a cut can be voided at the heal.

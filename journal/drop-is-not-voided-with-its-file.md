@@ -8,6 +8,6 @@ Area: Whole changes
 
 **Fix.** It spares a claim that only drops in that file.
 
-**Test.** The simulator's check of Lasting. No story shows it by itself.
+**Test.** The simulator's check of Lasting. No story shows it by itself, and the cause is inferred from the code. The simulator has since seen drops voided again, [not traced](simulator-after-narrowing-its-excuses.md).
 
 **Cost.** One read of those claims at a heal.

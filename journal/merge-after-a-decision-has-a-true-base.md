@@ -8,7 +8,7 @@ clash with an empty base, so a tool brought back lines that others had removed f
 **Cause.** [An earlier fix](merging-with-a-decision-on-your-own-lines.md) forced that clash, from the first difference to the last, whenever both
 sides had added an equal line.
 
-**Fix.** The sync reads which lines of the new version its recalled edits wrote. Those that the file still has go into the base, and the merge is an
+**Fix.** The sync reads which lines of the new version its recalled edits wrote. They go into the base, and the merge is an
 ordinary one.
 
 **Test.** `checks/bugs/tests/copies/merge-after-a-decision-has-a-true-base.sh`.

@@ -126,8 +126,10 @@ impl<'a> Blend<'a> {
             // Nor is what a decision has put in its place, for an edit under this one or beside it. And that
             // decision is no rival.
             let had = FxHashSet::from_iter(ids(&rival.lines));
-            // A removal has no lines to lose, so it stands until one of those that it took is back.
-            let shows = |id| if added.is_empty() { removed.contains(&id) } else { !had.contains(&id) };
+            // A removal has no lines to lose, so it stands until one of those that it took is back, or lines that this
+            // version lacks may have taken their place.
+            let is_bare_removal = added.is_empty() && ids(there).all(|id| old.contains(&id));
+            let shows = |id| if is_bare_removal { removed.contains(&id) } else { !had.contains(&id) };
             let is_overruled = ids(there).all(|id| !added.contains(&id))
                 && ids(there).any(|id| old.contains(&id) && shows(id));
             if !is_overruled && added.is_disjoint(&old) && !rival.is_taken_back(ids(there)) {

@@ -331,13 +331,6 @@ impl Draft {
         let cancelled = chained.flat_map(|each| sides(each)).next();
         let cancelled =
             cancelled.filter(|_| matches!(treatment, Treatment::Combine { .. }) && rewrite.is_empty());
-        // So is one that removes only what is gone already, so that an undo of its rival leaves that out.
-        let removals = settled.iter().filter(|each| each.settles.is_empty()).flat_map(|each| sides(each));
-        let is_taken =
-            matches!(treatment, Treatment::Take(_) | Treatment::Combine { .. }) && rewrite.is_empty();
-        let mut removals =
-            removals.filter(|side| is_taken && !Version::of(view, side).difference()[1].is_empty());
-        let cancelled = cancelled.or_else(|| removals.next());
         cancelled.inspect(|side| rewrite.spend(side.at.clone()));
         let (removed, is_target) =
             (Vec::from_iter(rewrite.removed()?.into_iter().cloned()), rewrite.leaves_a_target());

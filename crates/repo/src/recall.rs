@@ -110,7 +110,7 @@ impl Client {
             }
         }
         let (mut paths, mut heirs) = (Vec::new(), Vec::new());
-        for (decision, files) in decided {
+        for (decision, mut files) in decided {
             let operations = self.change_of(decision).await?.operations;
             let (mut by_lines, mut empty) = (BTreeMap::new(), Vec::new());
             for (heir, edit) in operations.iter().flat_map(|it| files_of(it).zip(it.op.edits())) {
@@ -118,6 +118,8 @@ impl Client {
                 by_lines.extend(terms.credits.iter().map(|it| (it.lines.edit, heir)));
                 empty.extend(content.is_none().then_some((&entry.path, heir)));
             }
+            // The deepest has the most of its path to be known by.
+            files.sort_by_key(|(_, path)| std::cmp::Reverse(path.directories().count()));
             for (file, path) in files {
                 // An empty file has no lines to be known by, but following a directory leaves the end of its path.
                 let names =
@@ -125,8 +127,9 @@ impl Client {
                 let shared =
                     |other| names(&path).into_iter().zip(names(other)).take_while(|(a, b)| a == b).count();
                 let alike = || empty.iter().filter(|it| shared(it.0) > 0).max_by_key(|it| shared(it.0));
-                if let Some(heir) = by_lines.get(&file.0).or_else(|| alike().map(|(_, heir)| heir)) {
-                    heirs.push((Target::File(*heir), no_lines()));
+                if let Some(&heir) = by_lines.get(&file.0).or_else(|| alike().map(|(_, heir)| heir)) {
+                    empty.retain(|(_, other)| *other != heir);
+                    heirs.push((Target::File(heir), no_lines()));
                     paths.push(path);
                 }
             }

@@ -26,26 +26,14 @@ pub fn has_equal_change(Versions { base, ours, theirs }: &Versions) -> bool {
     ours.iter().any(|(place, lines)| theirs.get(place) == Some(lines))
 }
 
-/// A decision has put some lines of ours in their version, whose numbers there are `kept`. Those that we still have are
-/// no additions of either side, so this puts them in the base. A merge then has each of them once.
+/// A decision has put some lines of ours in their version, whose numbers there are `kept`. We have had them too,
+/// so this puts them in the base. A merge then has each of them once, or as we have since changed it.
 pub fn with_kept_lines(versions: Versions, kept: &BTreeSet<usize>) -> Versions {
-    let [base, ours, theirs] =
-        [&versions.base, &versions.ours, &versions.theirs].map(|text| Vec::from_iter(split_lines(text)));
-    let mut added = FxHashMap::<&[u8], usize>::default();
-    for change in diff_lines(&versions.base, &versions.ours) {
-        ours[change.after].iter().for_each(|line| *added.entry(line.trim_ascii_end()).or_default() += 1);
-    }
+    let [base, theirs] = [&versions.base, &versions.theirs].map(|text| Vec::from_iter(split_lines(text)));
     // Beside lines that the decision has removed, they may go first or last.
     let (mut bases, mut done) = ([Vec::new(), Vec::new()], 0);
     for change in diff_lines(&versions.base, &versions.theirs) {
-        let is_ours = |line: &&[u8]| {
-            added
-                .get_mut(line.trim_ascii_end())
-                .filter(|count| **count > 0)
-                .map(|count| *count -= 1)
-                .is_some()
-        };
-        let shared = Vec::from_iter(kept.range(change.after).map(|&at| theirs[at]).filter(is_ours));
+        let shared = Vec::from_iter(kept.range(change.after).map(|&at| theirs[at]));
         let (same, removed) = (&base[done..change.before.start], &base[change.before.clone()]);
         bases[0].extend([same, removed, &shared].concat());
         bases[1].extend([same, &shared, removed].concat());

@@ -177,7 +177,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [`--if-unchanged` and a move into its path](if-unchanged-and-a-move-into-its-path.md)
 - [An ignored file that is renamed before any command sees it](ignored-file-moved-to-another-name.md)
 - [Keeping a later land keeps its order](keeping-a-later-land-keeps-its-order.md)
+- [Kept empty files of one name each follow their own](kept-empty-files-of-one-name-each-follow-their-own.md)
 - [Large text in a land of each file](large-text-in-a-land-of-each-file.md)
+- [A line that was removed in a merge stays out after a decision](line-removed-in-a-merge-stays-out-after-a-decision.md)
 - [Markers of a second merge](markers-of-a-second-merge.md)
 - [Markers under another name](markers-under-another-name.md)
 - [A merge after a decision has a true base](merge-after-a-decision-has-a-true-base.md)
@@ -329,6 +331,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Merged files keep the edits that landed since the look](merged-files-keep-edits-since-the-look.md)
 - [`--mine` has a delete or a new file that is in the tree](mine-has-a-delete-in-the-tree.md)
 - [An outcome that is read during a decision is consistent](outcome-during-a-decision-is-consistent.md)
+- [A second keep spares the first against a removal](second-keep-spares-the-first-against-a-removal.md)
 - [A taken change evicts no file that it moves](taken-change-evicts-no-file-that-it-moves.md)
 - [A tool is shown the lines that both decisions kept](tool-is-shown-the-lines-that-both-decisions-kept.md)
 - [Two authors who each drop their own edit leave a side](two-drops-leave-a-side.md)
@@ -379,6 +382,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A line that a kept rival also removed stays out](line-that-a-kept-rival-removed-stays-out.md)
 - [What a merge removed by itself stays out](line-that-a-merge-removed-stays-out.md)
 - [Undoing a held change says that a held line which it removed stays out](line-under-a-held-change-returns.md)
+- [Lines return around a kept block as its writer had them](lines-return-around-a-kept-block.md)
 - [A link is not restored with a document's lines](link-is-not-restored-with-a-documents-lines.md)
 - [A moved line outlives an older client's undo and redo](moved-line-outlives-an-older-clients-redo.md)
 - [A new file that is held again is its author's](new-file-held-again-is-its-authors.md)
@@ -512,6 +516,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A key that is granted again is widened, or the grant is refused](narrowed-key-is-narrowed-or-refused.md)
 - [One of two equal tags wins](one-of-two-equal-tags-wins.md)
 - [One tag wins while a node is down](one-tag-wins-while-a-node-is-down.md)
+- [A refused write does not land after a renewal](refused-write-does-not-land-after-a-renewal.md)
 - [A renewed agent stops with its sponsor](renewed-agent-stops-with-its-sponsor.md)
 - [A renewed key keeps its conflicts](renewed-key-keeps-its-conflicts.md)
 - [A renewed key sends its unconfirmed commands](renewed-key-sends-its-unconfirmed-undo.md)
@@ -572,6 +577,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A repeated import keeps landed changes](repeated-import-keeps-landed-changes.md)
 - [A seat can be replaced after another has restarted](replace-works-after-a-restart.md)
 - [A replaced node drops the old machine's monitor](replaced-node-drops-the-old-machines-monitor.md)
+- [A rescue holds no change that clashes with nothing](rescue-holds-no-change-that-clashes-with-nothing.md)
 - [A rescue is whole beside a cut-off node](rescue-is-whole-beside-a-cut-off-node.md)
 - [A rescue keeps a void](rescue-keeps-a-void.md)
 - [A rescue keeps the work after a held edit](rescue-keeps-work-after-a-held-edit.md)
@@ -654,12 +660,15 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An unsent move excuses only itself](an-unsent-move-excuses-only-itself.md)
 - [A change is whole after a heal takes its file](change-is-whole-after-a-heal-takes-its-file.md)
 - [A change is whole after a missed notice](change-is-whole-after-a-missed-notice.md)
+- [A change is whole after a void takes its path](change-is-whole-after-a-void-takes-its-path.md)
 - [A change is whole after losing a path](change-is-whole-after-losing-a-path.md)
 - [A change is whole while a third region is down](change-is-whole-while-a-third-region-is-down.md)
+- [A change lands promptly beside a group with no majority](change-lands-promptly-beside-a-group-with-no-majority.md)
 - [A change that is built on a voided one is whole](change-on-a-voided-one-is-whole.md)
 - [Only a claim's own region takes its publish](change-published-beyond-a-cut-stays.md)
 - [A change that fails over in a cut stays](change-that-fails-over-in-a-cut-stays.md)
 - [A change that lands at home in a cut stays](change-that-lands-at-home-in-a-cut-stays.md)
+- [A conditional change lands when its region stops answering](conditional-change-lands-when-its-region-stops-answering.md)
 - [A cut-off claim blocks nothing](cut-off-claim-blocks-nothing.md)
 - [A dead claim blocks nothing in a cut](dead-claim-blocks-nothing-in-a-cut.md)
 - [A dead claim is voided after an accepted loss](dead-claim-is-voided-after-an-accepted-loss.md)
@@ -672,6 +681,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A node that wakes hands no stale edit to a hub](edit-from-a-frozen-node-always-gives-way.md)
 - [A failed condition is told without a hang](failed-condition-is-told-at-once.md)
 - [A failed condition leaves no conflict](failed-condition-leaves-no-conflict.md)
+- [The first edit to land stays after a split network](first-to-land-stays-after-a-split.md)
 - [An edit that is passed on is not sealed after a freeze](handed-edit-is-not-sealed-after-a-freeze.md)
 - [A condition holds across a cut](if-unchanged-holds-across-a-cut.md)
 - [A condition sees a last-moment edit](if-unchanged-sees-a-last-moment-edit.md)
@@ -707,6 +717,8 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An upgrade voids no old change](upgrade-voids-no-old-change.md)
 - [A change that loses at a heal leaves no list entry](voided-change-leaves-no-list-entry.md)
 - [The winner of a cut is not voided](winner-of-a-cut-is-not-voided.md)
+- [The winner of a cut outlasts a pause at the heal](winner-of-a-cut-outlasts-a-pause.md)
+- [A withdrawn change is not called saved](withdrawn-change-is-not-called-saved.md)
 
 ### Watches and history
 
@@ -771,5 +783,6 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A review of checks that were changed](review-of-changed-checks.md)
 - [The scripts keep clients on their own side of a cut](scripts-keep-clients-on-their-side.md)
 - [The scripts share their plumbing](scripts-share-their-plumbing.md)
+- [The simulator, once it excused less](simulator-after-narrowing-its-excuses.md)
 
 <!-- End of what it made. -->

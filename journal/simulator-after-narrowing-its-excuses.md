@@ -24,5 +24,5 @@ Before that, `1a4f806` passed the seeds 1,000,000 to 1,000,999 with both casts a
 
 - A node voids a claim that the check never saw split. Not traced: the check may lack the cut at which the node judged.
 - A region with no seats passes a `Publish` to another region than its claim's, just before a cut.
-- A decision keeps a change one of whose files has lost its path.
+- A decision keeps a change one of whose files has lost its path. [That is refused now](kept-change-needs-each-files-path.md).
 - An edit is quiet, and its twin waits for a path. That is probably a fault of the check.

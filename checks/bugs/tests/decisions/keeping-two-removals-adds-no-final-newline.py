@@ -1,0 +1,12 @@
+# In a file with no final newline, A removes the last line but one, and B the last. With CONTROL=1, B rewrites it instead.
+# Known issue: If two rivals between them remove the last lines of a file with no final newline, `--all` gives it one. Remove it by hand. [wrong answer]
+from story import *
+
+A, B, C = start("ABC")
+admin().land(ogv.create("f", "a\nb\nc\nd\ne"), message="Start")
+f = read("f")
+A.land(f.write("a\nb\nc\ne"))
+B.land(f.write("a\nb\nc\nd\nB" if CONTROL else "a\nb\nc\nd"))
+C.decide("--all")
+scene(text("f") == ("a b c B" if CONTROL else "a b c"))
+verdict(not read("f").text.endswith("\n"), repr(read("f").text))

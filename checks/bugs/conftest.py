@@ -7,10 +7,11 @@ import tempfile
 
 import pytest
 
-from checks.bugs.scripts import FOLDER, Script, is_script
+from checks.bugs.scripts import FOLDER, VERSIONS, Script, is_script
 
 SECONDS = 600
-BUILDS = {"OGV": "target/release/ogv", "OGV_OLD": "target/repro/ogv-0.1", "PYTHON": sys.executable}
+BUILDS = {"OGV": "target/release/ogv", "PYTHON": sys.executable}
+BUILDS |= {name: f"target/repro/ogv-{version}" for version, name in VERSIONS.items()}
 IS_ROOT = os.getuid() == 0
 
 # Namespaces give each script ports and mounts of its own, and end whatever it leaves running.
@@ -44,8 +45,10 @@ class ScriptTest(pytest.Item):
             self.add_marker(pytest.mark.alone)
         if self.script.needs_root and not IS_ROOT:
             self.add_marker(pytest.mark.skip("left to CI: it needs root"))
-        if self.script.needs_version_0_1 and not os.path.exists(build(self.config, "OGV_OLD")):
-            self.add_marker(pytest.mark.skip("it needs version 0.1, which is built from Git's history"))
+        for version in self.script.needs_versions:
+            if not os.path.exists(build(self.config, VERSIONS[version])):
+                why = f"it needs version {version}, which is built from Git's history"
+                self.add_marker(pytest.mark.skip(why))
 
     def runtest(self):
         builds = {name: build(self.config, name) for name in BUILDS}

@@ -1,3 +1,4 @@
+# Needs version 0.1.
 # Input: a repository of 0.1 is backed up, upgraded and edited. A copy is restored from the old backup, and a new one is imported.
 # Without the fix: the import stops with the final error unsupported_version, "ask an admin to raise the level", though the bundle raises it.
 # Right: the import ends with the backup's digests.

@@ -1,11 +1,11 @@
 # Needs version 0.1.
 # Input: a sync of version 0.1 left a.txt as it was, because of a clash. Bob takes his edit back, the cluster is upgraded, and with
-# version 0.2 he lands an edit of b.txt with `--if-unchanged`. It needs $OGV_OLD.
+# version 0.2 he lands an edit of b.txt with `--if-unchanged`. It needs $OGV_0_1.
 # Without the fix: "Landed", though his copy never had Ada's change to a.txt.
 # Right: exit status 1, as in a copy that version 0.2 synced.
 . "$(dirname "$0")/../helpers/team.sh"
 
-old() { "$OGV_OLD" "$@"; }
+old() { "$OGV_0_1" "$@"; }
 up old; mkdir base; lines a > base/a.txt; lines b > base/b.txt; need old import base
 for w in ada bob; do need old key new $w.key --name $w; need old clone "$OGV_URL" $w --key $w.key; done
 cd "$T/ada"; sed -i s/a2/ADA/ a.txt; need old land -m Ada

@@ -20,7 +20,9 @@ from pathlib import Path
 
 import ogv
 
-OGV, OLD = shutil.which(os.environ.get("OGV", "ogv")), os.environ.get("OGV_OLD", "ogv-0.1")
+OGV = shutil.which(os.environ.get("OGV", "ogv"))
+OGV_0_1, OGV_0_2 = os.environ.get("OGV_0_1", "ogv-0.1"), os.environ.get("OGV_0_2", "ogv-0.2")
+OLD = OGV_0_1  # Its repositories are at level 0.
 CONTROL = os.environ.get("CONTROL") == "1"
 ROOT = Path(tempfile.mkdtemp(prefix="case-")).resolve()
 CHILDREN = []

@@ -4,7 +4,7 @@
 # Right: the lines come back, as with 6 MB (CONTROL=1), or the undo is refused with the true reason and saves nothing.
 from replicas import *
 
-old = os.environ.get("OGV_OLD") or unset("set OGV_OLD to the binary of 0.1")
+old = os.environ.get("OGV_0_1") or unset("set OGV_0_1 to the binary of 0.1")
 cluster = Cluster(binary=old)
 run("cluster", "down", cluster.dir, binary=old)
 cluster.up()

@@ -1,3 +1,4 @@
+# Needs version 0.1.
 # Input: A makes f a link, and deletes it. B, who has seen neither, adds a whole line, and that edit is kept. CONTROL=1: B only changes the target.
 # Wrong: the file is back as a link whose target has a newline. Right: it is a regular file.
 from story import *

@@ -5,15 +5,7 @@
 from lostgrant import *
 
 log = start("fg")
-bob, ada = who("bob"), who("ada")
-stale = bob.read("g").write("bob, stale\n")
-time.sleep(1.1)
-ada.land(ada.read("g").write("ada, landed\n"), message="first")
-bob.land(stale, message="stale").held or unset("it was not held")
-for n in range(3):
-    bob.land(ogv.create(f"new{n}", "bob\n"), message="other work").held and unset("it was held")
-ada.latest()
-ada.land(ada.read("new0").append("ada\n"), message="on top").held and unset("it was held")
+work_after_a_held_edit()
 lose(log)
 repo = who("ada")
 tree = {it.path: it.text for it in repo.at(repo.latest()).checkout()}

@@ -3,23 +3,13 @@ During the cut Cy has moved `new`, deleted it, or edited it. The change is kept;
 Wrong: `new` is back as Ada made it. Cy's move, delete or edit is nowhere, and no result that should says so.
 Right: Cy's work is in the tree or in an open conflict. CONTROL=1: Bob does not touch `x`, so nothing is voided."""
 
-from clusterlab import *
+from apart import *
 
-CONTROL = os.environ.get("CONTROL")
 # Which of a file's held names is taken can depend on their ids, so each is tried several times.
 cases = [f"{kind}{n}" for kind in ("move", "delete") for n in range(4)] + ["undo0"]
-confine()
-c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
-c.fill({f"{case}/{path}": "old\n" for case in cases for path in "wxy"})
-cli("cluster", "upgrade", c.dir)
-ada, cy, bob = c.client("ada"), c.client("cy"), c.client("bob", "west-1")
-ada.latest()
-# A later read could have news of Bob's edit, and so give hers the greater depth.
-old = {file.path: file for file in ada.read_many([f"{case}/{path}" for case in cases for path in "xy"])}
-c.admin("cut", "west")
-until_apart(ada, bob)
-for side, repo in (("east", ada), ("west", bob)):  # Each side's first change may still wait for the other.
-    repo.land(*(ogv.create(f"{side}/{n}", "") for n in "12"), message="first")
+c, ada, bob = start(cases)
+cy = c.client("cy")
+old = cut(c, ada, bob, cases)
 for case in cases:
     bob.land(
         *(bob.read(f"{case}/{path}").write("bob\n") for path in ("wy" if CONTROL else "xy")), message="bob"

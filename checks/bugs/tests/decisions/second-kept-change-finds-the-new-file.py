@@ -4,22 +4,11 @@ Wrong: the first decision makes `new` anew, as another file, which the second do
 tree has the file twice. If it only edited it, the decision is itself held, and the line does not come back.
 Right: the tree is as Ada had it, or a decision is refused. CONTROL=1: Bob does not touch `y`, and the first is only kept."""
 
-from clusterlab import *
+from apart import *
 
-CONTROL = os.environ.get("CONTROL")
 cases = ["edit", "move"]
-confine()
-c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
-c.fill({f"{case}/{path}": "old\n" for case in cases for path in "wxy"})
-cli("cluster", "upgrade", c.dir)
-ada, bob = c.client("ada"), c.client("bob", "west-1")
-ada.latest()
-# A later read could have news of Bob's edit, and so give hers the greater depth.
-old = {file.path: file for file in ada.read_many([f"{case}/{path}" for case in cases for path in "xy"])}
-c.admin("cut", "west")
-until_apart(ada, bob)
-for side, repo in (("east", ada), ("west", bob)):  # Each side's first change may still wait for the other.
-    repo.land(*(ogv.create(f"{side}/{n}", "") for n in "12"), message="first")
+c, ada, bob = start(cases)
+old = cut(c, ada, bob, cases)
 for case in cases:
     bob.land(
         *(bob.read(f"{case}/{path}").write("bob\n") for path in ("xw" if CONTROL else "xy")), message="bob"

@@ -241,6 +241,12 @@ def new_key(name, *options, **how):
     return ROOT / f"{name}.key"
 
 
+def renew_key(name, *options):
+    """Grants the key that `new_key` made another 8 hours."""
+    public = json.loads((ROOT / f"{name}.key").read_text())["public"]
+    cli("key", "grant", public, "--name", name, "--expires", "8h", *options)
+
+
 def put(path, content):
     """Writes text or bytes to a file, whose path may start from `ROOT`."""
     (ROOT / path).parent.mkdir(parents=True, exist_ok=True)

@@ -21,6 +21,19 @@ def land_unrelated(path="x"):
     who("ada").land(ogv.create(path, os.urandom(1000).hex()), message="to be damaged")
 
 
+def work_after_a_held_edit():
+    """Bob's stale edit of `g` is held. He then adds `new0` to `new2`, and Ada edits the first."""
+    bob, ada = who("bob"), who("ada")
+    stale = bob.read("g").write("bob, stale\n")
+    time.sleep(1.1)
+    ada.land(ada.read("g").write("ada, landed\n"), message="first")
+    bob.land(stale, message="stale").held or unset("it was not held")
+    for n in range(3):
+        bob.land(ogv.create(f"new{n}", "bob\n"), message="other work").held and unset("it was held")
+    ada.latest()
+    ada.land(ada.read("new0").append("ada\n"), message="on top").held and unset("it was held")
+
+
 def log_of(work):
     """The pack log that has `work`, and nothing else. Each start of a node begins one."""
     logs = lambda: set(glob.glob(f"{server.dir}/**/packs/*.log", recursive=True))

@@ -6,7 +6,8 @@ c = Cluster(proxied=True)
 admin = ogv.connect(c.url())
 admin.land(ogv.create("LOG", "old\n"), message="start")
 c.kill("north-1")
-key, ends = c.key("ada", "--expires", "12s"), time.time() + 12
+c.key("ada", "--expires", "12s")
+ends = time.time() + 12
 cli("clone", c.url(), "w", who="ada")
 put("w/LOG", "old\n" + "".join(os.urandom(30).hex() + "\n" for _ in range(5000)))
 do = lambda *what: run(*what, "--timeout", 5, who="ada", cwd=ROOT / "w")
@@ -16,17 +17,7 @@ for source, _, *pipes in list(c.wires.open):
     source == "client" and [c.wires.loop.call_soon_threadsafe(it.transport.abort) for it in pipes]
 time.sleep(max(0, ends + 1 - time.time()))
 c.wires.rate.clear()
-cli(
-    "key",
-    "grant",
-    json.loads(Path(key).read_text())["public"],
-    "--name",
-    "ada",
-    "--expires",
-    "8h",
-    "--url",
-    c.url(),
-)
+renew_key("ada", "--url", c.url())
 CONTROL and (c.start("north-1"), c.wait_ready())
 is_landed = until(lambda: not do("land", "-m", "once")[0], 25, 1)
 verdict(is_landed, do("land", "-m", "once"), do("sync"), len(admin.at(admin.latest()).read("LOG").text))

@@ -6,7 +6,8 @@ from storelab import *
 c = Cluster(proxied=True)
 admin, others = ogv.connect(c.url("west-1")), ("west-1", "north-1")
 admin.land(ogv.create("LOG", "old\n"), ogv.create(".ogvrules", "LOG=all\n"), message="start")
-key, ends = c.key("ada", "--expires", "1h" if CONTROL else "10s"), time.time() + 10
+c.key("ada", "--expires", "1h" if CONTROL else "10s")
+ends = time.time() + 10
 cli("clone", ",".join(map(c.url, c.names)), "w", who="ada")
 put("w/LOG", "old\nada\n")
 land = lambda seconds: run("land", "-m", "once", "--timeout", seconds, who="ada", cwd=ROOT / "w")
@@ -19,17 +20,7 @@ first = land(6)
 c.wires.blocked -= {("client", other) for other in others}
 c.wires.blocked.add(("client", "east-1"))
 time.sleep(max(0, ends + 1 - time.time()))
-cli(
-    "key",
-    "grant",
-    json.loads(Path(key).read_text())["public"],
-    "--name",
-    "ada",
-    "--expires",
-    "8h",
-    "--url",
-    c.url("west-1"),
-)
+renew_key("ada", "--url", c.url("west-1"))
 told = []
 for _ in range(4):
     told.append(land(15))

@@ -3,17 +3,8 @@ Her client sends the Publish to east by itself, and is told that it has landed. 
 Without the fix: west has voided the claim, which takes Ada's change out of the tree, and Cy's with it.
 Right: what has landed with no rival stays. CONTROL=1: west is cut off from east only."""
 
-from clusterlab import *
-from wires import Relay
+from failover import *
 
-c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
-c.fill(dict.fromkeys("abc", "old\n"))
-os.environ["OGV_URL"] = c.url("west-1")
-relay = Relay()
-ada = ogv.connect(relay.url, key=c.known_key("ada"))
-cy, wes = c.client("cy"), c.client("wes", "west-1")
-ada.latest(), wes.latest()
-edits = [ada.read(path).write("ada\n") for path in "ab"]
 before, lost = cy.latest(), []
 
 
@@ -25,21 +16,6 @@ def lose_west_once_saved(_):
 
 
 relay.before_answer = lose_west_once_saved
-if ada.land(*edits, message="ada").held is not False:
-    verdict(True, "the change was not told that it had landed")
+land_the_change()
 lost or unset("west was not cut off")
-if CONTROL:
-    cy = wes
-elif tree(cy)["a"] != "ada\n":
-    unset("the client did not move to east")
-cy.latest()
-if cy.land(*(cy.read(path).append("cy\n") for path in "bc"), message="cy").held:
-    unset("Cy's change was held")
-landed = tree(cy)
-until(lambda: ("pending_change", ["ada"]) not in listed(wes), 15)
-time.sleep(6)  # Well past any race.
-c.admin("heal")
-until(lambda: cy.latest() and cy.complete, 30) or unset("the cut did not heal")
-has_left = until(lambda: tree(cy) != landed, 6)
-until(lambda: len(listed(cy)) == 2, 6 if has_left else 0)
-verdict(not has_left, f"it was {landed}, and is {tree(cy)}; conflicts {listed(cy)}")
+judge_after_the_heal()

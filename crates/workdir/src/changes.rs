@@ -50,7 +50,7 @@ pub struct Survey {
     pub(crate) files: Vec<Change>,
     /// Whether [`WorkingCopy::find_moves`] could tell more, given a client.
     pub may_hide_moves: bool,
-    skipped: Vec<Skipped>,
+    pub(crate) skipped: Vec<Skipped>,
     /// New files that count only as the far end of a move that keeps their bytes.
     secrets: BTreeSet<RepoPath>,
     /// The earlier versions of `.gitignore` files that have left their paths, if only the cluster had them.

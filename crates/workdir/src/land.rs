@@ -52,6 +52,8 @@ pub struct Landing {
     pub missed: Vec<RepoPath>,
     /// Whether those kept it from landing.
     pub is_refused: bool,
+    /// The paths of a held change of which nothing was left in the files, or why it could not be withdrawn.
+    pub withdrawn: Option<Result<Vec<RepoPath>>>,
 }
 
 impl WorkingCopy {
@@ -66,20 +68,22 @@ impl WorkingCopy {
             }
             _ => self.resend(client).await?,
         };
-        let which = match self.land_changes(client, how, None, progress).await? {
-            Ok(landing) => return Ok(Landing { resent, ..landing }),
-            Err(which) => which,
+        let mut landing = self.land_changes(client, how, None, progress).await?;
+        if let Err(which) = landing {
+            let state = self.state.clone();
+            let records = self.recall(&client.at(client.latest().await?), &which).await?;
+            let again = self.land_changes(client, how, Some(&which), progress).await;
+            if how.dry_run {
+                self.commit(&records, state)?;
+            }
+            landing = again?;
+        }
+        let Ok(landing) = landing else { return Client::decided_meanwhile() };
+        let withdrawn = match how.dry_run || landing.is_refused {
+            true => None,
+            false => self.withdraw_taken_back(client, how.scopes).await.transpose(),
         };
-        let state = self.state.clone();
-        let records = self.recall(&client.at(client.latest().await?), &which).await?;
-        let landing = self.land_changes(client, how, Some(&which), progress).await;
-        if how.dry_run {
-            self.commit(&records, state)?;
-        }
-        match landing? {
-            Ok(landing) => Ok(Landing { resent, ..landing }),
-            Err(_) => Client::decided_meanwhile(),
-        }
+        Ok(Landing { resent, withdrawn, ..landing })
     }
 
     /// Lands nothing if held edits must be recalled first, and says which. `recalled` is what it said the last time.

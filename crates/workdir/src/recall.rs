@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_client::{Client, HeldEdits, Recall};
+use ogv_client::{Client, HeldEdits, Recall, Withdrawal};
 use ogv_core::{Code, Entry, Error, FileId, RepoPath, Result, fail};
 use serde::{Deserialize, Serialize};
 
@@ -127,6 +127,31 @@ impl WorkingCopy {
             return Err(Error::new(Code::Invalid, message).with_hint(hint));
         }
         Ok(true)
+    }
+
+    /// Withdraws the recalled edits if the files have nothing left of them, so that no land would say them again.
+    /// Gives their paths. If somebody has decided some, the next sync must bring that first.
+    pub(crate) async fn withdraw_taken_back(
+        &mut self,
+        client: &Client,
+        scopes: &[RepoPath],
+    ) -> Result<Option<Vec<RepoPath>>> {
+        let Recalled { edits, paths, yielded } = self.state.recalled.clone();
+        let is_named = |path: &RepoPath| scopes.is_empty() || scopes.iter().any(|it| path.is_within(it));
+        if edits.is_empty() || !yielded.is_empty() || !paths.iter().all(is_named) {
+            return Ok(None);
+        }
+        let paths = Vec::from_iter(paths);
+        let survey = self.survey(&paths, true)?;
+        let changed = survey.files.iter().flat_map(Change::entries).map(|entry| &entry.path);
+        if changed.chain(survey.skipped.iter().map(|it| &it.path)).any(|it| paths.binary_search(it).is_ok())
+            || client.at(client.latest().await?).still_held(&edits).await? != edits
+            || client.withdraw(&edits, &edits, None).await? != Withdrawal::AllHeld
+        {
+            return Ok(None);
+        }
+        let state = State { recalled: Recalled::default(), frontier: client.token(), ..self.state.clone() };
+        self.commit(&Updates::new(), state).map(|()| Some(paths))
     }
 
     /// A recalled new file is not tracked. If a decision has kept it and it has another path by now, this moves it

@@ -1,6 +1,5 @@
 # Bob's line is held. He runs `sync --merge`, takes Ada's side of the markers, and lands something else.
 # Right: his held edit is withdrawn, so keeping all cannot bring that line. With CONTROL=1 he takes Ada's text with no sync.
-# Known issue: If you take all of a held change back after `sync --merge`, as by choosing the other side, no land withdraws it, and a decision can still bring its lines. Drop it with `ogv decide --drop`. [broken promise]
 . "$(dirname "$0")/../helpers/team.sh"
 up; mkdir base; for f in f g; do lines $f 3 > base/$f; done; need ogv import base; people ada bob
 cd "$T/ada"; sed -i s/f2/ADA/ f; need ogv land -m Ada

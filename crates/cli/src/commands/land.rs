@@ -10,7 +10,7 @@ use serde_json::json;
 use crate::context::Context;
 use crate::landed::as_json;
 use crate::options::LabelArgs;
-use crate::output::{Safe, follow, hint, progress, warn_skipped};
+use crate::output::{Safe, follow, hint, progress, warn, warn_skipped};
 
 /// How many files are named in one line.
 const NAMED: usize = 8;
@@ -70,7 +70,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         dry_run: args.dry_run,
         if_unchanged: read.as_deref(),
     };
-    let Landing { resent, landed, apart, added, skipped, missed, is_refused } =
+    let Landing { resent, landed, apart, added, skipped, missed, is_refused, withdrawn } =
         copy.land(&client, &how, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &skipped);
     if is_refused && missed.is_empty() {
@@ -79,6 +79,17 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if is_refused {
         let paths = named(&missed);
         fail!(Invalid, "nothing has landed, as these have changed since your last sync: {paths}"; "run `ogv sync`, test, and land again");
+    }
+    match withdrawn {
+        Some(Ok(paths)) => {
+            hint(format!("your held change to {} is withdrawn, as you took it back", named(&paths)))
+        }
+        Some(Err(cause)) if resent.is_none() && landed.is_none() => return Err(cause.into()),
+        Some(Err(cause)) => warn(&format!(
+            "a held change that you took back may still be held, so run `ogv land` again: {}",
+            cause.message
+        )),
+        None => {}
     }
     // There is no `add`, so a stray new file should be noticed.
     if !added.is_empty() && !cx.json {

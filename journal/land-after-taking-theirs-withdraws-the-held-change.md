@@ -1,0 +1,16 @@
+# A land after taking the other side withdraws the held change
+
+Area: Working copies
+
+**Found by** a tester of working copies. After `sync --merge`, an author chose the other side of every marker, and landed something else. The held change stayed in its conflict, and keeping all later brought its lines.
+
+**Cause.** A land withdrew recalled edits only if it changed one of their files. Here none differed from the tree.
+
+**Fix.** After any land that covers their paths, also one with nothing to send, the copy looks whether any of those files still differs. If none does, it withdraws the edits and says so.
+
+**On the way.** Counting such a land as the replacement was the first idea. It would then be refused whenever somebody had decided the held change, although it has nothing to do with it.
+So the withdrawal is a step of its own, and is left out if any of the edits has been decided, or a file was set aside.
+
+**Test.** [`land-after-taking-theirs-withdraws-the-held-change.sh`](../checks/bugs/tests/copies/land-after-taking-theirs-withdraws-the-held-change.sh).
+
+**Cost.** Only a copy with recalled edits pays: a scan of their files, and if they are unchanged, a look and a write. Not measured.

@@ -10,4 +10,4 @@ Area: Keys
 
 **Test.** `keys/refused-write-does-not-land-after-a-renewal.py`, and `what_is_refused_for_an_expired_key_stays_refused_after_a_renewal`. `keys/signed-change-outlives-its-grant.py` now signs before its node dies.
 
-**Cost.** Such a write asks every seat. A late copy can still be taken if a further seat has fallen silent between the refusal and its arrival.
+**Cost.** Such a write asks every seat. A seat that fell silent after the refusal needed [a second fix](refused-write-does-not-land-while-a-node-is-silent.md).

@@ -1,39 +1,6 @@
 # Input: east is paused. Some seconds later a program posts a change on its open connection to east, and gets no answer. Its key expires. It posts again in west, and is refused for good.
 # So the key is renewed, and it makes the change again. East wakes, and reads the first post.
 # Without the fix: east takes it, as the key is renewed, and the line is there twice. Right: it is there once. CONTROL=1 wakes east before the renewal.
-import http.client
+from latecopy import *
 
-from storelab import *
-
-c = Cluster()
-admin = ogv.connect(c.url("west-1"))
-admin.land(ogv.create("LOG", "old\n"), ogv.create(".ogvrules", "LOG=all\n"), message="start")
-key, ends = c.key("bot", "--expires", "12s"), time.time() + 12
-east, west = Http(c, "bot", "east-1"), Http(c, "bot", "west-1")
-draft = lambda at, text, message: west.draft(
-    change=[{"path": "LOG", "at": at, "text": text + "bot\n"}], message=message
-)
-line = east.connect(60)
-east.request(line, target("latest", {}))
-line.getresponse().read()
-c.signal(signal.SIGSTOP, "east-1")
-time.sleep(5)  # West may refuse for good only what was signed well after east fell silent.
-post = {"operations": draft(admin.latest(), "old\n", "once")}
-east.request(line, target("operations", {}), post)
-time.sleep(max(0, ends + 1 - time.time()))
-refusal = west("operations", post).get("error") or unset("west took it")
-if CONTROL:
-    c.signal(signal.SIGCONT, "east-1")
-    line.getresponse().read()
-cli("key", "grant", east.public, "--name", "bot", "--expires", "8h", "--url", c.url("west-1"))
-again = post if refusal["retryable"] else {"operations": draft(admin.latest(), "old\n", "again")}
-"error" in west("operations", again) and unset("the renewed key was refused")
-c.signal(signal.SIGCONT, "east-1")
-with contextlib.suppress(OSError, http.client.HTTPException):
-    CONTROL or say("east answers", line.getresponse().read())
-text = lambda: admin.at(admin.latest()).read("LOG").text
-until(lambda: text().count("bot") > 1, 8)
-messages = [it.message for it in admin.at(admin.latest()).log()]
-verdict(
-    not {"once", "again"} <= set(messages), "it was told", refusal, "and LOG is", repr(text()), messages[:4]
-)
+judge_late_copy()

@@ -92,6 +92,10 @@ pub enum PeerCall {
     Silences,
     /// Whether this pack of the node's own has been saved for so long.
     HasLongSaved(Position, Duration),
+    /// This node means to take an operation whose grant has been expired for so long.
+    Taking(OpId, Duration),
+    /// It means to refuse these for good, as their grants have expired.
+    Refusing(Vec<OpId>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use crate::cluster::Peers;
 use crate::feed::{Entrant, Feeds, Wait};
-use crate::ingest::earlier::stalled_seats;
+use crate::ingest::earlier::{announce_refusals, may_be_refused, stalled_seats};
 use crate::ingest::endings::Endings;
 use crate::ingest::keys::Keys;
 use crate::ingest::packer::{Packer, bad_signature, missing_parents};
@@ -283,7 +283,7 @@ impl Admission {
     }
 
     /// A change whose grant has been renewed since it ended is taken only while a seat may hold an earlier copy, as it
-    /// could then not be made again. Otherwise it is refused, and so is any copy that comes late.
+    /// could then not be made again. Otherwise it is refused, and so is any copy that comes after a refusal.
     async fn check_outlived(&self, batch: &Batch<'_>, signed: &Signed) -> Result<()> {
         let can_end = match &signed.op.body {
             // These change no tree, or go on with a claim that is saved.
@@ -292,11 +292,14 @@ impl Admission {
             Body::Claim(claim) => claim.driver == Driver::Node || batch.can_drive,
             _ => true,
         };
-        let Some(age) = self.rights.keys.age_if_expired(&batch.live.view.catalog(), signed) else {
+        let Some((age, expired)) = self.rights.keys.ages_if_expired(&batch.live.view.catalog(), signed)
+        else {
             return Ok(());
         };
         let stalled = batch.stalled.get_or_init(|| Box::pin(stalled_seats(&self.peers))).await;
-        if !(can_end && stalled.iter().any(|(_, idle)| *idle <= age)) {
+        if !(can_end && stalled.iter().any(|(_, idle)| *idle <= age))
+            || Box::pin(may_be_refused(&self.peers, signed.id, expired)).await?
+        {
             fail!(Forbidden, "the grant that signed this change has expired"; "make it again under the key's new grant");
         }
         Ok(())
@@ -475,14 +478,18 @@ impl Admission {
         let age_of = |signed: &Signed| self.rights.keys.age_if_outlived(&live.view.catalog(), signed);
         let has_outlived = refused.iter().any(|(signed, _)| age_of(signed).is_some());
         let stalled = if has_outlived { stalled_seats(&self.peers).await } else { Vec::new() };
+        let seat_of = |age: Duration| stalled.iter().find(|(_, idle)| *idle <= age).map(|(seat, _)| *seat);
+        let is_final = |signed: &&Arc<Signed>| {
+            let ages = self.rights.keys.ages_if_expired(&live.view.catalog(), signed);
+            age_of(signed).is_some() && ages.is_some_and(|(age, _)| seat_of(age).is_none())
+        };
+        let finals = refused.iter().map(|(signed, _)| *signed).filter(is_final).map(|signed| signed.id);
+        let in_doubt = announce_refusals(&self.peers, finals.collect()).await;
         let latest = self.feeds.latest(Wait::Briefly).await;
         let has_all = live.reach(&latest.cut).await.is_ok() && latest.is_complete;
-        let holder_of = |signed: &Signed| {
-            let age = age_of(signed)?;
-            match stalled.iter().find(|(_, idle)| *idle <= age) {
-                Some(&(seat, _)) => Some(self.peers.topology().layout().node(seat).name.clone()),
-                None => (!has_all).then(|| "another node".into()),
-            }
+        let holder_of = |signed: &Signed| match seat_of(age_of(signed)?) {
+            Some(seat) => Some(self.peers.topology().layout().node(seat).name.clone()),
+            None => (!has_all || in_doubt.contains(&signed.id)).then(|| "another node".into()),
         };
         let token = live.view.now().map(|now| now.token).unwrap_or_default();
         let ids = Vec::from_iter(refused.iter().map(|(signed, _)| signed.id));

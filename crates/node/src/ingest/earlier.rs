@@ -1,9 +1,10 @@
-//! Whether a seat may have sealed an earlier copy of an operation, which would be saved once that seat is back.
+//! Whether a seat may have sealed an earlier copy of an operation, which would be saved once that seat is back,
+//! and whether a node has refused an earlier copy for good, so that its author may have made it again.
 
 use std::time::Duration;
 
-use futures::future::join_all;
-use ogv_core::{Code, NodeId, Result};
+use futures::future::{join_all, try_join_all};
+use ogv_core::{Code, NodeId, OpId, Result};
 
 use crate::cluster::{PeerCall, Peers};
 use crate::ingest::tuning::{LAST_SEAL, SILENCES_WAIT};
@@ -24,6 +25,22 @@ pub async fn stalled_seats(peers: &Peers) -> Vec<(NodeId, Duration)> {
         stalled(&join_all(group.seats.iter().map(ask)).await, group.majority())
     });
     join_all(Vec::from_iter(each)).await.concat()
+}
+
+/// Tells most seats of every group that these will be refused for good. Gives those that some node may take all the same.
+pub async fn announce_refusals(peers: &Peers, refused: Vec<OpId>) -> Vec<OpId> {
+    if refused.is_empty() {
+        return refused;
+    }
+    let (topology, call) = (peers.topology(), PeerCall::Refusing(refused.clone()));
+    let groups = topology.layout().groups.iter().filter(|group| !group.retired);
+    let told = Vec::from_iter(groups.map(|group| peers.ask_most::<Vec<OpId>>(group, &call)));
+    try_join_all(told).await.map_or(refused, |taken| taken.concat().concat())
+}
+
+/// Asks most seats of one group, so one of them has heard of any refusal, or says that it may have forgotten.
+pub async fn may_be_refused(peers: &Peers, op: OpId, expired: Duration) -> Result<bool> {
+    Ok(peers.ask_a_group::<bool>(&PeerCall::Taking(op, expired)).await?.contains(&true))
 }
 
 /// A seat seals only while a majority answers it, so it has stopped soon after its last call to those that do.

@@ -64,11 +64,11 @@ impl Keys {
         Ok(())
     }
 
-    /// How long ago `signed` was made, if its grant has ended since.
-    pub fn age_if_expired(&self, catalog: &Catalog, signed: &Signed) -> Option<Duration> {
-        let now = self.clock.now();
-        let has_ended = catalog.limits(signed.op.author).has_expired(now);
-        has_ended.then(|| Duration::from_millis(now.saturating_sub(signed.op.stamp)))
+    /// How long ago `signed` was made, and how long ago its grant ended, if it has.
+    pub fn ages_if_expired(&self, catalog: &Catalog, signed: &Signed) -> Option<(Duration, Duration)> {
+        let (now, limits) = (self.clock.now(), catalog.limits(signed.op.author));
+        let ago = |time: u64| Duration::from_millis(now.saturating_sub(time));
+        limits.expires.filter(|_| limits.has_expired(now)).map(|end| (ago(signed.op.stamp), ago(end)))
     }
 
     /// How long ago `signed` was made, if its key has stopped working since, so that an earlier copy may have been taken.

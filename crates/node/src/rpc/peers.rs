@@ -84,6 +84,8 @@ impl Service {
             PeerCall::Reached => reply(self.feeds.reached()),
             PeerCall::Publishing(claim) => reply(Ok(self.peers.intents.note_publish(claim))),
             PeerCall::Voiding(claims) => reply(Ok(self.peers.intents.note_voids(claims))),
+            PeerCall::Taking(op, expired) => reply(Ok(self.peers.intents.note_taking(op, expired))),
+            PeerCall::Refusing(ops) => reply(Ok(self.peers.intents.note_refusals(ops))),
             PeerCall::Holding(edits) => {
                 self.peers.intents.note_holds(&edits);
                 reply(Ok(()))

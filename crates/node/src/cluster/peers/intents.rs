@@ -2,6 +2,7 @@
 //!
 //! A sealed pack may be saved much later, when its node is back from a crash or a cut. A `Void` or a `Hold` in it would
 //! then take out of the tree what had landed meanwhile. So its node first tells those whom any other would ask.
+//! So does one that refuses an expired key's operation for good, of which another may be sent a copy later.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -12,12 +13,14 @@ use tokio::time::Instant;
 
 /// A `Publish` that is not saved in this time has stalled, and its claim may be voided.
 const PUBLISHING: Duration = Duration::from_secs(2);
-/// So many claims are remembered, and so many files with edits that are to be held.
+/// So many claims are remembered, so many refusals, and so many files with edits that are to be held.
 const REMEMBERED: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Intents {
     claims: Mutex<Latest<OpId, Ending>>,
+    /// Operations whose grant has expired. To refuse one is to void it, and to take it is to publish it.
+    expired: Mutex<Latest<OpId, Ending>>,
     holds: Mutex<Latest<(FileId, OpId), Vec<Held>>>,
 }
 
@@ -30,47 +33,69 @@ struct Ending {
 /// A map that forgets its oldest keys.
 struct Latest<K, V> {
     values: BTreeMap<K, V>,
-    order: VecDeque<K>,
+    order: VecDeque<(K, Instant)>,
+    /// It has every key that was added after this.
+    whole_since: Instant,
 }
 
 impl<K, V> Default for Latest<K, V> {
     fn default() -> Self {
-        Self { values: BTreeMap::new(), order: VecDeque::new() }
+        Self { values: BTreeMap::new(), order: VecDeque::new(), whole_since: Instant::now() }
     }
 }
 
 impl<K: Ord + Copy, V: Default> Latest<K, V> {
     fn entry(&mut self, key: K) -> &mut V {
         if !self.values.contains_key(&key) {
-            self.order.push_back(key);
+            self.order.push_back((key, Instant::now()));
         }
-        for oldest in self.order.drain(..self.order.len().saturating_sub(REMEMBERED)) {
+        for (oldest, added) in self.order.drain(..self.order.len().saturating_sub(REMEMBERED)) {
             self.values.remove(&oldest);
+            self.whole_since = added;
         }
         self.values.entry(key).or_default()
     }
 }
 
-impl Intents {
-    /// Says whether some node has meant to void the claim first.
-    pub fn note_publish(&self, claim: OpId) -> bool {
-        let mut claims = self.claims.lock();
-        let ending = claims.entry(claim);
+impl Latest<OpId, Ending> {
+    fn publish(&mut self, op: OpId) -> bool {
+        let ending = self.entry(op);
         if !ending.is_voided {
             ending.published = Some(Instant::now());
         }
         ending.is_voided
     }
 
-    /// Gives those of them whose `Publish` may be on its way.
-    pub fn note_voids(&self, mut voided: Vec<OpId>) -> Vec<OpId> {
-        let mut claims = self.claims.lock();
-        voided.retain(|&claim| {
-            let ending = claims.entry(claim);
+    fn void(&mut self, mut voided: Vec<OpId>) -> Vec<OpId> {
+        voided.retain(|&op| {
+            let ending = self.entry(op);
             ending.is_voided = true;
             ending.published.is_some_and(|at| at.elapsed() < PUBLISHING)
         });
         voided
+    }
+}
+
+impl Intents {
+    /// Says whether some node has meant to void the claim first.
+    pub fn note_publish(&self, claim: OpId) -> bool {
+        self.claims.lock().publish(claim)
+    }
+
+    /// Gives those of them whose `Publish` may be on its way.
+    pub fn note_voids(&self, voided: Vec<OpId>) -> Vec<OpId> {
+        self.claims.lock().void(voided)
+    }
+
+    /// Says whether `op` may have been refused for good in the time for which its grant has been `expired`.
+    pub fn note_taking(&self, op: OpId, expired: Duration) -> bool {
+        let mut known = self.expired.lock();
+        known.whole_since.elapsed() < expired || known.publish(op)
+    }
+
+    /// Gives those of them that some node may be taking.
+    pub fn note_refusals(&self, refused: Vec<OpId>) -> Vec<OpId> {
+        self.expired.lock().void(refused)
     }
 
     /// `held` are ascending.

@@ -2,7 +2,7 @@
 
 Area: Working copies
 
-**Found by** a tester of working copies. After `sync --merge`, an author chose the other side of every marker, and landed something else. The held change stayed in its conflict, and keeping all later brought its lines.
+**Found by** a tester of the fixes to merges. After `sync --merge`, an author chose the other side of every marker, and landed something else. The held change stayed in its conflict, and keeping all later brought its lines.
 
 **Cause.** A land withdrew recalled edits only if it changed one of their files. Here none differed from the tree.
 

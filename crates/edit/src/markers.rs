@@ -4,7 +4,8 @@ use std::borrow::Cow;
 
 use ogv_core::split_lines;
 
-use crate::merge::{Equal, merge_by};
+use crate::merge::{Equal, merge_changes};
+use crate::swaps::changes_to_merge;
 use crate::{Versions, is_binary};
 
 /// As Git writes them, and editors know them.
@@ -23,8 +24,9 @@ pub fn merge_with_markers(Versions { base, ours, theirs }: &Versions) -> Option<
     let marker =
         |sign: &str, label: &str| Cow::Owned(format!("{}{label}{ending}", sign.repeat(width)).into_bytes());
     let [base, ours, theirs] = texts.map(|text| Vec::from_iter(split_lines(text).map(Cow::Borrowed)));
-    let lines = merge_by(
+    let lines = merge_changes(
         [&base, &ours, &theirs],
+        changes_to_merge(texts.map(|text| &text[..])),
         |line| line,
         |line| line,
         (true, Equal::Once),
@@ -69,6 +71,19 @@ mod tests {
             merged("a\r\nb\r\nc", "A\r\nb\r\nx", "a\r\nb\r\ny").0,
             "A\r\nb\r\n<<<<<<< yours\r\nx\r\n||||||| base\r\nc\r\n=======\r\ny\r\n>>>>>>> theirs\r\n"
         );
+    }
+
+    #[test]
+    fn an_edit_of_a_swapped_record_is_marked_with_both_records() {
+        let base = "top\n[r0]\na\nb\n\n[r1]\na\nb\n\n[r2]\na\nb\n\n";
+        let swapped = "top\n[r1]\na\nb\n\n[r0]\na\nb\n\n[r2]\na\nb\n\n";
+        let edited = "top\n[r0]\na\nB\n\n[r1]\na\nb\n\n[r2]\na\nb\n\n";
+        let [was, ours, theirs] = [base, edited, swapped].map(|text| &text[4..24]);
+        let marked = format!("<<<<<<< yours\n{ours}||||||| base\n{was}=======\n{theirs}>>>>>>> theirs\n");
+        assert_eq!(merged(base, edited, swapped).0, format!("top\n{marked}[r2]\na\nb\n\n"));
+        // The same swap on both sides is no clash.
+        let both = "top\n[r1]\na\nb\n\n[r0]\na\nb\n\n[r2]\na\nB\n\n";
+        assert_eq!(merged(base, both, swapped).0, both);
     }
 
     #[test]

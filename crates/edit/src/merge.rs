@@ -9,6 +9,7 @@ use rustc_hash::FxHashSet;
 use crate::diff::{Change, diff};
 use crate::is_binary;
 use crate::line::{Line, ids, join};
+use crate::swaps::changes_to_merge;
 
 /// How close two changes may be, and still merge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,9 +33,12 @@ pub fn merge(base: &[u8], ours: &[u8], theirs: &[u8], grain: Grain) -> Option<Ve
     if [base, ours, theirs].into_iter().any(is_binary) {
         return None;
     }
+    let changes = changes_to_merge([base, ours, theirs]);
     let [base, ours, theirs] =
         [base, ours, theirs].map(|text| Vec::from_iter(split_lines(text).map(Line::new)));
-    let merged = merge_texts([&base, &ours, &theirs], grain, Equal::Once)?;
+    let (sides, manner) = ([&base[..], &ours, &theirs], (grain == Grain::Apart, Equal::Once));
+    let clash = |sides: [&[_]; 3]| merge_words(sides, grain, Equal::Once);
+    let merged = merge_changes(sides, changes, |line| &line.text, |line| &line.text, manner, clash)?;
     is_a_file(&merged).then(|| join(&merged))
 }
 
@@ -139,7 +143,20 @@ fn words(text: &[u8]) -> Vec<&[u8]> {
 /// different ways, `clash` is given its three versions. With `apart`, changes that touch are one stretch.
 /// So are changes that touch and have written items which are `alike`.
 pub(crate) fn merge_by<'s, T: Clone, K: Eq + Hash + 's, A: Eq + Hash + 's>(
+    versions: [&'s [T]; 3],
+    key: impl Fn(&'s T) -> &'s K,
+    alike: impl Fn(&'s T) -> &'s A,
+    manner: (bool, Equal),
+    clash: impl FnMut([&[T]; 3]) -> Option<Vec<T>>,
+) -> Option<Vec<T>> {
+    let changes = [1, 2].map(|side| diff(versions[0].iter().map(&key), versions[side].iter().map(&key)));
+    merge_changes(versions, changes, key, alike, manner, clash)
+}
+
+/// The same, given what each side has changed.
+pub(crate) fn merge_changes<'s, T: Clone, K: Eq + 's, A: Eq + Hash + 's>(
     [base, ours, theirs]: [&'s [T]; 3],
+    of_sides: [Vec<Change>; 2],
     key: impl Fn(&'s T) -> &'s K,
     alike: impl Fn(&'s T) -> &'s A,
     (apart, equal): (bool, Equal),
@@ -148,8 +165,8 @@ pub(crate) fn merge_by<'s, T: Clone, K: Eq + Hash + 's, A: Eq + Hash + 's>(
     let sides = [ours, theirs];
     let keys = |items: &'s [T]| items.iter().map(&key);
     let mut changes: Vec<(usize, Change)> = Vec::new();
-    for (side, items) in sides.into_iter().enumerate() {
-        changes.extend(diff(keys(base), keys(items)).into_iter().map(|change| (side, change)));
+    for (side, own) in of_sides.into_iter().enumerate() {
+        changes.extend(own.into_iter().map(|change| (side, change)));
     }
     changes.sort_by_key(|(_, change)| (change.before.start, change.before.end));
     // An insertion beside another change may be part of what that change wrote too.

@@ -1,7 +1,8 @@
 //! Records that have moved.
 //!
 //! When two like records change places, the shortest diff changes only their names. An edit to the rest of one
-//! would then land in the other, with no conflict. So an edit also spends the gaps of what moved with each name.
+//! would then land in the other, with no conflict. So an edit also spends the gaps of what moved with each name,
+//! and a merge of texts takes the whole of such a move for one change.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -35,8 +36,7 @@ fn moved_among(old: &[&[u8]], new: &[&[u8]], changes: &[Change]) -> Vec<Range<us
     if moved.is_empty() {
         return Vec::new();
     }
-    let mut counts = FxHashMap::<&[u8], u32>::default();
-    old.iter().for_each(|line| *counts.entry(line).or_default() += 1);
+    let counts = counts(old);
     moved.retain(|(from, _)| counts[old[*from]] == 1);
     let [mut follows, mut names, mut is_changed] = [(); 3].map(|()| vec![false; old.len()]);
     changes.iter().for_each(|change| is_changed[change.before.clone()].fill(true));
@@ -59,6 +59,67 @@ fn moved_among(old: &[&[u8]], new: &[&[u8]], changes: &[Change]) -> Vec<Range<us
     }
     let lines = Vec::from_iter((0..old.len()).filter(|&at| follows[at] && !is_changed[at]));
     lines.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[0] + run.len()).collect()
+}
+
+/// What each side has changed in the base, which comes first. If one has moved records where the other has changed
+/// one of them, all of that move is one change, so that the two clash.
+pub(crate) fn changes_to_merge(texts: [&[u8]; 3]) -> [Vec<Change>; 2] {
+    let [base, sides @ ..] = &texts.map(|text| Vec::from_iter(split_lines(text)));
+    let changes = sides.each_ref().map(|side| diff(base.iter(), side.iter()));
+    [(0, 1), (1, 0)].map(|(own, other)| {
+        let (new, made, rivals) = (&sides[own], &changes[own], &changes[other]);
+        let runs = moved_among(base, new, made);
+        let rivals_from = |line: usize| &rivals[rivals.partition_point(|it| it.before.end < line)..];
+        let is_touched =
+            |run: &Range<usize>| rivals_from(run.start).first().is_some_and(|it| it.before.start <= run.end);
+        if !runs.iter().any(is_touched) {
+            return made.clone();
+        }
+        let is_shared = |it: &&Change| {
+            rivals_from(it.before.start).first().is_some_and(|rival| {
+                rival.before == it.before && sides[other][rival.after.clone()] == new[it.after.clone()]
+            })
+        };
+        let moves = moves_among(base, new, made);
+        if moves.iter().all(is_shared) {
+            return made.clone();
+        }
+        let parts = || runs.iter().chain(moves.iter().map(|it| &it.before));
+        let ends = parts().map(|it| it.start).min().zip(parts().map(|it| it.end).max());
+        ends.map_or_else(|| made.clone(), |(start, end)| joined(made, start..end))
+    })
+}
+
+/// The changes that remove or add a line which was there once, and has moved.
+fn moves_among<'c>(old: &[&[u8]], new: &[&[u8]], changes: &'c [Change]) -> Vec<&'c Change> {
+    let counts = counts(old);
+    let removed = changes.iter().flat_map(|it| &old[it.before.clone()]).filter(|line| counts[*line] == 1);
+    let added = FxHashSet::from_iter(changes.iter().flat_map(|it| &new[it.after.clone()]));
+    let moved = FxHashSet::from_iter(removed.filter(|line| added.contains(line)));
+    let is_move = |it: &&Change| {
+        old[it.before.clone()].iter().chain(&new[it.after.clone()]).any(|line| moved.contains(line))
+    };
+    changes.iter().filter(is_move).collect()
+}
+
+/// The changes, with one in place of those that touch these old lines. It covers them all.
+fn joined(changes: &[Change], lines: Range<usize>) -> Vec<Change> {
+    let (earlier, rest) = changes.split_at(changes.partition_point(|it| it.before.end < lines.start));
+    let (within, later) = rest.split_at(rest.partition_point(|it| it.before.start <= lines.end));
+    let (first, last) = (&within[0], &within[within.len() - 1]);
+    let (above, below) =
+        (first.before.start.saturating_sub(lines.start), lines.end.saturating_sub(last.before.end));
+    let whole = Change {
+        before: first.before.start - above..last.before.end + below,
+        after: first.after.start - above..last.after.end + below,
+    };
+    [earlier, &[whole], later].concat()
+}
+
+fn counts<'a>(lines: &[&'a [u8]]) -> FxHashMap<&'a [u8], u32> {
+    let mut counts = FxHashMap::default();
+    lines.iter().for_each(|line| *counts.entry(*line).or_default() += 1);
+    counts
 }
 
 /// What some edits have done that leaves in doubt which record a line is in.

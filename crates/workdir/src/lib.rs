@@ -59,6 +59,7 @@ pub use crate::import::{Imported, import};
 use crate::index::{Index, Updates};
 pub use crate::land::{Land, Landing};
 pub use crate::merging::Merging;
+pub use crate::merging::own_markers;
 use crate::state::State;
 pub use crate::sync::{SyncTo, removals_since};
 pub use crate::tool::MergeTool;

@@ -211,16 +211,28 @@ impl WorkingCopy {
             {
                 let bytes = self.text(now)?.unwrap_or_default();
                 // Another file may well have lines like markers, so there only our very own count.
-                let is_ours = |&width: &usize| {
-                    let ends = ["<".repeat(width) + " yours", ">".repeat(width) + " theirs"];
-                    split_lines(&bytes)
-                        .any(|line| ends.iter().any(|end| end.as_bytes() == line.trim_ascii_end()))
-                };
                 let is_marked = own.iter().any(|&width| has_markers(&bytes, width))
-                    || changes.lost_markers.iter().any(is_ours);
+                    || !own_markers(&bytes).is_disjoint(&changes.lost_markers);
                 paths.extend(is_marked.then(|| change.path()));
             }
         }
         Ok(paths)
     }
+
+    /// Whether a sync has written markers of one of these widths into a file that has not been landed since.
+    pub fn has_marked(&self, widths: &BTreeSet<usize>) -> bool {
+        self.state.marked.iter().any(|(_, width)| widths.contains(width))
+    }
+}
+
+/// The widths of the lines that are just like the first or last marker that a sync writes.
+pub fn own_markers(text: &[u8]) -> BTreeSet<usize> {
+    let width = |line: &[u8]| {
+        let ends = [(b'<', " yours"), (b'>', " theirs")];
+        ends.into_iter().find_map(|(sign, label)| {
+            let signs = line.trim_ascii_end().strip_suffix(label.as_bytes())?;
+            (!signs.is_empty() && signs.iter().all(|&byte| byte == sign)).then_some(signs.len())
+        })
+    };
+    split_lines(text).filter_map(width).collect()
 }

@@ -9,7 +9,8 @@ use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use futures::TryFutureExt;
 use ogv_client::{Choice, Client, Plan, Seen, Sight};
-use ogv_core::{Code, Error, error};
+use ogv_core::{Code, Error, error, fail};
+use ogv_workdir::own_markers;
 
 use crate::context::Context;
 use crate::merge_tool;
@@ -144,6 +145,7 @@ async fn plan(
         }
         _ => Vec::new(),
     };
+    refuse_markers(&choice, &sources, cx).await?;
     let in_copy = sources.iter().filter_map(|file| cx.home().ok().flatten().and(cx.path(file).ok()));
     let (in_copy, mut seen) = (BTreeSet::from_iter(in_copy), seen.clone());
     if seen.sight < Sight::File && !in_copy.is_empty() {
@@ -151,6 +153,24 @@ async fn plan(
         seen = client.merged_in_copy(&seen, &in_copy, |file| copy.version_of(file).cloned()).await?;
     }
     client.plan_decision(&seen, choice).await
+}
+
+/// In a working copy, a merge may still have the markers that `sync --merge` wrote.
+async fn refuse_markers(choice: &Choice, sources: &[PathBuf], cx: &Context) -> ogv_core::Result<()> {
+    let texts = match choice {
+        Choice::File(text) => vec![text],
+        Choice::Files(all) => all.values().collect(),
+        _ => Vec::new(),
+    };
+    for (file, widths) in sources.iter().zip(texts.into_iter().map(|text| own_markers(text))) {
+        if !widths.is_empty() && cx.home().is_ok_and(|home| home.is_some()) {
+            let copy = cx.working_copy().await.map_err(|cause| error!(Io, "{cause:#}"))?;
+            if copy.has_marked(&widths) {
+                fail!(Invalid, "nothing was decided, as {file:?} still has conflict markers");
+            }
+        }
+    }
+    Ok(())
 }
 
 fn in_our_words(error: Error) -> Error {

@@ -12,6 +12,7 @@ from .record import Json
 
 Found = Iterator[Violation]
 LATE_S = 2
+STALL_S = 1
 SAVED = (True, None)
 """An act that was never confirmed may be saved."""
 
@@ -30,6 +31,11 @@ def standing(contender: Json) -> set[str]:
     return lines & set(contender["around"]) if contender["in_tree"] else lines
 
 
+def held_sides(act: Json) -> list[Json]:
+    """Those that a decision was shown."""
+    return [each for each in act.get("shown", {}).get("contenders", ()) if not each["in_tree"]]
+
+
 class Account:
     """Which acts may have taken each line out of the tree and out of every conflict."""
 
@@ -41,7 +47,7 @@ class Account:
         for act in self.acts.values():
             self.by_era[act["era"]].append(act)
             self.undos[act.get("undoes", "")].append(act)
-            for line in self.removable(act):
+            for line in self.removable(act) | self.left_to_a_held_undo(act):
                 self.removers[line].append(act)
 
     def removable(self, act: Json) -> set[str]:
@@ -67,13 +73,29 @@ class Account:
         if conflict["kind"] != "content":
             lines |= set(conflict["text"])
         if act["how"] == "keep":
-            mark = conflict["contenders"][act["kept"]]["mark"]
-            return lines - {
-                it for each in conflict["contenders"] if each["mark"] == mark for it in standing(each)
-            }
+            return lines - {it for each in self.kept_sides(act) for it in standing(each)}
         if act["how"] != "content" or conflict["kind"] != "content":
             return lines
         return lines - set(conflict["text"]) - {it for each in conflict["contenders"] for it in each["lines"]}
+
+    def left_to_a_held_undo(self, act: Json) -> set[str]:
+        """A decision's undo first holds again what that took in, and then removes it. If only the removal is held,
+        whoever decides the copy was shown those lines, and ends the conflict that would have kept them."""
+        lines = set[str]()
+        for copy in held_sides(act):
+            undo = self.acts.get(copy["mark"], {})
+            if undo.get("kind") == "undo" and not undo.get("applied"):
+                for side in held_sides(self.acts[undo["undoes"]]):
+                    lines |= set(copy["lines"]) & set(side["lines"]) - set(side["around"])
+        return lines
+
+    def kept_sides(self, decision: Json) -> list[Json]:
+        """The contenders of the change that it kept. Those that one undo has held again share its mark, and are rivals."""
+        contenders = decision["shown"]["contenders"]
+        kept = contenders[decision["kept"]]
+        if self.acts.get(kept["mark"], {}).get("kind") == "undo" and decision["shown"]["kind"] == "content":
+            return [kept]
+        return [each for each in contenders if each["mark"] == kept["mark"]]
 
     def brought(self, act: Json) -> set[str]:
         """What undoing it may remove. The lines that a decision took in go back to a conflict instead."""
@@ -211,41 +233,27 @@ def missing(history: History, act: Json, scene: Json) -> set[str]:
     return {line for line in written(act) - in_tree(scene) if not account(history).may_be_gone(line, scene)}
 
 
-def was_kept_and_undone(history: History, act: Json, scene: Json) -> bool:
-    books = account(history)
-    decisions = (it for it in books.by_era[act["era"]] if "shown" in it)
-    on_it = (it for it in decisions if any(each["mark"] == act["mark"] for each in it["shown"]["contenders"]))
-    undos = (undo for decision in on_it for undo in books.undos[decision["mark"]])
-    return not act.get("applied") and any(undo["start"] < scene["end"] for undo in undos)
-
-
-def is_split_by_a_decision(history: History, act: Json, scene: Json) -> bool:
-    """Whether a decision on a held change has been undone, or the rest of it is in a file that was brought back to a
-    taken path, or it was voided late and a decision on a later one has put all that is there of it in the tree."""
-    if was_kept_and_undone(history, act, scene):
-        return True
+def is_kept_across_a_void(history: History, act: Json, scene: Json) -> bool:
+    """Whether a late void has held a change, and a decision on a later one has put all that is there of it in the tree."""
     kinds = {mark: each["kind"] for mark, each in account(history).acts.items()}
-    placed, pathless = set[str](), set[str]()
-    for conflict in scene["conflicts"]:
-        deciders = [it for it in conflict["contenders"] if kinds.get(it["mark"]) in ("decide", "undo")]
-        placed |= {line for each in deciders if each["in_tree"] for line in each["lines"]}
-        if deciders and conflict["kind"] == "path_taken":
-            pathless |= {line for each in conflict["contenders"] for line in each["lines"]}
+    contenders = (each for conflict in scene["conflicts"] for each in conflict["contenders"])
+    deciders = (it for it in contenders if it["in_tree"] and kinds.get(it["mark"]) in ("decide", "undo"))
+    placed = {line for each in deciders for line in each["lines"]}
     is_held = act.get("op") in history.voided_late and act["mark"] in in_conflicts(scene)[0]
-    return missing(history, act, scene) <= pathless or (is_held and written(act) & in_tree(scene) <= placed)
+    return is_held and written(act) & in_tree(scene) <= placed
 
 
 def changes_land_whole(history: History) -> Found:
     for act, scene in splits(history):
-        if not is_split_by_a_decision(history, act, scene):
+        if not is_kept_across_a_void(history, act, scene):
             yield violation("one cut has part of a change to several files", act, scene)
 
 
-def decisions_split_no_change(history: History) -> Found:
+def decisions_split_no_voided_change(history: History) -> Found:
     """The splits that `changes_land_whole` leaves out."""
     for act, scene in splits(history):
-        if is_split_by_a_decision(history, act, scene):
-            yield violation("a decision or an undo has left part of a change in the tree", act, scene)
+        if is_kept_across_a_void(history, act, scene):
+            yield violation("a decision has left part of a voided change in the tree", act, scene)
 
 
 def seen_in_the_tree(history: History) -> Iterator[tuple[Json, Json, Json]]:
@@ -276,22 +284,34 @@ def had_to_stay(history: History) -> Iterator[tuple[Json, Json, Json]]:
             yield act, last, scene
 
 
-def had_no_rival_in_flight(history: History) -> Iterator[tuple[Json, Json, Json]]:
-    return (case for case in seen_in_the_tree(history) if rivals_had_ended(history, *case[:2]))
+def displacements(history: History) -> Iterator[tuple[Json, Json, Json]]:
+    """Those of `had_to_stay` that are held. Each time that an edit leaves the tree counts once."""
+    reported = set[tuple[str, int]]()
+    for act, last, scene in had_to_stay(history):
+        if (key := (act["mark"], id(last))) not in reported and act["mark"] in in_conflicts(scene)[0]:
+            reported.add(key)
+            yield act, last, scene
 
 
-def displaced(cases: Iterator[tuple[Json, Json, Json]], how: str) -> Found:
-    reported = set[str]()
-    for act, last, scene in cases:
-        if act["mark"] not in reported and act["mark"] in in_conflicts(scene)[0]:
-            reported.add(act["mark"])
-            yield violation(f"it was displaced by an edit that {how} 2 s or more after it", act, last, scene)
+def met_a_stalled_rival(history: History, act: Json, last: Json, scene: Json) -> bool:
+    """Whether a side of its conflict was sent in time, stalled, and was still unanswered when it was last in the tree."""
+    acts = account(history).acts
+    sides = ({each["mark"] for each in conflict["contenders"]} for conflict in scene["conflicts"])
+    rivals = (acts[it] for marks in sides if act["mark"] in marks for it in marks & acts.keys())
+    return any(
+        it["start"] < min(act["end"] + LATE_S, it["end"] - STALL_S) and last["start"] <= it["end"]
+        for it in rivals
+    )
 
 
 def landed_edits_stay(history: History) -> Found:
-    return displaced(had_to_stay(history), "landed")
+    for case in displacements(history):
+        if not met_a_stalled_rival(history, *case):
+            yield violation("it was displaced by an edit that landed 2 s or more after it", *case)
 
 
-def later_edits_displace_nothing(history: History) -> Found:
-    """The part of `landed_edits_stay` that does not depend on how long a rival was under way."""
-    return displaced(had_no_rival_in_flight(history), "was sent")
+def stalled_edits_displace_nothing(history: History) -> Found:
+    """The displacements that `landed_edits_stay` leaves out."""
+    for case in displacements(history):
+        if met_a_stalled_rival(history, *case):
+            yield violation("it was displaced by an edit that had stalled", *case)

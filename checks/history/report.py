@@ -59,9 +59,9 @@ CHECKS: dict[Check, Cases] = {
     lines.undoing_an_undo_restores: events("undoing"),
     lines.equal_edits_are_counted: events("act", lambda act: act["kind"] == "increment" and act["saved"]),
     lines.changes_land_whole: lines.whole_changes,
-    lines.decisions_split_no_change: events("act", lambda act: act["kind"] == "decide" and act["saved"]),
+    lines.decisions_split_no_voided_change: lambda history: history.voided_late,
     lines.landed_edits_stay: lines.had_to_stay,
-    lines.later_edits_displace_nothing: lines.had_no_rival_in_flight,
+    lines.stalled_edits_displace_nothing: lines.had_to_stay,
 }
 """Each check, with what it has to judge in a record. With nothing to judge, it is idle."""
 SHOWN = 3

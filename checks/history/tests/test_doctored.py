@@ -380,6 +380,46 @@ def a_line_goes_that_nobody_was_shown(history, events):
     take_out(history, act(history, "append")["adds"][0])
 
 
+@lie("no_line_is_lost")
+def a_kept_side_goes_that_an_undo_had_held_again(history, events, kept=0):
+    append = act(history, "append")
+    sides = [
+        {"mark": "undo", "in_tree": False, "lines": lines, "around": []} for lines in (append["adds"][0], [])
+    ]
+    shown, other = {"kind": "content", "text": [], "contenders": sides}, append | {"adds": []}
+    events.append(other | {"mark": "all", "kind": "decide", "how": "all", "applied": False})
+    events.append(other | {"mark": "undo", "kind": "undo", "undoes": "all"})
+    events.append(other | {"mark": "keep", "kind": "decide", "how": "keep", "kept": kept, "shown": shown})
+    take_out(history, append["adds"][0])
+
+
+def test_keeping_one_side_that_an_undo_held_again_drops_the_other(sound):
+    events = copy.deepcopy(sound)
+    a_kept_side_goes_that_an_undo_had_held_again(History(events), events, kept=1)
+    assert not violations(History(events))["no_line_is_lost"]
+
+
+@lie("no_line_is_lost")
+def a_kept_line_goes_with_a_held_undo(history, events, is_copy_decided=False):
+    append = act(history, "append")
+    decision = append | {"adds": [], "kind": "decide", "how": "all"}
+
+    def showing(mark):
+        side = {"mark": mark, "in_tree": False, "lines": append["adds"][0], "around": []}
+        return {"shown": {"kind": "content", "text": [], "contenders": [side]}}
+
+    events.append(decision | {"mark": "all"} | showing(append["mark"]))
+    events.append(decision | {"mark": "undo", "kind": "undo", "undoes": "all", "applied": False})
+    events += [decision | {"mark": "copy"} | showing("undo")] * is_copy_decided
+    take_out(history, append["adds"][0])
+
+
+def test_a_held_undo_may_remove_a_kept_line_once_its_copy_is_decided(sound):
+    events = copy.deepcopy(sound)
+    a_kept_line_goes_with_a_held_undo(History(events), events, is_copy_decided=True)
+    assert not violations(History(events))["no_line_is_lost"]
+
+
 @lie("undoing_a_decision_returns_its_lines")
 def dropped_work_stays_dropped(history, events):
     append = act(history, "append")
@@ -411,7 +451,26 @@ def one_file_of_a_change_is_held(history, events):
     hold(history, act(history, "edit"))
 
 
-@lie("decisions_split_no_change")
+@lie("changes_land_whole")
+def an_undone_decision_leaves_part_of_a_change(history, events):
+    edit = act(history, "edit")
+    one_file_of_a_change_is_held(history, events)
+    edit["applied"], shown = False, history.events("scene")[-1]["conflicts"][-1]
+    other = edit | {"adds": [], "removes": [], "applied": False}
+    events.append(other | {"mark": "keep", "kind": "decide", "how": "all", "shown": shown})
+    events.append(other | {"mark": "undo", "kind": "undo", "undoes": "keep"})
+
+
+@lie("changes_land_whole")
+def a_decision_brings_part_of_a_change_to_a_taken_path(history, events):
+    edit = act(history, "edit")
+    take_out(history, edit["adds"][0])
+    events.append(edit | {"mark": "keep", "kind": "decide", "how": "all", "adds": [], "removes": []})
+    side = {"mark": "keep", "in_tree": False, "lines": edit["adds"][0], "around": []}
+    history.events("scene")[-1]["conflicts"].append({"kind": "path_taken", "text": [], "contenders": [side]})
+
+
+@lie("decisions_split_no_voided_change")
 def a_decision_takes_part_of_a_voided_change(history, events):
     edit = act(history, "edit")
     history.events("pack")[-1]["ops"].append({"op": "void", "sequel": ["void", [edit["op"]]]})
@@ -426,18 +485,25 @@ def a_decision_takes_part_of_a_voided_change(history, events):
     history.events("scene")[-1]["conflicts"][-1]["contenders"].append(placed)
 
 
-@lie("later_edits_displace_nothing")
+@lie("landed_edits_stay")
 def a_stale_author_pushes_out_an_old_edit(history, events):
     take_out(history, act(history, "append")["adds"][0])
     hold(history, act(history, "append"))
 
 
 @lie("landed_edits_stay")
-def an_edit_that_has_stalled_pushes_out_an_old_one(history, events):
+def an_old_edit_is_pushed_out_while_another_stalls_elsewhere(history, events):
     append = act(history, "append")
     append["start"], append["end"] = append["start"] - 3, append["end"] - 3
     events.append(append | {"mark": "stalled", "adds": [], "end": history.events("scene")[-1]["start"]})
     a_stale_author_pushes_out_an_old_edit(history, events)
+
+
+@lie("stalled_edits_displace_nothing")
+def an_edit_that_has_stalled_pushes_out_an_old_one(history, events):
+    an_old_edit_is_pushed_out_while_another_stalls_elsewhere(history, events)
+    side = {"mark": "stalled", "in_tree": True, "lines": [], "around": []}
+    history.events("scene")[-1]["conflicts"][-1]["contenders"].append(side)
 
 
 def beside_other_exceptions(history):

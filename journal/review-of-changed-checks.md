@@ -16,10 +16,17 @@ Each was read by someone who had not written it.
 
 The last three were only read, and their seeds were not replayed.
 
-## The two checks that may fail
+## The changes to scripts, read again
 
-`./test` lets the history check report `landed_edits_stay` and `decisions_split_no_change`. Neither was narrowed further, since each has a twin that must pass and takes all other cases.
+A second reader went through the 26 commits from `1a4f806` to `2258465` that changed a script or a helper.
 
-- What only `landed_edits_stay` judges is an edit with a rival that was under way for 2 s or more, which is the stall of the known issue. To require that the edit comes back soon would fail by chance:
-  it does not if every node of its file restarts meanwhile, and the run has such faults.
-- `decisions_split_no_change` has only the splits that follow an undone decision, a taken path or a late void. `changes_land_whole` has the rest.
+| Change | As strict as before? |
+|---|---|
+| `signed-change-outlives-its-grant` signs before its node dies | No: the change that is signed after that was no longer judged. It is back, and must now be refused for good, as the manual says. |
+| `import-leaves-no-void-for-later` goes on if Bob's change is out of the tree | No: it did not ask that a conflict has that change. Now whichever change is out must be held, and the other whole. |
+| Two scripts were marked as known issues | No, but the README lists both. The one that needs a race can no longer fail. |
+| Two scripts went from nine nodes to three, and one from three to one. One takes `recovering` for started, and one plays several rounds. | Yes. All five still show their bugs on 0.2.0. |
+| Longer waits in set-ups, conditions in place of sleeps, and one helper for rescues | Yes. No verdict changed. |
+| The bound of 7 shards for the layout of 2, 3 and 4 nodes | No, but the old bound cannot hold with the fix that trades shards. It is the measured 6.83, rounded up. |
+
+The history check's two allowances [were narrowed](history-check-allows-only-two-cases.md).

@@ -23,10 +23,11 @@ ada, cy = c.client("ada"), c.client("cy")
 ada.land(*(ada.read(path).replace("old", "ada") for path in "ab"), message="ada")
 cli("bundle", "import", ROOT / "newer", "--url", c.url())
 firsts = lambda: {path: text.split()[0] for path, text in tree(cy).items()}
+is_held = lambda name: any(name in authors for _, authors in listed(cy))
 if until(lambda: firsts()["b"] == "old", 10):
-    verdict(True, "Ada's change was held at the import")
-if (firsts()["a"], firsts()["e"]) not in [("bob", "bob"), ("ada", "old")]:
-    unset(f"Bob's change has neither won nor been held: {firsts()}")
+    verdict(is_held("ada") and firsts()["a"] == firsts()["e"] == "bob", firsts(), listed(cy))
+if (firsts()["a"], firsts()["e"], is_held("bob")) not in [("bob", "bob", False), ("ada", "old", True)]:
+    verdict(False, "Bob's change has neither won nor been held:", firsts(), listed(cy))
 for paths, text in (("bc", "cy-1"), ("cd", "cy-2")):
     if cy.land(*(cy.read(path).splice(0, 1, f"{text}\n") for path in paths), message=text).held:
         unset("Cy's change was held")

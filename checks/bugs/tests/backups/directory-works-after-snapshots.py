@@ -37,7 +37,9 @@ if not CONTROL:
 stop(*nodes.values())
 shutil.rmtree(f"{ROOT}/machines")
 os.rename(f"{ROOT}/snapshots", f"{ROOT}/machines")
-stop(start_all()["west-1"])
+nodes = start_all()
+let_seats_meet()
+stop(nodes["west-1"])
 place = address()
 for _ in range(
     3

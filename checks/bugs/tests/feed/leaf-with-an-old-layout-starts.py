@@ -33,6 +33,7 @@ for name in names:
     install(name)
 until(all_ready, 30) or unset("the cluster did not start")
 for name in names[: 2 if CONTROL else 3]:
+    let_seats_meet()
     nodes[name].kill(), nodes[name].wait()
     cli("cluster", "replace", "cluster", name, address())
     install(name)

@@ -207,6 +207,11 @@ def becomes_ready(folder, seconds):
     return until(is_ready, seconds, 0.2)
 
 
+def let_seats_meet():
+    """A seat votes on layouts only once it has heard from all its group, which `ready` does not show. A try takes up to 3.25 s."""
+    time.sleep(4)
+
+
 def own_ports():
     """Ports below those that the system and `cluster up` hand out. Listening on a block's first keeps other scripts out of it."""
     for first in range(5000, 7000, 200):

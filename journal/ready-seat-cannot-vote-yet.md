@@ -1,0 +1,10 @@
+# A seat is ready before it can vote on a layout
+
+Area: The feed and the layout
+
+**Found by** a run of all scripts on a busy machine. Two of them killed a seat as soon as all nodes were `ready`, and `cluster replace` was then refused with `no_majority`.
+
+**Cause.** This is from reading `cluster/agreement.rs`, and was not staged. A seat that has started casts no vote until every other seat of its group has answered it, and it asks again every 250 ms. Its health does not wait for that.
+If one dies in that moment, the others cannot vote until it is back. The error names `--force`, which is the way out.
+
+**The scripts.** `directory-works-after-snapshots.py` and `leaf-with-an-old-layout-starts.py` are about other bugs, so they now wait before the kill. No status shows the condition, so that is a fixed 4 s.

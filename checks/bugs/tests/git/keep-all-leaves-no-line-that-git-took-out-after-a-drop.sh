@@ -1,6 +1,5 @@
 # Ada rewrites d. Git's rewrite of c is held and dropped. Git adds DEBUG below that line, and removes it again. Both are held, and all is kept.
 # Right: DEBUG is not in the file. With CONTROL=1 the first commit is not dropped.
-# Known issue: If Git adds a line beside a dropped change of its own and removes it again, `--all` keeps that line. Delete it. [wrong answer]
 . "$(dirname "$0")/../helpers/team.sh"
 up; mkdir git; need g init -b main
 bring() { printf '%s\n' "$@" > git/f; commit; need ogv git import git; }

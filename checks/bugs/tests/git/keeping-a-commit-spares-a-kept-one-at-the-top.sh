@@ -1,6 +1,5 @@
 # Ada moves line 2 to the end. Git moves line 1, which is kept with `--all`. Git then adds a line above line 2, and one below it. Both are held, and are kept, the newer first.
 # Right: both lines are in the file, and so is line 2. With CONTROL=1 the older is kept first.
-# Known issue: Keeping a held commit that has no rival in the tree can remove the lines of a later commit that was kept at its place. Keep the older one first. [wrong answer]
 . "$(dirname "$0")/../helpers/team.sh"
 up; mkdir git; need g init -b main
 bring() { printf '%s\n' "$@" > git/f; commit; need ogv git import git; }

@@ -1,6 +1,5 @@
 # Ada removes c and d. Git swaps the two, which is held, and all is kept. Git swaps them back, and that is kept if it is held.
 # Right: no line is there twice, as neither Git nor Ada ever had one so. With CONTROL=1 the first swap is dropped.
-# Known issue: If `--all` has kept Git's reorder of lines that people removed, and Git then reverts it, the held side has one line twice and lacks the other. Merge it with `--file`. [wrong answer]
 . "$(dirname "$0")/../helpers/team.sh"
 up; mkdir git; need g init -b main; printf '%s\n' b c d e > git/f; commit; need ogv git import git; people ada
 cd ada; printf '%s\n' b e > f; need ogv land -m Remove; cd ..

@@ -271,8 +271,8 @@ impl Importer<'_> {
         Ok(Text { blame: Blame::of(&lines), ..text })
     }
 
-    /// The tree may seem to have some of Git's change only because the lines that it removes are held. It then waits
-    /// with those. Returns whether so.
+    /// A change may fit the tree although it is to lines that are held: the tree lacks those that it removes, or has
+    /// older ones with their text. It then waits with those. Returns whether so.
     async fn send_on_held(&mut self, id: FileId, after: Option<&Version>, about: &About) -> Result<bool> {
         let file = &self.stretch.files[&id];
         if !file.is_diverged || file.start.view.open_conflicts == 0 || after.is_none() {
@@ -280,7 +280,10 @@ impl Importer<'_> {
         }
         let (before, after) = (file.shared(self.git)?, self.git.snapshot(after)?);
         if !has_part(&file.start.view, &before, &after) {
-            return Ok(false);
+            self.outbox.settle().await?;
+            if !rival::meets_held(self.client, id, &before, &after).await? {
+                return Ok(false);
+            }
         }
         let drafts = self.rivals(id, &before, &after, true).await?;
         if drafts.is_empty() {

@@ -1,11 +1,11 @@
 //! Lands a change that clashes with work done in ogv as what it is: a concurrent edit, made on an older view.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_client::Client;
 use ogv_core::api::{Summary, Target};
 use ogv_core::{
-    Body, Code, Cut, Edit, EditId, Fate, FileId, FileView, Level, Result, Signed, Step, Wanted,
+    Body, Code, Cut, Edit, EditId, Fate, FileId, FileView, Level, OpId, Result, Signed, Step, Wanted,
     WantedConflicts,
 };
 use ogv_edit::{About, Draft, Sealed, Signer, apply_signed};
@@ -38,22 +38,19 @@ pub(super) async fn drafts(
     let imports = (0..packs.len()).filter(|&age| packs[age].iter().any(|op| op.vouched.is_some()));
     let exported = export.and_then(|cut| packs.iter().position(|pack| cut.contains(pack[0].position)));
     let shared = BTreeSet::from_iter(imports.take(RECENT).chain(exported));
-    let now = client
-        .read(Target::File(file), Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() })
-        .await?;
+    let now = with_conflicts(client, file).await?;
     let (mut draft, mut untouched, held) = (Draft::new(), None, held_imports(client, &now).await?);
     if only_on_held && held.is_empty() {
         return Ok(Vec::new());
     }
     let may_wait = client.level() >= Level::FORMAT_2;
-    // An old view with the edits that imports have made since, and what the change makes of that, if it fits.
-    let caught_up = async |view: &FileView| {
-        if !may_wait || after.is_none() {
-            return Ok(None);
+    let (mut later, known) = (Later::new(client, &history, &held), transplant::known_to_git(&now, export));
+    let is_stale = |view: &FileView| match (before, after) {
+        (Some((_, old)), Some((_, new))) if has_text(view) && has_text(&now) => {
+            let [old, new] = &converted_like(&view.lines.text, [old, new]);
+            transplant::is_stale(view, (&now, &known), &held, [old, new])
         }
-        let view = with_held(view, &later_imports(client, view, &history).await?);
-        let view = view.filter(|view| !has_part(view, before, after));
-        Result::<_>::Ok(view.and_then(|view| combine(&view, before, after).map(|outcome| (view, outcome))))
+        _ => false,
     };
     let made_on = |view: &FileView, outcome: Outcome| {
         let mut draft = Draft::new();
@@ -65,9 +62,9 @@ pub(super) async fn drafts(
         if may_wait {
             draft.wait_with_held(view, &now);
         }
-        Ok(Vec::from_iter(is_wanted.then_some(draft)))
+        Result::<_>::Ok(is_wanted.then_some(draft))
     };
-    let mut oldest = None;
+    let (mut oldest, mut second_best) = (None, None);
     for (age, pack) in packs.iter().enumerate() {
         if age > RECENT && !age.is_power_of_two() && age + 1 < packs.len() && !shared.contains(&age) {
             continue;
@@ -83,13 +80,19 @@ pub(super) async fn drafts(
         // People who had the change and went on from it need not be asked. But a view may be older than
         // the version that Git built on, and then it is Git that goes back to it.
         let is_recent = shared.first().is_none_or(|last| age <= *last);
-        for fitting in with_held(&view, &held).iter().chain([&view]) {
+        // Git's commits may have come in beside people's edits, so that no cut has them without those.
+        let (caught_up, has_all) = if after.is_some() { later.made_on(&view).await? } else { (None, true) };
+        for fitting in caught_up.iter().chain(&with_held(&view, &held)).chain([&view]) {
             if let Some(outcome) = combine(fitting, before, after)
                 && (!only_on_held && is_recent || !has_part(fitting, before, after))
+                && !is_stale(fitting)
+                && let Some(draft) = made_on(fitting, outcome)?
             {
-                // Git may have replaced some of its lines since, and then brought their text back.
-                let later = if is_recent { None } else { caught_up(&view).await? };
-                return later.map_or_else(|| made_on(fitting, outcome), |(view, it)| made_on(&view, it));
+                if has_all {
+                    return Ok(vec![draft]);
+                }
+                // An older view may take all of Git's edits, and so have the very lines that this one goes on from.
+                second_best.get_or_insert(draft);
             }
         }
         let is_gits = view.entry.is_some() && view.sources.iter().all(|edit| edit.vouched.is_some());
@@ -102,14 +105,8 @@ pub(super) async fn drafts(
             oldest = Some(view);
         }
     }
-    // Git's later commits may have come in beside people's edits, so that no cut has them without those.
-    if let Some(view) = untouched.as_ref().or(oldest.as_ref())
-        && let Some((view, outcome)) = caught_up(view).await?
-    {
-        return made_on(&view, outcome);
-    }
-    if only_on_held {
-        return Ok(Vec::new());
+    if second_best.is_some() || only_on_held {
+        return Ok(Vec::from_iter(second_best));
     }
     // No view fits, as when the change builds on one that people have decided.
     if now.gaps.is_empty() && before.is_some() {
@@ -121,6 +118,7 @@ pub(super) async fn drafts(
         (Some(view), Some((was, old)), Some((entry, new)))
             if has_text(&view) && is_text(old) && is_text(new) =>
         {
+            let view = later.made_on(&view).await?.0.unwrap_or(view);
             let [old, new] = &converted_like(&view.lines.text, [old, new]);
             let present = with_held(&now, &held).unwrap_or(now);
             let known = transplant::known_to_git(&present, export);
@@ -150,26 +148,87 @@ pub(super) async fn drafts(
     Ok(vec![draft, rest])
 }
 
-/// The edits of a file's lines that imports have made since `view`, and that no decision has settled, in Git's order.
-async fn later_imports(
-    client: &Client,
-    view: &FileView,
-    history: &[Summary],
-) -> Result<Vec<(EditId, Signed)>> {
-    let known = BTreeSet::from_iter(view.sources.iter().map(|it| it.edit.op));
-    let later = history.iter().take_while(|op| !known.contains(&op.id)).filter(|op| op.vouched.is_some());
-    let ops = Vec::from_iter(BTreeSet::from_iter(later.take(LATER).map(|op| op.id)));
-    let wanted = Wanted { lines: Some(0..0), fates: ops.clone(), ..Wanted::default() };
-    let mut fates = client.read(Target::File(view.file), wanted).await?.fates;
-    fates.retain(|(_, fate)| matches!(fate, Fate::Applied | Fate::Open(_)));
-    let mut edits = Vec::new();
-    for (signed, _) in client.operations(&ops).await?.into_iter().filter(|(it, _)| !it.op.is_claimed()) {
-        let own =
-            fates.iter().map(|(edit, _)| *edit).filter(|edit| edit.op == signed.id && *edit != view.file.0);
-        edits.extend(own.map(|edit| (edit, signed.clone())));
+/// The edits that imports have made to one file, as far back as they have been needed.
+struct Later<'a> {
+    client: &'a Client,
+    history: &'a [Summary],
+    held: &'a [(EditId, Signed)],
+    /// Without those that a decision has dropped.
+    edits: BTreeMap<OpId, Vec<(EditId, Signed)>>,
+}
+
+impl<'a> Later<'a> {
+    fn new(client: &'a Client, history: &'a [Summary], held: &'a [(EditId, Signed)]) -> Self {
+        Self { client, history, held, edits: BTreeMap::new() }
     }
-    edits.sort_by_key(|(edit, signed)| (record::commit_of(&signed.op.labels), edit.index));
-    Ok(edits)
+
+    /// An old view with Git's held edits and those since, if any fits, and whether all do.
+    async fn made_on(&mut self, view: &FileView) -> Result<(Option<FileView>, bool)> {
+        if self.client.level() < Level::FORMAT_2 {
+            return Ok((None, true));
+        }
+        let known = BTreeSet::from_iter(view.sources.iter().map(|it| it.edit.op));
+        let later = self.history.iter().take_while(|op| !known.contains(&op.id));
+        let ops = BTreeSet::from_iter(later.filter(|op| op.vouched.is_some()).take(LATER).map(|op| op.id));
+        let new = Vec::from_iter(ops.iter().copied().filter(|op| !self.edits.contains_key(op)));
+        if !new.is_empty() {
+            self.fetch(view.file, new).await?;
+        }
+        let held = self.held.iter().filter(|(edit, _)| !ops.contains(&edit.op));
+        let mut edits = Vec::from_iter(ops.iter().flat_map(|op| &self.edits[op]).chain(held).cloned());
+        edits.sort_by_key(|(edit, signed)| (record::commit_of(&signed.op.labels), edit.index));
+        let (view, fitting) = with_edits(view, &edits);
+        Ok(((fitting > 0).then_some(view), fitting == edits.len()))
+    }
+
+    async fn fetch(&mut self, file: FileId, ops: Vec<OpId>) -> Result<()> {
+        let wanted = Wanted { lines: Some(0..0), fates: ops.clone(), ..Wanted::default() };
+        let mut fates = self.client.read(Target::File(file), wanted).await?.fates;
+        let decisions = fates.iter().filter_map(|(_, fate)| match fate {
+            Fate::Settled(by) => Some(by.op),
+            _ => None,
+        });
+        let wanted = Vec::from_iter(BTreeSet::from_iter(decisions.chain(ops.iter().copied())));
+        let found = self.client.operations(&wanted).await?;
+        let signed = BTreeMap::from_iter(found.into_iter().map(|(signed, _)| (signed.id, signed)));
+        fates.retain(|(_, fate)| match fate {
+            // The edit that settles those whose lines it places has hunks, and a drop has none.
+            Fate::Settled(by) => !signed[&by.op].op.edits()[by.index as usize].hunks().is_empty(),
+            _ => matches!(fate, Fate::Applied | Fate::Open(_)),
+        });
+        for op in ops {
+            let own = fates.iter().map(|(edit, _)| *edit).filter(|edit| edit.op == op && *edit != file.0);
+            let own = own.filter(|_| !signed[&op].op.is_claimed());
+            self.edits.insert(op, own.map(|edit| (edit, signed[&op].clone())).collect());
+        }
+        Ok(())
+    }
+}
+
+/// Whether the change, made on the file as it is, would contend with one of Git's own held edits. So it may once a
+/// held revert has made Git's text the same as the tree's again.
+pub(super) async fn meets_held(
+    client: &Client,
+    file: FileId,
+    before: &Snapshot,
+    after: &Snapshot,
+) -> Result<bool> {
+    let (now, mut draft) = (with_conflicts(client, file).await?, Draft::new());
+    let Some(outcome) = combine(&now, before, after).filter(|_| !now.gaps.is_empty()) else {
+        return Ok(false);
+    };
+    outcome.draft(&mut draft, &now)?;
+    let own = Vec::from_iter(draft.edits().flat_map(Edit::hunks).flat_map(|hunk| &hunk.spends));
+    let held = held_imports(client, &now).await?;
+    let hunks = held.iter().flat_map(|(edit, signed)| signed.op.edits()[edit.index as usize].hunks());
+    Ok(hunks.flat_map(|hunk| &hunk.spends).any(|a| {
+        own.iter().any(|b| a.edit == b.edit && a.start < b.start + b.count && b.start < a.start + a.count)
+    }))
+}
+
+async fn with_conflicts(client: &Client, file: FileId) -> Result<FileView> {
+    let wanted = Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() };
+    client.read(Target::File(file), wanted).await
 }
 
 /// A file that becomes a link, or stops being one, needs its mode and its lines together. So those are held as one change.
@@ -203,7 +262,15 @@ async fn held_imports(client: &Client, now: &FileView) -> Result<Vec<(EditId, Si
 
 /// The view with those of the edits that fit it, if any does.
 fn with_held(view: &FileView, held: &[(EditId, Signed)]) -> Option<FileView> {
-    let mut view = held.first().map(|_| view.clone())?;
-    let fitting = held.iter().filter(|(edit, signed)| apply_signed(&mut view, signed, edit.index).is_ok());
-    (fitting.count() > 0).then_some(view)
+    held.first()?;
+    let (view, fitting) = with_edits(view, held);
+    (fitting > 0).then_some(view)
+}
+
+/// The view with those of the edits that fit it, and how many do.
+fn with_edits(view: &FileView, edits: &[(EditId, Signed)]) -> (FileView, usize) {
+    let mut view = view.clone();
+    let fitting =
+        edits.iter().filter(|(edit, signed)| apply_signed(&mut view, signed, edit.index).is_ok()).count();
+    (view, fitting)
 }

@@ -3,8 +3,9 @@
 
 use std::ops::Range;
 
-use ogv_core::{Cut, FileView, Result, Source, split_lines};
+use ogv_core::{Cut, EditId, FileView, Result, Signed, Source, split_lines};
 use ogv_edit::{Change, Draft, diff_lines};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::blame::{Blame, Line, Text};
 use super::lines;
@@ -32,6 +33,27 @@ pub(super) fn known_to_git(view: &FileView, export: Option<&Cut>) -> Vec<u8> {
     };
     let lines = split_lines(&view.lines.text).zip(view.authors(&view.lines));
     lines.flat_map(|(line, writer)| if is_known(writer) { line } else { b"\0\n" }).copied().collect()
+}
+
+/// Whether the change, made on `view`, would miss a line that it removes. Git has written that line again since, and
+/// the view has the earlier one.
+pub(super) fn is_stale(
+    view: &FileView,
+    (now, known): (&FileView, &[u8]),
+    held: &[(EditId, Signed)],
+    [before, after]: [&[u8]; 2],
+) -> bool {
+    let [old, standing] = [view, now].map(|view| {
+        let lines =
+            view.lines.origins.iter().flat_map(|run| (0..run.count).map(|at| (run.edit, run.start + at)));
+        Vec::from_iter(lines.map(|(writer, number)| (view.source(writer).edit, number)))
+    });
+    let [had, has] = [&old, &standing].map(FxHashSet::from_iter);
+    let (in_view, in_tree) = (places(before, &view.lines.text), places(before, known));
+    let removed = diff_lines(before, after).into_iter().flat_map(|change| change.before);
+    removed.filter_map(|line| Some((&old[in_view[line]?], &standing[in_tree[line]?]))).any(|(old, new)| {
+        !has.contains(old) && !had.contains(new) && held.iter().all(|(edit, _)| *edit != old.0)
+    })
 }
 
 /// The change from `before` to `after` in two parts, each as the text that it leaves: the stretches that the `known`
@@ -97,6 +119,12 @@ pub(super) fn beside([text, known]: [&[u8]; 2], view: &[u8], before: &[u8], afte
 fn without_dropped(view: &[u8], known: &[u8], [before, after]: [&[u8]; 2]) -> [Vec<u8>; 2] {
     let [original, old, new] = [view, before, after].map(|text| Vec::from_iter(split_lines(text)));
     let (standing, changes) = (places(view, known), diff_lines(before, after));
+    let mut counts = FxHashMap::<&[u8], [usize; 2]>::default();
+    for (which, lines) in [&original, &old].into_iter().enumerate() {
+        lines.iter().for_each(|line| counts.entry(line).or_default()[which] += 1);
+    }
+    // Git still has such a line, so to put it back would double it.
+    let is_moved = |line: &&[u8]| counts[line] == [1, 1];
     let mut dropped = diff_lines(view, before);
     dropped.retain(|Change { before: removed, after: written }| {
         let near = changes[changes.partition_point(|it| it.before.end < written.start)..].iter();
@@ -104,7 +132,9 @@ fn without_dropped(view: &[u8], known: &[u8], [before, after]: [&[u8]; 2]) -> [V
             !written.is_empty() && it.before.start < written.end && written.start < it.before.end
                 || new[it.after.clone()].iter().any(|line| original[removed.clone()].contains(line))
         });
-        !goes_on && standing[removed.clone()].iter().any(Option::is_some)
+        !goes_on
+            && !original[removed.clone()].iter().any(is_moved)
+            && standing[removed.clone()].iter().any(Option::is_some)
     });
     let restored = |changes: &[Change]| {
         let splices = dropped.iter().map(|it| (&it.after, &original[it.before.clone()]));

@@ -176,3 +176,32 @@ async fn a_held_commit_does_not_redo_a_dropped_one_beside_it() {
         assert_eq!(world.tree().await, tree(&[("f", "mine two b c d next f")]));
     }
 }
+
+/// People change a file, and Git's versions of it are imported one by one. `ALL` and `DROP` decide what is open.
+async fn after_all_is_kept(start: &str, mine: &str, steps: &[&str]) -> World {
+    let (world, mut tip) = imported(&[("f", start)]).await;
+    world.write("f", mine).await;
+    for step in steps.iter().chain(&["ALL"]) {
+        match *step {
+            "ALL" => decide_all(&world, Decision::All).await,
+            "DROP" => decide_all(&world, Decision::Drop).await,
+            words => {
+                tip = world.commit("ben", &[tip], &tree(&[("f", words)]));
+                world.import(tip).await;
+            }
+        }
+    }
+    world
+}
+
+#[tokio::test]
+async fn a_commit_is_made_to_the_lines_that_gits_earlier_ones_wrote() {
+    for (mine, steps, right) in [
+        ("mine b c d", &["try b c d", "a b c d", "ALL", "b c d"][..], "mine b c d"),
+        ("a b mine d", &["a git c d", "DROP", "a git debug c d", "a git c d"], "a b mine d"),
+        ("a b c d mine", &["a b try", "a b c d", "a b later d"], "a b mine later d"),
+    ] {
+        let world = after_all_is_kept("a b c d", mine, steps).await;
+        assert_eq!(world.tree().await, tree(&[("f", right)]), "{steps:?}");
+    }
+}

@@ -10,7 +10,8 @@ def judge_late_copy(meanwhile=lambda cluster: None):
     c = Cluster()
     admin = ogv.connect(c.url("west-1"))
     admin.land(ogv.create("LOG", "old\n"), ogv.create(".ogvrules", "LOG=all\n"), message="start")
-    key, ends = c.key("bot", "--expires", "12s"), time.time() + 12
+    c.key("bot", "--expires", "12s")
+    ends = time.time() + 12
     east, west = Http(c, "bot", "east-1"), Http(c, "bot", "west-1")
     draft = lambda at, text, message: west.draft(
         change=[{"path": "LOG", "at": at, "text": text + "bot\n"}], message=message

@@ -18,6 +18,7 @@ pub struct Trace {
 
 impl Trace {
     /// No operation has this id. Among those to trace, it stands for the latest edits of the file's lines.
+    /// It also asks for the removals that were dropped beside the traced edits, each as if its drop had taken it.
     pub const LATEST: OpId = OpId([0xff; 32]);
 }
 

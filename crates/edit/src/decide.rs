@@ -342,7 +342,10 @@ impl Draft {
         } else {
             rewrite.replacements(self.file(view))?
         };
-        self.settle_by(view, replacements, &settled, &rivals)?;
+        // Later undos must be able to tell that these were taken, although that changes no line.
+        let is_agreed =
+            replacements.is_empty() && matches!(treatment, Treatment::Take(_) | Treatment::Combine { .. });
+        self.settle_by(view, replacements, &settled, &rivals.repeat(1 + usize::from(is_agreed)))?;
         self.file(view).placed.extend(placed);
         self.account.remove(view, &removed);
         if matches!(treatment, Treatment::Write { .. } | Treatment::Revert) {

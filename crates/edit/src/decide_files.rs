@@ -298,7 +298,8 @@ impl Draft {
                     .left
                     .push((Left { path: view.last_entry.path.clone(), line: None, reason }, None));
                 if let Some(Treatment::Write { merged, .. }) = merged {
-                    return self.merge_into(view, merged, &[], None).and_then(|()| self.revive(view));
+                    let shown = Vec::from_iter(&conflict.contenders);
+                    return self.merge_into(view, merged, &shown, None).and_then(|()| self.revive(view));
                 }
                 // An undo takes back lines as well, and only others' work is to keep the file.
                 let targets = case.targets(view, delete);

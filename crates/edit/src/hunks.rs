@@ -180,6 +180,12 @@ impl FileDraft {
         });
     }
 
+    /// Adds an edit that changes nothing and contends with nothing, so that an undo has a place in the file's history.
+    pub fn mark(&mut self, view: &FileView) {
+        let (terms, (hunks, settles, keeps)) = (self.begin(view, TrackKind::Content), Default::default());
+        self.edits.push(Edit::Content { file: view.file.0, hunks, settles, keeps, terms });
+    }
+
     /// The name that the draft gives the file, if it gives one.
     pub fn entry(&self) -> Option<&Option<Entry>> {
         self.edits.iter().find_map(|edit| match edit {

@@ -184,10 +184,15 @@ impl<'a> Ledger<'a> {
             twins.chain([step.edit.source]).map(|it| (self.view.source(it).edit.op, step.at))
         });
         let applied = FxHashMap::from_iter(applied);
+        let step_of = |undo: &Earlier| undo.ops.iter().filter_map(|op| applied.get(op)).min().copied();
+        let stepped = Vec::from_iter(earlier.iter().filter_map(|undo| Some((undo.stamp, step_of(undo)?))));
         let moment_of = |undo: &Earlier| {
-            let own = undo.ops.iter().filter_map(|op| applied.get(op)).min().map(|&at| (at, 0));
+            let own = step_of(undo).map(|at| (at, 0));
             let after_targets = undo.targets.iter().filter_map(|op| moments.get(op)).map(|(at, _)| at + 1);
             let by_stamp = 2 * lowest.partition_point(|&stamp| stamp <= undo.stamp);
+            // An edit may have a slow clock, but an undo is stamped after those that it knows.
+            let next = stepped.iter().filter(|(stamp, _)| own.is_none() && *stamp > undo.stamp);
+            let by_stamp = next.map(|(_, at)| at - 1).fold(by_stamp, Moment::min);
             own.unwrap_or_else(|| (after_targets.fold(by_stamp, Moment::max), undo.stamp))
         };
         let mut undos =
@@ -203,13 +208,16 @@ impl<'a> Ledger<'a> {
             self.stands_for(copy).into_iter().for_each(|op| _ = firsts.entry(op).or_insert((copy.at, 0)));
         }
         let first = |ops: &BTreeSet<OpId>| ops.iter().filter_map(|op| firsts.get(op)).min().copied();
+        // A target that was signed before an undo, and applied after it, may have displaced what that counted on.
+        let own = self.steps.iter().filter(|step| targets.contains(&step.id.op));
+        let signed = own.map(|step| self.view.source(step.edit.source).stamp).min().unwrap_or(u64::MAX);
         [&BTreeSet::new(), targets].map(|undone| {
             // The file as it was at any moment already shows the undos before that. So the count need only go back to
             // the first edit that is void now, and was not then.
             let (all, mut start) = (Voids::of_all(earlier, undone), first(targets).unwrap_or((NOW, 0)));
             let mut later = Vec::new();
             for &(at, undo) in undos.iter() {
-                if at >= start {
+                if at >= start || undo.stamp > signed {
                     let stands = undo.ops.iter().all(|&op| all.undone_at(op).is_none());
                     start = first(&undo.targets).filter(|_| stands).map_or(start, |at| at.min(start));
                     later.push((at.0, undo));

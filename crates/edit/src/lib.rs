@@ -4,6 +4,7 @@
 //! [`Draft::seal`] signs them. Nothing here opens a file or a socket, reads a clock or draws a random number.
 
 mod account;
+mod agreed;
 mod ahead;
 mod anchors;
 mod beside;
@@ -48,6 +49,7 @@ mod voids;
 mod witnesses;
 
 pub use account::{Account, Left, Loss};
+pub use agreed::{drops_of_removals, forget_dropped};
 pub use ahead::{apply_signed, view_after};
 pub use beside::{changes_beside, first_disturbed};
 pub use case::{Case, Implied, held_name, other_files};

@@ -25,6 +25,8 @@ pub(crate) struct Restored<'a> {
     pub is_emptied: bool,
     /// Whether any line comes back.
     pub brings_back: bool,
+    /// Whether it voids or revives a removal that a decision took without changing a line.
+    pub turns_a_vote: bool,
     /// The makers of the gaps beside the lines that an undone decision brought back and that stay.
     pub beside_spared: Vec<SourceIx>,
 }
@@ -58,6 +60,8 @@ struct Restoring<'a, 'l> {
     entered: FxHashMap<LineId, usize>,
     /// When each traced edit applied.
     moments: FxHashMap<SourceIx, usize>,
+    /// The traced edits that have no hunks.
+    idle: FxHashSet<SourceIx>,
     /// Which standing lines stay where they are.
     stays: Vec<bool>,
     /// Which of `ghosts` come back.
@@ -144,7 +148,9 @@ pub(crate) fn restore(request: Request) -> Restored {
     let usual = if trace.gone.iter().any(|gone| gone.is_crlf) { &b"\r\n"[..] } else { b"\n" };
     let are_void = FxHashSet::from_iter(after.void.iter().map(|it| std::ptr::from_ref::<Net>(it.hunk)));
     let lifted = before.void.iter().filter(|it| !are_void.contains(&std::ptr::from_ref(it.hunk)));
-    let last_line = work.last_line(&placed, fresh.iter().chain(lifted).map(|it| it.by), usual);
+    let turned = Vec::from_iter(fresh.iter().chain(lifted).map(|it| it.by));
+    let turns_a_vote = turned.iter().any(|by| work.idle.contains(by));
+    let last_line = work.last_line(&placed, turned.into_iter(), usual);
     let (makers, Restoring { mut ghosts, ghosts_of, stays, coming, left, .. }) = (gap_makers(view), work);
     for at in (0..stays.len() as u32).filter(|&at| !stays[at as usize]) {
         rewrite.put(at..at + 1, Vec::new());
@@ -174,6 +180,7 @@ pub(crate) fn restore(request: Request) -> Restored {
         left: left.collect(),
         is_emptied: coming.is_empty() && !stays.contains(&true),
         brings_back: !coming.is_empty(),
+        turns_a_vote,
         beside_spared: spared.iter().flat_map(|&at| [makers[at], makers[at + 1]]).collect(),
     }
 }
@@ -198,7 +205,8 @@ impl<'a, 'l> Restoring<'a, 'l> {
             ledger.steps.iter().flat_map(|step| step.new_lines().map(|&id| (id, step.at))).collect();
         let moments = ledger.steps.iter().map(|step| (step.edit.source, step.at)).collect();
         let (stays, coming, left) = (vec![true; standing.len()], BTreeSet::new(), BTreeSet::new());
-        Self { request, ledger, standing, ghosts, ghosts_of, entered, moments, stays, coming, left }
+        let idle = ledger.steps.iter().filter(|it| it.hunks.is_empty()).map(|it| it.edit.source).collect();
+        Self { request, ledger, standing, ghosts, ghosts_of, entered, moments, idle, stays, coming, left }
     }
 
     /// Of one line's ghosts, that of its last removal.
@@ -429,7 +437,9 @@ impl<'a, 'l> Restoring<'a, 'l> {
                 let why =
                     if vote.is_some() { "that was also removed" } else { "what had put it there is undone" };
                 let reason = format!("what it removed at line {} stays out, as {why}", gap + 1);
-                let is_its_doing = own.is_some() || vote.is_some_and(|vote| vote.at > self.moments[&by]);
+                let is_its_doing = own.is_some()
+                    || self.idle.contains(&by)
+                    || vote.is_some_and(|vote| vote.at > self.moments[&by]);
                 is_its_doing.then(|| (Some(gap), reason, vote.and_then(|vote| vote.by)))
             }
         };

@@ -194,9 +194,14 @@ impl Draft {
         if !view.gaps.is_empty() {
             self.undo_applied(&undo)?;
         }
-        if self.changed.get(&view.file).is_none_or(|file| file.path.is_none()) {
+        let drafted = self.changed.get(&view.file);
+        if drafted.is_none_or(|file| file.path.is_none()) {
             let stamps = trace.edits.iter().map(|edit| view.source(edit.source).stamp);
             self.not_before = stamps.fold(self.not_before, u64::max);
+        }
+        if drafted.is_none_or(|file| file.entry().is_none()) {
+            let returned = last_return(view).map_or(0, |it| view.source(it).stamp.saturating_add(1));
+            self.not_before = self.not_before.max(returned);
         }
         // What stands undone has opened its conflicts again already, unless this drops what that holds. The copy of a
         // new file is another file.
@@ -266,8 +271,14 @@ impl Draft {
         let (targets, copiers) = (&(&undo.targets | &postponed), &undo.copiers);
         let request =
             Request { view, trace, targets, earlier, copiers, originals: &undo.originals, operations };
-        let Restored { mut rewrite, mut left, is_emptied, brings_back: restores, beside_spared: mut exposed } =
-            restore(request);
+        let Restored {
+            mut rewrite,
+            mut left,
+            is_emptied,
+            brings_back: restores,
+            turns_a_vote,
+            beside_spared: mut exposed,
+        } = restore(request);
         let lost = trace.edits.iter().filter(|edit| !edit.settles.is_empty() && undo.is_undone(edit.source));
         for by in lost.filter_map(|edit| edit.taken_by).filter(|&by| !undo.is_undone(by)) {
             let reason = "what its decision chose and dropped stays so, as that was decided again".into();
@@ -320,6 +331,8 @@ impl Draft {
                     rewrite.spend(0..view.total_lines);
                 }
                 match rewrite.replacements(self.file(view)) {
+                    // Otherwise the line would stay out when its other remover is undone too.
+                    Ok(replacements) if replacements.is_empty() && turns_a_vote => self.file(view).mark(view),
                     Ok(replacements) if replacements.is_empty() => {}
                     Ok(replacements) => {
                         self.file(view).replace(view, replacements, &[])?;
@@ -513,6 +526,18 @@ impl<'a> Undo<'a> {
         let first = self.trace.names.iter().position(|named| void.contains(&named.source));
         let later = &self.trace.names[first.unwrap_or(self.trace.names.len())..];
         let undone = Vec::from_iter(self.earlier.iter().filter(|it| !it.ops.is_disjoint(&self.targets)));
+        // Each delete that has ended, with the edit that ended it.
+        let names = Vec::from_iter(self.trace.names.chunk_by(|a, b| a.deletes == b.deletes));
+        let returns = names.windows(2).filter(|pair| pair[0][0].deletes);
+        let returns = Vec::from_iter(returns.map(|pair| [pair[0][0].source, pair[1][0].source]));
+        // A delete that counts again is not ended by a restore that stands undone.
+        let is_lifted = |delete: SourceIx| {
+            let op = self.view.source(delete).edit.op;
+            !self.stands_undone(delete) && undone.iter().any(|undo| undo.targets.contains(&op))
+        };
+        let lapsed =
+            returns.iter().filter(|[delete, restore]| is_lifted(*delete) && self.stands_undone(*restore));
+        void.extend(lapsed.map(|pair| pair[1]));
         for undo in self.earlier {
             let own = later.iter().find(|named| undo.ops.contains(&self.view.source(named.source).edit.op));
             let taken_back = edits_of(&|op| undo.targets.contains(op));
@@ -531,6 +556,10 @@ impl<'a> Undo<'a> {
                 // Or its targets were undos that cancel out.
                 let undos = edits_of(&|op| undo.targets.contains(op) && self.voids.is_undo(*op));
                 void.extend(undos.into_iter().filter(|it| later.iter().any(|named| named.source == *it)));
+                // Or another edit had restored the file that one of them deleted.
+                let ended =
+                    returns.iter().filter(|it| undo.took_lines && self.view.source(it[1]).stamp < undo.stamp);
+                void.extend(ended.map(|pair| pair[0]).filter(|it| taken_back.contains(it)));
             }
         }
         void

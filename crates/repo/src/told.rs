@@ -243,6 +243,7 @@ fn what(edit: &Edit) -> String {
     match verb {
         Some(verb) if settles.is_empty() => verb,
         Some(verb) => format!("{verb}, taking in {settled}"),
+        None if settles.is_empty() && matches!(edit, Edit::Content { .. }) => "keeps its lines".into(),
         None if settles.is_empty() => "keeps its name".into(),
         None => format!("drops {settled}"),
     }

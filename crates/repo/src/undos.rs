@@ -10,7 +10,8 @@ use ogv_core::{
     WantedConflicts,
 };
 use ogv_edit::{
-    Earlier, TARGETS_LABEL, TargetPage, UNDO_KIND, UNDO_LABEL, Undone, needs_lines, reversals, witnesses,
+    Earlier, TARGETS_LABEL, TargetPage, UNDO_KIND, UNDO_LABEL, Undone, drops_of_removals, forget_dropped,
+    needs_lines, reversals, witnesses,
 };
 
 use crate::Client;
@@ -234,6 +235,9 @@ impl Client {
             }
         }
         views.extend(self.read_all(again).await?);
+        let drops =
+            self.by_id(views.iter().flat_map(drops_of_removals).map(|edit| edit.op).collect()).await?;
+        views.iter_mut().for_each(|view| forget_dropped(view, &drops));
         Ok(views)
     }
 

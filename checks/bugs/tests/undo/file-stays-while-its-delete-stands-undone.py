@@ -1,4 +1,3 @@
-# Known issue: If a decision restores a file and the deleter is then undone, undoing that decision deletes the file again. Undo the delete once more. [wrong answer]
 # Input: C edits `g` and deletes `f`. B's edit of `f` is held, and D keeps all. C is undone, and then D. CONTROL=1: D is undone first.
 # Happens: `f` is deleted, though its delete stands undone. Right: it stays.
 from story import *

@@ -1,4 +1,3 @@
-# Known issue: At level 0, if a stale edit pushes a line's removal into a conflict, undoing the stale edit brings the line back although its writer is undone. Keep the held removal. [wrong answer]
 # Needs version 0.1.
 # Input: A adds `a` and removes `4`. B removes `a`, and A is undone. C's edit, which was signed before B's, removes `1 a` and displaces B's. C is undone.
 # Happens: `a` is back, with B's removal held. Right: it stays out. CONTROL=1: there is no edit of B's, and C's lands before A is undone.

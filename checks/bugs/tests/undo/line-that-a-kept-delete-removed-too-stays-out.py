@@ -1,4 +1,3 @@
-# Known issue: If two edits delete one line and the held one is kept, undoing the other brings the line back. Delete it again. [wrong answer]
 # Two edits delete one line, the held one is kept, and the other is undone. Right: the line stays out.
 # With CONTROL=1, B's edit also adds a line beside A's, and all are kept.
 from story import *

@@ -140,12 +140,16 @@ impl Play {
         for record in &mut self.model.records[self.seen..] {
             record.reends = self.states.last().is_some_and(|it| it.ends() != state.ends());
             (record.took, record.gave) = (&was - &is, &is - &was);
+            if let Some(before) = self.states.last().filter(|_| !record.decided.is_empty()) {
+                let held = |state: &State| BTreeSet::from_iter(state.held().map(|each| each.credit.op));
+                record.closed = &held(before) - &held(&state);
+            }
             // A decision may put a line in a file that is out of the tree.
             let deleted = self.states.last().into_iter().flat_map(|it| &it.deleted);
             for (old, new) in deleted.flat_map(|old| state.deleted.iter().map(move |new| (old, new))) {
                 let lines = |view: &FileView| Words::from_iter(words(&view.lines.text));
                 if old.file == new.file && !record.decided.is_empty() {
-                    record.gave.extend(&lines(new) - &lines(old));
+                    record.put_back.extend(&lines(new) - &lines(old));
                 }
             }
             let files = self.states.last().into_iter().flat_map(|it| &it.files).map(|view| view.file);
@@ -422,6 +426,9 @@ impl Play {
             Err(error) if error.message.starts_with("this would bring back") => {
                 return if is_fresh { self.make_room(step, &error).await } else { Ok(()) };
             }
+            Err(error) if error.message.starts_with("two different files of the change claim") => {
+                return if is_fresh { self.part_files(step, conflict, how, &error).await } else { Ok(()) };
+            }
             plan => plan.map_err(|error| format!("a listed conflict cannot be decided: {error}"))?,
         };
         let landed = self.land(step, plan).await?;
@@ -471,6 +478,36 @@ impl Play {
         };
         let aside = Change::To(view, Wish::Move(format!("aside{}", self.states.len()).as_str().into()));
         self.change(step, vec![aside], Record::default(), false).await
+    }
+
+    /// A whole change cannot be taken while one of its files is at the path that it gives another. This moves that
+    /// file, as the refusal advises, and the same decision must then go through.
+    async fn part_files(&mut self, step: &Step, conflict: &Conflict, how: &How, refusal: &Error) -> Verdict {
+        let is_named =
+            |view: &&Arc<FileView>| refusal.message.contains(&format!("claim {:?}", view.last_entry.path));
+        let held = || conflict.contenders.iter().filter(|each| !each.in_tree);
+        let is_its_own = |view: &&Arc<FileView>| {
+            let path = &view.last_entry.path;
+            held().flat_map(|each| &each.sides).any(|side| side.path == *path)
+        };
+        let Some(view) = self.state().files.iter().filter(is_named).find(is_its_own).cloned() else {
+            return Err(format!("a listed conflict cannot be decided: {refusal}"));
+        };
+        let aside = Change::To(view, Wish::Move(format!("aside{}", self.states.len()).as_str().into()));
+        self.change(&Step { races: false, ..step.clone() }, vec![aside], Record::default(), false).await?;
+        let state = self.state();
+        let Some(now) = state.conflicts.iter().find(|it| it.id == conflict.id) else {
+            return Err(format!("moving a file closed a conflict: {refusal}"));
+        };
+        let kept = |which: usize| conflict.contenders[which % conflict.contenders.len()].edit.op;
+        let how = match how {
+            How::Keep(which) => {
+                How::Keep(now.contenders.iter().position(|it| it.edit.op == kept(*which)).unwrap())
+            }
+            other => other.clone(),
+        };
+        require!(self.states.len() < 500, "moving a file does not help: {refusal}");
+        Box::pin(self.decide(step, now, &how)).await
     }
 
     /// What has no lines to combine is decided by keeping a side.

@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use ogv_client::report::{Conflict, Contender, Side};
 use ogv_core::*;
 
-use crate::undone::{Line, Taking, pairs};
+use crate::undone::{Line, Taking, lines_in, pairs};
 use crate::world::World;
 
 /// The one line that a file has many of, which a diff can mistake for each other.
@@ -42,6 +42,8 @@ pub struct Record {
     /// The lines that left the tree in its step, and those that entered it.
     pub took: Words,
     pub gave: Words,
+    /// Of a decision, the lines that it put in a file which is out of the tree.
+    pub put_back: Words,
     /// Of a decision, the contenders.
     pub decided: BTreeSet<OpId>,
     pub is_undo: bool,
@@ -49,6 +51,8 @@ pub struct Record {
     pub reopened: BTreeSet<EditId>,
     /// Of an undo, the operations in which it does so.
     pub copies: BTreeSet<OpId>,
+    /// Of a decision, the operations that ceased to be held in its step. It may have carried those with a contender.
+    pub closed: BTreeSet<OpId>,
     /// The files that left the tree in its step, and whether one has come back.
     pub deleted: Vec<FileId>,
     pub is_restored: bool,
@@ -79,6 +83,8 @@ pub struct State {
     pub conflicts: Vec<Conflict>,
     /// The files that are out of the tree and have conflicts. Keeping a line in one brings it back whole.
     pub deleted: Vec<FileView>,
+    /// The very lines that held edits would add, and that their files do not have.
+    pub offered: BTreeSet<Line>,
 }
 
 pub fn words(text: &[u8]) -> Vec<String> {
@@ -113,6 +119,14 @@ pub fn struck(conflict: &Conflict) -> Words {
     conflict.contenders.iter().filter(|each| !each.in_tree).flat_map(removed_by).collect()
 }
 
+fn offered(view: &FileView) -> BTreeSet<Line> {
+    let of = |lines| BTreeSet::from_iter(lines_in(view, lines));
+    let held = view.conflicts.iter().flat_map(|it| &it.contenders).filter(|each| !each.in_tree);
+    let sides =
+        held.flat_map(|each| if let Proposal::Hunks(sides) = &each.proposal { &sides[..] } else { &[] });
+    &sides.flat_map(|side| &of(&side.lines) - &of(&side.base)).collect() - &of(&view.lines)
+}
+
 impl State {
     pub async fn read(world: &World) -> Self {
         let token = world.now().await;
@@ -121,7 +135,17 @@ impl State {
         let deleted = open.iter().flat_map(|it| &it.files).filter(|view| !view.in_tree);
         let reads = Vec::from_iter(deleted.map(|view| (api::Target::File(view.file), Wanted::default())));
         let deleted = reader.read_all(reads).await.unwrap();
-        Self { token, files: world.files(&reader).await, conflicts: world.conflicts(&reader).await, deleted }
+        let sided = || Wanted { conflicts: WantedConflicts::All, ..Wanted::default() };
+        let contested = BTreeSet::from_iter(open.iter().flat_map(|it| &it.files).map(|view| view.file));
+        let reads = contested.into_iter().map(|file| (api::Target::File(file), sided())).collect();
+        let offered = reader.read_all(reads).await.unwrap().iter().flat_map(offered).collect();
+        Self {
+            token,
+            offered,
+            files: world.files(&reader).await,
+            conflicts: world.conflicts(&reader).await,
+            deleted,
+        }
     }
 
     pub fn in_tree(&self) -> Words {
@@ -191,15 +215,8 @@ impl Model {
         }
         // It is for a decision to give a held line its place.
         let waiting = &state.held().flat_map(new_lines).collect::<Words>() - &state.in_tree();
-        // An equal edit may have put the same word in the tree.
-        let edits = BTreeSet::from_iter(state.held().filter(|it| it.settles.is_empty()).map(|it| it.edit));
-        let offered = Words::from_iter(state.held().flat_map(new_lines).filter(|word| word != BRACE));
-        let standing =
-            BTreeSet::from_iter(state.files.iter().flat_map(|view| pairs(view)).flat_map(<[_; 2]>::from));
-        let is_equal = |line: &Line| {
-            let is_held = edits.contains(&line.1) || offered.contains(&line.0) && !standing.contains(line);
-            is_held && self.writers[&line.0].len() > 1
-        };
+        // An equal edit may have put the same word in the tree, so such a line is told by its origin.
+        let is_equal = |line: &Line| state.offered.contains(line) && self.writers[&line.0].len() > 1;
         let waits = |line: &Line| waiting.contains(&line.0) || is_equal(line);
         self.orders.retain(|(a, b)| !waits(a) && !waits(b));
         for record in &mut self.records {

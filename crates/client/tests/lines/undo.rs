@@ -890,3 +890,74 @@ fn a_copy_that_was_dropped_for_the_decision_that_it_repeats_is_held_again() {
         assert!(world.open().await.iter().any(|it| held_text(it).contains("a\n")));
     })
 }
+
+#[test]
+fn a_line_that_two_edits_removed_returns_when_both_are_undone() {
+    for (keeps_all, is_rival_first) in [(false, false), (false, true), (true, false), (true, true)] {
+        run_in_both_formats(async |world| {
+            let [f] = world.start_with([("f", "1 2 3 4 5")]).await;
+            let rival = world.land('A', [put(&f, "1 a 3 5")]).await.op;
+            let kept = world.land('B', [put(&f, "1 2 3 5")]).await.op;
+            world.decide('C', if keeps_all { Choice::All } else { keep("B") }).await;
+            let (first, second, between) =
+                if is_rival_first { (rival, kept, "1 2 3 5") } else { (kept, rival, "1 a@A 3 5") };
+            let undone = world.undo(first).await;
+            assert_eq!((world.blame("f").await, undone.held, undone.left.len()), (between.into(), false, 1));
+            world.undo(second).await;
+            assert_eq!(world.blame("f").await, "1 2 3 4 5");
+            world.undo(undone.op).await;
+            let redone = if is_rival_first { "1 a@A 3 5" } else { "1 2 3 5" };
+            assert_eq!((world.blame("f").await, world.open().await.len()), (redone.into(), 0));
+        })
+    }
+}
+
+#[test]
+fn a_removal_that_was_dropped_or_is_held_again_keeps_no_line_out() {
+    for kept in [Some("A"), None, Some("B")] {
+        run_in_both_formats(async |world| {
+            let [f] = world.start_with([("f", "1 2 3 4 5")]).await;
+            let rival = world.land('A', [put(&f, "1 a 3 5")]).await.op;
+            world.land('B', [put(&f, "1 2 3 5")]).await;
+            let decision = world.decide('C', kept.map_or(Choice::Drop, keep)).await.op;
+            world.undo(rival).await;
+            if kept == Some("B") {
+                world.undo(decision).await;
+                assert_eq!(world.open().await.len(), 1);
+            }
+            assert_eq!(world.blame("f").await, "1 2 3 4 5");
+        })
+    }
+}
+
+#[test]
+fn a_file_stays_while_its_delete_stands_undone() {
+    run_in_both_formats(async |world| {
+        let [f, g] = world.start_with([("f", "1 2"), ("g", "1")]).await;
+        let delete = world.land('C', [put(&g, "c"), to(&f, Wish::Delete)]).await.op;
+        world.land('B', [put(&f, "b 1 2")]).await;
+        world.decide('D', Choice::All).await;
+        let undone = world.undo(delete).await.op;
+        _ = world.undo_author("D").await;
+        assert!(world.tree().await.starts_with("f: "));
+        world.undo(undone).await;
+        let is_held = world.open().await.iter().any(|it| held_text(it).contains("b\n"));
+        assert!(is_held || world.blame("f").await == "b@B 1 2");
+    })
+}
+
+#[test]
+fn an_undone_line_stays_out_when_what_displaced_its_removal_is_undone() {
+    run_in_both_formats(async |world| {
+        let [f] = world.start_with([("f", "1 2 3 4 5")]).await;
+        let edit = world.land('A', [put(&f, "1 a 2 3 5")]).await.op;
+        let f = world.read("f").await;
+        let late = world.plan('C', [put(&f, "2 3 5")]).await;
+        let late = world.by('C').sign(late, "").unwrap();
+        world.land('B', [put(&f, "1 2 3 5")]).await;
+        world.undo(edit).await;
+        let late = world.by('C').deliver(&late).await.unwrap();
+        world.undo(late.op).await;
+        assert_eq!(world.blame("f").await, "1 2 3 4 5");
+    })
+}

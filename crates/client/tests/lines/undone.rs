@@ -57,10 +57,10 @@ impl Model {
     fn stands(&self, record: usize) -> bool {
         let Record { op, decided, was_held, .. } = &self.records[record];
         let mut named = self.takings.iter().flat_map(|it| &it.targets).map(|&at| self.records[at].op);
-        // What an undo holds again has the undo's id, or that of an operation which is saved with it.
+        // What an undo holds again has the undo's id.
         let mut undos = self.records.iter().filter(|it| it.is_undo);
         !was_held
-            && undos.all(|it| !decided.contains(&it.op) && decided.is_disjoint(&it.copies))
+            && undos.all(|it| !decided.contains(&it.op))
             && named.all(|it| it != *op && !decided.contains(&it))
     }
 
@@ -112,20 +112,36 @@ impl Model {
                     (0..past.len()).filter(|&it| !past[it].is_undo && past[it].gone.contains(word));
                 others.any(|it| is_twin(at, it) && !self.stands(it))
             };
-            require!(remover.is_none_or(is_lifted), "a removed line is back: {word}");
+            // Or a decision took it out for an undo's held operation, and that undo has been taken back.
+            let is_for_an_undo = |at: usize| {
+                let Record { decided, closed, .. } = &past[at];
+                let mut named = self.takings.iter().flat_map(|it| &it.targets).map(|&it| &past[it]);
+                named.any(|it| {
+                    !it.copies.is_disjoint(decided)
+                        || it.is_undo && it.took.contains(word) && closed.contains(&it.op)
+                })
+            };
+            require!(
+                remover.is_none_or(|at| is_lifted(at) || is_for_an_undo(at)),
+                "a removed line is back: {word}"
+            );
             let keeps_it_out = |it: &Taking| {
                 let Some(own) = it.own.filter(|&own| self.stands(own) && !self.records[own].is_restored)
                 else {
                     return false;
                 };
-                !it.left.contains(word) && past.iter().skip(own).all(|it| !it.gave.contains(word))
+                !it.left.contains(word)
+                    && past.iter().skip(own).all(|it| !it.gave.contains(word) && !it.put_back.contains(word))
             };
-            let mut undos = self.writer_of(word).into_iter().flat_map(|writer| self.undos_of(writer));
-            // One that found its work done says nothing once the undo that did it has been pushed out of the tree.
+            let writer = self.writer_of(word);
+            let mut undos = writer.into_iter().flat_map(|writer| self.undos_of(writer));
+            // The undo that took it out has been pushed out of the tree, and a target has removed it since.
             let is_pushed_out = |it: &Taking| {
-                let own = it.own.and_then(|own| past.get(own));
-                own.is_some_and(|own| {
-                    own.took.contains(word) && before.held().any(|each| each.credit.op == own.op)
+                let own = it.own.filter(|_| writer.is_some_and(|writer| it.targets.contains(&writer)));
+                own.and_then(|at| Some((at, past.get(at)?))).is_some_and(|(at, own)| {
+                    own.took.contains(word)
+                        && before.held().any(|each| each.credit.op == own.op)
+                        && undo.targets.iter().any(|&target| target > at && past[target].took.contains(word))
                 })
             };
             require!(
@@ -163,13 +179,16 @@ impl Model {
 /// A word, and where it was first written, which tells equal ones apart.
 pub type Line = (String, EditId, u32);
 
+pub fn lines_in(view: &FileView, lines: &Lines) -> Vec<Line> {
+    let origins =
+        lines.origins.iter().flat_map(|run| (run.start..run.start + run.count).map(|it| (run.edit, it)));
+    let lines = words(&lines.text).into_iter().zip(origins);
+    lines.map(|(word, (source, number))| (word, view.source(source).edit, number)).collect()
+}
+
 /// Each line of a file with each that is below it.
 pub fn pairs(view: &FileView) -> Vec<(Line, Line)> {
-    let origins =
-        view.lines.origins.iter().flat_map(|run| (run.start..run.start + run.count).map(|it| (run.edit, it)));
-    let lines = words(&view.lines.text).into_iter().zip(origins);
-    let lines =
-        Vec::from_iter(lines.map(|(word, (source, number))| (word, view.source(source).edit, number)));
+    let lines = lines_in(view, &view.lines);
     let below = |at: usize| lines[at + 1..].iter().map(move |b| (at, b));
     (0..lines.len()).flat_map(below).map(|(at, b)| (lines[at].clone(), b.clone())).collect()
 }

@@ -96,20 +96,48 @@ impl Reading<'_> {
 impl Reader<'_> {
     /// The applied edits of `ops`, and the others that a decision took, each with that decision and before it.
     fn traced(&mut self, ops: &[OpId]) -> Result<Vec<(Ref, Option<Ref>)>> {
-        let mut found = BTreeSet::new();
+        let (mut found, mut drops) = (BTreeSet::new(), BTreeSet::new());
         for &op in ops {
             for edit in if op == Trace::LATEST { self.latest()? } else { self.edits_of(op)?.collect() } {
                 let record = self.record(edit)?;
                 match record.settled_by {
-                    _ if record.applied() => found.extend([(edit, true, edit)]),
+                    _ if record.applied() => {
+                        found.insert((edit, true, edit));
+                        drops.extend(record.kept_by.iter().copied().chain([edit]));
+                    }
                     Some(by) if !self.record(by)?.shape.hunks.is_empty() => {
                         found.extend([(by, false, edit), (by, true, by)])
                     }
-                    _ => {}
+                    by => drops.extend(by),
                 }
             }
         }
+        let has_drops = self.kind() == TrackKind::Content && ops.contains(&Trace::LATEST);
+        for by in drops.into_iter().filter(|_| has_drops) {
+            if let Some(removal) = self.dropped_removal(by)? {
+                found.extend([(by, false, removal), (by, true, by)]);
+            }
+        }
         Ok(found.into_iter().map(|(by, is_applied, edit)| (edit, (!is_applied).then_some(by))).collect())
+    }
+
+    /// The edit that a drop settles, if that removes lines and is no twin of what the drop keeps. The decider may have
+    /// taken it and found its work done, which only the drop's operation shows.
+    fn dropped_removal(&mut self, by: Ref) -> Result<Option<Ref>> {
+        let drop = self.record(by)?;
+        let ([subject], [], [_, ..]) =
+            (&drop.shape.settles[..], &drop.shape.hunks[..], &drop.shape.keeps[..])
+        else {
+            return Ok(None);
+        };
+        let held = self.record(*subject)?;
+        let mut is_removal =
+            held.shape.settles.is_empty() && held.shape.hunks.iter().any(|hunk| hunk.lines == 0);
+        for &kept in drop.shape.keeps.iter().filter(|&&kept| kept != CREATE) {
+            let kept = self.record(kept)?;
+            is_removal = is_removal && !self.make_the_same_change(&kept, &held)?;
+        }
+        Ok(is_removal.then_some(*subject))
     }
 
     /// The latest edits that have hunks, but for those that are too large to follow unasked.

@@ -518,6 +518,13 @@ impl Plan {
     fn refuse_restoring_at(&self, taken: &RepoPath) -> Result<()> {
         let named = self.draft.edits().filter_map(|it| Some((it.file(EditId::default()), &it.entry()?.path)));
         let clashing = BTreeMap::from_iter(named.filter(|(_, path)| path.clashes_with(taken)));
+        let creates_under = |it: &Edit| matches!(it, Edit::Create { entry, .. } if entry.path.is_within(taken) && entry.path != *taken);
+        if !self.decides.is_empty() && self.draft.edits().any(creates_under) {
+            fail!(
+                Ambiguous, "the change needs a directory at {taken:?}, and this would leave a file there";
+                "keep a side, or move that file and decide again"
+            );
+        }
         for Deciding { reading, .. } in &self.decides {
             let is_among_others = reading.case().files().nth(1).is_some();
             for (view, _) in reading.case().files().filter(|(view, _)| view.entry.is_none()) {

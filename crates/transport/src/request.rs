@@ -159,9 +159,11 @@ impl Client {
             let avoid = avoid.or((rank > 0).then(|| nodes[0])).filter(|&avoid| avoid != node);
             let call = async move {
                 // Both sides of a cut would save it, and the other would never hear what became of it.
-                let is_in_hand = |it: (&NodeId, &Trial)| matches!(it.1, Trial::Asked) && may_answer(it);
+                let is_in_hand = |(other, (&id, trial)): (usize, (&NodeId, &Trial))| {
+                    matches!(trial, Trial::Asked) && (is_home(id) || other < rank) && !link_to(id).is_silent()
+                };
                 let is_bound = is_regional && plan.bytes_saved.is_some() && !is_home(node);
-                while is_bound && nodes.iter().zip(&*trials.lock()).any(is_in_hand) {
+                while is_bound && nodes.iter().zip(&*trials.lock()).enumerate().any(is_in_hand) {
                     sleep(WATCH).await;
                 }
                 if is_regional && plan.bytes_saved.is_some() {

@@ -193,6 +193,16 @@ async fn with_regional_placement_a_write_leaves_home_only_when_no_node_there_has
 }
 
 #[tokio::test(start_paused = true)]
+async fn with_regional_placement_a_write_that_leaves_home_goes_to_one_region() {
+    let (script, client) = Script::placed(Placement::Regional).await;
+    let sealed = client.seal(new_file("a"), "").unwrap();
+    *script.moods.lock() = [Mood::Stalled; 6];
+    [1, 4].into_iter().for_each(|home| script.moods.lock()[home] = Mood::Refusing(Code::NoMajority));
+    client.send(&sealed).await.unwrap();
+    assert_eq!(script.asked().iter().filter(|&node| node % 3 != 1).count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_frozen_node_costs_one_stall() {
     let (script, client) = Script::start().await;
     script.moods.lock()[4] = Mood::Frozen;

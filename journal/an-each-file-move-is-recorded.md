@@ -17,4 +17,10 @@ A tester then found that an undo of the move left the files that had followed it
 
 **Test.** [`new-file-follows-an-each-file-move.sh`](../checks/bugs/tests/whole/new-file-follows-an-each-file-move.sh), and `each-file-move-of-a-program-is-recorded.py` and `each-file-move-leaves-a-held-file-alone.sh` beside it.
 
-**Cost.** A query and a claim after such a change, and one more entry in the log. Not measured. A signed change that is stored and sent by another process is not recorded, as its stored form has no place for the move.
+**Cost.** A query and a claim after such a change, and one more entry in the log. Not measured.
+
+**Sent by another process.** A stored change has no place for its moves, and a new stored form could not be read by version 0.2. So the change has them in the label `ogv.moves`, and whoever sends it records them.
+That covers a working copy and an outbox after a crash. Moves past 1,024 bytes of paths, or with paths that are not UTF-8, are still recorded only by the signer. The test is `each-file-move-that-another-process-sends-is-recorded.py`.
+
+**Still open.** If the sender dies between the two and nobody sends the change again, there is no record: `each-file-move-of-a-killed-program-is-recorded.py`.
+To send both in one call would not do, as the record must leave out the files that turn out to be held.

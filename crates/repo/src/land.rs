@@ -14,6 +14,7 @@ use crate::outbox::Unconfirmed;
 use crate::outcome::{ReadBack, files_of};
 use crate::plan::Notes;
 use crate::strays::label_staying;
+use crate::vacated::label_moves;
 use crate::{Client, Landed, Parcel, Plan, Staged, wrong_reply};
 
 /// How often a plan is made again before it is left to be held.
@@ -180,6 +181,10 @@ impl Client {
         if let Some(seen) = seen.as_ref().filter(|_| self.session.is_proxy && about.level >= Level::CLAIMS) {
             about.rests_on.join(&seen.packs);
         }
+        let moves = if draft.is_claimed(about.level) { Vec::new() } else { draft.claiming.moves.clone() };
+        if about.level >= Level::CLAIMS && !self.session.is_proxy {
+            label_moves(&moves, &mut about.labels);
+        }
         let notes = Notes {
             account: std::mem::take(&mut draft.account),
             tolerant: std::mem::take(&mut draft.tolerant),
@@ -191,7 +196,7 @@ impl Client {
             staged,
             sweeps,
             entries: draft.loose_part(),
-            moves: if draft.is_claimed(about.level) { Vec::new() } else { draft.claiming.moves.clone() },
+            moves,
             says_again: Default::default(),
         };
         let sealed = draft.seal(self.signer(), &about)?;

@@ -105,7 +105,7 @@ pub(crate) struct Notes {
     /// Its entries in lists, which the process that signed it can make again if they are stale.
     #[serde(skip)]
     pub entries: Option<Draft>,
-    /// The directories that it moves with no claim, which the process that signed it records afterwards.
+    /// The directories that it moves with no claim, which its sender records afterwards. A label has them too.
     #[serde(skip)]
     pub moves: Vec<ogv_core::DirectoryMove>,
     /// From [`Parcel::say_again`].
@@ -159,6 +159,7 @@ impl Parcel {
             fail!(UnsupportedVersion, "this is not a signed change of format {FORMAT}"; "upgrade ogv");
         };
         let (op, stages, notes): (OpId, Vec<Vec<Submission>>, Notes) = codec::decode(rest)?;
-        Ok(Self { sealed: Sealed::of_submissions(op, &stages)?, notes })
+        let sealed = Sealed::of_submissions(op, &stages)?;
+        Ok(Self { notes: Notes { moves: crate::vacated::labelled_moves(&sealed), ..notes }, sealed })
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Bound::{Excluded, Included};
 
 use futures::{TryStreamExt, future};
 use ogv_core::api::{Ack, Filter, Summary};
-use ogv_core::{DirectoryMove, Edit, FileId, Level, OpId, RepoPath, Result, Signed, Token};
+use ogv_core::{DirectoryMove, Edit, FileId, Level, OpId, RepoPath, Result, Signed, Token, limits};
 use ogv_edit::{Draft, Sealed};
 
 use crate::whole::Whole;
@@ -17,6 +17,35 @@ use crate::{Client, Landed, Parcel, Plan};
 const MESSAGE: &str = "Record that a directory has been moved";
 /// On the record, and on the change that takes files along: the id of the change that moved the directory.
 const LABEL: &str = "ogv.records";
+/// On the change itself, for another process that sends it: each directory's old and new path.
+const MOVES_LABEL: &str = "ogv.moves";
+/// No path has it.
+const BETWEEN: &str = "//";
+
+/// Notes as many of `moves` as there is room for.
+pub(crate) fn label_moves(moves: &[DirectoryMove], labels: &mut BTreeMap<String, String>) {
+    let mut paths = Vec::new();
+    for DirectoryMove { from, to } in moves {
+        let (Ok(from), Ok(to)) = (str::from_utf8(from.as_bytes()), str::from_utf8(to.as_bytes())) else {
+            continue;
+        };
+        paths.extend([from, to]);
+        if paths.join(BETWEEN).len() > limits::NAME_BYTES {
+            paths.truncate(paths.len() - 2);
+        }
+    }
+    // One place is left for the nonce.
+    if !paths.is_empty() && labels.len() + 1 < limits::LABELS {
+        labels.insert(MOVES_LABEL.into(), paths.join(BETWEEN));
+    }
+}
+
+/// What [`label_moves`] has noted.
+pub(crate) fn labelled_moves(change: &Sealed) -> Vec<DirectoryMove> {
+    let label = change.operations().last().and_then(|last| last.op.labels.get(MOVES_LABEL));
+    let paths = Vec::from_iter(label.into_iter().flat_map(|it| it.split(BETWEEN)).map(RepoPath::new));
+    paths.chunks_exact(2).map(|it| DirectoryMove { from: it[0].clone(), to: it[1].clone() }).collect()
+}
 
 /// Whether an operation does nothing but record the moves of the change before it.
 #[doc(hidden)]

@@ -181,7 +181,7 @@ impl User {
             _ => Choice::Keep(conflict.contenders[self.roll(conflict.contenders.len())].edit.to_string()),
         };
         match unless_refused(client.plan_decision(&conflict.seen, choice).await)? {
-            Some(plan) => self.land(plan).await,
+            Some(plan) => self.land_as(plan, true).await,
             None => Ok(()),
         }
     }
@@ -226,8 +226,12 @@ impl User {
         unless_refused(self.agent.client.plan(changes).await)
     }
 
-    /// Lands a plan by one of the ways that programs do, perhaps after long thought.
     async fn land(&mut self, plan: Plan) -> Result<()> {
+        self.land_as(plan, false).await
+    }
+
+    /// Lands a plan by one of the ways that programs do, perhaps after long thought.
+    async fn land_as(&mut self, plan: Plan, is_decision: bool) -> Result<()> {
         if plan.is_empty() {
             return Ok(());
         }
@@ -235,10 +239,15 @@ impl User {
             sleep(self.up_to(4000)).await;
         }
         let (client, is_whole) = (self.agent.client.clone(), !plan.each_file);
+        let note = |user: &mut Self, landed: ogv_core::Result<Landed>| match landed {
+            // A decision that comes too late is made again, and may be refused then.
+            Err(error) if is_decision && error.code == Code::Ambiguous => Ok(()),
+            landed => user.note(landed, is_whole),
+        };
         match self.roll(16) {
             // It is killed part-way, and its successor knows nothing of the change.
             0 | 1 => match timeout(self.up_to(500), client.land(plan, "")).await {
-                Ok(landed) => self.note(landed, is_whole)?,
+                Ok(landed) => note(self, landed)?,
                 Err(_) => self.restart(),
             },
             // Its successor finds the signed change, and sends it again.
@@ -261,7 +270,7 @@ impl User {
                 }
                 self.agent.history.lock().count("changes posted once");
             }
-            _ => self.note(client.land(plan, "").await, is_whole)?,
+            _ => note(self, client.land(plan, "").await)?,
         }
         Ok(())
     }
@@ -281,10 +290,6 @@ impl User {
     }
 
     fn note(&mut self, landed: ogv_core::Result<Landed>, is_whole: bool) -> Result<()> {
-        // A decision that comes too late is made again, and may be refused then.
-        if landed.as_ref().is_err_and(|error| error.code == Code::Ambiguous) {
-            return Ok(());
-        }
         let Some(landed) = excuse(landed)?.filter(|landed| landed.saved) else { return Ok(()) };
         let fates =
             landed.files.iter().flat_map(|file| file.view.fates.iter().map(|it| (file.view.file, it)));

@@ -9,8 +9,8 @@ use ogv_core::api::Target;
 use ogv_core::{Body, Edit, EditId, Fate, FileId, FileView, OpId, Placement, Signed, Step, Wanted};
 use ogv_reduce::Repository;
 
-use super::Truth;
 use super::whole::is_drop;
+use super::{Truth, is_decision_or_undo};
 use crate::history::{Counts, History};
 use crate::process::Time;
 use crate::world::World;
@@ -52,8 +52,16 @@ pub fn check(
             );
             // It was not in the tree, and a decision may delete such a file. The edit must then be in a conflict.
             let is_deleted = outline(&repository, file, Vec::new()).is_some_and(|view| view.entry.is_none());
+            let decides = |signed: &&Signed| {
+                let published = match signed.op.body {
+                    Body::Step { claim, step: Step::Publish } => truth.signed(claim),
+                    _ => None,
+                };
+                published.is_some_and(is_decision_or_undo)
+            };
+            let is_decided = is_deleted && ops.iter().any(decides);
             let kind = kind
-                .or((waiting.contains(&file) && is_deleted && matches!(fate, Some(Fate::Open(_))))
+                .or((waiting.contains(&file) && is_decided && matches!(fate, Some(Fate::Open(_))))
                     .then_some("deleted with a file that waited for its path"));
             let followed = |signed: &Signed| match signed.op.body {
                 Body::Step { claim, .. } => truth.signed(claim).map(|claim| &claim.op),
@@ -69,6 +77,10 @@ pub fn check(
                         || is_deleted && matches!(twin, Some(Fate::Open(_)))
                         || own.is_some_and(is_drop)
                 }
+                // Its change is voided for a split before an earlier attempt has ended. `whole` checks that this does.
+                Some(Fate::Pending(_)) => ops.iter().any(|signed| {
+                    matches!(signed.op.body, Body::Step { step: Step::Void, .. }) && is_apart(&signed)
+                }),
                 fate => matches!(fate, Some(Fate::Open(_) | Fate::Settled(_))),
             };
             ensure!(
@@ -100,12 +112,15 @@ fn were_apart(
             .iter()
             .any(|fault| fault.start <= times.end && times.start <= fault.end.saturating_add(LATE))
     };
+    let is_abroad = |op| regions(landed).any(|one| regions(op).any(|other| one != other));
     layout.placement == Placement::Regional
         && match cause.op.body {
             Body::Step { step: Step::Void | Step::Withdraw, claim } => {
                 split.contains(&claim) && has_fault(0..between.end)
             }
-            _ => regions(landed).any(|one| regions(cause.id).any(|other| one != other)) && has_fault(between),
+            // Its edits are those of the claim, and were tried where that was saved.
+            Body::Step { step: Step::Publish, claim } => is_abroad(claim) && has_fault(between),
+            _ => is_abroad(cause.id) && has_fault(between),
         }
 }
 

@@ -15,6 +15,9 @@ use crate::history::{Counts, History};
 
 const WAITS_FOR_PATH: &str = "put in a path conflict by a decision or undo";
 
+/// The kind of each, with its claim and file.
+type Exceptions = BTreeSet<(&'static str, OpId, FileId)>;
+
 /// One attempt, and what has followed it in a cut.
 #[derive(Default)]
 struct Attempt<'a> {
@@ -86,7 +89,7 @@ pub fn check(
     });
     cuts.dedup();
     let all: Cut = truth.closures.keys().copied().collect();
-    let mut exceptions = BTreeSet::new();
+    let mut exceptions = Exceptions::new();
     for cut in &cuts {
         let scene = Scene::at(truth, cut, placement)?;
         let may_split = placement == Placement::Regional && *cut != all;
@@ -102,6 +105,7 @@ pub fn check(
         counts.add(if attempt.is_firm() { "claims published" } else { "claims voided" }, 1);
         counts.add("claims voided though published", attempt.is_crossed().into());
     }
+    let exceptions = BTreeSet::from_iter(exceptions.into_iter().map(|(kind, claim, _)| (kind, claim)));
     exceptions.iter().for_each(|(kind, _)| counts.add(kind, 1));
     Ok(exceptions.into_iter().map(|(_, claim)| claim).collect())
 }
@@ -162,7 +166,7 @@ impl<'a> Scene<'a> {
     }
 
     /// `may_split` is whether rival claims from two sides of a cut may still stand against each other.
-    fn check(&self, may_split: bool, exceptions: &mut BTreeSet<(&'static str, OpId)>) -> Result<()> {
+    fn check(&self, may_split: bool, exceptions: &mut Exceptions) -> Result<()> {
         let firm = self.attempts.values().filter(|attempt| attempt.is_firm());
         let firm = BTreeSet::from_iter(firm.flat_map(|attempt| &attempt.edits).map(|(id, _)| *id));
         for (&claim, attempt) in &self.attempts {
@@ -194,18 +198,15 @@ impl<'a> Scene<'a> {
                     && !(is_done && self.placement == Placement::Regional);
                 // A drop does not change its file, which may have had no path all along.
                 let has_lost_path = !is_drop(edit) && self.pathless.contains_key(&edit.file(id));
-                if attempt.is_firm() && is_done && self.placement == Placement::Regional {
-                    exceptions.insert(("overtaken by a decision from the other side of a cut", claim));
-                }
                 if attempt.is_firm()
                     && may_split
                     && !is_drop(edit)
                     && self.is_deleted_apart(attempt, edit.file(id))
                 {
-                    exceptions.insert(("deleted from the other side of a cut", claim));
+                    exceptions.insert(("deleted from the other side of a cut", claim, edit.file(id)));
                 }
                 if attempt.is_firm() && (is_out || has_lost_path) {
-                    let has_waited = exceptions.contains(&(WAITS_FOR_PATH, claim));
+                    let has_waited = exceptions.contains(&(WAITS_FOR_PATH, claim, edit.file(id)));
                     let Some(kind) = self
                         .exception(edit.file(id), fate, may_split)
                         .or_else(|| self.later_delete(attempt, edit.file(id), has_waited))
@@ -221,7 +222,7 @@ impl<'a> Scene<'a> {
                         is_named || is_done || is_drop(edit),
                         "Whole: {id:?} is {fate:?}, and so in no conflict"
                     );
-                    exceptions.insert((kind, claim));
+                    exceptions.insert((kind, claim, edit.file(id)));
                 }
             }
         }
@@ -262,15 +263,28 @@ impl<'a> Scene<'a> {
     }
 
     /// A change is no less whole if a later one, which was tried with it, deletes its file. Its lines then count as unseen
-    /// only if the file was out of the tree, or if an edit that had replaced them has left the tree since.
+    /// only if the file was out of the tree, or if an edit that had replaced them has left the tree by a `Void`.
     fn later_delete(&self, earlier: &Attempt, file: FileId, has_waited: bool) -> Option<&'static str> {
         let is_later = |it: &&Attempt| earlier.published_at.iter().any(|at| it.tried_on.contains(*at));
         let edits = self.attempts.values().filter(is_later).flat_map(|it| &it.edits);
         let is_applied = |id: &EditId| self.fates.get(id) == Some(&Fate::Applied);
         let mut deletes = edits.filter(|(id, edit)| edit.file(*id) == file && is_applied(id));
         let seen = deletes.find_map(|(_, edit)| seen_by_delete(edit))?;
-        let has_lost = |id: &EditId| self.attempts.values().any(|it| it.is_crossed()) && !is_applied(id);
+        let has_lost = |id: &EditId| !is_applied(id) && self.rests_on_a_crossed_claim(*id);
         (has_waited || seen.iter().any(has_lost)).then_some("deleted by a later change, and in a conflict")
+    }
+
+    /// Whether a claim that was published and voided lists this edit, or one whose lines or gaps it needs.
+    fn rests_on_a_crossed_claim(&self, id: EditId) -> bool {
+        let crossed = self.attempts.values().filter(|it| it.is_crossed()).flat_map(|it| &it.edits);
+        let crossed = BTreeSet::from_iter(crossed.map(|(id, _)| *id));
+        let (mut needed, mut found) = (vec![id], BTreeSet::from([id]));
+        while let Some(id) = needed.pop() {
+            let spent =
+                self.ops[&id.op].op.edits()[id.index as usize].hunks().iter().flat_map(|it| &it.spends);
+            needed.extend(spent.map(|span| span.edit).filter(|edit| found.insert(*edit)));
+        }
+        !found.is_disjoint(&crossed)
     }
 
     /// Whether a firm decision or undo has named `file`. Those may bring a file back to wait for a path that is taken.

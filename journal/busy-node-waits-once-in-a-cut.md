@@ -13,5 +13,6 @@ On a busy machine every `latest`, and every change to several files, took 5 to 2
 
 **Not done.** Leaving only the paused time out of the 5 s would shorten the first wait too. But an overloaded node would then give up sooner on groups that are only late.
 So the first wait can still take up to 20 s. With pauses of up to 300 ms, `cut-off-claim-blocks-nothing.py` overran its limit of 12 s in 2 of 12 runs, and it now runs alone.
+`checks/bugs/tests/whole/busy-node-gives-up-on-a-cut-in-time.py` shows the 20 s, and is expected to fail. The wait stays, since a node that gives up on a group which is only late lets rival changes both land.
 
 **Cost.** No calls or format. Just after a heal a busy node may give an incomplete answer, as an idle one always could.

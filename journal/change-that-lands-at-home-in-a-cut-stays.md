@@ -10,6 +10,7 @@ Area: Whole changes
 
 **Test.** `checks/bugs/tests/whole/change-that-lands-at-home-in-a-cut-stays.py`.
 
-**What is left.** Both regions have a copy of the claim, and the cut begins between the look and the arrival of the `Publish` in the other.
+**Mended later.** The simulator found what this left: both regions have a copy of the claim, and the cut begins between the look and the arrival of the `Publish` in the other.
+So an attempt that has crossed is now listed again with no cut in sight too, which costs a change that fails over one more attempt. A change that an earlier call has sent elsewhere still is only in a cut, or each stored change would pay that.
 
 **Cost.** One more attempt each time, during a cut.

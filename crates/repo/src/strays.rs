@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::{TryFutureExt, TryStreamExt};
 use ogv_core::api::{Answer, Call, FILES_PER_READ, Hindrance, Listed, Query, Reply, Target};
 use ogv_core::{
-    DirectoryMove, Driver, EditId, FileId, FileView, Hash, Level, OpId, Proposal, RepoPath, Result, Signed,
-    Source, Step, Token, Wanted, limits,
+    DirectoryMove, Driver, EditId, FileId, FileView, Hash, Level, OpId, Placement, Proposal, RepoPath,
+    Result, Signed, Source, Step, Token, Wanted, limits,
 };
 use ogv_edit::{Draft, Left, Sealed};
 use tokio::time::timeout;
@@ -25,6 +25,9 @@ use crate::{Client, Landed, Plan, wrong_reply};
 const STAYS_LABEL: &str = "ogv.stays";
 /// A saved change waits so long to hear of moves in other regions.
 const LOOK: Duration = Duration::from_secs(2);
+/// With `global` placement a move can land beyond a cut that has just begun. This is enough for another region to answer,
+/// or for the node to give up and say what it knows.
+const GLOBAL_LOOK: Duration = Duration::from_secs(8);
 /// How often a file is moved after a directory that keeps moving.
 const FOLLOWS: usize = 4;
 
@@ -278,11 +281,15 @@ impl Client {
     /// As `moved`, once the moves that are landing anywhere have ended.
     async fn moved_at_last(&self, paths: Vec<RepoPath>, since: &Token) -> Result<Vec<Option<RepoPath>>> {
         let mut calls = vec![Call::Latest];
+        let patience = match self.cluster().layout().layout.placement {
+            Placement::Global => GLOBAL_LOOK.min(self.timeout()).max(LOOK),
+            Placement::Regional => LOOK,
+        };
         for paths in paths.chunks(FILES_PER_READ) {
             loop {
                 calls.push(Call::Query(Query::Moving(paths.to_vec())));
-                let look = self.without_retries().with_timeout(LOOK);
-                let replies = timeout(LOOK, look.chain(std::mem::take(&mut calls))).await;
+                let look = self.without_retries().with_timeout(patience);
+                let replies = timeout(patience, look.chain(std::mem::take(&mut calls))).await;
                 let Some(Reply::Answer(Answer::Moving(claims))) =
                     replies.map_err(|_| wrong_reply())??.pop().transpose()?
                 else {

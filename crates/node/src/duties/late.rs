@@ -57,9 +57,10 @@ impl Duties {
     pub(super) async fn keep_holding_late_edits(self: Arc<Self>) {
         let past = Past::default();
         let noting = async {
+            let mut away = BTreeMap::new();
             loop {
                 sleep(ROUND).await;
-                self.note_present(&past).await.ok();
+                self.note_present(&past, self.apart(&mut away)).await.ok();
             }
         };
         let holding = async {
@@ -107,9 +108,16 @@ impl Duties {
         self.peers.call_within(STOOD, pack.stream.writer(), &call).await.unwrap_or(false)
     }
 
-    async fn note_present(&self, past: &Past) -> Result<()> {
-        let mut apart = self.feeds.unheard_for(STOOD / 2);
-        apart.retain(|&group| self.peers.topology().is_abroad(group));
+    /// For [`Moment::apart`]. `away` has those groups, each with when it was found to be back. It stays a while
+    /// longer, as the news at hand may still lack all that it did meanwhile.
+    fn apart(&self, away: &mut BTreeMap<usize, Option<Instant>>) -> Vec<usize> {
+        away.retain(|_, back| back.get_or_insert_with(Instant::now).elapsed() < STOOD);
+        let (unheard, topology) = (self.feeds.unheard_for(STOOD / 2), self.peers.topology());
+        away.extend(unheard.into_iter().filter(|&group| topology.is_abroad(group)).map(|it| (it, None)));
+        away.keys().copied().collect()
+    }
+
+    async fn note_present(&self, past: &Past, apart: Vec<usize>) -> Result<()> {
         let (began, news, live) = (Instant::now(), self.feeds.news().await?, self.views.any()?);
         live.reach(&news).await?;
         let (Snapshot { cut, token, .. }, mut past) = (live.view.now()?, past.lock());

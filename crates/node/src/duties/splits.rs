@@ -27,6 +27,8 @@ pub struct Splits {
     suspects: Mutex<BTreeSet<FileId>>,
     /// The groups whose changes have met the others', and whose losers have been voided.
     met: Mutex<BTreeSet<usize>>,
+    /// The packs that each group had here when it was last among those.
+    met_packs: Mutex<Cut>,
 }
 
 impl Splits {
@@ -83,7 +85,11 @@ impl Duties {
             if self.splits.suspects.lock().is_empty() {
                 if sweeps == 0 {
                     let groups = 0..self.peers.topology().layout().groups.len();
-                    self.splits.met.lock().extend(groups.filter(|group| !unheard.contains(group)));
+                    let heard = Vec::from_iter(groups.filter(|group| !unheard.contains(group)));
+                    if let Ok(live) = self.views.any() {
+                        self.splits.met_packs.lock().join(&self.work_of(&heard, &live.view.cut()));
+                    }
+                    self.splits.met.lock().extend(heard);
                 }
                 continue;
             }
@@ -120,9 +126,9 @@ impl Duties {
         }
         let view = client.read(Target::File(file), outline()).await?;
         let is_unmet = |it: &Contender| {
-            layout
-                .group_of(view.source(it.source).receipt.position.stream)
-                .is_some_and(|it| unmet.contains(&it))
+            let pack = view.source(it.source).receipt.position;
+            layout.group_of(pack.stream).is_some_and(|it| unmet.contains(&it))
+                && !self.splits.met_packs.lock().contains(pack)
         };
         let conflicts = view
             .conflicts

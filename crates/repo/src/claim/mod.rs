@@ -116,8 +116,10 @@ struct Driver<'a> {
     lease: &'a Lease,
     /// Whether it has made a new attempt because the lease had lapsed. One is enough, as more would feed an overload.
     has_relisted: bool,
-    /// The session's crossings before the latest attempt was sent. `None` if it may have been sent before that.
-    crossings: Option<u64>,
+    /// The session's crossings before this driver sent the latest attempt.
+    crossings: u64,
+    /// Whether that attempt may have been sent before, to any region.
+    is_repeat: bool,
     /// How many attempts it has made for fear of a twin.
     moves: usize,
     /// It may land only while what it has read is unchanged.
@@ -175,7 +177,8 @@ impl Client {
             rights: Rights::All,
             lease: &lease,
             has_relisted: false,
-            crossings: None,
+            crossings: client.crossings(),
+            is_repeat: true,
             moves: 0,
             is_conditional: body.read.is_some(),
             beyond_cut: BTreeSet::new(),
@@ -211,7 +214,8 @@ impl Client {
             rights: if known.is_some() { Rights::All } else { Rights::Publish },
             lease: &lease,
             has_relisted: false,
-            crossings: read_back.is_new.then(|| self.crossings()),
+            crossings: self.crossings(),
+            is_repeat: !read_back.is_new,
             moves: 0,
             is_conditional: body.read.is_some(),
             beyond_cut: BTreeSet::new(),
@@ -512,9 +516,11 @@ impl Driver<'_> {
         self.sent.elapsed() > FRESH_VERDICT && (!is_wide || self.lease.has_lapsed())
     }
 
-    /// Whether the latest attempt may have a copy beyond a cut, where it is idle and will be voided.
+    /// Whether the latest attempt may have a copy in another region. That voids it if a cut keeps the `Publish` away,
+    /// and one may be about to begin.
     fn may_have_twin(&self) -> bool {
-        self.may_move() && !self.client.is_complete() && self.crossings != Some(self.client.crossings())
+        let has_crossed = self.crossings != self.client.crossings();
+        self.may_move() && (has_crossed || self.is_repeat && !self.client.is_complete())
     }
 
     /// Whether the change can go on in another region, if that of its claim is lost.
@@ -618,7 +624,7 @@ impl Driver<'_> {
     async fn try_again(&mut self, next: &Sealed, voids: Option<Ack>) -> Result<Verdict> {
         let (client, (last, earlier)) = (self.client, next.stages.split_last().ok_or_else(wrong_reply)?);
         let receipts = client.save_stages(earlier).await?;
-        (self.sent, self.crossings) = (Instant::now(), Some(client.crossings()));
+        (self.sent, self.crossings, self.is_repeat) = (Instant::now(), client.crossings(), false);
         let after = Some(Ack { op: next.op, receipt: Default::default() });
         let step = if self.withdraws { Step::Withdraw } else { Step::Void };
         let void = voids.map(|claim| client.sign_step(claim, step, after)).transpose()?;

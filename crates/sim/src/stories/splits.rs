@@ -2,8 +2,9 @@
 
 use futures::TryStreamExt;
 use ogv_client::report::Conflict;
-use ogv_client::{Choice, Client, Listing};
-use ogv_core::{ConflictKind, Level, NodeId, Placement};
+use ogv_client::{Change, Choice, Client, Listing, Plan};
+use ogv_core::api::Listed;
+use ogv_core::{ConflictKind, Level, NodeId, Placement, RepoPath};
 use ogv_disk::Disk;
 use ogv_edit::Draft;
 
@@ -87,5 +88,45 @@ fn a_change_that_was_split_before_the_nodes_first_cut_is_left_alone() {
         let open: Vec<Conflict> =
             world.wait(0, async move { Ok(client.list_conflicts(Listing::default()).try_collect().await?) });
         assert_eq!(Vec::from_iter(open.iter().map(|it| it.kind)), [kind]);
+    }
+}
+
+/// The move has looked before the file is sent, and is published just after the cut.
+#[test]
+fn a_new_file_that_lands_as_a_global_cut_begins_follows_its_directory() {
+    for cut_after in (40..=160).step_by(30) {
+        let (mut world, clients) =
+            cluster(6, 3, Placement::Global, |world| found_at(world, Level::SUPPORTED, 0).unwrap());
+        let seen = world.create(0, &clients[0], "src/a");
+        world.converge().unwrap();
+        let (mover, adder) = (clients[0].clone(), clients[1].clone());
+        let (drafter, moved) =
+            (mover.clone(), Change::MoveDirectory { from: "src".into(), to: "lib".into() });
+        let parcel = world.wait(0, async move { Ok(drafter.sign(drafter.plan(vec![moved]).await?, "")?) });
+        let moving = world.spawn(0, async move { Ok(mover.deliver(&parcel).await?) });
+        world.run_for(30);
+        let pid = world.clients[0];
+        world.processes.get_mut(&pid).unwrap().is_paused = true;
+        world.run_for(400);
+
+        let mut plan = Plan::from(creating("src/new"));
+        plan.seen = Some(seen);
+        let adding = world.spawn(1, async move { Ok(adder.deliver(&adder.sign(plan, "")?).await?) });
+        world.run_for(cut_after);
+        world.cut_off("r1");
+        world.processes.get_mut(&pid).unwrap().is_paused = false;
+        world.run_for(15_000);
+        world.network.blocked.clear();
+        for task in [moving, adding] {
+            assert!(!world.finish("landing", task).unwrap().held);
+        }
+
+        let client = clients[0].clone();
+        let listed: Vec<Listed> = world.wait(0, async move {
+            client.latest().await?;
+            Ok(client.list(RepoPath::default(), true).try_collect().await?)
+        });
+        let paths = Vec::from_iter(listed.into_iter().map(|it| it.path));
+        assert_eq!(paths, ["lib/a", "lib/new"].map(RepoPath::from), "cut after {cut_after} ms");
     }
 }

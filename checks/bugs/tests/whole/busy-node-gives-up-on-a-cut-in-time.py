@@ -1,0 +1,30 @@
+# Known issue: On a busy node, the first change to several files in a `regional` cut can wait 20 s, and not 5. Give clients a timeout of 30 s or more. [crash or hang]
+"""Input: regional placement, and a cut. East's node is held up for 0.1 s in each second, as on a busy machine, while Ada changes two files.
+Happens: each delay begins the 5 s for which the node waits for west anew, up to 20 s. Right: it lands in about 5 s. CONTROL=1: no delays."""
+
+import threading
+
+from clusterlab import *
+
+
+def keep_delaying():
+    while not CONTROL and not has_landed.wait(0.9):
+        c.signal(signal.SIGSTOP, "east-1")
+        time.sleep(0.1)
+        c.signal(signal.SIGCONT, "east-1")
+
+
+confine()
+c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
+c.fill({"a": "old\n", "b": "old\n"})
+ada, has_landed = c.client("ada", timeout=60), threading.Event()
+until_healed(ada)
+edits = [ada.read(path).write("new\n") for path in "ab"]
+(delaying := threading.Thread(target=keep_delaying)).start()
+began = time.time()
+c.admin("cut", "west")
+ada.land(*edits, message="both").held and unset("it was held")
+took = time.time() - began
+has_landed.set(), delaying.join()
+ada.complete and unset("the cut has no effect")
+verdict(took < 15, f"it took {took:.1f} s")

@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use gix::ObjectId;
 use ogv_core::api::Target;
-use ogv_core::{Code, OpId, Result, Token, Wanted, split_lines};
+use ogv_core::{Code, FileView, OpId, Result, Token, Wanted, split_lines};
 use ogv_edit::{Grain, diff_lines, is_binary, merge};
 
 use super::Importer;
 use super::combine::{Snapshot, pick};
-use super::owners::last_holder;
+use super::owners::{holder_by, last_holder};
 use super::stretch::{Touched, path_of};
 use crate::export::trailers::{cut_of_export, exports_in, operations_of};
 use crate::remote;
@@ -66,7 +66,19 @@ impl Importer<'_> {
         self.cut.covers(&cut.packs).then(|| Token { cluster: self.client.token().cluster, ..cut })
     }
 
-    /// Brings the files that an export has changed into the stretch. Without its cut, they are found by their paths.
+    /// The earliest and the latest time at which an export's cut can have ended.
+    async fn times_of(&self, export: ObjectId) -> Result<[u64; 2]> {
+        let commit = self.git.commit(export)?;
+        let ops = self.client.operations(&operations_of(&commit)).await?;
+        let last = ops.iter().map(|(it, _)| it.op.stamp).max().unwrap_or(0);
+        // An imported operation has Git's date, which may be older than others in the cut.
+        let written =
+            u64::try_from(commit.committer.seconds).unwrap_or(0).saturating_add(1).saturating_mul(1000);
+        Ok([last, if ops.iter().any(|(it, _)| it.op.vouched.is_some()) { written.max(last) } else { last }])
+    }
+
+    /// Brings the files that an export has changed into the stretch. Without its cut, they are found by the paths
+    /// that they had at its time.
     pub(super) async fn absorb(&mut self, export: ObjectId, cut: Option<Token>) -> Result<()> {
         let base = self.last.map(|last| self.git.merge_base(last, export)).transpose()?.flatten();
         let changes = self.git.changes(self.git.tree(base)?, self.git.tree(Some(export))?)?.files;
@@ -77,6 +89,8 @@ impl Importer<'_> {
         let mut views = reader.read_each(reads.collect()).await?.into_iter();
         self.find_owners(&changes).await?;
         let (mut left, mut arrived) = (Vec::new(), Vec::new());
+        let [earliest, latest] = if cut.is_some() { [u64::MAX; 2] } else { self.times_of(export).await? };
+        let named = |view: &FileView| view.source(view.named_by).stamp;
         for Change { before, after } in changes {
             let owner = match &before {
                 Some(old) => self.owner(&old.entry.path).await?,
@@ -85,11 +99,15 @@ impl Importer<'_> {
             left.extend(owner.zip(before));
             let Some(new) = after else { continue };
             let file = match views.next().expect("each was read") {
+                Ok(view) if named(&view) <= earliest => Some(view.file),
                 _ if cut.is_none() && owner.is_some() => owner,
-                Ok(view) => Some(view.file),
+                Ok(view) => holder_by(self.client, &new.entry.path, latest).await?.or(Some(view.file)),
                 Err(error) if error.code != Code::NotFound => return Err(error),
-                Err(_) if cut.is_none() => last_holder(self.client, &new.entry.path).await?,
-                Err(_) => None,
+                Err(_) if cut.is_some() => None,
+                Err(_) => match holder_by(self.client, &new.entry.path, latest).await? {
+                    None => last_holder(self.client, &new.entry.path).await?,
+                    found => found,
+                },
             };
             arrived.extend(file.map(|file| (file, new)));
         }

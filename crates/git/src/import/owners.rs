@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
 use ogv_client::Client;
-use ogv_core::api::{Filter, Target};
+use ogv_core::api::{Filter, Summary, Target};
 use ogv_core::{Code, Edit, EditId, Fate, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted};
 use rustc_hash::FxHashSet;
 
@@ -48,7 +48,7 @@ impl Importer<'_> {
         {
             // Both sides made the same file, and then people moved or deleted it.
             if self.git.find(self.tree, path)?.is_some() && !self.is_elsewhere_in_git(file, path)? {
-                self.files.reclaim(path.clone(), file);
+                self.reclaim(path, file)?;
             } else {
                 self.files.had(path.clone(), file);
             }
@@ -94,8 +94,20 @@ impl Importer<'_> {
                 && let Some(file) = self.in_place_of(&then, file, standing, version).await?
                 && !self.is_elsewhere_in_git(file, path)?
             {
-                self.files.reclaim(path.clone(), file);
+                self.reclaim(path, file)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Notes that Git means `file` by this path. A side commit may have brought it into the stretch by an older one.
+    fn reclaim(&mut self, path: &RepoPath, file: FileId) -> Result<()> {
+        self.files.reclaim(path.clone(), file);
+        if let Some(touched) = self.stretch.files.get_mut(&file) {
+            if touched.exported.is_empty() && touched.path == touched.before.as_ref().map(path_of) {
+                touched.path = Some(path.clone());
+            }
+            (touched.before, touched.is_diverged) = (self.git.find(self.tree, path)?, true);
         }
         Ok(())
     }
@@ -254,16 +266,30 @@ fn within(path: &RepoPath) -> Filter {
 
 /// Searches history for the file that was moved away from `path`, or deleted there.
 pub(super) async fn last_holder(client: &Client, path: &RepoPath) -> Result<Option<FileId>> {
+    // An imported file is a better guess than one that somebody made, and the newer the better.
+    best_holder(client, path, |op| Some((op.vouched.is_some(), op.position.number))).await
+}
+
+/// Searches history for the last file that was given `path` by this time.
+pub(super) async fn holder_by(client: &Client, path: &RepoPath, stamp: u64) -> Result<Option<FileId>> {
+    best_holder(client, path, |op| (op.stamp <= stamp).then_some((op.stamp, op.position.number))).await
+}
+
+/// The file that was given `path` by the operation with the highest rank.
+async fn best_holder<Rank: Ord>(
+    client: &Client,
+    path: &RepoPath,
+    rank: impl Fn(&Summary) -> Option<Rank>,
+) -> Result<Option<FileId>> {
     let mut candidates = Vec::new();
     remote::scan(client, within(path), async |summary| {
-        candidates.push((summary.vouched.is_some(), summary.position.number, summary.id));
+        candidates.extend(rank(&summary).map(|rank| (rank, summary.id)));
         Ok(false)
     })
     .await?;
-    // An imported file is a better guess than one that somebody made, and the newer the better.
     candidates.sort_unstable_by(|a, b| b.cmp(a));
     for page in candidates.chunks(PAGE) {
-        for (signed, _) in client.operations(&Vec::from_iter(page.iter().map(|found| found.2))).await? {
+        for (signed, _) in client.operations(&Vec::from_iter(page.iter().map(|found| found.1))).await? {
             // An import's parts only hold lines that are in no tree.
             if signed.op.vouched.is_some() && signed.op.is_claimed() {
                 continue;

@@ -208,16 +208,22 @@ impl<'a> Ledger<'a> {
             self.stands_for(copy).into_iter().for_each(|op| _ = firsts.entry(op).or_insert((copy.at, 0)));
         }
         let first = |ops: &BTreeSet<OpId>| ops.iter().filter_map(|op| firsts.get(op)).min().copied();
-        // A target that was signed before an undo, and applied after it, may have displaced what that counted on.
-        let own = self.steps.iter().filter(|step| targets.contains(&step.id.op));
-        let signed = own.map(|step| self.view.source(step.edit.source).stamp).min().unwrap_or(u64::MAX);
+        // A target that was signed before an undo, and applied after it, may have displaced the removal of a line that
+        // the undo found gone. Nobody has then brought that line back.
+        let own = Vec::from_iter(self.steps.iter().filter(|step| targets.contains(&step.id.op)));
+        let is_crossed = |at: Moment, undo: &Earlier| {
+            let older = own.iter().filter(|step| self.view.source(step.edit.source).stamp < undo.stamp);
+            let mut undone = older.flat_map(|step| step.old()).filter(|id| undo.targets.contains(&id.0.op));
+            let since = || self.steps.iter().filter(|step| step.at >= at).flat_map(|step| step.new_lines());
+            undone.next().is_some_and(|id| since().all(|it| it != id))
+        };
         [&BTreeSet::new(), targets].map(|undone| {
             // The file as it was at any moment already shows the undos before that. So the count need only go back to
             // the first edit that is void now, and was not then.
             let (all, mut start) = (Voids::of_all(earlier, undone), first(targets).unwrap_or((NOW, 0)));
             let mut later = Vec::new();
             for &(at, undo) in undos.iter() {
-                if at >= start || undo.stamp > signed {
+                if at >= start || is_crossed(at.0, undo) {
                     let stands = undo.ops.iter().all(|&op| all.undone_at(op).is_none());
                     start = first(&undo.targets).filter(|_| stands).map_or(start, |at| at.min(start));
                     later.push((at.0, undo));

@@ -131,6 +131,15 @@ pub(crate) fn restore(request: Request) -> Restored {
             hunk.old.iter().filter(|id| work.is_decided(id, &after)).filter_map(|id| ledger.standing.get(id)),
         );
     }
+    // The undo of what a decision took has done this work already, and may be undone itself at this moment.
+    let mut done = Vec::new();
+    for Void { step, hunk, .. } in after.void.iter().filter(|it| !is_fresh(it) && it.step.is_decision()) {
+        if request.targets.contains(&step.id.op) && voids_before.undone_at(step.id.op).is_none() {
+            counted_on.extend(hunk.old.iter().filter_map(|id| ledger.standing.get(id)));
+            let gone = hunk.new.iter().filter(|id| !is_there(id)).filter_map(|id| work.ghosts_of.get(id));
+            done.extend(gone.map(|all| work.ghosts[work.last(all)].1.at));
+        }
+    }
     // Its writer is no longer undone, and nobody has chosen to be without it.
     for (id, _) in after.votes.iter().filter(|(id, vote)| vote.is_inherited && !is_there(id)) {
         if voids_before.undone_at(id.0.op).is_some() && voids.undone_at(id.0.op).is_none() {
@@ -159,6 +168,7 @@ pub(crate) fn restore(request: Request) -> Restored {
     for &at in counted_on.iter().filter(|&&at| stays[at]) {
         rewrite.spend(at as u32..at as u32 + 1);
     }
+    done.into_iter().for_each(|gap| rewrite.spend(gap..gap));
     rewrite.ending = usual;
     match last_line {
         Some((Place::Ghost(at), line)) => ghosts[at].0 = line,

@@ -285,10 +285,7 @@ impl Client {
             views.iter().filter_map(|first| Some((first, files.remove(&first.file)?)))
         {
             keep_unseen(first, &mut view);
-            // An undo that repeated an edit in the tree has been carried out by that.
-            let twins = view.trace.iter().flat_map(|trace| &trace.edits).flat_map(|edit| &edit.twins);
-            let twins = twins.map(|it| it.source).chain(view.quiet_copies.iter().map(|(_, copy)| *copy));
-            let applied = &applied(&view) | &twins.map(|it| view.source(it).edit.op).collect();
+            let applied = carried_out(&view);
             let earlier = found.iter().map(|&index| &undos.all[index]).filter_map(|undo| {
                 let ops = match undo.edited.contains(&view.file) {
                     true => &undo.ops & &applied,
@@ -333,14 +330,26 @@ impl Client {
             let fates = undo.ops.iter().copied().collect();
             (Target::File(*file), Wanted { lines: Some(0..0), fates, ..Wanted::default() })
         };
-        let mut found = BTreeSet::new();
-        for (view, (ops, _)) in
+        let (mut found, mut doubtful) = (BTreeSet::new(), Vec::new());
+        for (view, (ops, (file, _))) in
             self.read_each(silent.values().map(read).collect()).await?.into_iter().zip(silent)
         {
             match view {
                 Err(error) if error.code == Code::NotFound => {}
-                view => found.extend((!applied(&view?).is_empty()).then_some(ops)),
+                Ok(view) if applied(&view).is_empty() => doubtful.push((ops, file)),
+                view => found.extend(view.map(|_| [ops])?),
             }
+        }
+        // Only the trace shows whether an equal edit has done its work there.
+        let traced = |(ops, file): &(&BTreeSet<OpId>, FileId)| {
+            let (fates, conflicts) =
+                (ops.iter().copied().collect(), WantedConflicts::Undoing(vec![Trace::LATEST]));
+            (Target::File(*file), Wanted { lines: Some(0..0), fates, conflicts })
+        };
+        for (view, (ops, _)) in
+            self.read_all(doubtful.iter().map(traced).collect()).await?.iter().zip(doubtful)
+        {
+            found.extend((!carried_out(view).is_disjoint(ops)).then_some(ops));
         }
         Ok(found)
     }
@@ -358,6 +367,13 @@ fn applied(view: &FileView) -> BTreeSet<OpId> {
     let traced = view.trace.iter().flat_map(|trace| &trace.edits).filter(|edit| edit.taken_by.is_none());
     let fates = view.fates.iter().filter(|(_, fate)| *fate == Fate::Applied).map(|(edit, _)| edit.op);
     fates.chain(traced.map(|edit| view.source(edit.source).edit.op)).collect()
+}
+
+/// Those, and the operations that repeated an edit in the tree, which has carried them out.
+fn carried_out(view: &FileView) -> BTreeSet<OpId> {
+    let twins = view.trace.iter().flat_map(|trace| &trace.edits).flat_map(|edit| &edit.twins);
+    let twins = twins.map(|it| it.source).chain(view.quiet_copies.iter().map(|(_, copy)| *copy));
+    &applied(view) | &twins.map(|it| view.source(it).edit.op).collect()
 }
 
 /// What a delete has not seen is told without the traced edits. Only the undo's own targets may be left out of that.

@@ -1,4 +1,3 @@
-# Known issue: If a kept edit is undone, and the undo of that crosses an undo of the decision, the rival's lines leave the tree although the decision stands undone. Undo the one that brought the edit back. [wrong answer]
 # Input: B's held edit is kept over A's, and undone. An undo of that undo is planned. The decision is undone, and then the plan is saved.
 # Wrong: B's line is in the tree and also held, and A's is gone. Right: A's is in the tree, as in either order of the two. CONTROL=1 saves the plan first.
 from story import *

@@ -579,6 +579,10 @@ impl Play {
             for target in taking.targets.iter().map(|&at| &self.model.records[at]) {
                 record.gone.extend(target.brought.iter().cloned());
                 record.brought.extend(target.gone.iter().cloned());
+                let is_decided =
+                    |it: &&Record| target.decided.contains(&it.op) || !it.copies.is_disjoint(&target.decided);
+                let earlier = self.model.records.iter().filter(is_decided).chain([target]);
+                record.originals.extend(earlier.flat_map(|it| it.originals.iter().chain([&it.op])));
             }
             // One that restores a file finishes the undos that found it deleted, as far as it has heard of them.
             for earlier in

@@ -8,6 +8,7 @@ mod lists;
 mod model;
 mod paths;
 mod search;
+mod shapes;
 mod sizes;
 mod stacked;
 mod story;

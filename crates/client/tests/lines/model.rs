@@ -51,6 +51,8 @@ pub struct Record {
     pub reopened: BTreeSet<EditId>,
     /// Of an undo, the operations in which it does so.
     pub copies: BTreeSet<OpId>,
+    /// Of an undo, the operations that those may stand for.
+    pub originals: BTreeSet<OpId>,
     /// Of a decision, the operations that ceased to be held in its step. It may have carried those with a contender.
     pub closed: BTreeSet<OpId>,
     /// The files that left the tree in its step, and whether one has come back.

@@ -961,3 +961,60 @@ fn an_undone_line_stays_out_when_what_displaced_its_removal_is_undone() {
         assert_eq!(world.blame("f").await, "1 2 3 4 5");
     })
 }
+
+#[test]
+fn a_redo_that_crosses_the_undo_of_its_decision_is_held() {
+    for keeps_all in [false, true] {
+        run_in_both_formats(async |world| {
+            let [f] = world.start_with([("f", "1 2 3")]).await;
+            world.land('A', [put(&f, "1 a 3")]).await;
+            let kept = world.land('B', [put(&f, "1 b 3")]).await.op;
+            let decision = world.decide('C', if keeps_all { Choice::All } else { keep("B") }).await.op;
+            let redo = Undo { op: Some(world.undo(kept).await.op.to_string()), ..Undo::default() };
+            world.now().await;
+            let redo = world.by('C').plan_undo(&redo).await.unwrap();
+            let undone = world.undo(decision).await.op;
+            assert!(world.by('C').land(redo, "").await.unwrap().held);
+            assert_eq!(world.blame("f").await, "1 a@A 3");
+            world.undo(undone).await;
+            assert_eq!(world.blame("f").await, "1 a@A 3");
+        })
+    }
+}
+
+#[test]
+fn an_undo_is_redone_in_a_file_that_it_left_alone_although_a_later_clock_is_slow() {
+    run_in_both_formats(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1 2")]).await;
+        world.land('A', [put(&f, "a 1")]).await;
+        world.land('A', [put(&g, "1 2 a")]).await;
+        world.land('B', [put(&world.read("g").await, "1")]).await;
+        let first = world.undo_author("A").await.unwrap().op;
+        world.clock.fetch_sub(700, std::sync::atomic::Ordering::Relaxed);
+        world.undo_author("B").await.unwrap();
+        world.land('C', [put(&world.read("g").await, "c 1 2")]).await;
+        world.undo(first).await;
+        assert_eq!(world.tree().await, "f: a@A 1 | g: c@C 1 2 a@A");
+    })
+}
+
+#[test]
+fn an_undo_that_only_repeated_another_counts_in_the_files_that_it_left_alone() {
+    // Their ids say which of the two is in the tree.
+    for tick in 1..12 {
+        crate::world::run_at(Level::FORMAT_1, async |world| {
+            let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
+            let edit = world.land('A', [put(&f, "1 a")]).await.op;
+            let first = world.undo(world.land('A', [put(&g, "1 a")]).await.op).await.op;
+            world.clock.fetch_add(tick, std::sync::atomic::Ordering::Relaxed);
+            let equal = Undo { op: Some(edit.to_string()), ..Undo::default() };
+            let equal = world.by('C').plan_undo(&equal).await.unwrap();
+            world.undo_author("A").await.unwrap();
+            world.race(world.by('C'), equal).await.unwrap();
+            world.land('B', [put(&world.read("f").await, "1 b")]).await;
+            let redo = Undo { op: Some(first.to_string()), ..Undo::default() };
+            world.now().await;
+            assert_eq!(world.by('D').plan_undo(&redo).await.err().map(|it| it.code), Some(Code::Invalid));
+        })
+    }
+}

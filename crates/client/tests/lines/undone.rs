@@ -112,14 +112,13 @@ impl Model {
                     (0..past.len()).filter(|&it| !past[it].is_undo && past[it].gone.contains(word));
                 others.any(|it| is_twin(at, it) && !self.stands(it))
             };
-            // Or a decision took it out for an undo's held operation, and that undo has been taken back.
+            // Or a decision took it out for a held undo, or for a copy, and this takes back that undo or the original.
             let is_for_an_undo = |at: usize| {
                 let Record { decided, closed, .. } = &past[at];
-                let mut named = self.takings.iter().flat_map(|it| &it.targets).map(|&it| &past[it]);
-                named.any(|it| {
-                    !it.copies.is_disjoint(decided)
-                        || it.is_undo && it.took.contains(word) && closed.contains(&it.op)
-                })
+                let mut copiers = past.iter().filter(|it| !it.copies.is_disjoint(decided));
+                let is_target = |op: &OpId| undo.targets.iter().any(|&it| past[it].op == *op);
+                copiers.any(|it| is_target(&it.op) || it.originals.iter().any(is_target))
+                    || past.iter().any(|it| it.is_undo && closed.contains(&it.op) && is_target(&it.op))
             };
             require!(
                 remover.is_none_or(|at| is_lifted(at) || is_for_an_undo(at)),

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::changes::{Change, hash_of};
 use crate::index::{Tracked, Updates};
+use crate::stage::Candidate;
 use crate::state::State;
 use crate::tree::split;
 use crate::{Skipped, WorkingCopy};
@@ -152,6 +153,13 @@ impl WorkingCopy {
         }
         let state = State { recalled: Recalled::default(), frontier: client.token(), ..self.state.clone() };
         self.commit(&Updates::new(), state).map(|()| Some(paths))
+    }
+
+    /// Whether a file's local changes are those of the recalled edits, which they are not once it has been discarded.
+    pub(crate) fn says_recalled(&self, file: &Candidate) -> bool {
+        let from = self.state.apart.get(&file.file).and_then(|apart| apart.moved_from.as_ref());
+        let place = file.here.as_ref().map(|(_, place)| place);
+        from.into_iter().chain(place).any(|path| self.state.recalled.paths.contains(path))
     }
 
     /// A recalled new file is not tracked. If a decision has kept it and it has another path by now, this moves it

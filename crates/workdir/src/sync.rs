@@ -120,7 +120,9 @@ impl WorkingCopy {
         if !to_merge.is_empty() {
             candidates = self.candidates(exact).await?;
         }
-        candidates.values_mut().for_each(|it| it.decided = decided.get(&it.file).cloned());
+        for it in candidates.values_mut().filter(|it| self.says_recalled(it)) {
+            it.decided = decided.get(&it.file).cloned();
+        }
         let mut verdicts = self.judge_all(exact, candidates, to, progress).await?;
         let mut obstacles = self.obstacles(&mut verdicts)?;
         if !leaves_clashes {

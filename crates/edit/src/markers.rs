@@ -5,8 +5,9 @@ use std::borrow::Cow;
 use ogv_core::split_lines;
 
 use crate::merge::{Equal, merge_changes};
-use crate::swaps::changes_to_merge;
-use crate::{Versions, is_binary};
+use crate::reorder::outliving;
+use crate::swaps::{changes_to_merge, joined};
+use crate::{Change, Versions, is_binary};
 
 /// As Git writes them, and editors know them.
 const USUAL_WIDTH: usize = 7;
@@ -24,26 +25,37 @@ pub fn merge_with_markers(Versions { base, ours, theirs }: &Versions) -> Option<
     let marker =
         |sign: &str, label: &str| Cow::Owned(format!("{}{label}{ending}", sign.repeat(width)).into_bytes());
     let [base, ours, theirs] = texts.map(|text| Vec::from_iter(split_lines(text).map(Cow::Borrowed)));
-    let lines = merge_changes(
-        [&base, &ours, &theirs],
-        changes_to_merge(texts.map(|text| &text[..])),
-        |line| line,
-        |line| line,
-        (true, Equal::Once),
-        |[base, ours, theirs]| {
+    let merge = |changes: [Vec<Change>; 2]| {
+        let mark = |[base, ours, theirs]: [&[_]; 3]| {
             let marked =
                 [&[marker("<", " yours")], ours, &[marker("|", " base")], base, &[marker("=", "")], theirs];
             Some([&marked.concat()[..], &[marker(">", " theirs")]].concat())
-        },
-    )?;
-    let mut merged = Vec::new();
-    for line in lines {
-        if merged.last().is_some_and(|&last| last != b'\n') {
-            merged.extend_from_slice(ending.as_bytes());
+        };
+        let (versions, manner) = ([&base[..], &ours, &theirs], (true, Equal::Once));
+        let mut merged = Vec::new();
+        for line in merge_changes(versions, changes, |line| line, |line| line, manner, mark)? {
+            if merged.last().is_some_and(|&last| last != b'\n') {
+                merged.extend_from_slice(ending.as_bytes());
+            }
+            merged.extend_from_slice(&line);
         }
-        merged.extend_from_slice(&line);
+        Some(merged)
+    };
+    let changes = changes_to_merge(texts.map(|text| &text[..]));
+    let merged = merge(changes.clone())?;
+    let moved = outliving([texts[0], texts[1], texts[2], &merged]);
+    if moved.is_empty() {
+        return Some((merged, width));
     }
-    Some((merged, width))
+    // From a line's old place to its new one is then one change, which clashes with the other side's removal.
+    let whole_moves = [(&changes[0], &ours), (&changes[1], &theirs)].map(|(changes, side)| {
+        let is_of_a_move = |it: &&Change| {
+            let mut lines = base[it.before.clone()].iter().chain(&side[it.after.clone()]);
+            lines.any(|line| moved.contains(line.trim_ascii_end()))
+        };
+        joined(changes, changes.iter().filter(is_of_a_move).map(|it| &it.before))
+    });
+    Some((merge(whole_moves)?, width))
 }
 
 /// A row of `=` does not count, since it is also how people underline.
@@ -84,6 +96,14 @@ mod tests {
         // The same swap on both sides is no clash.
         let both = "top\n[r1]\na\nb\n\n[r0]\na\nb\n\n[r2]\na\nB\n\n";
         assert_eq!(merged(base, both, swapped).0, both);
+    }
+
+    #[test]
+    fn a_moved_line_that_the_other_side_removed_is_marked_from_its_old_place_to_its_new() {
+        assert_eq!(
+            merged("a\npay\nb\nc\nd\n", "a\nb\nc\nd\n", "a\nb\nc\npay\nd\n").0,
+            "a\n<<<<<<< yours\nb\nc\n||||||| base\npay\nb\nc\n=======\nb\nc\npay\n>>>>>>> theirs\nd\n"
+        );
     }
 
     #[test]

@@ -87,11 +87,17 @@ pub(crate) fn other_halves<'a>(
 /// Whether a merge has a line that one side moved, although the other removed it or moved it elsewhere. Both took it
 /// out of its old place, which passes for one change made twice.
 pub fn outlives_a_removal(base: &[u8], ours: &[u8], theirs: &[u8], merged: &[u8]) -> bool {
-    let versions = [base, ours, theirs, merged].map(|text| Vec::from_iter(split_lines(text).map(Line::new)));
+    !outliving([base, ours, theirs, merged]).is_empty()
+}
+
+/// The texts of those lines, with no white space at their ends.
+pub(crate) fn outliving(texts: [&[u8]; 4]) -> FxHashSet<Vec<u8>> {
+    let versions = texts.map(|text| Vec::from_iter(split_lines(text).map(Line::new)));
     let [old, ours, theirs, merged] = versions.each_ref().map(Texts::of);
-    old.telling(&old).any(|text| {
+    let outlives = |text: &&[u8]| {
         matches!([&ours, &theirs, &merged].map(|it| it.count(text)), [1, 0, 1] | [0, 1, 1] | [1, 1, 2])
-    })
+    };
+    old.telling(&old).filter(outlives).map(Vec::from).collect()
 }
 
 /// The lines that an edit has removed in one stretch and written again in another.

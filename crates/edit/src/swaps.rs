@@ -84,9 +84,7 @@ pub(crate) fn changes_to_merge(texts: [&[u8]; 3]) -> [Vec<Change>; 2] {
         if moves.iter().all(is_shared) {
             return made.clone();
         }
-        let parts = || runs.iter().chain(moves.iter().map(|it| &it.before));
-        let ends = parts().map(|it| it.start).min().zip(parts().map(|it| it.end).max());
-        ends.map_or_else(|| made.clone(), |(start, end)| joined(made, start..end))
+        joined(made, runs.iter().chain(moves.iter().map(|it| &it.before)))
     })
 }
 
@@ -102,8 +100,12 @@ fn moves_among<'c>(old: &[&[u8]], new: &[&[u8]], changes: &'c [Change]) -> Vec<&
     changes.iter().filter(is_move).collect()
 }
 
-/// The changes, with one in place of those that touch these old lines. It covers them all.
-fn joined(changes: &[Change], lines: Range<usize>) -> Vec<Change> {
+/// The changes, with one in place of all from the first of these runs of old lines to the last. It covers the runs, of
+/// which some must be a change's.
+pub(crate) fn joined<'r>(changes: &[Change], runs: impl Iterator<Item = &'r Range<usize>>) -> Vec<Change> {
+    let Some(lines) = runs.cloned().reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)) else {
+        return changes.to_vec();
+    };
     let (earlier, rest) = changes.split_at(changes.partition_point(|it| it.before.end < lines.start));
     let (within, later) = rest.split_at(rest.partition_point(|it| it.before.start <= lines.end));
     let (first, last) = (&within[0], &within[within.len() - 1]);

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::Client;
 use ogv_core::api::Content;
 use ogv_core::{Entry, FileId, Hash, Mode, RepoPath, Result};
-use ogv_edit::{Grain, Versions, merge, merge_with_markers};
+use ogv_edit::{Grain, Versions, merge, merge_with_markers, outlives_a_removal};
 use rayon::prelude::*;
 use rustix::fs::{self, AtFlags};
 
@@ -323,7 +323,9 @@ impl Judged {
         if let Some(kept) = &self.candidate.decided {
             versions = overlap::with_kept_lines(versions, kept);
         }
-        let merged = merge(&versions.base, &versions.ours, &versions.theirs, Grain::Apart);
+        let Versions { base, ours, theirs } = &versions;
+        let merged = merge(base, ours, theirs, Grain::Apart)
+            .filter(|merged| !outlives_a_removal(base, ours, theirs, merged));
         if to.cut.is_some() && overlap::absorbs_ours(&versions, merged.as_deref()) {
             (self.verdict, self.source) = (Verdict::Leave(PARTLY_THERE.into()), None);
         } else if matches!(to.merging, Merging::Never)

@@ -53,3 +53,9 @@ def damage(log, offset=500):
     flip(log, offset)
     server.start()
     until(lambda: server.admin("accept-loss")[1].get("lost"), 30) or unset("no loss was listed")
+
+
+def use_restored(bundle):
+    """Makes a copy that is restored from it the default."""
+    os.environ["OGV_URL"] = server.url = cluster_up("new", "--restore", ROOT / bundle, *ONE)[0]["url"]
+    cli("cluster", "upgrade", "new")

@@ -11,6 +11,8 @@ use crate::output;
 
 const BATCH_OPERATIONS: usize = 1024;
 const BATCH_BYTES: usize = 1 << 20;
+/// A node saves a batch's packs one after another, and all must be saved before the call times out.
+const BATCH_PACKS: usize = 32;
 
 /// Takes operations parents first, and sends them in batches. They arrive as they were: no node holds an edit of them.
 pub struct Sender<'a> {
@@ -48,15 +50,11 @@ impl<'a> Sender<'a> {
         let is_revoked = |grant: &Grant| signed.op.body == Body::Revoke(grant.key);
         let awaits_grant =
             self.batch.iter().any(|it| it.id == signed.op.author || it.op.grant().is_some_and(is_revoked));
-        if awaits_grant || self.batch.len() >= BATCH_OPERATIONS || self.bytes >= BATCH_BYTES {
+        let is_full = self.batch.len() >= BATCH_OPERATIONS
+            || self.bytes >= BATCH_BYTES
+            || self.pack_ends.len() >= BATCH_PACKS;
+        if awaits_grant || is_full {
             self.flush().await?;
-        }
-        // A held change has seen the moves in its own pack, so one that came later needs a later pack.
-        let starts_an_import = |last: &Signed| last.op.vouched.is_none() && signed.op.vouched.is_some();
-        if signed.op.claim().is_some_and(|claim| !claim.moves.is_empty())
-            || self.batch.last().is_some_and(starts_an_import)
-        {
-            self.end_pack_here();
         }
         // What follows depends on these, or may have to be left out with them.
         let ends_batch = matches!(signed.op.body, Body::Tag(_) | Body::Level(_));
@@ -65,15 +63,9 @@ impl<'a> Sender<'a> {
         if ends_batch { self.flush().await } else { Ok(()) }
     }
 
-    /// Call it at the end of each pack. A commit from Git keeps a cut of its own, against which the
-    /// next import of Git's history tells what people have done since.
+    /// Call it at the end of each pack. A cut can only end with one, and cuts say what the tree was at an operation or
+    /// a time, what an author had seen, and what people have done since a commit from Git.
     pub fn end_pack(&mut self) {
-        if self.batch.last().is_some_and(|last| last.op.vouched.is_some()) {
-            self.end_pack_here();
-        }
-    }
-
-    fn end_pack_here(&mut self) {
         self.pack_ends.extend(self.batch.len().checked_sub(1).map(|last| last as u32));
         self.pack_ends.dedup();
     }

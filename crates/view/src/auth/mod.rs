@@ -225,18 +225,23 @@ impl Catalog {
         author.grant.permits_within(&author.limits, &signed.op)?;
         let grants_of =
             |key| Vec::from_iter(self.of_key(key).into_iter().filter_map(|id| self.grants.get(id)));
+        // A renewed key has several grants, and is still one sponsor.
+        let is_theirs = |other: &Arc<Granted>| self.grants.sponsors(other).any(|it| it.grant.key == *key);
         match &signed.op.body {
             Body::Grant(new) | Body::LimitedGrant(new, _)
-                if !admin && grants_of(new.key).iter().any(|other| !self.is_granted_by(other, *key)) =>
+                if is_new && !admin && !grants_of(new.key).iter().all(is_theirs) =>
             {
                 fail!(Forbidden, "someone else has granted the key {} already; make a new key", new.key)
             }
             Body::Revoke(target) if !admin && target != key => {
                 let grants = grants_of(*target);
-                let is_theirs =
-                    |other: &Arc<Granted>| self.grants.sponsors(other).any(|it| it.grant.key == *key);
-                // In history the grant may have been lost, or be on its way to this view.
-                if is_new && grants.is_empty() || !grants.iter().all(is_theirs) {
+                // In history the grant may have been lost, or be on its way to this view, or have been made again
+                // by someone else.
+                let may_revoke = match is_new {
+                    true => !grants.is_empty() && grants.iter().all(is_theirs),
+                    false => grants.is_empty() || grants.iter().any(is_theirs),
+                };
+                if !may_revoke {
                     fail!(
                         Forbidden,
                         "{name:?} may revoke only their own key and their own agents'; ask an admin"
@@ -253,11 +258,6 @@ impl Catalog {
             _ => {}
         }
         Ok((*key, author.position))
-    }
-
-    /// A renewed key has several grants, and is still one granter.
-    fn is_granted_by(&self, granted: &Granted, key: PublicKey) -> bool {
-        self.grants.get(granted.by).is_some_and(|by| by.grant.key == key)
     }
 
     fn tag_is_taken(&self, name: &str, by_other_than: OpId) -> bool {

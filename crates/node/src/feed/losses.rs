@@ -107,7 +107,7 @@ fn lost_work(Position { stream, number }: Position) -> Error {
     error!(
         ForeignToken,
         "the token names work that the cluster has lost, from pack {number} of stream {stream:?}";
-        "leave the token out, or clone a working copy anew, and land that work again"
+        "leave the token out, restart a program that was running, or clone a working copy anew, and land that work again"
     )
 }
 

@@ -13,7 +13,7 @@ use ogv_edit::{Grain, diff_lines, is_binary, merge};
 
 use super::Importer;
 use super::combine::{Snapshot, pick};
-use super::owners::{holder_by, last_holder};
+use super::owners::{has_had, holder_by, last_holder};
 use super::stretch::{Touched, path_of};
 use crate::export::trailers::{cut_of_export, exports_in, operations_of};
 use crate::remote;
@@ -92,13 +92,23 @@ impl Importer<'_> {
         let [earliest, latest] = if cut.is_some() { [u64::MAX; 2] } else { self.times_of(export).await? };
         let named = |view: &FileView| view.source(view.named_by).stamp;
         for Change { before, after } in changes {
-            let owner = match &before {
+            let view = after.as_ref().map(|_| views.next().expect("each was read"));
+            let mut owner = match &before {
                 Some(old) => self.owner(&old.entry.path).await?,
                 None => None,
             };
+            // Since the export's base, Git may have given the path to another file.
+            let standing = view.iter().flatten().next().map(|view| view.file);
+            if let (Some(old), Some(file), Some(_)) = (&before, owner, &cut)
+                && standing != owner
+                && self.git.find(self.tree, &old.entry.path)?.as_ref() != Some(old)
+                && !has_had(&reader, &old.entry.path, file).await?
+            {
+                owner = standing.or(last_holder(&reader, &old.entry.path).await?).or(owner);
+            }
             left.extend(owner.zip(before));
-            let Some(new) = after else { continue };
-            let file = match views.next().expect("each was read") {
+            let Some((new, view)) = after.zip(view) else { continue };
+            let file = match view {
                 Ok(view) if named(&view) <= earliest => Some(view.file),
                 _ if cut.is_none() && owner.is_some() => owner,
                 Ok(view) => holder_by(self.client, &new.entry.path, latest).await?.or(Some(view.file)),
@@ -136,7 +146,11 @@ impl Importer<'_> {
             let file = self.stretch.files.get_mut(&id).expect("it was touched");
             let base = file.exported.pop_if(|it| it.commit == export).and_then(|it| it.base);
             self.stretch.named.insert(path_of(&new), id);
-            (file.path, file.is_diverged) = (Some(path_of(&new)), true);
+            // If only Git has moved it, what Git has at its old path is another file.
+            let has_stayed = base.as_ref().is_some_and(|base| base.entry.path == new.entry.path);
+            let is_reused = has_stayed && self.git.find(self.tree, &new.entry.path)?.is_some();
+            let place = file.before.as_ref().filter(|_| is_reused).unwrap_or(&new);
+            (file.path, file.is_diverged) = (Some(path_of(place)), true);
             file.exported.push(Exported { commit: export, base, version: Some(new), is_left_over: false });
         }
         Ok(())

@@ -275,6 +275,20 @@ pub(super) async fn holder_by(client: &Client, path: &RepoPath, stamp: u64) -> R
     best_holder(client, path, |op| (op.stamp <= stamp).then_some((op.stamp, op.position.number))).await
 }
 
+/// Whether any operation has given this path to this file.
+pub(super) async fn has_had(client: &Client, path: &RepoPath, file: FileId) -> Result<bool> {
+    let operations = match remote::operations_on(client, file).await {
+        Err(error) if error.code == Code::NotFound => return Ok(false),
+        found => found?,
+    };
+    Ok(operations.iter().any(|signed| {
+        (0..).zip(signed.op.edits()).any(|(index, edit)| {
+            edit.file(EditId { op: signed.id, index }) == file
+                && edit.entry().is_some_and(|to| to.path == *path)
+        })
+    }))
+}
+
 /// The file that was given `path` by the operation with the highest rank.
 async fn best_holder<Rank: Ord>(
     client: &Client,

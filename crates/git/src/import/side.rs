@@ -37,7 +37,9 @@ impl Importer<'_> {
         for (change, file) in changes.iter().zip(targets) {
             bytes += match (file, change) {
                 (Some(file), _) if drafted.insert(file) => self.replay(&mut draft, commit, file, change)?,
-                (None, Change { before: None, after: Some(new) }) if self.is_free(&new.entry.path) => {
+                (None, Change { before: None, after: Some(new) })
+                    if self.is_free(&new.entry.path) && self.in_other_parents(commit, new)?.is_empty() =>
+                {
                     self.create(&mut draft, new)?
                 }
                 _ => 0,
@@ -58,11 +60,16 @@ impl Importer<'_> {
         let mut own = Vec::new();
         for change in changes {
             let Some(after) = &change.after else { continue };
-            let find = |&parent| self.git.find(self.git.tree(Some(parent))?, &after.entry.path);
-            let others = commit.parents[1..].iter().map(find).collect::<Result<Vec<_>>>()?;
-            own.extend(others.iter().flatten().all(|other| other.blob != after.blob).then_some(change));
+            let others = self.in_other_parents(commit, after)?;
+            own.extend(others.iter().all(|other| other.blob != after.blob).then_some(change));
         }
         Ok(own)
+    }
+
+    /// What a merge's parents after the first have at a file's path. If one has a file there, this is no new one.
+    fn in_other_parents(&self, commit: &Commit, file: &Version) -> Result<Vec<Version>> {
+        let find = |&parent| self.git.find(self.git.tree(Some(parent))?, &file.entry.path);
+        commit.parents.iter().skip(1).map(find).filter_map(Result::transpose).collect()
     }
 
     /// The file that a change is to, unless it has been deleted.

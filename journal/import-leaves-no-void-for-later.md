@@ -13,3 +13,5 @@ Area: Backups
 **Cost.** Before a `Void`, one call for each unseen pack in the conflict. Not measured.
 
 The command now [holds the imported change whole](import-after-a-loss-splits-a-change.md), so the script also takes that for its scene, and asks the same of what follows.
+
+That no longer reaches this fix. [`older-commands-import-leaves-no-void-for-later.py`](../checks/bugs/tests/whole/older-commands-import-leaves-no-void-for-later.py) does, by importing with the command of 0.2. It fails without the fix.

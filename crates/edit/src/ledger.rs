@@ -329,6 +329,7 @@ impl<'a> Ledger<'a> {
             FxHashSet::from_iter(removals.iter().flat_map(|id| gaps(id))),
             removals.iter().any(|id| !self.ghosts.contains_key(id)),
         );
+        let movers = if void_edits.is_empty() { BTreeSet::new() } else { self.movers(step) };
         for hunk in &step.hunks {
             let lines = || hunk.old.iter().chain(&hunk.new);
             let is_wanted =
@@ -338,7 +339,7 @@ impl<'a> Ledger<'a> {
             let is_rivals = !hunk.new.is_empty()
                 || is_anywhere
                 || hunk.old.iter().flat_map(gaps).any(|gap| removal_gaps.contains(&gap));
-            let ends_a_move = !void_edits.is_empty() && self.takes_back_a_move(step, hunk);
+            let ends_a_move = !void_edits.is_empty() && self.takes_back_a_move(step, hunk, &movers);
             if !stays
                 && (lines().any(|id| done_for.contains_key(id)) || is_for_nobody && is_rivals || ends_a_move)
             {
@@ -381,16 +382,24 @@ impl<'a> Ledger<'a> {
         }
     }
 
+    /// The earlier edits that had taken out a line which a decision has put back, or which its held edits take out too.
+    /// The trace names only one rival of each held edit.
+    fn movers(&self, step: &Step) -> BTreeSet<EditId> {
+        let answered = FxHashSet::from_iter(step.new_lines().chain(step.taken.iter().flat_map(Step::old)));
+        let earlier = self.steps.iter().take_while(|it| it.at < step.at);
+        earlier.filter(|it| it.old().any(|id| answered.contains(id))).map(|it| it.id).collect()
+    }
+
     /// Whether a hunk of a decision may only remove what the rival had moved out of the contested lines. An undo that
     /// takes those away again must bring this back. A decider who wrote lines has merged by hand.
-    fn takes_back_a_move(&self, step: &Step, hunk: &Net) -> bool {
+    fn takes_back_a_move(&self, step: &Step, hunk: &Net, movers: &BTreeSet<EditId>) -> bool {
         let is_rival = |writer: EditId| {
             // The decision itself may be the first to spend a gap of the held edit.
             let rivals = step.edit.settles.iter().map(|it| it.rival.map(|it| self.view.source(it).edit));
             writer != self.view.file.0 && rivals.flatten().any(|it| it == writer || it == step.id)
         };
         hunk.new.is_empty()
-            && hunk.old.iter().all(|id| is_rival(id.0))
+            && hunk.old.iter().all(|id| is_rival(id.0) || movers.contains(&id.0))
             && step.new_lines().all(|id| id.0 != step.id)
     }
 

@@ -16,11 +16,12 @@ use crate::contest::{
     sides, with_sides,
 };
 use crate::draft::has_lines;
+use crate::given::Given;
 use crate::hunks::require_whole;
-use crate::line::{Line, LineId, ids, join, line_ids, lines_of, own_lines};
+use crate::line::{Line, LineId, ids, join, lines_of, own_lines};
 use crate::replacement::Replacement;
 use crate::rewrite::Rewrite;
-use crate::version::{Version, families, versions_to_merge, weave};
+use crate::version::{Version, families, versions_to_merge};
 use crate::{Case, Draft, Grain, Left, is_written_merge};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,13 +56,11 @@ pub struct Versions {
 /// given already, or that an earlier group has offered, is in the base as well, and the tool takes it for no change.
 pub fn versions(view: &FileView, groups: &[Vec<EditId>]) -> Result<Vec<Versions>> {
     require_whole(view)?;
-    let winners = contenders(view).filter(|each| each.in_tree && !each.settles.is_empty());
-    let placed = winners.flat_map(|each| lines_by(view, each)).filter_map(|line| line.id());
-    let mut given = FxHashSet::from_iter(line_ids(view, &view.lines).chain(placed));
+    let mut given = Given::new(view);
     groups.iter().map(|group| versions_with(view, group, &mut given)).collect()
 }
 
-fn versions_with(view: &FileView, group: &[EditId], given: &mut FxHashSet<LineId>) -> Result<Versions> {
+fn versions_with(view: &FileView, group: &[EditId], given: &mut Given) -> Result<Versions> {
     let known = || contenders(view).filter(|each| each.track == TrackKind::Content);
     let ends = group.iter().map(|&edit| find_contender(view, known(), edit)).collect::<Result<Vec<_>>>()?;
     let is_blob = |side: &Side| side.base.blob.is_some() || side.lines.blob.is_some();
@@ -72,14 +71,7 @@ fn versions_with(view: &FileView, group: &[EditId], given: &mut FxHashSet<LineId
     if stretches.iter().any(|version| version.is_torn) {
         fail!(Ambiguous, "two edits that are built on one held edit change the same lines of it"; "keep one, keep all, or give the merged file");
     }
-    let old = FxHashSet::from_iter(stretches.iter().flat_map(|version| ids(&version.base)));
-    for Version { base, lines, .. } in &mut stretches {
-        let is_known = |line: &&Line| line.id().is_some_and(|id| old.contains(&id) || !given.insert(id));
-        let known = Vec::from_iter(lines.iter().filter(is_known).cloned());
-        if ids(&known).any(|id| !old.contains(&id)) {
-            *base = weave([&base[..], &known].into_iter(), &FxHashSet::default()).0;
-        }
-    }
+    given.offer(&mut stretches, ends.iter().any(|end| !end.builds_on.is_empty()));
     let now = Vec::from_iter(split_lines(&view.lines.text));
     let [base, theirs] = [false, true].map(|is_changed| {
         let (mut text, mut done) = (Vec::new(), 0);

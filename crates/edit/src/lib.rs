@@ -18,6 +18,7 @@ mod decide;
 mod decide_files;
 mod diff;
 mod draft;
+mod given;
 mod heir;
 mod hunks;
 mod insertion;

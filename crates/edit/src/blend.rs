@@ -62,13 +62,22 @@ impl<'a> Blend<'a> {
     ) -> Result<()> {
         let versions = open_versions(self.view, taken, carried)?;
         self.replace(versions.clone(), rivals)?;
-        // An undo can tell the other end of a move only of a lone rival.
-        match rivals {
-            [rival] if require_whole(self.view).is_ok() => {
-                self.replace(other_halves(&self.rewrite, &versions, rival)?, rivals)
-            }
-            _ => Ok(()),
+        if require_whole(self.view).is_err() {
+            return Ok(());
         }
+        let (mut halves, mut was_unfinished) = (Vec::<Version>::new(), false);
+        for rival in rivals {
+            let mut own = other_halves(&self.rewrite, &versions, rival)?;
+            own.retain(|half| !halves.iter().any(|it| it.touches(half)));
+            was_unfinished |= own.iter().any(|it| it.at.end == self.view.total_lines)
+                && sides(rival).last().is_some_and(|side| !side.base.text.ends_with(b"\n"));
+            halves.extend(own);
+        }
+        self.replace(halves, &[])?;
+        if was_unfinished && self.rewrite.standing.last().is_some_and(Line::is_unfinished) {
+            self.rewrite.leave_unfinished();
+        }
+        Ok(())
     }
 
     /// Puts back what stood before these applied edits.
@@ -217,6 +226,9 @@ impl<'a> Blend<'a> {
             let now = self.rewrite.now(&at)?;
             // Any other line is from an edit that it was built on, and that a decision has dropped.
             let is_open = |id: LineId| self.settled.contains(&id.0) || theirs.contains(&id);
+            let ending = cluster.iter().filter(|it| it.at.end == view.total_lines).map(|it| &it.lines[..]);
+            let is_unfinished = at.end == view.total_lines
+                && ending.chain([now]).all(|lines| lines.last().is_some_and(Line::is_unfinished));
             let lines = match grain {
                 Some(grain) => {
                     let merged = merge_cluster(now, &at, &cluster, is_open, &doubts, grain);
@@ -240,17 +252,13 @@ impl<'a> Blend<'a> {
                     let firsts =
                         starting.chain((at.start == 0).then_some(now)).filter_map(|it| it.first()?.id());
                     mark_once(&mut kept, &firsts.collect());
-                    let ending =
-                        cluster.iter().filter(|it| it.at.end == view.total_lines).map(|it| &it.lines[..]);
-                    if ends_file
-                        && ending.chain([now]).all(|lines| lines.last().is_some_and(Line::is_unfinished))
-                    {
-                        kept.last_mut().into_iter().for_each(Line::lose_its_ending);
-                    }
                     kept
                 }
             };
             self.set(&at, &lines)?;
+            if is_unfinished {
+                self.rewrite.leave_unfinished();
+            }
         }
         Ok(())
     }

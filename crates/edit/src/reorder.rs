@@ -7,7 +7,8 @@ use ogv_core::{Contender, FileView, Result, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contest::sides;
-use crate::line::{Line, LineId};
+use crate::line::{Line, LineId, ids};
+use crate::merge::{Equal, merge_by};
 use crate::rewrite::Rewrite;
 use crate::version::Version;
 
@@ -50,9 +51,8 @@ fn changed_texts<'l, 'a: 'l>(versions: impl IntoIterator<Item = &'l Version<'a>>
     [0, 1].map(|which| Texts::of(changes.iter().flat_map(|change| &change[which]).copied()))
 }
 
-/// `rewrite` has put `kept` in place of some stretches of its `rival`, in a whole file. For each other stretch of the
-/// rival's that does nothing but move lines into or out of those, and that nobody has changed since, a version that takes
-/// it back.
+/// `rewrite` has put `kept` in place of some stretches of a `rival`, in a whole file. For each other stretch of the
+/// rival's that does nothing but move lines into or out of those, a version that takes it back.
 pub(crate) fn other_halves<'a>(
     rewrite: &Rewrite<'a>,
     kept: &[Version],
@@ -73,15 +73,32 @@ pub(crate) fn other_halves<'a>(
     let (replaced, others): (Vec<_>, Vec<_>) =
         sides.iter().map(|side| Version::of(rewrite.view, side)).partition(is_replaced);
     let ([added, removed], texts) = (changed_texts(&replaced), Texts::of(file));
-    let is_half = |side: &Version| {
-        let [arrived, left] = changed_texts([side]);
+    let is_half = |side: &&Version| {
+        let [arrived, left] = changed_texts([*side]);
         removed.covers(&arrived)
             && added.covers(&left)
             && arrived.telling(&texts).chain(left.telling(&texts)).next().is_some()
-            && rewrite.now(&side.at).is_ok_and(|now| *now == side.lines)
-            && !kept.iter().any(|it| it.at.start <= side.at.end && side.at.start <= it.at.end)
+            && !kept.iter().any(|it| it.touches(side))
     };
-    Ok(others.into_iter().filter(is_half).map(Version::reversed).collect())
+    others.iter().filter(is_half).map(|side| Ok(taken_back(side, rewrite.now(&side.at)?))).collect()
+}
+
+/// What stands in a side's stretch `now`, without the lines that it added and with those that it removed. All that
+/// others have done there since stays.
+fn taken_back<'a>(side: &Version<'a>, now: &[Line<'a>]) -> Version<'a> {
+    if now == side.lines {
+        return side.clone().reversed();
+    }
+    let [added, removed] = side.difference();
+    let [then, ours, before] = [&side.lines, now, &side.base].map(|lines| Vec::from_iter(ids(lines)));
+    let both = |[_, ours, before]: [&[LineId]; 3]| {
+        let back = before.iter().filter(|id| removed.contains(id));
+        Some(back.chain(ours.iter().filter(|id| !added.contains(id))).copied().collect())
+    };
+    let merged = merge_by([&then, &ours, &before], |id| id, |id| id, (false, Equal::Once), both);
+    let known = FxHashMap::from_iter(side.base.iter().chain(now).map(|line| (line.id(), line)));
+    let lines = merged.expect("every clash is settled").into_iter().map(|id| known[&Some(id)].clone());
+    Version { base: now.to_vec(), lines: lines.collect(), ..side.clone() }
 }
 
 /// Whether a merge has a line that one side moved, although the other removed it or moved it elsewhere. Both took it

@@ -56,6 +56,25 @@ impl<'a> Rewrite<'a> {
         Ok(())
     }
 
+    /// Takes the newline off the line that its changes leave last in the file.
+    pub fn leave_unfinished(&mut self) {
+        self.changes.sort_by_key(|(at, _)| (at.start, at.end));
+        let mut end = self.view.total_lines;
+        for (at, lines) in self.changes.iter_mut().rev() {
+            match lines.last_mut() {
+                _ if at.end < end => break,
+                Some(last) => return last.lose_its_ending(),
+                None => end = at.start,
+            }
+        }
+        let at = end.saturating_sub(1)..end;
+        if let Ok([line]) = self.now(&at) {
+            let mut last = line.clone();
+            last.lose_its_ending();
+            self.changes.extend((last != *line).then_some((at, vec![last])));
+        }
+    }
+
     /// Spends every gap of a stretch, changed or not. Two edits that bring back one line both do this where
     /// it belongs, so only one of them can apply.
     pub fn spend(&mut self, at: Range<u32>) {

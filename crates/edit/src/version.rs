@@ -35,6 +35,11 @@ impl<'a> Version<'a> {
         Self { base: self.lines, lines: self.base, ..self }
     }
 
+    /// Whether their stretches overlap or meet.
+    pub fn touches(&self, other: &Self) -> bool {
+        self.at.start <= other.at.end && other.at.start <= self.at.end
+    }
+
     /// The lines that it has and the base lacks, and those that it has taken out of the base.
     pub fn difference(&self) -> [FxHashSet<LineId>; 2] {
         let [base, lines] = [&self.base, &self.lines].map(|lines| FxHashSet::from_iter(ids(lines)));

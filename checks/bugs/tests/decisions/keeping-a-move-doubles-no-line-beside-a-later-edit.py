@@ -1,4 +1,3 @@
-# Known issue: If two edits move one line and someone has since edited beside its new place, keeping the held one leaves the line in both places. Delete one copy. [wrong answer]
 # A moves `b` down, and B's move of it is held. C adds a line below A's copy, and B's side is kept. With CONTROL=1, C adds it at the end.
 from story import *
 

@@ -1,5 +1,4 @@
 # In a file with no final newline, A removes the last line but one, and B the last. With CONTROL=1, B rewrites it instead.
-# Known issue: If two rivals between them remove the last lines of a file with no final newline, `--all` gives it one. Remove it by hand. [wrong answer]
 from story import *
 
 A, B, C = start("ABC")

@@ -46,11 +46,22 @@ fn keeping_a_side_spares_a_block_that_only_has_some_of_its_lines() {
 }
 
 #[test]
-fn keeping_a_side_spares_what_others_wrote_at_the_other_end() {
-    let (mut story, held) = contested("a b h c d e f g i", "a b x c d e f g h i");
-    story.write("C", &story.latest(), "f", "a b h c d e f g mine i");
-    story.keep("D", &story.latest(), held);
-    assert!(story.blame("f").ends_with("g mine@C i"));
+fn keeping_a_side_takes_a_move_back_from_among_later_lines() {
+    let (down, up) = ("a c d e f g b h i", "a b h c d e f g i");
+    let cases = [
+        (up, "a b x c d e f g h i", "a b h c d e f g mine i", "a b x@B c d e f g h mine@C i"),
+        (up, "a b x c d e f g h i", "a b h c d e f G i", "a b x@B c d e f G@C h i"),
+        (up, "a b x c d e f g h i", "a b h c d e f g I", "a b x@B c d e f g h I@C"),
+        (down, "a c d b e f g h i", "a c d e f g b mine h i", "a c d b@B e f g mine@C h i"),
+        (down, "a c d b e f g h i", "a c d e f G b h i", "a c d b@B e f G@C h i"),
+        (down, "a c d b e f g h i", "a c d e f g mine h i", "a c d b@B e f g mine@C h i"),
+    ];
+    for (moved, held, later, kept) in cases {
+        let (mut story, held) = contested(moved, held);
+        story.write("C", &story.latest(), "f", later);
+        story.keep("D", &story.latest(), held);
+        story.expect("f", kept);
+    }
 }
 
 #[test]

@@ -119,18 +119,20 @@ impl<'a> Case<'a> {
         })
     }
 
-    fn unseen(&self, view: &FileView, delete: &Contender) -> BTreeSet<SourceIx> {
+    /// Tells whether a held delete has seen an edit of its file. `None` if its operation is not known.
+    pub(crate) fn seen_by(&self, view: &FileView, delete: &Contender) -> Option<impl Fn(EditId) -> bool> {
         let id = view.source(delete.source).edit;
-        let edit = self.operations.get(&id.op).and_then(|signed| signed.op.edits().get(id.index as usize));
-        let Some(Edit::Name { change: Some(rename), .. }) = edit else { return BTreeSet::new() };
+        let edit = self.operations.get(&id.op)?.op.edits().get(id.index as usize)?;
+        let Edit::Name { change: Some(rename), .. } = edit else { return None };
         let seen = BTreeSet::from_iter(
             rename.seen.iter().map(|&edit| edit.short_id()).chain(rename.seen_short.clone()),
         );
-        view.gaps
-            .iter()
-            .map(|run| run.edit)
-            .filter(|&it| !seen.contains(&view.source(it).edit.short_id()))
-            .collect()
+        Some(move |edit: EditId| seen.contains(&edit.short_id()))
+    }
+
+    fn unseen(&self, view: &FileView, delete: &Contender) -> BTreeSet<SourceIx> {
+        let Some(has_seen) = self.seen_by(view, delete) else { return BTreeSet::new() };
+        view.gaps.iter().map(|run| run.edit).filter(|&it| !has_seen(view.source(it).edit)).collect()
     }
 
     /// Whether the undo that holds an edit again gave the file the name that it has, which is then no rival's.

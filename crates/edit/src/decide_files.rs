@@ -254,7 +254,7 @@ impl Draft {
                 (_, Some(_)) => {
                     fail!(Ambiguous, "the change's {:?} has been kept already", view.last_entry.path; "keep a side, or keep all")
                 }
-                (Some((_, None)), _) => self.rename_by(heir, None, &[]),
+                (Some((delete, None)), _) => self.delete_heir(case, heir, view, delete),
                 _ => {
                     self.take_into(heir, view, &current)?;
                     name.map_or(Ok(()), |(_, entry)| self.set_entry(heir, entry.clone()))

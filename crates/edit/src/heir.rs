@@ -8,13 +8,38 @@ use std::collections::BTreeSet;
 use ogv_core::{Contender, FileView, Result, fail};
 use rustc_hash::FxHashSet;
 
-use crate::Draft;
 use crate::contest::{require_sides, sides};
 use crate::hunks::require_whole;
 use crate::line::{Line, ids, lines_of};
 use crate::rewrite::Rewrite;
+use crate::{Case, Draft, Left};
 
 impl Draft {
+    /// Carries out a held `delete` of `view`. If the heir has lines that the deleter had not seen, as when the file was
+    /// joined to another, it stays with only those. No side shows them.
+    pub(crate) fn delete_heir(
+        &mut self,
+        case: &Case,
+        heir: &FileView,
+        view: &FileView,
+        delete: &Contender,
+    ) -> Result<()> {
+        require_whole(heir)?;
+        let (has_seen, mut rewrite) = (case.seen_by(view, delete), Rewrite::new(heir));
+        let is_seen = |writer| writer == view.file.0 || has_seen.as_ref().is_some_and(|it| it(writer));
+        let mut unseen = rewrite.standing.clone();
+        unseen.retain(|line| line.id().is_some_and(|(writer, _)| !is_seen(writer)));
+        if unseen.is_empty() || heir.entry.is_none() {
+            return self.rename_by(heir, None, &[]);
+        }
+        let reason = "the file stays, as it has lines that its deleter had not seen".into();
+        self.account.left.push((Left { path: heir.last_entry.path.clone(), line: None, reason }, None));
+        rewrite.set(&(0..heir.total_lines), &unseen)?;
+        self.account.remove(heir, &Vec::from_iter(rewrite.removed()?.into_iter().cloned()));
+        let replacements = rewrite.replacements(self.file(heir))?;
+        self.replace(heir, replacements, &[])
+    }
+
     /// Makes in `heir` the changes of some content edits of `view`.
     pub(crate) fn take_into(&mut self, heir: &FileView, view: &FileView, edits: &[&Contender]) -> Result<()> {
         require_whole(heir)?;

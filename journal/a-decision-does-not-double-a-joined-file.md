@@ -14,3 +14,6 @@ the way.
 **Test.** `checks/bugs/tests/decisions/keep-all-does-not-double-a-file.py`.
 
 **Cost.** A fetch of that change, when a decision restores a file. The held edit is not moved to the other file.
+
+**Still open.** So [such an edit cannot be kept](../checks/bugs/tests/decisions/edit-of-a-joined-file-can-be-kept.py). It could be merged into the other file by the identity of its lines, but that was not tried.
+It is an applied edit of the deleted file, and an undo reads one file's trace. So undoing it would leave its lines in the joined file, which is a wrong answer in place of a refusal.

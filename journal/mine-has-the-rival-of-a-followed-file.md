@@ -8,6 +8,8 @@ Area: Watches and history
 
 **Fix.** If a held name's directory is gone, the node also looks wherever the files that were in it have gone.
 That errs to one side. If Bob knew of the move and meant the old directory, and his change is held for something else, Cy's list has it although it does not name Cy.
+That is open, with [a script](../checks/bugs/tests/watches/mine-omits-a-file-that-meant-the-old-directory.py). The client could leave out a held change whose full reading names no edit of the author's.
+That was not tried. A wide or crowded change is not read in full for a list, and a conflict too few is the worse fault.
 
 **Test.** [`mine-has-the-rival-of-a-followed-file.py`](../checks/bugs/tests/watches/mine-has-the-rival-of-a-followed-file.py).
 

@@ -227,6 +227,7 @@ pub async fn rebalance(args: Rebalance, cx: &Context) -> Result<()> {
     wanted.spread_shards_with(&drained, &hot);
     wanted.check()?;
     move_shards(&client, &wanted, &[], cx).await?;
+    super::warn_of_groups_in_one_region(&wanted);
     let value = json!({"layout_version": client.cluster().layout().layout.version});
     cx.print(&value, |out| Ok(writeln!(out, "Every node serves its share.")?))
 }

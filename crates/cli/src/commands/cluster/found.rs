@@ -62,6 +62,7 @@ impl FirstRun {
                  that takes three nodes, and with regional placement three in each region",
             );
         }
+        super::warn_of_groups_in_one_region(layout);
         Ok(cluster)
     }
 }

@@ -22,6 +22,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = super::connect(args.dir.as_deref(), cx).await?;
     let (layout, mut statuses) = (&client.cluster().layout().layout, client.status().await?);
     statuses.retain(|status| usize::from(status.node.0) < layout.nodes.len());
+    super::warn_of_groups_in_one_region(layout);
     let hubs = hubs_of_leaves(layout);
     let described = statuses.iter().map(|status| {
         let node = layout.node(status.node);

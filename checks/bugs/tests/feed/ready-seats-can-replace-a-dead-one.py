@@ -1,0 +1,14 @@
+# Known issue: A seat shows `ready` a moment before it can vote on a layout. If another dies just then, `cluster replace` fails for want of a majority. Give it `--force`. [broken promise, race]
+# Input: two of three seats start, and later the third. It is killed as soon as all are ready, and is to be replaced.
+# Right: that needs no force. CONTROL=1 kills it some seconds later.
+from storelab import *
+
+c = Cluster(start=False)
+c.start("east-1", "west-1")
+time.sleep(2)
+c.start("north-1")
+until(lambda: all(c.health(node) == "ready" for node in c.names), 60, 0.002) or unset("it did not start")
+CONTROL and let_seats_meet()
+c.kill("north-1")
+status, answer = c.admin("replace", "north-1", f"127.0.0.1:{free_ports(1)[0]}", "--timeout", 10)
+verdict(not status, answer)

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    Conflict, ConflictId, ConflictKind, Contender, Edit, EditId, Entry, FileId, FileView, OpId, Proposal,
-    Result, Signed, Source, SourceIx, TrackKind, fail,
+    Conflict, ConflictId, ConflictKind, Contender, Edit, EditId, Entry, FileId, FileView, Manner, OpId,
+    Proposal, Result, Signed, Source, SourceIx, TrackKind, fail,
 };
 
 use crate::contest::{Contest, ends, has_rivals, is_change};
@@ -141,6 +141,13 @@ impl<'a> Case<'a> {
         let Source { edit, stamp, .. } = view.source(held.source);
         let is_copy = self.operations.get(&edit.op).is_some_and(|it| it.op.labels.contains_key(UNDO_LABEL));
         is_copy && view.source(view.named_by).stamp == *stamp
+    }
+
+    /// Whether a held edit is a change's entry in a list.
+    pub(crate) fn is_loose(&self, view: &FileView, held: &Contender) -> bool {
+        let edit = view.source(held.source).edit;
+        let own = self.operations.get(&edit.op).and_then(|it| it.op.edits().get(edit.index as usize));
+        own.is_some_and(|it| it.terms().manner == Manner::Loose)
     }
 
     /// The operations that a held edit takes back in its file, if it is an undo's.

@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 
 use crate::blend::Blend;
 use crate::case::{Implied, held_name};
-use crate::contest::{Contest, ends, has_hunks, has_rivals, in_tree, is_decision};
+use crate::contest::{Contest, ends, has_hunks, has_rivals, in_tree, is_decision, only_adds};
 use crate::decide::{Treatment, find_contender, lines_by};
 use crate::draft::has_lines;
 use crate::hunks::{FileDraft, require_whole};
@@ -352,6 +352,14 @@ impl Draft {
             }
             (_, Decision::Merge(grain)) if has_rivals(view, conflict) => {
                 Treatment::Combine { grain: Some(*grain), revives: false }
+            }
+            // A list keeps every entry, so one takes no other's place.
+            (_, Decision::Keep(_))
+                if has_rivals(view, conflict)
+                    && current.iter().any(|it| case.is_loose(view, it))
+                    && current.iter().all(|it| !it.claimed && only_adds(view, it)) =>
+            {
+                Treatment::Combine { grain: None, revives: false }
             }
             _ => Treatment::Take(ends(&current)),
         };

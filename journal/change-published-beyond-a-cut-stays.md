@@ -7,7 +7,7 @@ Area: Whole changes
 **Cause.** In a cut a region voids its own idle claims, and cannot hear of a `Publish` elsewhere.
 
 **Fix.** A node refuses, retryably, the `Publish` of a claim that another region has saved. A driver whose `Publish` is not confirmed in 4 s looks again, and lists the edits in a new claim, which its present region saves.
-Clients of version 0.2 cannot do that, and are not refused. Nor does a region that has no seats refuse one.
+Clients of version 0.2 cannot do that, and are not refused. Nor does a region that has no seats refuse one: it [tells the claim's region](publish-abroad-tells-the-claims-region.md).
 
 **Not chosen.** To tell the claim's region first. That could then not void the claim for the whole cut, and its rivals would wait as long.
 

@@ -11,3 +11,6 @@ Area: Whole changes
 **Test.** The simulator's check of Lasting. No story shows it by itself, and the cause is inferred from the code. The simulator has since seen drops voided again, [not traced](simulator-after-narrowing-its-excuses.md).
 
 **Cost.** One read of those claims at a heal.
+
+**Mended later.** A drop that had been listed again in a later attempt was still voided, since only a claim's own edits were looked at. The node now reads those that an attempt lists.
+The simulator had excused any `Void` of a change that another decision had overtaken. Without that excuse it met this five times in 6,500 `regional` runs.

@@ -130,10 +130,13 @@ impl Duties {
             layout.group_of(pack.stream).is_some_and(|it| unmet.contains(&it))
                 && !self.splits.met_packs.lock().contains(pack)
         };
-        let conflicts = view
-            .conflicts
-            .iter()
-            .filter(|it| it.kind.track().is_some() && it.contenders.iter().any(is_unmet));
+        // At a heal, changes that are built on a voided one are voided in turn.
+        let unheard = self.feeds.unheard_for(CUT_OFF);
+        let is_healing = unmet.iter().any(|group| !unheard.contains(group));
+        let conflicts = view.conflicts.iter().filter(|it| match it.kind {
+            ConflictKind::HeldChange => is_healing,
+            kind => kind.track().is_some() && it.contenders.iter().any(is_unmet),
+        });
         for waiting in Vec::from_iter(conflicts.flat_map(|it| &it.contenders).filter(|it| !it.in_tree)) {
             if client.set(view.source(waiting.source).edit.op).await?.is_some() {
                 return Ok(true);
@@ -284,7 +287,7 @@ impl Duties {
         let unseen = patches.into_iter().filter(|(.., pack)| !is_seen(*pack)).map(|(op, ..)| op);
         let mut ops = BTreeSet::from_iter(unseen.chain(waiting.map(|it| view.source(it.source).edit.op)));
         for (signed, _) in client.operations(&Vec::from_iter(ops.iter().copied())).await? {
-            if only_drops(&signed, view.file) {
+            if only_drops(client, &signed, view.file).await? {
                 ops.remove(&signed.id);
             }
         }
@@ -316,28 +319,45 @@ impl Duties {
 }
 
 /// Such a claim has put nothing in the file, and so loses nothing with it.
-fn only_drops(Signed { id, op, .. }: &Signed, file: FileId) -> bool {
-    let own =
+async fn only_drops(client: &Client, signed: &Signed, file: FileId) -> Result<bool> {
+    let Some(claim) = signed.op.claim().filter(|it| it.lists.is_empty() || it.first.is_some()) else {
+        return Ok(false);
+    };
+    // A later attempt lists the edits of earlier ones.
+    let listed = Vec::from_iter(BTreeSet::from_iter(claim.lists.iter().map(|it| it.op)));
+    let listed = if listed.is_empty() { Vec::new() } else { client.operations(&listed).await? };
+    Ok(!changes(signed, file) && !listed.iter().any(|(it, _)| changes(it, file)))
+}
+
+fn changes(Signed { id, op, .. }: &Signed, file: FileId) -> bool {
+    let mut own =
         (0..).zip(op.edits()).filter(|(index, edit)| edit.file(EditId { op: *id, index: *index }) == file);
-    let mut changes = own.map(|(_, edit)| {
+    own.any(|(_, edit)| {
         !edit.hunks().is_empty()
             || edit.entry().is_some()
             || matches!(edit, Edit::Name { change: Some(_), .. })
-    });
-    op.claim().is_some_and(|claim| claim.lists.is_empty()) && !changes.any(|it| it)
+    })
 }
 
-/// Whether the file that has this one's path has come there after `cut`, perhaps by a `Void`.
+/// Whether this file's delete, or the file that has its path, has come after `cut`, perhaps by a `Void`.
 async fn has_come_since(client: &Client, view: &FileView, cut: &Cut) -> Result<bool> {
+    let then = client.at(Token { packs: cut.clone(), ..client.token() });
+    let read = async |file| match then
+        .read(Target::File(file), Wanted { lines: Some(0..0), ..Wanted::default() })
+        .await
+    {
+        Err(error) if error.code == Code::NotFound => Ok(None),
+        then => then.map(Some),
+    };
+    if view.entry.is_none() {
+        return Ok(read(view.file).await?.is_some_and(|then| then.in_tree));
+    }
     let over_path = view.conflicts.iter().filter(|it| it.kind == ConflictKind::PathTaken);
     let Some(winner) = over_path.flat_map(|it| &it.contenders).find(|it| it.in_tree) else {
         return Ok(false);
     };
-    let then = client.at(Token { packs: cut.clone(), ..client.token() });
-    match then.read(Target::File(winner.file), Wanted { lines: Some(0..0), ..Wanted::default() }).await {
-        Err(error) if error.code == Code::NotFound => Ok(false),
-        then => then.map(|then| then.source(then.named_by).edit != view.source(winner.source).edit),
-    }
+    let is_new = |then: FileView| then.source(then.named_by).edit != view.source(winner.source).edit;
+    Ok(read(winner.file).await?.is_some_and(is_new))
 }
 
 async fn was_open(client: &Client, packs: Cut, file: FileId, conflict: &Conflict) -> Result<bool> {

@@ -368,10 +368,9 @@ impl Admission {
                 feeds: &self.feeds,
                 live: batch.live,
             };
-            if batch.has_tested {
-                endings.check_region(claim, context.token).await?;
-            }
-            endings.before_publish(claim, &context.token.packs).await?;
+            let group =
+                if batch.has_tested { endings.check_region(claim, context.token).await? } else { None };
+            endings.before_publish(claim, &context.token.packs, group).await?;
         }
         if batch.has_tested {
             self.checker.check_condition(claim, context).await

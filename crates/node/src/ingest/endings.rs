@@ -102,29 +102,37 @@ impl Endings<'_> {
     }
 
     /// In a cut, the region that has saved a claim voids it if it is idle there. It would not hear of a `Publish` that
-    /// another had saved just before.
-    pub async fn check_region(&self, claim: OpId, token: &Token) -> Result<()> {
+    /// another had saved just before. So this refuses that, or else gives the group that must be told of it.
+    pub async fn check_region(&self, claim: OpId, token: &Token) -> Result<Option<usize>> {
         let topology = self.query.peers.topology();
         let layout = topology.layout();
-        let writes_here = |(index, group): (usize, &Group)| !group.retired && !topology.is_abroad(index);
-        if layout.placement == Placement::Global || !layout.groups.iter().enumerate().any(writes_here) {
-            return Ok(());
+        if layout.placement == Placement::Global {
+            return Ok(None);
         }
-        // It cannot be listed again, and its `Publish` takes word of every group.
         self.live.reach(&token.packs).await?;
-        if self.live.watch(self.live.view.is_conditional(claim))? {
-            return Ok(());
-        }
         let found = self.query.locate(&[claim], token, false).await.remove(0)?;
-        if found.is_some_and(|it| topology.is_from_abroad(it.position)) {
+        let group =
+            found.and_then(|it| layout.group_of(it.position.stream)).filter(|&it| topology.is_abroad(it));
+        let writes_here = |(index, group): (usize, &Group)| !group.retired && !topology.is_abroad(index);
+        // One with a condition cannot be listed again, and its `Publish` takes word of every group anyway.
+        if group.is_some()
+            && layout.groups.iter().enumerate().any(writes_here)
+            && !self.live.watch(self.live.view.is_conditional(claim))?
+        {
             fail!(Unavailable, "another region has saved the claim"; "send its last step there");
         }
-        Ok(())
+        Ok(group.filter(|&it| !layout.groups[it].retired))
     }
 
     /// If a `Void` may be on its way, this node saves one at once. The `Publish` then puts nothing in the tree.
-    pub async fn before_publish(&self, claim: OpId, needs: &Cut) -> Result<()> {
-        if !self.query.peers.ask_a_group::<bool>(&PeerCall::Publishing(claim)).await?.contains(&true) {
+    /// `group` is the one to tell, if not just any.
+    pub async fn before_publish(&self, claim: OpId, needs: &Cut, group: Option<usize>) -> Result<()> {
+        let (peers, call) = (&self.query.peers, PeerCall::Publishing(claim));
+        let warnings: Vec<bool> = match group {
+            Some(group) => peers.ask_most(&peers.topology().layout().groups[group], &call).await?,
+            None => peers.ask_a_group(&call).await?,
+        };
+        if !warnings.contains(&true) {
             return Ok(());
         }
         self.live.reach(needs).await?;

@@ -59,7 +59,9 @@ pub fn check(
                 };
                 published.is_some_and(is_decision_or_undo)
             };
-            let is_decided = is_deleted && ops.iter().any(decides);
+            // So may anyone, if it had its path on their side of a cut.
+            let was_cut = world.layout().placement == Placement::Regional && has_fault(world, landed..sent);
+            let is_decided = is_deleted && (was_cut || ops.iter().any(decides));
             let kind = kind
                 .or((waiting.contains(&file) && is_decided && matches!(fate, Some(Fate::Open(_))))
                     .then_some("deleted with a file that waited for its path"));
@@ -79,7 +81,7 @@ pub fn check(
                 }
                 // Its change is voided for a split before an earlier attempt has ended. `whole` checks that this does.
                 Some(Fate::Pending(_)) => ops.iter().any(|signed| {
-                    matches!(signed.op.body, Body::Step { step: Step::Void, .. }) && is_apart(&signed)
+                    matches!(signed.op.body, Body::Step { step: Step::Void, .. }) && is_apart(signed)
                 }),
                 fate => matches!(fate, Some(Fate::Open(_) | Fate::Settled(_))),
             };
@@ -106,22 +108,20 @@ fn were_apart(
 ) -> bool {
     let layout = world.layout();
     let regions = |op| truth.places[&op].iter().map(|at| &layout.node(at.stream.writer()).region);
-    let has_fault = |times: Range<Time>| {
-        world
-            .faulty
-            .iter()
-            .any(|fault| fault.start <= times.end && times.start <= fault.end.saturating_add(LATE))
-    };
     let is_abroad = |op| regions(landed).any(|one| regions(op).any(|other| one != other));
     layout.placement == Placement::Regional
         && match cause.op.body {
             Body::Step { step: Step::Void | Step::Withdraw, claim } => {
-                split.contains(&claim) && has_fault(0..between.end)
+                split.contains(&claim) && has_fault(world, 0..between.end)
             }
             // Its edits are those of the claim, and were tried where that was saved.
-            Body::Step { step: Step::Publish, claim } => is_abroad(claim) && has_fault(between),
-            _ => is_abroad(cause.id) && has_fault(between),
+            Body::Step { step: Step::Publish, claim } => is_abroad(claim) && has_fault(world, between),
+            _ => is_abroad(cause.id) && has_fault(world, between),
         }
+}
+
+fn has_fault(world: &World, times: Range<Time>) -> bool {
+    world.faulty.iter().any(|fault| fault.start <= times.end && times.start <= fault.end.saturating_add(LATE))
 }
 
 /// The rule's one other exception that lets an operation take out an edit that landed long ago.

@@ -218,6 +218,10 @@ impl<'a> Scene<'a> {
                     };
                     let is_named =
                         matches!(fate, Fate::Applied | Fate::Open(_) | Fate::Pending(_) | Fate::Settled(_));
+                    // A decision's twin stands for it, also in the conflict of a file that is deleted or has no path.
+                    let is_named = is_named
+                        || !edit.settles().is_empty()
+                            && matches!(fate, Fate::Quiet(by) if matches!(self.fates.get(&by), Some(Fate::Open(_))));
                     ensure!(
                         is_named || is_done || is_drop(edit),
                         "Whole: {id:?} is {fate:?}, and so in no conflict"

@@ -9,6 +9,7 @@ Area: Working copies
 **Fix.** A sync uses the same test. Its markers then run from the line's old place to its new ones.
 
 **On the way.** One pair of markers around all changes would have been less code. It was not built, as choosing a side there would take back changes that have nothing to do with the line.
+The first version counted the line in the markers' base too, and so missed it if its old place had another clash. A tester of the fix found that ([test](../checks/bugs/tests/copies/merge-marks-a-moved-line-beside-another-clash.py)).
 
 **Test.** [`merge-marks-a-line-that-both-sides-moved.py`](../checks/bugs/tests/copies/merge-marks-a-line-that-both-sides-moved.py).
 

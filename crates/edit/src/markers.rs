@@ -25,8 +25,9 @@ pub fn merge_with_markers(Versions { base, ours, theirs }: &Versions) -> Option<
     let marker =
         |sign: &str, label: &str| Cow::Owned(format!("{}{label}{ending}", sign.repeat(width)).into_bytes());
     let [base, ours, theirs] = texts.map(|text| Vec::from_iter(split_lines(text).map(Cow::Borrowed)));
-    let merge = |changes: [Vec<Change>; 2]| {
+    let merge = |changes: [Vec<Change>; 2], shows_base: bool| {
         let mark = |[base, ours, theirs]: [&[_]; 3]| {
+            let base = if shows_base { base } else { &[] };
             let marked =
                 [&[marker("<", " yours")], ours, &[marker("|", " base")], base, &[marker("=", "")], theirs];
             Some([&marked.concat()[..], &[marker(">", " theirs")]].concat())
@@ -42,11 +43,7 @@ pub fn merge_with_markers(Versions { base, ours, theirs }: &Versions) -> Option<
         Some(merged)
     };
     let changes = changes_to_merge(texts.map(|text| &text[..]));
-    let merged = merge(changes.clone())?;
-    let moved = outliving([texts[0], texts[1], texts[2], &merged]);
-    if moved.is_empty() {
-        return Some((merged, width));
-    }
+    let moved = outliving([texts[0], texts[1], texts[2], &merge(changes.clone(), false)?]);
     // From a line's old place to its new one is then one change, which clashes with the other side's removal.
     let whole_moves = [(&changes[0], &ours), (&changes[1], &theirs)].map(|(changes, side)| {
         let is_of_a_move = |it: &&Change| {
@@ -55,7 +52,7 @@ pub fn merge_with_markers(Versions { base, ours, theirs }: &Versions) -> Option<
         };
         joined(changes, changes.iter().filter(is_of_a_move).map(|it| &it.before))
     });
-    Some((merge(whole_moves)?, width))
+    Some((merge(whole_moves, true)?, width))
 }
 
 /// A row of `=` does not count, since it is also how people underline.

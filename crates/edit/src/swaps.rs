@@ -67,21 +67,24 @@ pub(crate) fn changes_to_merge(texts: [&[u8]; 3]) -> [Vec<Change>; 2] {
     let [base, sides @ ..] = &texts.map(|text| Vec::from_iter(split_lines(text)));
     let changes = sides.each_ref().map(|side| diff(base.iter(), side.iter()));
     [(0, 1), (1, 0)].map(|(own, other)| {
-        let (new, made, rivals) = (&sides[own], &changes[own], &changes[other]);
+        let (new, made) = (&sides[own], &changes[own]);
+        let has = |side: usize, it: &Change, lines: &[&[u8]]| {
+            let same = changes[side].binary_search_by_key(&it.before.start, |each| each.before.start);
+            same.map(|at| &changes[side][at]).is_ok_and(|same| {
+                same.before == it.before && sides[side][same.after.clone()] == lines[it.after.clone()]
+            })
+        };
+        let rivals = Vec::from_iter(changes[other].iter().filter(|it| !has(own, it, &sides[other])));
+        let is_touched = |run: &Range<usize>| {
+            let next = rivals.get(rivals.partition_point(|it| it.before.end < run.start));
+            next.is_some_and(|it| it.before.start <= run.end)
+        };
         let runs = moved_among(base, new, made);
-        let rivals_from = |line: usize| &rivals[rivals.partition_point(|it| it.before.end < line)..];
-        let is_touched =
-            |run: &Range<usize>| rivals_from(run.start).first().is_some_and(|it| it.before.start <= run.end);
         if !runs.iter().any(is_touched) {
             return made.clone();
         }
-        let is_shared = |it: &&Change| {
-            rivals_from(it.before.start).first().is_some_and(|rival| {
-                rival.before == it.before && sides[other][rival.after.clone()] == new[it.after.clone()]
-            })
-        };
         let moves = moves_among(base, new, made);
-        if moves.iter().all(is_shared) {
+        if moves.iter().all(|it| has(other, it, new)) {
             return made.clone();
         }
         joined(made, runs.iter().chain(moves.iter().map(|it| &it.before)))

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{Ack, Content, Target};
 use ogv_core::{
-    Code, ConflictId, ConflictKind, Edit, EditId, Entry, Fate, FileId, FileView, RepoPath, Result, Wanted,
-    WantedConflicts, fail,
+    Code, ConflictId, ConflictKind, Edit, EditId, Entry, Fate, FileId, FileView, RepoPath, Result, TrackKind,
+    Wanted, WantedConflicts, fail,
 };
 use ogv_edit::{About, Draft};
 
@@ -97,6 +97,17 @@ impl Client {
         let views = self.outlines(recalled.keys().copied()).await?;
         let open = views.iter().map(|view| (view.file, open_among(view, &recalled[&view.file])));
         Ok(open.filter(|(_, edits)| !edits.is_empty()).collect())
+    }
+
+    /// Whether any of these held edits moves or deletes a file, or changes its mode.
+    pub async fn has_held_names(&self, edits: &HeldEdits) -> Result<bool> {
+        let is_renamed = |view: &FileView| {
+            let contenders = view.conflicts.iter().flat_map(|conflict| &conflict.contenders);
+            let mut names =
+                contenders.filter(|it| it.track == TrackKind::Name).map(|it| view.source(it.source).edit);
+            names.any(|edit| edit != view.file.0 && edits[&view.file].contains(&edit))
+        };
+        Ok(self.outlines(edits.keys().copied()).await?.iter().any(is_renamed))
     }
 
     /// Of the held new files among these, each that a decision has kept, and that is now at another path than its own:

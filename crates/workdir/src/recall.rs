@@ -132,6 +132,7 @@ impl WorkingCopy {
 
     /// Withdraws the recalled edits if the files have nothing left of them, so that no land would say them again.
     /// Gives their paths. If somebody has decided some, the next sync must bring that first.
+    /// A change with a move stays held, since it may be a sync that has put the file back.
     pub(crate) async fn withdraw_taken_back(
         &mut self,
         client: &Client,
@@ -147,6 +148,7 @@ impl WorkingCopy {
         let changed = survey.files.iter().flat_map(Change::entries).map(|entry| &entry.path);
         if changed.chain(survey.skipped.iter().map(|it| &it.path)).any(|it| paths.binary_search(it).is_ok())
             || client.at(client.latest().await?).still_held(&edits).await? != edits
+            || client.has_held_names(&edits).await?
             || client.withdraw(&edits, &edits, None).await? != Withdrawal::AllHeld
         {
             return Ok(None);

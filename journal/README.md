@@ -167,7 +167,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Changing a new file that has been decided](changing-a-decided-new-file.md)
 - [Changing a held new file](changing-a-held-new-file.md)
 - [A decision during a second land doubles no line](decision-during-a-second-land-doubles-no-line.md)
+- [A decision lands no markers](decision-lands-no-markers.md)
 - [The delete of a secret lands when its directory is named](delete-of-a-secret-lands-or-is-named.md)
+- [A discarded file gets the lines that a decision keeps](discarded-file-gets-the-lines-that-are-kept.md)
 - [Empty files are no evidence of a move](empty-files-are-no-evidence.md)
 - [A copy's equal edit is not counted once](equal-edit-of-a-copy-is-not-counted-once.md)
 - [Going back past your own land](going-back-past-your-own-land.md)
@@ -178,11 +180,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An ignored file that is renamed before any command sees it](ignored-file-moved-to-another-name.md)
 - [Keeping a later land keeps its order](keeping-a-later-land-keeps-its-order.md)
 - [Kept empty files of one name each follow their own](kept-empty-files-of-one-name-each-follow-their-own.md)
+- [A land after taking the other side withdraws the held change](land-after-taking-theirs-withdraws-the-held-change.md)
 - [Large text in a land of each file](large-text-in-a-land-of-each-file.md)
 - [A line that was removed in a merge stays out after a decision](line-removed-in-a-merge-stays-out-after-a-decision.md)
 - [Markers of a second merge](markers-of-a-second-merge.md)
 - [Markers under another name](markers-under-another-name.md)
 - [A merge after a decision has a true base](merge-after-a-decision-has-a-true-base.md)
+- [A merge marks a line that both sides moved](merge-marks-a-line-that-both-sides-moved.md)
+- [A merge puts no edit into a swapped record](merge-puts-no-edit-into-a-swapped-record.md)
 - [Merges made by hand are kept](merges-made-by-hand-are-kept.md)
 - [Merging with a decision on your own lines](merging-with-a-decision-on-your-own-lines.md)
 - [A changed secret that has moved outlives the next land](moved-secret-outlives-a-second-land.md)
@@ -202,6 +207,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 
 - [A broken tag](a-broken-tag.md)
 - [A cherry-pick of an export](a-cherry-pick-of-an-export.md)
+- [A held commit is made on the lines that Git's earlier ones wrote](a-commit-is-made-on-gits-own-lines.md)
 - [A commit on top of a held one](a-commit-on-a-held-commit.md)
 - [A follow-up move is no rival of Git's](a-follow-up-move-is-no-rival.md)
 - [A held commit does not redo a dropped one beside it](a-held-commit-redoes-no-dropped-one.md)
@@ -215,7 +221,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A new file follows a directory that Git has moved](a-new-file-follows-gits-move.md)
 - [A rename on a side branch](a-rename-on-a-side-branch.md)
 - [Git's revert on a busy file](a-revert-on-a-busy-file.md)
+- [A side branch makes no second copy of a file that people have renamed](a-side-branch-and-a-file-that-people-renamed.md)
 - [A tag that Git has moved](a-tag-that-git-has-moved.md)
+- [A merged export is matched to its own files although their paths were reused](an-exports-files-under-reused-paths.md)
 - [An import after a decided clash](an-import-after-a-decided-clash.md)
 - [An import names the files that follow a move, and those that cannot](an-import-names-its-strays.md)
 - [An import does not make an exported move again](an-import-redoes-no-exported-move.md)
@@ -305,6 +313,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A new record in a deleted one's place](edit-follows-no-new-record-in-its-place.md)
 - [An edit of a list's entry is not taken for a new entry](edited-list-entry-is-not-doubled.md)
 - [Edits on a dropped change are all listed](edits-on-a-dropped-change-are-all-listed.md)
+- [A held delete spares others' lines in a file that has been kept](held-delete-spares-lines-of-a-kept-file.md)
 - [Keeping all adds no final newline](keep-all-adds-no-final-newline.md)
 - [Keeping all doubles no first line after a byte-order mark](keep-all-doubles-no-first-line-after-a-bom.md)
 - [Keep-all leaves out a line that its author deleted](keep-all-leaves-a-deleted-line-out.md)
@@ -316,12 +325,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keeping a copy's last land gives its file](keeping-a-copys-last-land-gives-its-file.md)
 - [Keeping all doubles no line of a changed block](keeping-all-doubles-no-line-of-a-changed-block.md)
 - [Keeping all doubles no line that was landed again](keeping-all-doubles-no-line-that-was-landed-again.md)
+- [Keeping all evicts no file for a directory](keeping-all-evicts-no-file-for-a-directory.md)
 - [Keeping all of rival decisions removes nothing](keeping-all-of-rival-decisions-removes-nothing.md)
 - [Keeping an edit leaves a rival fork out](keeping-leaves-a-rival-fork-out.md)
 - [Keeping spares a line that all sides have](keeping-spares-a-line-that-all-sides-have.md)
 - [Keeping an edit spares what was kept before it](keeping-spares-an-earlier-keep.md)
 - [Keeping a change spares a delete or move that it never showed](keeping-spares-an-unseen-delete-or-move.md)
 - [Keeping a side takes its rival's move back at both ends](keeping-takes-a-move-back-at-both-ends.md)
+- [Keeping two removals adds no final newline](keeping-two-removals-adds-no-final-newline.md)
 - [A kept change lands no half if a path is taken late](kept-change-lands-no-half-if-a-path-is-taken-late.md)
 - [A kept change needs each file's path](kept-change-needs-each-files-path.md)
 - [A kept side is whole over a dropped edit](kept-side-is-whole-over-a-dropped-edit.md)
@@ -333,6 +344,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An outcome that is read during a decision is consistent](outcome-during-a-decision-is-consistent.md)
 - [A second keep spares the first against a removal](second-keep-spares-the-first-against-a-removal.md)
 - [A taken change evicts no file that it moves](taken-change-evicts-no-file-that-it-moves.md)
+- [A tool doubles no line that rival decisions put in different places](tool-doubles-no-line-that-rival-decisions-ordered.md)
 - [A tool is shown the lines that both decisions kept](tool-is-shown-the-lines-that-both-decisions-kept.md)
 - [Two authors who each drop their own edit leave a side](two-drops-leave-a-side.md)
 
@@ -392,6 +404,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An older client's undo of something else is no redo](older-clients-undo-is-no-redo.md)
 - [An undo keeps the order of lines where the final newline is missing](order-holds-with-no-final-newline.md)
 - [An undo by path follows a file that has moved since](path-undo-follows-a-moved-file.md)
+- [A redo that crosses the undo of a decision takes the rival's lines out](redo-that-crosses-a-decisions-undo.md)
 - [A restored file has the edits that stand](restored-file-has-the-edits-that-stand.md)
 - [Restored lines keep their order beside a decision's](restored-lines-keep-their-order.md)
 - [An undo's result names the lines that it removes at a wanted path](result-names-lines-removed-at-a-wanted-path.md)
@@ -517,17 +530,20 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [One of two equal tags wins](one-of-two-equal-tags-wins.md)
 - [One tag wins while a node is down](one-tag-wins-while-a-node-is-down.md)
 - [A refused write does not land after a renewal](refused-write-does-not-land-after-a-renewal.md)
+- [A refused write does not land while a node is silent](refused-write-does-not-land-while-a-node-is-silent.md)
 - [A renewed agent stops with its sponsor](renewed-agent-stops-with-its-sponsor.md)
 - [A renewed key keeps its conflicts](renewed-key-keeps-its-conflicts.md)
 - [A renewed key sends its unconfirmed commands](renewed-key-sends-its-unconfirmed-undo.md)
 - [A renewed person keeps MCP and her agents](renewed-person-keeps-mcp-and-agents.md)
 - [Revoking a sponsor's agents in a cut is no success](revoke-sponsor-in-a-cut-is-no-success.md)
 - [A sponsor is a person](revoke-sponsor-stops-an-agents-workers.md)
+- [Revoking a sponsor's agents passes over expired ones](revoking-a-sponsors-agents-passes-over-expired-ones.md)
 - [Revoking the founder stops no edit](revoking-the-founder-stops-no-edit.md)
 - [A running client sees its renewal](running-client-sees-its-renewal.md)
 - [A running MCP server follows a renewal](running-mcp-follows-a-renewal.md)
 - [A write is not refused for good while it can still land](send-is-not-refused-before-a-renewal-in-a-cut.md)
 - [A client that signs and sends sees its renewal](signing-client-sees-its-renewal.md)
+- [A sponsor renews an agent that her lead has granted](sponsor-renews-her-leads-agent.md)
 - [A tag is saved with its cut](tag-is-saved-with-its-cut.md)
 - [A widened key keeps its conflicts](widened-key-keeps-its-conflicts.md)
 - [A widened key publishes its unconfirmed land](widened-key-publishes-its-unconfirmed-land.md)
@@ -558,12 +574,15 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An import brings many revocations](import-brings-many-revocations.md)
 - [An import by a person spoils nothing](import-by-a-person-spoils-nothing.md)
 - [An import does not decide lists again](import-does-not-decide-lists-again.md)
+- [An import and a rescue keep the ends of packs](import-keeps-the-ends-of-packs.md)
 - [An import leaves no Void for later](import-leaves-no-void-for-later.md)
+- [An import passes a key that was granted again](import-passes-a-key-that-was-granted-again.md)
 - [An import passes a raise of the level](import-passes-a-raise-of-the-level.md)
 - [An import passes a raise that was made under load](import-passes-a-raise-under-load.md)
 - [An import passes a sponsor's prompt revocation](import-passes-a-sponsors-prompt-revocation.md)
 - [An import passes the old cluster's holds](import-passes-the-old-clusters-hold.md)
 - [An import stops at a revoked key that was renewed](import-stops-at-a-revoked-key-that-was-renewed.md)
+- [A kept file follows an older move after an import](kept-file-follows-an-older-move-after-an-import.md)
 - [A change from before a loss lands or is refused](key-lands-after-an-undo-during-a-loss.md)
 - [A landed change waits for its rescue](landed-change-waits-for-its-rescue.md)
 - [A late disk spoils no token](late-disk-spoils-no-token.md)
@@ -597,6 +616,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Following a restore keeps an unconfirmed land](sync-restored-keeps-an-unconfirmed-land.md)
 - [A tag that a rescue spoils is listed](tag-that-a-rescue-spoils-is-listed.md)
 - [A rescue lists the packs that it cannot read](unreadable-packs-are-listed.md)
+- [The steps for an upgrade and for a loss name what was under way](upgrade-and-loss-steps-name-running-work.md)
 - [Upgrading a copy spares the original](upgrade-of-a-copy-spares-the-original.md)
 - [Work that version 0.2 gave up stays out](work-given-up-by-0-2-stays-out.md)
 - [Writes stop when every copy is damaged](writes-stop-when-every-copy-is-damaged.md)
@@ -617,6 +637,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A full node checks stale edits after an add](full-node-checks-stale-edits-after-add.md)
 - [A full node follows a retire](full-node-follows-a-retire.md)
 - [A full node refuses revoked keys after an add](full-node-refuses-revoked-keys-after-add.md)
+- [A global group within one region loses work with it](group-within-one-region.md)
 - [The half with most seats of the first group writes](half-with-most-seats-of-the-first-group-writes.md)
 - [An idle client lands whole after an upgrade](idle-client-lands-whole-after-upgrade.md)
 - [A large region can be replaced](large-region-can-be-replaced.md)
@@ -624,6 +645,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A node that restarts in a cut serves](node-restarted-in-a-cut-serves.md)
 - [A node restarts with a stranded pack](node-restarts-with-a-stranded-pack.md)
 - [One broken link stops no search](one-broken-link-stops-no-search.md)
+- [A seat is ready before it can vote on a layout](ready-seat-cannot-vote-yet.md)
 - [A region catches up on a slow link](region-catches-up-on-a-slow-link.md)
 - [A retired hub knows saved parents](retired-hub-knows-saved-parents.md)
 - [Shards outlive their replica group](shards-are-served-with-a-node-down-in-each-region.md)
@@ -658,8 +680,10 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A directory move with `--each-file` is recorded](an-each-file-move-is-recorded.md)
 - [An older client is not refused at its Publish](an-older-client-is-not-refused-at-its-publish.md)
 - [An unsent move excuses only itself](an-unsent-move-excuses-only-itself.md)
+- [A busy list holds a change](busy-list-holds-a-change.md)
 - [A change is whole after a heal takes its file](change-is-whole-after-a-heal-takes-its-file.md)
 - [A change is whole after a missed notice](change-is-whole-after-a-missed-notice.md)
+- [A change is whole after a void deletes its file](change-is-whole-after-a-void-deletes-its-file.md)
 - [A change is whole after a void takes its path](change-is-whole-after-a-void-takes-its-path.md)
 - [A change is whole after losing a path](change-is-whole-after-losing-a-path.md)
 - [A change is whole while a third region is down](change-is-whole-while-a-third-region-is-down.md)
@@ -683,6 +707,8 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A failed condition leaves no conflict](failed-condition-leaves-no-conflict.md)
 - [The first edit to land stays after a split network](first-to-land-stays-after-a-split.md)
 - [An edit that is passed on is not sealed after a freeze](handed-edit-is-not-sealed-after-a-freeze.md)
+- [A heal is not taken for a stall](heal-is-not-taken-for-a-stall.md)
+- [Held changes leave no list entries](held-changes-leave-no-list-entries.md)
 - [A condition holds across a cut](if-unchanged-holds-across-a-cut.md)
 - [A condition sees a last-moment edit](if-unchanged-sees-a-last-moment-edit.md)
 - [A new directory spares an edited file](imported-directory-spares-an-edited-file.md)
@@ -697,10 +723,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A late hold spares a landed edit](late-hold-spares-a-landed-edit.md)
 - [A late void spares a landed change](late-void-spares-a-landed-change.md)
 - [List entries hold no change at a heal](list-entries-hold-no-change-at-a-heal.md)
+- [List entries land in a long cut](list-entries-land-in-a-long-cut.md)
+- [A list entry beside a voided one lands](list-entry-beside-a-voided-one-lands.md)
 - [A list entry is not doubled between attempts](list-entry-is-not-doubled-between-attempts.md)
+- [A new file follows a move as a cut begins](new-file-follows-a-move-as-a-cut-begins.md)
 - [A new file follows Git's move after a delete](new-file-follows-gits-move-after-a-delete.md)
 - [One of two rivals survives a heal](one-of-two-rivals-survives-a-heal.md)
 - [A paused wide change displaces nothing](paused-wide-change-displaces-nothing.md)
+- [A publish abroad tells the claim's region](publish-abroad-tells-the-claims-region.md)
 - [A list entry that is made again is checked](remade-list-entry-is-checked.md)
 - [A revoked sender is not told that its change has landed](revoked-sender-is-not-told-landed.md)
 - [Rival decisions leave a change whole](rival-decisions-leave-a-change-whole.md)
@@ -740,6 +770,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An exact list of a decided change stays](exact-list-of-a-decided-change-stays.md)
 - [`find` goes by letters, and not by bytes](find-goes-by-letters.md)
 - [`grep` searches up to a very long line](grep-searches-up-to-a-long-line.md)
+- [An HTTP watch fails during an upgrade](http-watch-fails-during-an-upgrade.md)
 - [A list names each rival of a held change](list-names-each-rival-of-a-held-change.md)
 - [The log marks a withdrawn change](log-marks-a-withdrawn-change.md)
 - [`--mine` has each conflict that names an edit of yours](mine-has-edits-in-the-tree.md)
@@ -777,6 +808,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 ### Checks
 
 - [A drop of a waiting file keeps an edit that it had not seen](drop-of-a-waiting-file-keeps-an-unseen-edit.md)
+- [The history check allows only its two open cases](history-check-allows-only-two-cases.md)
 - [The history check has fewer excuses](history-check-has-fewer-excuses.md)
 - [Python's tests end, and may be expected to fail](python-tests-end.md)
 - [Random decisions through the command line](random-decisions.md)

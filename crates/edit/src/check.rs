@@ -84,13 +84,7 @@ impl Draft {
     /// What stands in its way in `now`, a view of a whole file with the fates of its [`Draft::subjects`].
     pub fn stale(&self, now: &FileView) -> Option<Why> {
         let file = self.changed.get(&now.file)?;
-        let live = BTreeMap::from_iter(
-            now.gaps.iter().map(|run| ((now.source(run.edit).edit, run.start), run.start + run.count)),
-        );
-        let is_live = |span: &Span| {
-            let run = live.range((span.edit, 0)..=(span.edit, span.start)).next_back();
-            run.is_some_and(|(_, &end)| span.start + span.count <= end)
-        };
+        let fits = fitting(now);
         let fates = BTreeMap::from_iter(now.fates.iter().copied());
         let is_closed = |edit| matches!(fates.get(edit), Some(Fate::Applied | Fate::Settled(_)));
         file.edits.iter().find_map(|edit| match edit {
@@ -106,7 +100,19 @@ impl Draft {
             _ if now.entry.is_none() && file.entry().is_none() && edit.settles().is_empty() => {
                 Some(Why::Deleted)
             }
-            _ => (!edit.hunks().iter().flat_map(|hunk| &hunk.spends).all(is_live)).then_some(Why::Contested),
+            _ => (!fits(edit)).then_some(Why::Contested),
         })
     }
+}
+
+/// Tells whether all the gaps that an edit spends are in `now`, a view of a whole file.
+pub fn fitting(now: &FileView) -> impl Fn(&Edit) -> bool {
+    let live = BTreeMap::from_iter(
+        now.gaps.iter().map(|run| ((now.source(run.edit).edit, run.start), run.start + run.count)),
+    );
+    let is_live = move |span: &Span| {
+        let run = live.range((span.edit, 0)..=(span.edit, span.start)).next_back();
+        run.is_some_and(|(_, &end)| span.start + span.count <= end)
+    };
+    move |edit| edit.hunks().iter().flat_map(|hunk| &hunk.spends).all(&is_live)
 }

@@ -54,7 +54,7 @@ pub use agreed::{drops_of_removals, forget_dropped};
 pub use ahead::{apply_signed, view_after};
 pub use beside::{changes_beside, first_disturbed};
 pub use case::{Case, Implied, held_name, other_files};
-pub use check::Why;
+pub use check::{Why, fitting};
 pub use chunk::{Chunks, is_binary, is_blob, lacks_lines};
 pub use contest::{chosen_by, is_written_merge, only_adds};
 pub use decide::{Decision, Versions, edits_to_merge, kept_with, lines_needed, versions};

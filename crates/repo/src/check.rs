@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ogv_core::api::Target;
-use ogv_core::{Edit, EditId, FileId, FileView, Level, RepoPath, Result, Wanted};
-use ogv_edit::{Draft, Why, predict};
+use ogv_core::api::{Hindrance, Target};
+use ogv_core::{Edit, EditId, FileId, FileView, Level, Manner, RepoPath, Result, Wanted};
+use ogv_edit::{Draft, Why, fitting, is_binary, predict};
 
 use crate::change::apply_wishes;
 use crate::{Client, Landed, Outcome, Plan, Standing, Wish};
 
 /// The lines that are read to make an append again.
 const TAIL: u32 = 8;
+/// The lines that are read to tell whether a list has become binary.
+const HEAD: u32 = 64;
 
 impl Plan {
     /// Whether a stale file's edit might be made again.
@@ -20,6 +22,11 @@ impl Plan {
             || self.draft.claiming.read.is_some()
             || self.draft.files().any(|file| self.draft.only_inserts(file))
     }
+}
+
+/// The entries in lists among a claim's edits, which it does not depend on.
+pub(crate) fn loose_edits<'a>(edits: impl Iterator<Item = &'a Edit>) -> Vec<Edit> {
+    edits.filter(|edit| edit.terms().manner == Manner::Loose).cloned().collect()
 }
 
 impl Client {
@@ -189,6 +196,29 @@ impl Client {
                 .into_iter()
                 .for_each(|file| _ = draft.loosen(file));
         }
+    }
+
+    /// The files in which a loose edit would be held and no node would keep it, as they are lists no longer.
+    pub(crate) async fn former_lists(&self, loose: &[Edit]) -> Result<Vec<(FileId, Hindrance)>> {
+        let file_of = |edit: &Edit| edit.file(EditId::default());
+        let files = BTreeSet::from_iter(loose.iter().map(file_of));
+        if files.is_empty() {
+            return Ok(Vec::new());
+        }
+        let start = |file| (Target::File(file), Wanted { lines: Some(0..HEAD), ..Wanted::default() });
+        let (rules, mut former) = (self.rules().await?, Vec::new());
+        for view in self.read_all(files.into_iter().map(start).collect()).await? {
+            let Some(entry) = &view.entry else {
+                former.push((view.file, Hindrance::Deleted));
+                continue;
+            };
+            if view.lines.blob.is_some() || is_binary(&view.lines.text) || !rules.keeps_all(&entry.path) {
+                let whole = self.read(Target::File(view.file), Wanted::default()).await?;
+                let fits = loose.iter().filter(|edit| file_of(edit) == view.file).all(fitting(&whole));
+                former.extend((!fits).then_some((view.file, Hindrance::Stale)));
+            }
+        }
+        Ok(former)
     }
 
     /// Each existing file of a draft as it is now, and whether its edits would be held.

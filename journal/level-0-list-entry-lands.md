@@ -14,3 +14,4 @@ Area: Decisions
 
 **Why that stays so.** Only a decision can put the entry in, and it must be signed after the rival is known. A post carries signatures that were made before, a node at level 0 has no key,
 and the rule for stored operations cannot change. The answer to the post says that the entry is held.
+A decision cannot be signed with the draft either: it must name its rival's gaps, which do not exist yet. Refusing the post, so that it is drafted again, would not cover an entry that is displaced later.

@@ -13,4 +13,7 @@ in another's name, admission checks that the original created the same path with
 
 **On the way.** The first try changed nothing, as the name track was given a new file without its credits. An empty file has no line to credit, and keeps the undoer's name.
 
+**Still open** for an empty file: `checks/bugs/tests/undo/empty-file-held-again-is-its-authors.py`. A track sees one file, so the copy itself must name the author, and only a credit can.
+Nodes refuse a credit of no lines, so admitting one takes a new feature level. A client could look the original up and print its author, but `--mine` and notices come from the nodes' index, and would disagree.
+
 **Cost.** Views are rebuilt once.

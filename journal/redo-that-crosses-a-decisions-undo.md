@@ -8,4 +8,8 @@ Area: Undo
 
 **Cause.** The undo of the decision finds the rival's lines back already, so it only opens the conflict again. Planned after that, the redo is refused. Planned before, it still applies.
 
-**Test.** `checks/bugs/tests/undo/redo-that-crosses-a-decisions-undo-spares-the-rival.py`.
+**Fix.** That undo now spends the gaps where it finds its work done, so the two contend and one is held.
+
+**Tests.** `checks/bugs/tests/undo/redo-that-crosses-a-decisions-undo-spares-the-rival.py`, and `a_redo_that_crosses_the_undo_of_its_decision_is_held` in `crates/client/tests/lines/undo.rs`.
+
+**Cost.** An edit at that place that was made before the undo is held too, as it is by any undo that changes lines there.

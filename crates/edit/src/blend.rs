@@ -220,7 +220,12 @@ impl<'a> Blend<'a> {
         {
             return Err(clash("the file is binary or large"));
         }
-        let versions = versions_to_merge(view, &ends)?;
+        let (mut versions, spared) =
+            (versions_to_merge(view, &ends)?, draft.kept_meanwhile(view, &ends, rivals));
+        for Version { base, lines, .. } in versions.iter_mut().filter(|_| !spared.is_empty()) {
+            let has = FxHashSet::from_iter(ids(lines));
+            base.retain(|line| line.id().is_none_or(|id| has.contains(&id) || !spared.contains(&id)));
+        }
         let doubts = [rivals, edits].map(|edits| Doubts::of(view, if grain.is_some() { edits } else { &[] }));
         for (at, mut cluster) in clusters(versions) {
             let now = self.rewrite.now(&at)?;

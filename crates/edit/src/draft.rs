@@ -39,6 +39,8 @@ pub struct Draft {
     pub tolerant: BTreeSet<FileId>,
     /// Of a decision, the key of each grant that has written in its files.
     pub keys: BTreeMap<OpId, PublicKey>,
+    /// Of a decision, the held undos that [contend with another](crate::may_be_lost_undos).
+    pub undos: BTreeMap<OpId, ogv_core::Signed>,
     /// The least stamp that it should be signed with.
     pub not_before: u64,
     pub claiming: Claiming,
@@ -283,7 +285,7 @@ impl Draft {
 
     /// Makes a change to other files, and adds it only if it succeeds.
     pub(crate) fn apart(&mut self, make: impl FnOnce(&mut Draft) -> Result<()>) -> Result<()> {
-        let mut other = Draft { keys: self.keys.clone(), ..Draft::new() };
+        let mut other = Draft { keys: self.keys.clone(), undos: self.undos.clone(), ..Draft::new() };
         make(&mut other).and_then(|()| self.join(other))
     }
 

@@ -24,6 +24,7 @@ mod hunks;
 mod insertion;
 mod ledger;
 mod line;
+mod lost_undo;
 mod markers;
 mod merge;
 mod moves;
@@ -61,6 +62,7 @@ pub use decide::{Decision, Versions, edits_to_merge, kept_with, lines_needed, ve
 pub use diff::{Change, diff, diff_lines, substituted};
 pub use draft::Draft;
 pub use line::BYTE_ORDER_MARK;
+pub use lost_undo::may_be_lost_undos;
 pub use markers::{has_markers, merge_with_markers};
 pub use merge::{Grain, merge};
 pub use moves::{Sketch, likeliest_sources, pair_moves};

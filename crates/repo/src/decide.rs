@@ -102,22 +102,27 @@ impl Client {
 
     async fn decide_in(&self, plan: &mut Plan, reading: Arc<Reading>, decision: Decision) -> Result<()> {
         self.refuse_half_of_another(&reading, &decision).await?;
-        plan.draft.keys.extend(self.draft_for(reading.case().files().map(|(view, _)| view)).await?.keys);
+        let known = self.draft_for(reading.case().files().map(|(view, _)| view)).await?;
+        plan.draft.keys.extend(known.keys);
+        plan.draft.undos.extend(known.undos);
         plan.decide(reading.clone(), decision)?;
         self.carry_moves(&mut plan.draft, &reading).await?;
         plan.decides.last_mut().expect("it has been added").edits = plan.draft.edits().count();
         Ok(())
     }
 
-    /// An empty draft that knows which of the writers of some files have one key.
+    /// An empty draft that knows which of the writers of some files have one key, and which undos have lost there.
     pub(crate) fn draft_for<'a>(
         &self,
         views: impl IntoIterator<Item = &'a FileView>,
     ) -> impl Future<Output = Result<Draft>> {
-        let grants =
-            BTreeSet::from_iter(views.into_iter().flat_map(|view| &view.sources).map(|it| it.author));
+        let views = Vec::from_iter(views);
+        let grants = BTreeSet::from_iter(views.iter().flat_map(|view| &view.sources).map(|it| it.author));
+        let held = BTreeSet::from_iter(views.into_iter().flat_map(ogv_edit::may_be_lost_undos));
         async move {
             let mut draft = Draft::new();
+            draft.undos = self.by_id(held).await?;
+            draft.undos.retain(|_, signed| ogv_edit::TargetPage::named_by(signed).is_some());
             draft.keys.extend(self.authors(grants).await?.0.iter().map(|(grant, it)| (*grant, it.grant.key)));
             Ok(draft)
         }

@@ -373,7 +373,11 @@ fn applied(view: &FileView) -> BTreeSet<OpId> {
 fn carried_out(view: &FileView) -> BTreeSet<OpId> {
     let twins = view.trace.iter().flat_map(|trace| &trace.edits).flat_map(|edit| &edit.twins);
     let twins = twins.map(|it| it.source).chain(view.quiet_copies.iter().map(|(_, copy)| *copy));
-    &applied(view) | &twins.map(|it| view.source(it).edit.op).collect()
+    // A drop that repeats another is only quiet. So is one that has given way to a decision with hunks.
+    let edits = || view.trace.iter().flat_map(|trace| &trace.edits);
+    let has_hunks = |id| edits().any(|it| view.source(it.source).edit == id && !it.hunks.is_empty());
+    let drops = view.fates.iter().filter(|(_, fate)| matches!(*fate, Fate::Quiet(by) if !has_hunks(by)));
+    &applied(view) | &twins.map(|it| view.source(it).edit.op).chain(drops.map(|(edit, _)| edit.op)).collect()
 }
 
 /// What a delete has not seen is told without the traced edits. Only the undo's own targets may be left out of that.

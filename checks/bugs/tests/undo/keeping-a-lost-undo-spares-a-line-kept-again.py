@@ -1,4 +1,3 @@
-# Known issue: If a decision and its undo both lose to a late decision that kept the same edit, `--all` on them removes that edit's lines, which their sides do not show. Drop them instead, or undo the `--all`. [lost work]
 # Needs version 0.1.
 # Input: C merges B's held edit by hand, and undoes that. D's late decision keeps the edit, and displaces both. All that is open is then kept.
 # Wrong: `b` is neither in the tree nor held. CONTROL=1: the lost merge and its undo are dropped.

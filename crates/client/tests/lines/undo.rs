@@ -1018,3 +1018,26 @@ fn an_undo_that_only_repeated_another_counts_in_the_files_that_it_left_alone() {
         })
     }
 }
+
+#[test]
+fn an_undo_that_only_repeated_a_drop_still_counts() {
+    for tick in 1..12 {
+        crate::world::run_at(Level::FORMAT_1, async |world| {
+            let [f] = world.start_with([("f", "1")]).await;
+            let edit = world.land('A', [put(&f, "1 a")]).await.op;
+            let (f, first) = (world.read("f").await, world.undo(edit).await.op);
+            world.land('A', [put(&f, "1 a b")]).await;
+            world.clock.fetch_add(tick, std::sync::atomic::Ordering::Relaxed);
+            let drop =
+                world.by('C').plan_decision(&world.only_conflict().await.seen, Choice::Drop).await.unwrap();
+            world.undo_author("A").await.unwrap();
+            world.race(world.by('C'), drop).await.unwrap();
+            let redo = Undo { op: Some(first.to_string()), ..Undo::default() };
+            world.now().await;
+            if let Ok(plan) = world.by('D').plan_undo(&redo).await {
+                world.by('D').land(plan, "").await.unwrap();
+            }
+            assert_eq!(world.blame("f").await, "1", "{tick}");
+        })
+    }
+}

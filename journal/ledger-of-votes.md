@@ -54,14 +54,16 @@ The account's checks of an undo leave out these cases, so a pass says nothing ab
 
 The third hid a wrong answer: an edit that was held, and [kept at the second try](undo-of-a-side-kept-at-second-try-restores-its-rival.md), restored nothing.
 
-Four of its checks were wrong, and have been corrected. Each now asks a little less.
+Some of its checks were wrong. The first four corrections left out more than they had to, and have since been narrowed to these cases.
 
-| Check | What was wrong |
+| Check | The one case in which it was wrong |
 |---|---|
-| No two lines swap | It forgets a held line's order, but did not if an equal edit had put the same word in the tree. |
-| No removed line returns | It knew a copy that an undo holds again only by the undo's own id, and not by that of an operation saved with it. |
-| No undone line returns | It did not see a decision put a line back in a deleted file. |
-| The same | It forbade a line that undoing the last change must restore, while the undo that had removed it was held. |
+| No two lines swap | It forgets a held line's order, but did not if an equal edit had put the same word in the tree. It now goes by that very line's origin. |
+| No removed line returns | A decision took the line out for a copy that an undo had saved in another operation, and the undo being judged takes back that undo or the copy's original (seeds 13453 and 13667). |
+| No undone line returns | A decision had put it back in a deleted file. No other check hears of that. |
+| The same | The undo of its writer that had removed it is held, and a target of the undo being judged has taken it out since. |
+| No removed line returns | A decision took it out as it carried a held undo, and the undo being judged takes that back (seeds 5147 and 13496). Any other held edit was already treated so. |
+| A listed conflict can be decided | The manual says that a change is refused while one of its files has the path of another. The account moves that file, and the same decision must then go through (seeds 10074 and 10155). |
 
 It now also asks that the undo of a plain edit leaves a final newline alone.
 
@@ -88,6 +90,24 @@ Each seed is 50 histories, about 1,000 steps, at both levels. The steps are thos
 | `d615a79` | 2400 to 2598 | 203,000 | 201,000 | 3 |
 | `f462edb` | 3000 to 3159, 3200 to 3429 | 397,000 | 401,000 | 2 |
 | `9fddc7d` | 5000 to 5176 | 179,000 | 183,000 | 2 |
+| `2258465` | 10000 to about 10370 | 371,000 | 370,000 | 7 |
+| With kept removals counted | 11000 to 11186, 13000 to 14053 | 1,266,000 | 1,265,000 | 12 |
+| `357511d`, before its last fix | 20000 to 20391 | 401,000 | 400,000 | 1 |
+| With all of these fixes | 40000 to 40213 | 218,000 | 216,000 | 2 |
 
-Of the last four, one has been fixed, and one has a marked script. Two are open, with no script and no known cause. With seed 5097, a merge by hand of a held undo that deletes a file credits a line to the decider.
-With seed 5147, undoing an undo that was displaced, and then taken under a kept change, brings back lines that the change's side had left out. No build has passed a million steps at either level.
+No build has passed a million steps at either level with no failure. These stories are open:
+
+| Seeds | What happens | What was tried | Script, in `checks/bugs/tests/undo` |
+|---|---|---|---|
+| 10246 | An undo with no edit of a file is placed by its stamp. If the clock is then set back, it outvotes a later merge. | A later stamp, which did not help. An edit in each such file would place it, but would make most undos by author changes to several files. | `merged-line-returns-after-the-clock-is-set-back.py` |
+| 10348 | A copy of an undo is newer than the redo that was built on its original, so the ledger takes it to have struck the redo's line. | Nothing. The trace does not say what a held edit is built on. | `undone-line-stays-out-after-a-displaced-redo.py` |
+| 13676 | Keeping a change that replaces a file is not saved while a third file waits for the path. | Nothing. | `change-that-replaces-a-file-is-kept-while-another-waits.py` |
+| 11031, 11085 | A merge by hand has swapped a line's neighbours, so no place is right. The account exempts such lines, but had forgotten their first order. | The check was left as it is. | None |
+| 13277 | After three displacements an undo swaps two lines. The cause is not known. | Nothing. | None |
+| 13689 | The account does not expect the manual's refusal of a change whose file has lost its path. | The check was left as it is. | None |
+
+## Undoing a decision on several files
+
+It was once seen not to restore them, with no record of how. `crates/client/tests/lines/shapes.rs` gives a change and its rival each of ten deeds in each of two files, and decides in five ways.
+Every thirteenth of its 50,000 shapes gave 1,082 decisions, and each undo restored the lines, their writers, the modes and the held text. The account asks the same of every last change.
+In nine, where `--all` had left a new file waiting for its path, the undo could not be undone, and the refusal said that the path was taken.

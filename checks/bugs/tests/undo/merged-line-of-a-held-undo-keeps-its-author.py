@@ -12,5 +12,10 @@ decision = C.merge("1 c 3")
 late = C.draft(undo={"op": decision})
 B.put("f", "1 d 3")
 C.post(late)
-D.merge("1 a d 3", conflict=next(it for it in conflicts() if any(each.author == "C" and not each.in_tree for each in it.contenders)))
+D.merge(
+    "1 a d 3",
+    conflict=next(
+        it for it in conflicts() if any(each.author == "C" and not each.in_tree for each in it.contenders)
+    ),
+)
 verdict(blame("f") == "1 a@A d@B 3")

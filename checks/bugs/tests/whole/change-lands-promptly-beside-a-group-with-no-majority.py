@@ -1,3 +1,4 @@
+# Known issue: With `regional` placement, while a region has a node up but no majority, a change to several files from there can take until its timeout to land. Stop that node, or start the others. [crash or hang, race]
 # Input: regional placement. Two of east's three seats are down, so east-1 answers reads and refuses writes. A client in east lands changes to two files, with no rival.
 # Without the fix: each write tries east-1 and then west, which counts as a crossing. So the change is listed again and again, until the 24th attempt or the timeout.
 # Right: it takes a few operations, as in 0.2. CONTROL=1 kills east-1 too.

@@ -1,6 +1,6 @@
 //! Changes as an agent states them, by text and by path, and the draft that they come to.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,7 +8,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{Call, Listed, Target};
 use ogv_core::limits;
-use ogv_core::{DirectoryMove, Entry, FileId, FileView, Mode, RepoPath, Result, Wanted, count_lines, fail};
+use ogv_core::{
+    DirectoryMove, Entry, FileId, FileView, Mode, RepoPath, Result, Token, Wanted, count_lines, fail,
+};
 use ogv_edit::{Draft, Left, is_binary, substituted};
 
 use crate::{Client, Plan, reply};
@@ -71,10 +73,20 @@ impl Client {
 
     /// Turns changes into one plan. Refuses a new path that is in use, which would displace a file.
     pub async fn plan(&self, changes: Vec<Change>) -> Result<Plan> {
+        self.plan_as_seen(|_| None, changes).await
+    }
+
+    /// As [`Client::plan`], where `seen` gives the cut at which the author last knew where a directory is.
+    #[doc(hidden)]
+    pub async fn plan_as_seen(
+        &self,
+        seen: impl Fn(&RepoPath) -> Option<Token>,
+        changes: Vec<Change>,
+    ) -> Result<Plan> {
         let (mut plan, mut claimed, mut vacated) = (Plan::default(), Vec::new(), BTreeSet::new());
         let mut files: BTreeMap<FileId, (Arc<FileView>, Vec<Wish>)> = BTreeMap::new();
         let (mut directories, mut changes) = (Vec::new(), changes);
-        self.follow_directories(&mut changes, &mut plan).await?;
+        self.follow_directories(seen, &mut changes, &mut plan).await?;
         for change in changes {
             match change {
                 Change::Create(entry, bytes) => {
@@ -130,16 +142,39 @@ impl Client {
     }
 
     /// A new path in a directory that has been moved since this client last looked goes where that is now.
-    async fn follow_directories(&self, changes: &mut [Change], plan: &mut Plan) -> Result<()> {
+    async fn follow_directories(
+        &self,
+        seen: impl Fn(&RepoPath) -> Option<Token>,
+        changes: &mut [Change],
+        plan: &mut Plan,
+    ) -> Result<()> {
+        let mut own = Vec::new();
+        for change in &*changes {
+            if let Change::MoveDirectory { from, to } = change {
+                own.extend([from.clone(), to.clone()]);
+            }
+        }
         let paths = changes.iter_mut().filter_map(|change| match change {
             Change::Create(Entry { path, .. }, _) | Change::To(_, Wish::Move(path)) => Some(path),
             _ => None,
         });
         let paths =
             Vec::from_iter(paths.filter(|path| path.check().is_ok() && path.directories().next().is_some()));
-        let moved =
-            self.live().moved(paths.iter().map(|path| RepoPath::clone(path)).collect(), self.token()).await?;
-        plan.seen = (!paths.is_empty()).then(|| self.live().token());
+        let (mut by_cut, mut moved) = (HashMap::<_, Vec<usize>>::new(), vec![None; paths.len()]);
+        for (at, path) in paths.iter().enumerate() {
+            // The directories that the change itself moves are meant as they are now.
+            let directory = path.directories().last().filter(|_| !own.iter().any(|it| path.is_within(it)));
+            by_cut.entry(directory.and_then(|it| seen(&it))).or_default().push(at);
+        }
+        let mut answered = None;
+        for (cut, group) in by_cut {
+            let asked = group.iter().map(|&at| RepoPath::clone(paths[at])).collect();
+            let found = self.live().moved(asked, cut.unwrap_or_else(|| self.token())).await?;
+            group.into_iter().zip(found).for_each(|(at, to)| moved[at] = to);
+            // A move that comes between two answers is still to be looked for.
+            answered.get_or_insert_with(|| self.live().token());
+        }
+        plan.seen = answered;
         for (path, to) in paths.into_iter().zip(moved).filter_map(|(path, to)| Some((path, to?))) {
             let reason = format!("its directory has been moved, so it is here and not at {path:?}");
             plan.draft.account.left.push((Left { path: to.clone(), line: None, reason }, None));

@@ -8,7 +8,7 @@ use axum::Json;
 use axum::body::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Change, Choice, Client, Grain, Plan, Seen, Undo, Wish as Step};
-use ogv_core::{Entry, Error, Mode, RepoPath, Result, Wanted, fail, limits};
+use ogv_core::{Entry, Error, Mode, RepoPath, Result, Token, Wanted, fail, limits};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
@@ -265,7 +265,8 @@ impl Wish {
         }
         let (decisions, edits): (Vec<_>, Vec<_>) =
             change.into_iter().partition(|change| change.decide.is_some());
-        let seen = edits.first().map(|first| first.at.parse()).transpose()?;
+        let mut cuts = edits.iter().map(|it| it.at.parse()).collect::<Result<Vec<Token>>>()?.into_iter();
+        let mut seen = ReadAt::default();
         let reads = stream::iter(Vec::from_iter(edits.into_iter().map(|change| change.read(client))));
         let (mut changes, mut files) = (Vec::new(), BTreeSet::new());
         let (mut reads, mut bytes) = (reads.buffered(16), 0);
@@ -277,6 +278,7 @@ impl Wish {
             if !files.insert(view.file) {
                 fail!(Malformed, "{:?} is changed twice", view.last_entry.path; "make it one change");
             }
+            seen.add(&view.last_entry.path, &cuts.next().expect("each read has a cut"));
             changes.extend(steps.into_iter().map(|step| Change::To(view.clone(), step)));
         }
         for NewFile { path, text, mode } in create {
@@ -295,7 +297,7 @@ impl Wish {
             }
             changes.push(Change::MoveDirectory { from, to });
         }
-        let mut plan = client.plan_as_of(seen, changes).await?;
+        let mut plan = client.plan_as_seen(|directory| seen.nearest(directory), changes).await?;
         for change in decisions {
             let FileChange {
                 at,
@@ -319,6 +321,27 @@ impl Wish {
         }
         plan.each_file = each_file;
         Ok(plan)
+    }
+}
+
+/// For each directory, the oldest cut at which a file beneath it was read.
+#[derive(Default)]
+struct ReadAt(BTreeMap<RepoPath, Token>);
+
+impl ReadAt {
+    fn add(&mut self, file: &RepoPath, cut: &Token) {
+        for directory in file.directories().chain([RepoPath::default()]) {
+            let oldest = self.0.entry(directory).or_insert_with(|| cut.clone());
+            if oldest.packs.covers(&cut.packs) {
+                oldest.clone_from(cut);
+            }
+        }
+    }
+
+    /// That of this directory, or of the nearest above it that has one.
+    fn nearest(&self, directory: &RepoPath) -> Option<Token> {
+        let above = [RepoPath::default()].into_iter().chain(directory.directories());
+        above.chain([directory.clone()]).filter_map(|it| self.0.get(&it)).last().cloned()
     }
 }
 

@@ -2,6 +2,7 @@
 //! may share it.
 
 mod args;
+mod bearings;
 mod calls;
 mod conflicts;
 mod host;
@@ -51,8 +52,7 @@ struct Memory {
     reader: Reader,
     /// The cut up to which it has had the news of its edits.
     heard: Option<Token>,
-    /// The cut at which it last learnt where directories are.
-    oriented: Option<Token>,
+    bearings: bearings::Bearings,
     sent: calls::Record,
     searches: search::Cuts,
     /// What the agent last called itself.

@@ -95,7 +95,12 @@ impl Agent {
             return Ok(format!("Nothing was saved. It would {verdict}, in {files}.{details}"));
         }
         let has_condition = plan.draft.claiming.read.is_some();
-        let reorients = !plan.draft.claiming.moves.is_empty() || !plan.draft.account.left.is_empty();
+        let ends = plan.draft.claiming.moves.iter().flat_map(|it| [it.from.clone(), it.to.clone()]);
+        let mut learnt = Vec::from_iter(ends.map(|directory| (directory, true)));
+        if !plan.draft.account.left.is_empty() {
+            let named = intended.iter().flat_map(Intended::paths);
+            learnt.extend(named.filter_map(|path| Some((path.directories().last()?, false))));
+        }
         intended.iter().for_each(|intended| memory.reader.sending(intended));
         let landed = client.land(plan, &message).await;
         let (op, paths) = (Default::default(), intended.iter().flat_map(Intended::paths).cloned().collect());
@@ -113,8 +118,8 @@ impl Agent {
             let changed = files(&landed);
             fail!(Invalid, "nothing was saved, as {changed} changed after that search"; "search again, and make the change from that");
         }
-        if reorients {
-            memory.oriented = Some(landed.token.clone());
+        for (directory, is_recursive) in learnt {
+            memory.bearings.look(directory, is_recursive, &landed.token);
         }
         decides.iter().for_each(|seen| reader.forget_conflict(seen));
         let Some(intended) = intended else { return Ok(report_unseen(&client, reader, &landed).await) };
@@ -191,8 +196,8 @@ async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Resu
                     fail!(Invalid, "\"{}/\" names a directory", one_line(path); "give the file's whole path");
                 }
             }
-            let mut plan =
-                client.plan_as_of(memory.oriented.clone(), std::mem::take(&mut intended.changes)).await?;
+            let changes = std::mem::take(&mut intended.changes);
+            let mut plan = client.plan_as_seen(|directory| memory.bearings.of(directory), changes).await?;
             plan.each_file = each_file;
             if let Some(cut) = if_unchanged {
                 let (since, scope) = memory.searches.get(&cut)?;

@@ -60,6 +60,8 @@ pub struct Synced {
     pub removed: Vec<Notice>,
     /// Files that had the user's held edits, which are now only in their conflicts.
     pub held: Vec<RepoPath>,
+    /// New files in directories that others or the user have moved, with what became of each.
+    pub strays: Vec<Skipped>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -279,6 +281,7 @@ impl WorkingCopy {
                     }
                     updates.extend(step.new.clone().map(|(path, new)| (path, Some(new))));
                     state.marked.retain(|(file, _)| *file != step.file);
+                    state.dropped.remove(&step.file);
                     synced.updated += 1;
                     continue;
                 }

@@ -5,10 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::Client;
 use ogv_core::api::Target;
-use ogv_core::{FileId, Level, RepoPath, Result, Token, Wanted};
+use ogv_core::{DirectoryMove, FileId, Level, RepoPath, Result, Token, Wanted};
 
-use crate::WorkingCopy;
 use crate::changes::Change;
+use crate::ignores::{self, Ignores};
+use crate::index::Updates;
+use crate::merging::arrivals;
+use crate::scan;
+use crate::stage::Candidate;
+use crate::tree::split;
+use crate::{Skipped, WorkingCopy};
 
 /// Cuts that are asked about at once.
 const ASKS: usize = 32;
@@ -21,6 +27,12 @@ pub(crate) struct MovesSeen {
     pub stays: BTreeSet<RepoPath>,
 }
 
+impl MovesSeen {
+    fn may_stray(&self, path: &RepoPath) -> bool {
+        path.directories().last().is_some_and(|it| !self.stays.contains(&it))
+    }
+}
+
 /// A file that is in the nearest directory above some new ones that has any.
 struct Neighbour {
     file: FileId,
@@ -29,12 +41,136 @@ struct Neighbour {
     beside: BTreeSet<RepoPath>,
 }
 
+/// A new file whose directory a sync is about to move.
+pub(crate) struct Stray {
+    from: RepoPath,
+    to: RepoPath,
+    /// The tracked files about it that make the move.
+    neighbours: Vec<FileId>,
+    /// Whether it may have been made after the move, before a visit to an older cut.
+    is_unsure: bool,
+}
+
 /// Any path that is directly in a directory moves with it.
 fn within(directory: &RepoPath) -> RepoPath {
     RepoPath::new([directory.as_bytes(), b"/-"].concat())
 }
 
 impl WorkingCopy {
+    /// Call it before a sync. After that, a land takes the moves for seen.
+    pub(crate) async fn strays(
+        &mut self,
+        exact: &Client,
+        candidates: &BTreeMap<FileId, Candidate>,
+    ) -> Result<Vec<Stray>> {
+        let moving = candidates.values().filter_map(|it| {
+            let from = it.moved_from.as_ref().unwrap_or(&it.here.as_ref()?.1).directories().last()?;
+            let to = it.entry.as_ref().map(|entry| &entry.path).or(it.elsewhere.as_ref())?;
+            (split(to).0 != from).then_some((from, it.file))
+        });
+        let moving = BTreeMap::from_iter(moving);
+        if moving.is_empty() || exact.level() < Level::CLAIMS {
+            return Ok(Vec::new());
+        }
+        let mut survey = self.survey(&[], false)?;
+        self.find_moves(exact, &mut survey).await?;
+        let mut new = self.choose(survey)?.files;
+        new.retain(|it| it.was.is_none());
+        let seen = self.moves_seen(exact, &new).await?;
+        let paths = Vec::from_iter(new.iter().map(Change::path).filter(|it| seen.may_stray(it)).cloned());
+        let moved = exact.moved(paths.clone(), seen.cut).await?;
+        let stray = |(from, to): (RepoPath, Option<RepoPath>)| {
+            let (to, directory) = (to?, split(&from).0);
+            let about = moving.iter().filter(|(other, _)| other.clashes_with(&directory));
+            let neighbours = about.map(|(_, file)| *file).collect();
+            Some(Stray { from, to, neighbours, is_unsure: self.state.is_pinned })
+        };
+        Ok(paths.into_iter().zip(moved).filter_map(stray).collect())
+    }
+
+    /// The files that a sync is about to put in directories which the user has moved, and has not landed.
+    pub(crate) fn late_arrivals(&mut self, candidates: &BTreeMap<FileId, Candidate>) -> Result<Vec<Skipped>> {
+        let (arrivals, moves) = (arrivals(candidates), self.state.moves());
+        let vacated = BTreeSet::from_iter(moves.iter().flat_map(|(_, from, _)| from.directories()));
+        let mut is_any_gone = false;
+        for directory in BTreeSet::from_iter(arrivals.iter().flat_map(RepoPath::directories)) {
+            is_any_gone = is_any_gone
+                || self.tree.has(&directory) == Ok(false)
+                    && (vacated.contains(&directory) || !self.index.within(&directory)?.is_empty());
+        }
+        if !is_any_gone {
+            return Ok(Vec::new());
+        }
+        let changes = self.survey(&[], false)?.files;
+        let moved = self.moved_directories(&changes, &[])?;
+        let note = |path: RepoPath| {
+            let DirectoryMove { from, to } = moved.iter().rfind(|it| path.is_within(&it.from))?;
+            let reason = format!(
+                "others have put it in {from:?}, which you have moved to {to:?}; move it too, or it stays"
+            );
+            Some(Skipped { path, reason })
+        };
+        Ok(arrivals.into_iter().filter_map(note).collect())
+    }
+
+    /// Moves them after their directories, once the sync has moved those, and says what became of each. Only a file
+    /// that a land would take moves, and only to where it still would.
+    pub(crate) fn bring_along(&mut self, mut strays: Vec<Stray>) -> Result<Vec<Skipped>> {
+        strays
+            .retain(|it| it.neighbours.iter().all(|file| self.state.seen(*file) == Some(&self.state.token)));
+        let landing = self.would_land(strays.iter().map(|it| it.from.clone()).collect())?;
+        strays.retain(|it| landing.contains(&it.from));
+        if strays.iter().any(|it| split(&it.from).1 == ignores::FILE) {
+            self.withhold_ignored(RepoPath::clone)?;
+        }
+        let (mut targets, mut hidden) =
+            (Vec::from_iter(strays.iter().map(|it| (it.to.clone(), &it.from))), Vec::new());
+        targets.sort();
+        Ignores::root(&self.tree, &self.state.outer_ignores, self.git_rules)
+            .hidden_among(&targets, &mut hidden)?;
+        let (hidden, mut moved) =
+            (BTreeSet::from_iter(hidden.into_iter().map(|(from, _)| *from)), BTreeMap::new());
+        for Stray { from, to, .. } in strays.iter().filter(|it| !it.is_unsure) {
+            if self.state.covers(to)
+                && to.check().is_ok()
+                && !hidden.contains(from)
+                && self.state.withheld.covering(to).is_none()
+                && self.index.within(to)?.is_empty()
+                && self.tree.has_writer(from) == Ok(false)
+                && self.move_file(from, to).is_ok()
+            {
+                moved.insert(from, to);
+            }
+        }
+        if !moved.is_empty() {
+            moved.keys().try_for_each(|from| self.tree.prune(from))?;
+            self.tree.flush(moved.iter().flat_map(|(from, to)| [*from, *to]), false)?;
+            let mut state = self.state.clone();
+            state.recalled.follow(moved.iter().map(|(from, to)| (*from, *to)).collect());
+            self.commit(&Updates::new(), state)?;
+        }
+        let note = |Stray { from, to, .. }: &Stray| {
+            let reason = match moved.contains_key(from) {
+                true => format!("its directory has been moved, so it is now {to:?}"),
+                false => format!(
+                    "its directory has been moved, and it could not follow to {to:?}; move it, or it lands here"
+                ),
+            };
+            Skipped { path: from.clone(), reason }
+        };
+        Ok(strays.iter().map(note).collect())
+    }
+
+    /// Those of these untracked files that are neither ignored nor withheld.
+    fn would_land(&mut self, scopes: Vec<RepoPath>) -> Result<BTreeSet<RepoPath>> {
+        if scopes.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let found =
+            self.scan(&scan::Wanted { scopes: &scopes, withholds: true, ..scan::Wanted::default() })?;
+        Ok(found.new.into_iter().map(|(path, _)| path).collect())
+    }
+
     pub(crate) async fn moves_seen(&self, client: &Client, changes: &[Change]) -> Result<MovesSeen> {
         let mut seen = self.landed_moves_seen(client, changes).await?;
         // A move that was held when it was landed from here takes effect later than any cut that the copy has.
@@ -139,8 +275,8 @@ pub(crate) async fn take_strays(
     changes: &mut Vec<Change>,
     seen: &MovesSeen,
 ) -> Result<Vec<Change>> {
-    let may_stray = |path: &&RepoPath| path.directories().last().is_some_and(|it| !seen.stays.contains(&it));
-    let paths = changes.iter().filter(|it| it.was.is_none()).map(Change::path).filter(may_stray);
+    let paths =
+        changes.iter().filter(|it| it.was.is_none()).map(Change::path).filter(|it| seen.may_stray(it));
     let paths = Vec::from_iter(paths.cloned());
     let moved = client.live().moved(paths.clone(), seen.cut.clone()).await?;
     let strays =

@@ -15,6 +15,7 @@ use crate::apply::IN_THE_WAY;
 use crate::checkout::outer_ignores;
 use crate::index::{Tracked, Updates};
 use crate::merging::Merging;
+use crate::recall::OwnLines;
 use crate::stage::{Candidate, Trouble, Verdict};
 use crate::state::{Apart, State};
 use crate::together::Together;
@@ -61,13 +62,17 @@ impl WorkingCopy {
             newest.still_held(&self.state.recalled.edits)
         )?;
         let decided = self.state.recalled.edits.iter().filter(|(file, edits)| open.get(file) != Some(edits));
-        let decided = lines_of(&exact, decided.collect()).await?;
+        let dropped = self.state.dropped.iter().filter(|_| to.cut.is_none());
+        let own = OwnLines {
+            decided: lines_of(&exact, decided.collect()).await?,
+            revived: lines_of(&exact, dropped.collect()).await?,
+        };
         if to.cut.is_none() {
             self.follow_kept(&exact, &open).await?;
         }
         let places = held.keys().filter_map(|file| Some((*file, self.state.apart.get(file)?.place.clone()?)));
         let places = Vec::from_iter(places);
-        let mut synced = self.sync_once(&exact, to, &decided, progress).await?;
+        let mut synced = self.sync_once(&exact, to, &own, progress).await?;
         synced.held =
             places.into_iter().filter(|it| self.state.ahead(it.0).is_empty()).map(|it| it.1).collect();
         synced.held.sort();
@@ -76,25 +81,25 @@ impl WorkingCopy {
             if synced.torn.is_empty() {
                 break;
             }
-            let again = self.sync_once(&exact, to, &decided, progress).await?;
+            let again = self.sync_once(&exact, to, &own, progress).await?;
             synced.torn.retain(|file| self.state.seen(*file) != Some(&self.state.token));
             synced.torn.extend(again.torn);
             synced.merged.extend(again.merged);
+            synced.strays.extend(again.strays);
             synced.to_merge.extend(again.to_merge);
             (synced.updated, synced.left) = (synced.updated + again.updated, again.left);
         }
         if to.cut.is_none() {
-            self.forget_decided(open, &synced.left)?;
+            self.forget_decided(open, &own, &synced.left)?;
         }
         Ok((resent, synced))
     }
 
-    /// `decided` are the files with recalled edits that are no longer held, and the lines of those edits in each.
     async fn sync_once(
         &mut self,
         exact: &Client,
         to: &SyncTo,
-        decided: &BTreeMap<FileId, BTreeSet<usize>>,
+        own: &OwnLines,
         progress: Progress<'_>,
     ) -> Result<Synced> {
         let leaves_clashes = matches!(to.merging, Merging::Never);
@@ -113,15 +118,21 @@ impl WorkingCopy {
         {
             return Ok(Synced::default());
         }
-        if self.adopt_moves(exact, &candidates, &to.merging).await? {
+        let moves = self.state.moves();
+        let (strays, late) = match to.cut {
+            None => (self.strays(exact, &candidates).await?, self.late_arrivals(&candidates)?),
+            Some(_) => Default::default(),
+        };
+        if self.adopt_moves(exact, &candidates, &to.merging).await? || self.state.moves() != moves {
             candidates = self.candidates(exact).await?;
         }
         let mut to_merge = if leaves_clashes { Vec::new() } else { self.undo_blocking_moves(&candidates)? };
         if !to_merge.is_empty() {
             candidates = self.candidates(exact).await?;
         }
-        for it in candidates.values_mut().filter(|it| self.says_recalled(it)) {
-            it.decided = decided.get(&it.file).cloned();
+        for it in candidates.values_mut() {
+            it.decided = own.decided.get(&it.file).filter(|_| self.says_recalled(it)).cloned();
+            it.revived = own.revived.get(&it.file).cloned().unwrap_or_default();
         }
         let mut verdicts = self.judge_all(exact, candidates, to, progress).await?;
         let mut obstacles = self.obstacles(&mut verdicts)?;
@@ -147,6 +158,8 @@ impl WorkingCopy {
         };
         let mut synced = bring().map_err(|cause| with_kept(&kept, cause))?;
         to_merge.extend(self.tidy_merges(&kept));
+        synced.strays = self.bring_along(strays)?;
+        synced.strays.extend(late.into_iter().filter(|it| self.tree.has(&it.path) == Ok(true)));
         self.tidy_bases();
         synced.left.extend(left);
         synced.left.sort_by(|a, b| a.path.cmp(&b.path));

@@ -127,6 +127,7 @@ fn report(
         cx.print_landed(landed)?;
     }
     warn_skipped("left as it is", &synced.left);
+    warn_skipped("new file", &synced.strays);
     if !is_offline && !synced.torn.is_empty() {
         fail!(
             Unavailable, "some files changed as they were to be replaced, after others had been, so you may have half of a change";

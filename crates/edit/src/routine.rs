@@ -87,13 +87,23 @@ impl Draft {
         }
         let mut rewrite = Rewrite::new(view);
         let writers = BTreeSet::from_iter(entries.iter().map(|each| view.source(each.source).edit));
-        let (mut present, mut places) = (BTreeSet::from_iter(ids(&rewrite.standing)), BTreeMap::new());
+        let numbered = (view.first_line..).zip(&rewrite.standing);
+        let standing = BTreeMap::from_iter(numbered.filter_map(|(at, line)| Some((line.id()?, at))));
+        let (mut placed, mut places) = (BTreeSet::new(), BTreeMap::new());
         // The last of a chain shows the order of all.
         let last = BTreeSet::from_iter(ends(&entries).into_iter().map(|each| each.source));
         entries.sort_by_key(|each| (!last.contains(&each.source), view.source(each.source).stamp));
         for side in entries.iter().flat_map(|each| sides(each)) {
-            let mut lines = lines_of(view, &side.lines);
-            lines.retain(|line| line.id().is_some_and(|id| writers.contains(&id.0) && present.insert(id)));
+            // Each goes above the next line that stands, which may be an entry that was kept before.
+            let mut lines = Vec::new();
+            for line in lines_of(view, &side.lines) {
+                let Some(id) = line.id() else { continue };
+                if let Some(&at) = standing.get(&id) {
+                    places.entry(at).or_insert_with(Vec::new).append(&mut lines);
+                } else if writers.contains(&id.0) && placed.insert(id) {
+                    lines.push(line);
+                }
+            }
             places.entry(side.at.end).or_insert_with(Vec::new).extend(lines);
         }
         places.into_iter().filter(|it| !it.1.is_empty()).for_each(|(at, lines)| rewrite.put(at..at, lines));

@@ -7,23 +7,27 @@ from clusterlab import *
 
 confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
-c.fill({"x": "old\n"})
+c.fill({"x": "old\n", "y": "old\n"})
 ada, bob = c.client("ada"), c.client("bob", "west-1")
 ada.latest(), bob.latest()
 old = bob.read("x")
 c.admin("cut", "west")
 until_apart(ada, bob)
 ada.land(ogv.create("joined", "ada\n"), ada.read("x").append("ada\n"), message="ada")
-time.sleep(1.1)  # The earlier stamp wins at the heal.
+# The deepest change to several files wins at the heal, and each second adds one. Bob's undo may reach two.
+for _ in range(2):
+    time.sleep(1.1)
+    ada.land(*(ada.read(path).append("more\n") for path in "xy"), message="more")
 new = [ogv.create(path, "bob\n") for path in ("joined", "edited", "untouched")]
-bob.undo(bob.land(*new, old.append("bob\n"), message="bob").op, message="undo")
+his = bob.land(*new, old.append("bob\n"), message="bob")
+bob.undo(his.op, message="undo")
 c.admin("heal")
 until_healed(ada, bob)
-until(lambda: listed(ada) == [("held_change", ["bob"])] * 2, 60) or unset(listed(ada))
+until(lambda: listed(ada) == [("held_change", ["bob"])] * 2, 60) or unset((tree(ada), listed(ada)))
 for message in ("bob", "undo"):
     [conflict] = [it for it in ada.conflicts() if any(each.message == message for each in it.contenders)]
     ada.decide(conflict, keep_all=True)
     if message == "bob":
         ada.land(ada.read("edited").append("ada\n"), message="more")
-left = {path: text.split() for path, text in tree(ada).items() if path != "x"}
+left = {path: text.split() for path, text in tree(ada).items() if path not in ("x", "y")}
 verdict(left == {"joined": ["ada"], "edited": ["ada"]}, tree(ada), listed(ada))

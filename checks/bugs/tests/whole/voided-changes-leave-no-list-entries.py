@@ -22,5 +22,5 @@ for repo, name, other in steps[: 2 if CONTROL else 3]:
 c.admin("heal")
 until_healed(ada, bob)
 until(lambda: tree(ada)["x"] == "old\nbob\n", 20) or unset("Ada's changes did not lose")
-until(lambda: "ada" in tree(ada)["CHANGELOG"], 12, 0.5)  # For a node to keep them, if it will.
+time.sleep(10)  # For a node to void her changes, and then to keep their entries if it will.
 verdict(until(lambda: "ada" not in tree(ada)["CHANGELOG"], 10, 0.5), f"{tree(ada)}, conflicts {listed(ada)}")

@@ -151,6 +151,12 @@ impl WorkingCopy {
         if edits.is_empty() || !yielded.is_empty() || !paths.iter().all(is_named) {
             return Ok(None);
         }
+        // Version 0.2 did not note which of the files that it set aside had recalled edits.
+        for aside in self.state.withheld.set_aside() {
+            if self.tree.has(aside)? {
+                return Ok(None);
+            }
+        }
         let paths = Vec::from_iter(paths);
         let survey = self.survey(&paths, true)?;
         let changed = survey.files.iter().flat_map(Change::entries).map(|entry| &entry.path);

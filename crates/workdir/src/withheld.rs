@@ -50,6 +50,10 @@ impl Withheld {
         self.0.retain(|path, _| !path.is_within(scope));
     }
 
+    pub fn set_aside(&self) -> impl Iterator<Item = &RepoPath> {
+        self.0.iter().filter(|(_, why)| **why == Why::SetAside).map(|(path, _)| path)
+    }
+
     /// The entry that `path` is or lies in.
     pub fn covering(&self, path: &RepoPath) -> Option<(RepoPath, Why)> {
         if self.0.is_empty() {

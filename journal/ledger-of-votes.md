@@ -93,18 +93,22 @@ Each seed is 50 histories, about 1,000 steps, at both levels. The steps are thos
 | `2258465` | 10000 to about 10370 | 371,000 | 370,000 | 7 |
 | With kept removals counted | 11000 to 11186, 13000 to 14053 | 1,266,000 | 1,265,000 | 12 |
 | `357511d`, before its last fix | 20000 to 20391 | 401,000 | 400,000 | 1 |
-| With all of these fixes | 40000 to 40213 | 218,000 | 216,000 | 2 |
+| With all of these fixes | 40000 to 40504 | 514,000 | 520,000 | 5 |
 
 No build has passed a million steps at either level with no failure. These stories are open:
 
 | Seeds | What happens | What was tried | Script, in `checks/bugs/tests/undo` |
 |---|---|---|---|
+| 40232 | At level 0, an edit of a deleted file that has been redone is lost when an undo restores the file. The cause is not known. | Nothing: it was found after the last fix. | `level-0-edit-held-again-returns-with-its-file.py` |
+| 40422 | The file that a decision made of a held new one returns although one of two undos stands. Probably the second is not recorded in that file. | The same. | `kept-new-file-stays-gone-while-one-undo-stands.py` |
+| 40015 | An undo that left a file alone counts for its lines but not for its mode, so a redo makes a link of a document. | The same. | `redo-makes-no-link-of-lines-that-stay.py` |
 | 10246 | An undo with no edit of a file is placed by its stamp. If the clock is then set back, it outvotes a later merge. | A later stamp, which did not help. An edit in each such file would place it, but would make most undos by author changes to several files. | `merged-line-returns-after-the-clock-is-set-back.py` |
 | 10348 | A copy of an undo is newer than the redo that was built on its original, so the ledger takes it to have struck the redo's line. | Nothing. The trace does not say what a held edit is built on. | `undone-line-stays-out-after-a-displaced-redo.py` |
 | 13676 | Keeping a change that replaces a file is not saved while a third file waits for the path. | Nothing. | `change-that-replaces-a-file-is-kept-while-another-waits.py` |
 | 11031, 11085 | A merge by hand has swapped a line's neighbours, so no place is right. The account exempts such lines, but had forgotten their first order. | The check was left as it is. | None |
 | 13277 | After three displacements an undo swaps two lines. The cause is not known. | Nothing. | None |
-| 13689 | The account does not expect the manual's refusal of a change whose file has lost its path. | The check was left as it is. | None |
+| 40182 | An undo rightly restores a line, but the account blames its removal on the decision that displaced a redo. | The check was left as it is. | None |
+| 13689, 40382 | The account does not expect the manual's refusal of a change whose file has lost its path. | The check was left as it is. | None |
 
 ## Undoing a decision on several files
 

@@ -47,8 +47,10 @@ class Account:
         for act in self.acts.values():
             self.by_era[act["era"]].append(act)
             self.undos[act.get("undoes", "")].append(act)
-            for line in self.removable(act) | self.left_to_a_held_undo(act):
+            for line in self.removable(act):
                 self.removers[line].append(act)
+        for line, act in self.left_to_held_undos():
+            self.removers[line].append(act)
 
     def removable(self, act: Json) -> set[str]:
         """What its author chose to remove, or for a decision, was shown and did not keep."""
@@ -78,16 +80,23 @@ class Account:
             return lines
         return lines - set(conflict["text"]) - {it for each in conflict["contenders"] for it in each["lines"]}
 
-    def left_to_a_held_undo(self, act: Json) -> set[str]:
-        """A decision's undo first holds again what that took in, and then removes it. If only the removal is held,
-        whoever decides the copy was shown those lines, and ends the conflict that would have kept them."""
-        lines = set[str]()
-        for copy in held_sides(act):
-            undo = self.acts.get(copy["mark"], {})
-            if undo.get("kind") == "undo" and not undo.get("applied"):
-                for side in held_sides(self.acts[undo["undoes"]]):
-                    lines |= set(copy["lines"]) & set(side["lines"]) - set(side["around"])
-        return lines
+    def left_to_held_undos(self) -> list[tuple[str, Json]]:
+        """A decision's undo first holds again what that took in, and then removes it. If the removal is held too, and
+        both are decided, the later of those two decisions may take out the lines that the copy had shown."""
+        decided: dict[str, list[tuple[Json, Json]]] = defaultdict(list)
+        for act in self.acts.values():
+            for side in held_sides(act):
+                undo = self.acts.get(side["mark"], {})
+                if undo.get("kind") == "undo" and not undo.get("applied"):
+                    decided[side["mark"]].append((act, side))
+        return [
+            (line, max((act for act, _ in sides), key=lambda act: act["start"]))
+            for mark, sides in decided.items()
+            if len(sides) > 1
+            for _, copy in sides
+            for taken in held_sides(self.acts[self.acts[mark]["undoes"]])
+            for line in set(copy["lines"]) & set(taken["lines"]) - set(taken["around"])
+        ]
 
     def kept_sides(self, decision: Json) -> list[Json]:
         """The contenders of the change that it kept. Those that one undo has held again share its mark, and are rivals."""

@@ -170,6 +170,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A decision lands no markers](decision-lands-no-markers.md)
 - [The delete of a secret lands when its directory is named](delete-of-a-secret-lands-or-is-named.md)
 - [A discarded file gets the lines that a decision keeps](discarded-file-gets-the-lines-that-are-kept.md)
+- [A copy has its own line once, if a drop is reversed](dropped-line-that-comes-back-is-there-once.md)
 - [Empty files are no evidence of a move](empty-files-are-no-evidence.md)
 - [A copy's equal edit is not counted once](equal-edit-of-a-copy-is-not-counted-once.md)
 - [Going back past your own land](going-back-past-your-own-land.md)
@@ -181,6 +182,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keeping a later land keeps its order](keeping-a-later-land-keeps-its-order.md)
 - [Kept empty files of one name each follow their own](kept-empty-files-of-one-name-each-follow-their-own.md)
 - [A land after taking the other side withdraws the held change](land-after-taking-theirs-withdraws-the-held-change.md)
+- [A land takes no markers from a renamed file](land-takes-no-markers-from-a-renamed-file.md)
 - [Large text in a land of each file](large-text-in-a-land-of-each-file.md)
 - [A line that was removed in a merge stays out after a decision](line-removed-in-a-merge-stays-out-after-a-decision.md)
 - [Markers of a second merge](markers-of-a-second-merge.md)
@@ -198,6 +200,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Setting aside a file with a long name](setting-aside-a-long-name.md)
 - [Credentials with spaces around the sign](settings-with-spaces.md)
 - [A sync counts no equal edit once](sync-counts-no-equal-edit-once.md)
+- [A sync takes a new file along with its directory](sync-takes-a-new-file-along-with-its-directory.md)
 - [The token of the files](the-token-of-the-files.md)
 - [A tracked file that a rule hides stays when it is moved back](tracked-ignored-file-moved-back-stays.md)
 - [What a copy takes back leaves its held change](what-a-copy-takes-back-leaves-its-held-change.md)
@@ -234,6 +237,8 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Git's edit of dropped lines spares another's equal ones](edit-of-dropped-lines-spares-equal-ones.md)
 - [Exports after `bundle import`](exports-after-a-bundle.md)
 - [Exports of two branches](exports-of-two-branches.md)
+- [A file that is renamed back is imported twice](file-that-is-renamed-back-is-imported-twice.md)
+- [Git's next commit after a merge by hand, or after an undo](git-commits-after-a-hand-merge-or-an-undo.md)
 - [`git import` after `bundle import`](git-import-after-a-bundle.md)
 - [Git's clash shows although it also changes Git's own new lines](gits-clash-shows-beside-its-own-lines.md)
 - [Git's delete of a file that an export converted](gits-delete-of-a-converted-file.md)
@@ -339,6 +344,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A kept side removes a line that stands in another of its stretches](kept-side-removes-a-line-that-has-moved.md)
 - [A list entry lands at level 0](level-0-list-entry-lands.md)
 - [List entries land when notices overflow](list-entries-land-when-notices-overflow.md)
+- [A list entry waits beside a removal that a heal has displaced](list-entry-beside-a-displaced-removal-lands.md)
 - [Merged files keep the edits that landed since the look](merged-files-keep-edits-since-the-look.md)
 - [`--mine` has a delete or a new file that is in the tree](mine-has-a-delete-in-the-tree.md)
 - [An outcome that is read during a decision is consistent](outcome-during-a-decision-is-consistent.md)
@@ -379,13 +385,16 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An edit that is held again is its author's](edit-held-again-is-its-authors.md)
 - [An edit is held again when all its decisions are undone](edit-is-held-again-when-all-its-decisions-are-undone.md)
 - [A file stays gone while one of its undos stands](file-stays-gone-while-one-undo-stands.md)
+- [A file stays while its delete stands undone](file-stays-while-its-delete-stands-undone.md)
 - [An undo restores a final newline](final-newline-is-restored.md)
 - [A held removal and its undo bring back no undone line](held-removal-and-its-undo-cast-no-vote.md)
 - [A held result names the conflict that an undo opened](held-result-names-a-reopened-conflict.md)
 - [Keeping all of a held undo leaves none of what it takes back](held-undo-that-is-merged-leaves-no-half.md)
+- [Keeping a lost undo spares a line that another decision has kept](keeping-a-lost-undo-spares-a-line-kept-again.md)
 - [A late undo does not double a line](late-undo-does-not-double-a-line.md)
 - [At level 0 a late undo closes no conflict that another has opened](level-0-late-undo-closes-no-reopened-conflict.md)
 - [At level 0, undoing a drop does not displace the winner](level-0-undo-of-a-drop-spares-the-winner.md)
+- [An undone line stays out when what displaced its removal is undone](level-0-undone-line-stays-out-after-a-displacement.md)
 - [A line returns in order with its old neighbours](line-returns-in-order-past-later-lines.md)
 - [A line returns when its rewrite and its kept delete are undone](line-returns-when-its-rewrite-and-its-kept-delete-are-undone.md)
 - [A line stays for a second decision that wants it](line-stays-for-a-second-decision.md)
@@ -396,6 +405,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Undoing a held change says that a held line which it removed stays out](line-under-a-held-change-returns.md)
 - [Lines return around a kept block as its writer had them](lines-return-around-a-kept-block.md)
 - [A link is not restored with a document's lines](link-is-not-restored-with-a-documents-lines.md)
+- [A line that is merged from a held delete's change keeps its author](merged-line-of-a-held-undo-keeps-its-author.md)
 - [A moved line outlives an older client's undo and redo](moved-line-outlives-an-older-clients-redo.md)
 - [A new file that is held again is its author's](new-file-held-again-is-its-authors.md)
 - [A new file does not follow a directory move that was undone](new-file-ignores-an-undone-move.md)
@@ -419,6 +429,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Two large changes are held again as two](two-large-changes-are-held-again-as-two.md)
 - [Text that was typed back is not doubled](typed-back-lines-are-not-doubled.md)
 - [An undo brings back the file that a kept one replaced](undo-brings-back-the-file-that-a-kept-one-replaced.md)
+- [An undo counts in the files that it left alone](undo-counts-in-files-that-it-left-alone.md)
 - [An undo drops a new file that is held again](undo-drops-a-new-file-that-is-held-again.md)
 - [An undo drops the copy of an edit that waited](undo-drops-the-copy-of-an-edit-that-waited.md)
 - [Undoing an edit drops the copy that an earlier undo holds](undo-drops-the-copy-that-was-held-again.md)
@@ -480,6 +491,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [`/v1/outcome` answers at the cut that it is given](outcome-at-a-cut.md)
 - [Replacing everywhere lists only the places that it missed](replace-everywhere-lists-only-misses.md)
 - [`resolve --once` finishes behind a closed pipe](resolve-finishes-behind-a-closed-pipe.md)
+- [A look at one directory shows no move of another](unrelated-look-leaves-no-new-file-behind.md)
 - [A wait keeps to its timeouts](wait-keeps-to-its-timeout.md)
 
 ### Crashes and limits
@@ -687,6 +699,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A change is whole after a void takes its path](change-is-whole-after-a-void-takes-its-path.md)
 - [A change is whole after losing a path](change-is-whole-after-losing-a-path.md)
 - [A change is whole while a third region is down](change-is-whole-while-a-third-region-is-down.md)
+- [A change that is kept on both sides of a cut](change-kept-on-both-sides-of-a-cut.md)
 - [A change lands promptly beside a group with no majority](change-lands-promptly-beside-a-group-with-no-majority.md)
 - [A change that is built on a voided one is whole](change-on-a-voided-one-is-whole.md)
 - [Only a claim's own region takes its publish](change-published-beyond-a-cut-stays.md)
@@ -703,6 +716,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A lone file's edit and move are one, with `each_file` too](each-file-edit-and-move-are-one.md)
 - [With `each_file`, a file among several is held whole](each-file-holds-a-file-whole.md)
 - [A node that wakes hands no stale edit to a hub](edit-from-a-frozen-node-always-gives-way.md)
+- [An entry in a former list splits no change](entry-in-a-former-list-splits-no-change.md)
 - [A failed condition is told without a hang](failed-condition-is-told-at-once.md)
 - [A failed condition leaves no conflict](failed-condition-leaves-no-conflict.md)
 - [The first edit to land stays after a split network](first-to-land-stays-after-a-split.md)
@@ -726,6 +740,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [List entries land in a long cut](list-entries-land-in-a-long-cut.md)
 - [A list entry beside a voided one lands](list-entry-beside-a-voided-one-lands.md)
 - [A list entry is not doubled between attempts](list-entry-is-not-doubled-between-attempts.md)
+- [A list entry stays above one that a node has kept](list-entry-stays-above-a-kept-one.md)
 - [A new file follows a move as a cut begins](new-file-follows-a-move-as-a-cut-begins.md)
 - [A new file follows Git's move after a delete](new-file-follows-gits-move-after-a-delete.md)
 - [One of two rivals survives a heal](one-of-two-rivals-survives-a-heal.md)
@@ -745,6 +760,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Of two regions, only one writes in a cut](two-global-regions-displace-nothing-in-a-cut.md)
 - [Two senders both hear that a change has landed](two-senders-both-hear-landed.md)
 - [An upgrade voids no old change](upgrade-voids-no-old-change.md)
+- [A list entry that a node has kept outlives its voided change](voided-change-leaves-no-kept-list-entry.md)
 - [A change that loses at a heal leaves no list entry](voided-change-leaves-no-list-entry.md)
 - [The winner of a cut is not voided](winner-of-a-cut-is-not-voided.md)
 - [The winner of a cut outlasts a pause at the heal](winner-of-a-cut-outlasts-a-pause.md)

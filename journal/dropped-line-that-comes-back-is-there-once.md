@@ -13,3 +13,4 @@ Treating them as recalled edits would have been shorter, but would take a line t
 
 **Cost.** A sync reads each file that has such a record. The record follows the other fields of the copy's state, so an older `ogv` cannot open the copy while there is one.
 If the author has changed the block since, the merge has both versions, or marks them. A change that was dropped only in part of one file is not recorded.
+Its line can still be doubled, as [`partly-dropped-line-that-comes-back-is-there-once.py`](../checks/bugs/tests/copies/partly-dropped-line-that-comes-back-is-there-once.py) shows.

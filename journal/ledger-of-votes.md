@@ -106,7 +106,7 @@ No build has passed a million steps at either level with no failure. These stori
 | 10348 | A copy of an undo is newer than the redo that was built on its original, so the ledger takes it to have struck the redo's line. | Nothing. The trace does not say what a held edit is built on. | `undone-line-stays-out-after-a-displaced-redo.py` |
 | 13676 | Keeping a change that replaces a file is not saved while a third file waits for the path. | Nothing. | `change-that-replaces-a-file-is-kept-while-another-waits.py` |
 | 11031, 11085 | A merge by hand has swapped a line's neighbours, so no place is right. The account exempts such lines, but had forgotten their first order. | The check was left as it is. | None |
-| 13277 | After three displacements an undo swaps two lines. The cause is not known. | Nothing. | None |
+| 13277 | After three displacements an undo swaps two lines. The cause is not known. | The story was shortened. It needs both the first undo and the late decision. | `level-0-line-returns-in-order-after-displacements.py` |
 | 40182 | An undo rightly restores a line, but the account blames its removal on the decision that displaced a redo. | The check was left as it is. | None |
 | 13689, 40382 | The account does not expect the manual's refusal of a change whose file has lost its path. | The check was left as it is. | None |
 

@@ -52,6 +52,7 @@ And where a change may be split, Whole takes a quiet edit of a decision to be na
 Each had a patch that printed the operations, and was built before a rebase. Neither placement has had 10,000 clean seeds, and the last row is too short to show that the rate has fallen. These kinds are left:
 
 - A file is deleted in a cut, with lines that an edit on that side had replaced. That edit loses at the heal, so the old lines count as unseen, and are in a conflict. It seems the commonest, and loses nothing, but no check excuses it.
+  [`edit-that-a-delete-had-seen-is-in-no-conflict.py`](../checks/bugs/tests/whole/edit-that-a-delete-had-seen-is-in-no-conflict.py) shows it on real processes.
 - An undo opens a conflict over an old edit of a deleted file again, which Lasting takes for a displacement.
 - Twice an author was told that a change was held, and of no conflict. Not traced.
 - Once, with `global` placement, a node raised the alarm for a pack with no holder within reach, after two old disks and a cut. Not traced.

@@ -13,3 +13,4 @@ A first attempt moved the file, scanned, and moved it back if it was hidden. In 
 **Test.** [`sync-takes-a-new-file-along-with-its-directory.py`](../checks/bugs/tests/copies/sync-takes-a-new-file-along-with-its-directory.py).
 
 **Cost.** Such a sync scans the whole copy once more. A sync that is killed after the tracked files have moved leaves the new one where it was, unnamed. Moving it first would part it from neighbours that a clash holds back.
+[`killed-sync-leaves-no-new-file-behind.py`](../checks/bugs/tests/copies/killed-sync-leaves-no-new-file-behind.py) shows it: the next land lists the file as new, and says nothing of the move.

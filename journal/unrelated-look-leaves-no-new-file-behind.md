@@ -13,3 +13,4 @@ The oldest cut for all paths was rejected: it would send a file after a move tha
 
 **Cost.** One query for each distinct cut among a change's new paths. An agent that means to fill a vacated directory must list it or its parent first, or is told that the file has followed.
 Python is unchanged: it takes the oldest read among a change's edits, and the client's own cut for a lone `create` or a change that moves a directory.
+So a lone `create` still stays behind after an unrelated read, as [`lone-create-follows-a-move-after-an-unrelated-read.py`](../checks/bugs/tests/clients/lone-create-follows-a-move-after-an-unrelated-read.py) shows.

@@ -99,7 +99,6 @@ No build has passed a million steps at either level with no failure. These stori
 
 | Seeds | What happens | What was tried | Script, in `checks/bugs/tests/undo` |
 |---|---|---|---|
-| 40232 | At level 0, an edit of a deleted file that has been redone is lost when an undo restores the file. The cause is not known. | Nothing: it was found after the last fix. | `level-0-edit-held-again-returns-with-its-file.py` |
 | 40422 | The file that a decision made of a held new one returns although one of two undos stands. Probably the second is not recorded in that file. | The same. | `kept-new-file-stays-gone-while-one-undo-stands.py` |
 | 40015 | An undo that left a file alone counts for its lines but not for its mode, so a redo makes a link of a document. | The same. | `redo-makes-no-link-of-lines-that-stay.py` |
 | 10246 | An undo with no edit of a file is placed by its stamp. If the clock is then set back, it outvotes a later merge. | A later stamp, which did not help. An edit in each such file would place it, but would make most undos by author changes to several files. | `merged-line-returns-after-the-clock-is-set-back.py` |

@@ -172,7 +172,9 @@ impl Draft {
         let Some(trace) = &view.trace else { fail!(Invalid, "the file was read without its trace") };
         let returns = trace.names.windows(2).filter(|pair| pair[0].deletes && !pair[1].deletes);
         let restorers = returns.map(|pair| view.source(pair[1].source).edit.op).collect();
-        let earlier = &with_finished(earlier, &restorers)[..];
+        let known = view.sources.iter().map(|it| &it.edit.op).chain(earlier.iter().flat_map(|it| &it.ops));
+        let targets = BTreeSet::from_iter(known.filter(|op| undone.contains_key(op)).copied());
+        let earlier = &with_finished(earlier, &restorers, &targets)[..];
         let originals =
             taken_unwritten(view).filter_map(|it| Some((it.source, original(view, it, operations)?.op)));
         let originals = BTreeMap::from_iter(originals);
@@ -184,8 +186,6 @@ impl Draft {
         let lost = trace.edits.iter().filter(|it| it.taken_by.is_some() && !it.settles.is_empty());
         let copiers = lost.chain(taken_copies(view).filter(is_opened_again)).map(|edit| edit.source);
         let copiers = copiers.chain(originals.keys().copied()).collect();
-        let known = view.sources.iter().map(|it| &it.edit.op).chain(earlier.iter().flat_map(|it| &it.ops));
-        let targets = BTreeSet::from_iter(known.filter(|op| undone.contains_key(op)).copied());
         let (voids, left) = (Voids::of_all(earlier, &targets), self.account.left.len());
         let undo = Undo { view, trace, undone, targets, earlier, voids, copiers, originals, operations };
         // An undo with no edit of the file has only its stamp to show which came first.

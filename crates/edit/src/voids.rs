@@ -22,9 +22,15 @@ pub struct Earlier {
 }
 
 /// An undo that restores a file lists the targets of those that had left its lines as they were, and takes those lines
-/// back. That is their doing, and ends if they are undone.
-pub(crate) fn with_finished(undos: &[Earlier], restorers: &BTreeSet<OpId>) -> Vec<Earlier> {
-    let (voids, mut all) = (Voids::of_all(undos, &BTreeSet::new()), undos.to_vec());
+/// back. That is their doing, and ends if they are undone, even while the restore is too and only `targets` keep it so.
+pub(crate) fn with_finished(
+    undos: &[Earlier],
+    restorers: &BTreeSet<OpId>,
+    targets: &BTreeSet<OpId>,
+) -> Vec<Earlier> {
+    let (before, after) = (Voids::of_all(undos, &BTreeSet::new()), Voids::of_all(undos, targets));
+    let stands = |undo: &Earlier, voids: &Voids| undo.ops.iter().all(|&op| voids.undone_at(op).is_none());
+    let mut all = undos.to_vec();
     for (at, waited) in undos.iter().enumerate().filter(|(_, it)| !it.took_lines && !it.targets.is_empty()) {
         let finishes = |it: &Earlier| {
             it.took_lines
@@ -32,11 +38,14 @@ pub(crate) fn with_finished(undos: &[Earlier], restorers: &BTreeSet<OpId>) -> Ve
                 && it.stamp > waited.stamp
                 && it.targets.len() > waited.targets.len()
                 && it.targets.is_superset(&waited.targets)
-                && it.ops.iter().all(|&op| voids.undone_at(op).is_none())
                 && it.targets.is_disjoint(&waited.ops)
         };
-        let finisher = (0..undos.len()).filter(|&it| finishes(&undos[it])).min_by_key(|&it| undos[it].stamp);
-        if let Some(finisher) = finisher {
+        let finisher = |voids| {
+            let all = (0..undos.len()).filter(|&it| finishes(&undos[it]) && stands(&undos[it], voids));
+            all.min_by_key(|&it| undos[it].stamp)
+        };
+        let revived = || finisher(&after).filter(|_| !stands(waited, &after));
+        if let Some(finisher) = finisher(&before).or_else(revived) {
             all[finisher].targets.retain(|op| !waited.targets.contains(op));
             all[at].took_lines = true;
         }

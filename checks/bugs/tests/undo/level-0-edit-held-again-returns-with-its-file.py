@@ -1,4 +1,3 @@
-# Known issue: At level 0, if an edit of a deleted file is undone, the file is restored and deleted again by undos, and the edit's undo is undone, restoring the file by an undo leaves the edit's lines out. Use `ogv decide --all` instead. [lost work]
 # Needs version 0.1.
 # Input: B deletes `f`, and A's edit of it is undone. The delete is undone and redone. A's edit is redone, which opens its conflict again. The redo of the delete is undone. CONTROL=1 keeps all instead.
 # Wrong: `a` is neither in the tree nor held. Right: it is in one of them.

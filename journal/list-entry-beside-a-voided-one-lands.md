@@ -11,8 +11,7 @@ Area: Whole changes
 **On the way.** Keeping the held change then removed those entries again, as its entry took the place of its rivals. So a loose entry that is kept now goes beside them.
 
 **What is left.** An entry that is not loose, because it was made again or its author had not read the rules, cannot be told from other insertions when it is kept. Entries beside it still wait with its change.
-And an entry that was put above one which an earlier decision has kept goes below it, as each goes at the end of its stretch. It should go before the next line of its side that stands in the tree.
-`list-entry-above-a-kept-one-stays-above.py` shows that, and is expected to fail.
+An entry that was put above one which an earlier decision had kept went below it. [That is fixed](list-entry-stays-above-a-kept-one.md), as `list-entry-above-a-kept-one-stays-above.py` shows.
 
 **Tests.** `checks/bugs/tests/whole/list-entry-beside-a-voided-one-lands.py`, and `list-entries-beside-a-held-one-land-in-order.py` beside it.
 

@@ -1,6 +1,5 @@
-# Known issue: If entries of an `.ogvrules` list are signed ahead, each above the last, and the first one's change is held, the later ones can land in the wrong order. Move the lines. [wrong answer]
 """Input: one node, `list=all`. Ada signs a stale change with an entry at the top of the list, and then two more entries, each above the last.
-She sends the third once a node has kept the second. Happens: it is put below the second. Right: above."""
+She sends the third once a node has kept the second. Wrong: it is put below the second. Right: above."""
 
 from clusterlab import *
 

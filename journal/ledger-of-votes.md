@@ -99,8 +99,8 @@ No build has passed a million steps at either level with no failure. These stori
 
 | Seeds | What happens | What was tried | Script, in `checks/bugs/tests/undo` |
 |---|---|---|---|
-| 40422 | The file that a decision made of a held new one returns although one of two undos stands. Probably the second is not recorded in that file. | The same. | `kept-new-file-stays-gone-while-one-undo-stands.py` |
-| 40015 | An undo that left a file alone counts for its lines but not for its mode, so a redo makes a link of a document. | The same. | `redo-makes-no-link-of-lines-that-stay.py` |
+| 40422 | The file that a decision made of a held new one returns although one of two undos stands. Neither is recorded in that file. | [Recording them](undos-list-no-targets-in-a-kept-new-file.md), which made another story worse. | `kept-new-file-stays-gone-while-one-undo-stands.py` |
+| 40015 | An undo that left a file alone counts for its lines but not for its mode, so a redo makes a link of a document. | Nothing: it was found after the last fix. | `redo-makes-no-link-of-lines-that-stay.py` |
 | 10246 | An undo with no edit of a file is placed by its stamp. If the clock is then set back, it outvotes a later merge. | A later stamp, which did not help. An edit in each such file would place it, but would make most undos by author changes to several files. | `merged-line-returns-after-the-clock-is-set-back.py` |
 | 10348 | A copy of an undo is newer than the redo that was built on its original, so the ledger takes it to have struck the redo's line. | Nothing. The trace does not say what a held edit is built on. | `undone-line-stays-out-after-a-displaced-redo.py` |
 | 13676 | Keeping a change that replaces a file is not saved while a third file waits for the path. | Nothing. | `change-that-replaces-a-file-is-kept-while-another-waits.py` |

@@ -1,13 +1,12 @@
-# A land takes no markers from a renamed file
+# A land takes markers from a renamed file
 
 Area: Working copies
 
-**Found by** a tester of the fixes to merges. A file with a sync's markers got a plain `mv`, and a second `sync --merge` brought its old path back. The land then put the markers in the tree.
+**Found by** a tester of the fixes to merges. **Still open.** A file with a sync's markers got a plain `mv`, and a second `sync --merge` brought its old path back. The land then put the markers in the tree.
 
-**Cause.** Other files were searched for a sync's markers only while the marked file was missing.
+**Cause.** Other files are searched for a sync's markers only while the marked file is missing.
 
-**Fix.** They are searched as long as any file is marked, so a copy of a marked file is refused too.
+**What was tried.** They were searched as long as any file was marked. But a file whose clash was settled for the other side stays marked, as it has nothing to land.
+A tester of that fix found the copy then refusing any file with example markers, for good, so it was taken out.
 
-**Test.** [`land-takes-no-markers-from-a-renamed-file.py`](../checks/bugs/tests/copies/land-takes-no-markers-from-a-renamed-file.py).
-
-**Cost.** Until the marked files are landed or discarded, a land reads each changed file once more, and refuses one that has a line just like a sync's first or last marker. Not measured.
+**Test.** [`land-takes-no-markers-from-a-renamed-file.py`](../checks/bugs/tests/copies/land-takes-no-markers-from-a-renamed-file.py), which is expected to fail, and [`example-markers-land-after-a-settled-clash.py`](../checks/bugs/tests/copies/example-markers-land-after-a-settled-clash.py).

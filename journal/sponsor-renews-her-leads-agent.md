@@ -1,13 +1,11 @@
-# A sponsor renews an agent that her lead has granted
+# A sponsor cannot renew an agent that her lead has granted
 
 Area: Keys
 
-**Found by** a tester of the operator's tools, as a regression. Nobody could widen an agent that a lead agent had granted. The admin was sent to the sponsor, who was told that someone else had granted the key.
+**Found by** a tester of the operator's tools, as a regression. **Still open.** Nobody can widen such an agent past its lead. The admin is sent to the sponsor, who is told that someone else has granted the key.
 
-**Cause.** A further grant was allowed only to the direct granter, while revoking goes by the whole chain of sponsors.
+**Cause.** A further grant is allowed only to the direct granter.
 
-**Fix.** Both go by the chain.
+**What was tried.** Any sponsor in the chain was let to grant it. A tester of that fix found that revoking the lead then no longer stopped the agent, whose secret key the lead had made. That is worse than making a new key, so it was taken out.
 
-**Test.** [`sponsor-renews-her-leads-agent.py`](../checks/bugs/tests/keys/sponsor-renews-her-leads-agent.py).
-
-**Cost.** Once the sponsor has granted the key herself, the lead can no longer renew or revoke it, and revoking the lead does not stop it.
+**Test.** [`sponsor-renews-her-leads-agent.py`](../checks/bugs/tests/keys/sponsor-renews-her-leads-agent.py), which is expected to fail.

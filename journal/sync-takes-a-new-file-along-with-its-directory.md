@@ -14,3 +14,5 @@ A first attempt moved the file, scanned, and moved it back if it was hidden. In 
 
 **Cost.** Such a sync scans the whole copy once more. A sync that is killed after the tracked files have moved leaves the new one where it was, unnamed. Moving it first would part it from neighbours that a clash holds back.
 [`killed-sync-leaves-no-new-file-behind.py`](../checks/bugs/tests/copies/killed-sync-leaves-no-new-file-behind.py) shows it: the next land lists the file as new, and says nothing of the move.
+
+**Still open, and new with this fix.** A tester of it found that a held new file which a sync has moved is not recognised if its change is then kept and the file moves again, so it lands twice. `follow_kept` looks for it at the path that it was created with. No fix was tried. [`held-new-file-that-a-sync-moved-lands-once.py`](../checks/bugs/tests/copies/held-new-file-that-a-sync-moved-lands-once.py) shows it.

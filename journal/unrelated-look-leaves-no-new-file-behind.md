@@ -14,3 +14,5 @@ The oldest cut for all paths was rejected: it would send a file after a move tha
 **Cost.** One query for each distinct cut among a change's new paths. An agent that means to fill a vacated directory must list it or its parent first, or is told that the file has followed.
 Python is unchanged: it takes the oldest read among a change's edits, and the client's own cut for a lone `create` or a change that moves a directory.
 So a lone `create` still stays behind after an unrelated read, as [`lone-create-follows-a-move-after-an-unrelated-read.py`](../checks/bugs/tests/clients/lone-create-follows-a-move-after-an-unrelated-read.py) shows.
+
+**A second fix.** At first a plain list counted only for its own entries. A tester of the fix listed the root, which showed the move, and a new file two levels down was still sent after it. A list of any directory above now counts, so one that is too far up to show a move lets the file stay, as in 0.2.0. The test is [`listing-the-root-shows-a-move-further-down.py`](../checks/bugs/tests/clients/listing-the-root-shows-a-move-further-down.py).

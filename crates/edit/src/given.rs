@@ -76,7 +76,9 @@ impl Given {
         let telling = base.iter().filter(|line| counts[line.bare()] == 1 && has_words(line));
         let [old, new] = [&*base, &*lines].map(|it| FxHashSet::from_iter(ids(it)));
         let is_moved = !ids(base).filter(|id| new.contains(id)).eq(ids(lines).filter(|id| old.contains(id)));
-        if is_moved || telling.filter_map(place).is_sorted() {
+        // A last line with no newline would be joined to the one that it is put above.
+        let is_unfinished = base.iter().chain(&*lines).any(Line::is_unfinished);
+        if is_moved || is_unfinished || telling.filter_map(place).is_sorted() {
             return;
         }
         let all = weave([&base[..], lines].into_iter(), &FxHashSet::default()).0;

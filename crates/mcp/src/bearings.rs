@@ -12,7 +12,6 @@ pub struct Bearings {
 
 struct Look {
     scope: RepoPath,
-    is_recursive: bool,
     cut: Token,
 }
 
@@ -21,17 +20,14 @@ impl Bearings {
         self.first.get_or_insert_with(|| cut.clone());
     }
 
-    pub fn look(&mut self, scope: RepoPath, is_recursive: bool, cut: &Token) {
+    pub fn look(&mut self, scope: RepoPath, cut: &Token) {
         self.begin(cut);
-        self.looks.retain(|it| it.scope != scope || it.is_recursive && !is_recursive);
-        self.looks.push(Look { scope, is_recursive, cut: cut.clone() });
+        self.looks.retain(|it| it.scope != scope);
+        self.looks.push(Look { scope, cut: cut.clone() });
     }
 
     pub fn of(&self, directory: &RepoPath) -> Option<Token> {
-        let parent = directory.directories().last().unwrap_or_default();
-        let shows = |Look { scope, is_recursive, .. }: &&Look| {
-            scope.is_within(directory) || *scope == parent || *is_recursive && directory.is_within(scope)
-        };
+        let shows = |Look { scope, .. }: &&Look| scope.is_within(directory) || directory.is_within(scope);
         self.looks.iter().rfind(shows).map(|it| &it.cut).or(self.first.as_ref()).cloned()
     }
 }

@@ -119,7 +119,7 @@ impl Agent {
         let call = Call::List { scope: scope.clone(), recursive: asked.recursive, after, limit: MOST_ITEMS };
         let response = self.latest().await?.call(call).await?;
         let found = reply!(response.reply, List);
-        self.memory().await.bearings.look(scope.clone(), asked.recursive, &response.token);
+        self.memory().await.bearings.look(scope.clone(), &response.token);
         let mut page = Page::new(LIST_BYTES);
         let fits = |Listed { path, file }: &&Listed| page.add(&(one_line(path) + file.map_or("/", |_| "")));
         let shown = found.items.iter().take_while(fits).count();

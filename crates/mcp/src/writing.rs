@@ -96,10 +96,10 @@ impl Agent {
         }
         let has_condition = plan.draft.claiming.read.is_some();
         let ends = plan.draft.claiming.moves.iter().flat_map(|it| [it.from.clone(), it.to.clone()]);
-        let mut learnt = Vec::from_iter(ends.map(|directory| (directory, true)));
+        let mut learnt = Vec::from_iter(ends);
         if !plan.draft.account.left.is_empty() {
             let named = intended.iter().flat_map(Intended::paths);
-            learnt.extend(named.filter_map(|path| Some((path.directories().last()?, false))));
+            learnt.extend(named.filter_map(|path| path.directories().last()));
         }
         intended.iter().for_each(|intended| memory.reader.sending(intended));
         let landed = client.land(plan, &message).await;
@@ -118,8 +118,8 @@ impl Agent {
             let changed = files(&landed);
             fail!(Invalid, "nothing was saved, as {changed} changed after that search"; "search again, and make the change from that");
         }
-        for (directory, is_recursive) in learnt {
-            memory.bearings.look(directory, is_recursive, &landed.token);
+        for directory in learnt {
+            memory.bearings.look(directory, &landed.token);
         }
         decides.iter().for_each(|seen| reader.forget_conflict(seen));
         let Some(intended) = intended else { return Ok(report_unseen(&client, reader, &landed).await) };

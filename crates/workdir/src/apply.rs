@@ -281,7 +281,6 @@ impl WorkingCopy {
                     }
                     updates.extend(step.new.clone().map(|(path, new)| (path, Some(new))));
                     state.marked.retain(|(file, _)| *file != step.file);
-                    state.dropped.remove(&step.file);
                     synced.updated += 1;
                     continue;
                 }

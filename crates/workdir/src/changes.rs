@@ -65,6 +65,8 @@ pub struct Changes {
     /// By path.
     pub files: Vec<Change>,
     pub skipped: Vec<Skipped>,
+    /// The widths of the conflict markers in files that are missing, and so may be under any other name.
+    pub(crate) lost_markers: BTreeSet<usize>,
 }
 
 impl Change {
@@ -184,6 +186,8 @@ impl WorkingCopy {
             files.extend(deleted);
             files.sort_by(|a, b| a.path().cmp(b.path()));
         }
+        let missing = files.iter().filter(|change| change.now.is_none()).flat_map(|change| &change.was);
+        let lost_markers = missing.flat_map(|was| self.state.marker_widths(was.tracked.file)).collect();
         let mut left_out = BTreeMap::from_iter(secrets.into_iter().map(|path| (path, SECRET)));
         files.retain(|change| match (&change.was, &change.now) {
             (None, _) => match wanted.withholding(&self.state.withheld, change.path()) {
@@ -204,7 +208,7 @@ impl WorkingCopy {
         skipped.extend(left_out.into_iter().map(|(path, reason)| Skipped { path, reason: reason.into() }));
         skipped.retain(|it| scopes.is_empty() || scopes.iter().any(|scope| it.path.is_within(scope)));
         skipped.sort_by(|a, b| a.path.cmp(&b.path));
-        Ok(Changes { files, skipped })
+        Ok(Changes { files, skipped, lost_markers })
     }
 
     pub(crate) fn scan(&mut self, wanted: &Wanted) -> Result<Found> {

@@ -206,11 +206,13 @@ impl WorkingCopy {
         for change in changes.files.iter().filter(|change| change.changes_bytes()) {
             let own =
                 Vec::from_iter(change.was.iter().flat_map(|was| self.state.marker_widths(was.tracked.file)));
-            if let Some(now) = change.now.as_ref().filter(|_| !self.state.marked.is_empty()) {
+            if let Some(now) =
+                change.now.as_ref().filter(|_| !own.is_empty() || !changes.lost_markers.is_empty())
+            {
                 let bytes = self.text(now)?.unwrap_or_default();
                 // Another file may well have lines like markers, so there only our very own count.
                 let is_marked = own.iter().any(|&width| has_markers(&bytes, width))
-                    || self.has_marked(&own_markers(&bytes));
+                    || !own_markers(&bytes).is_disjoint(&changes.lost_markers);
                 paths.extend(is_marked.then(|| change.path()));
             }
         }

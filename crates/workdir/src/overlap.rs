@@ -44,28 +44,6 @@ pub fn with_kept_lines(versions: Versions, kept: &BTreeSet<usize>) -> Versions {
     Versions { base: bases.into_iter().min_by_key(distance).expect("there are two").into(), ..versions }
 }
 
-/// Of these lines of their version, the whole blocks that ours has gained too. The lack of one is no deletion.
-pub fn added_by_us_too(versions: &Versions, lines: &BTreeSet<usize>) -> BTreeSet<usize> {
-    if lines.is_empty() {
-        return BTreeSet::new();
-    }
-    let [base, ours, theirs] = [&versions.base, &versions.ours, &versions.theirs]
-        .map(|text| Vec::from_iter(split_lines(text).map(<[u8]>::trim_ascii_end)));
-    let lines = Vec::from_iter(lines.iter().copied().filter(|at| *at < theirs.len()));
-    let mut blocks = FxHashMap::<_, Vec<usize>>::default();
-    for run in lines.chunk_by(|a, b| a + 1 == *b) {
-        blocks.entry(&theirs[run[0]..][..run.len()]).or_default().extend(run);
-    }
-    let (all, count) = (blocks.len(), |text: &[&[u8]], block: &[&[u8]]| {
-        text.windows(block.len()).filter(|it| *it == block).count()
-    });
-    blocks.retain(|block, at| count(&ours, block) >= count(&base, block) + at.len() / block.len());
-    // An empty line or a brace may be any other, unless the rest is there too.
-    let is_whole = blocks.len() == all;
-    blocks.retain(|block, _| is_whole || block.iter().any(|line| line.iter().any(u8::is_ascii_alphanumeric)));
-    blocks.into_values().flatten().collect()
-}
-
 /// A line that ended its file without a newline may be followed by others now.
 fn join<'a>(lines: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
     lines.fold(Vec::new(), |mut text, line| {

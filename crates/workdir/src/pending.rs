@@ -261,7 +261,6 @@ impl WorkingCopy {
             state.recalled = Default::default();
         }
         state.marked.retain(|(file, _)| !own.contains(file));
-        state.dropped.retain(|file, _| !own.contains(file));
         let (here, drafted_at) = (state.name(&exact.token()), state.name(&pending.drafted_at));
         let mut updates =
             Updates::from_iter(outcomes.iter().filter_map(|each| Some((each.was.clone()?.0, None))));

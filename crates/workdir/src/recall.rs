@@ -29,14 +29,6 @@ pub struct Recalled {
     pub yielded: BTreeMap<RepoPath, Option<RepoPath>>,
 }
 
-/// By file, the numbers of the lines at a cut that held edits from here wrote.
-pub struct OwnLines {
-    /// Of the recalled edits that are no longer held.
-    pub decided: BTreeMap<FileId, BTreeSet<usize>>,
-    /// Of those that an earlier sync found dropped.
-    pub revived: BTreeMap<FileId, BTreeSet<usize>>,
-}
-
 impl WorkingCopy {
     /// The edits that were landed from here since the last sync, and are held.
     pub(crate) async fn held(&self, exact: &Client, which: &Recall) -> Result<HeldEdits> {
@@ -210,26 +202,18 @@ impl WorkingCopy {
     }
 
     /// Forgets the recalled edits that have been decided, once a sync has brought what became of them. `open` are
-    /// the others. One that was dropped can still come back, so it stays on record until a sync brings its lines.
-    pub(crate) fn forget_decided(&mut self, open: HeldEdits, own: &OwnLines, left: &[Skipped]) -> Result<()> {
-        let (mut recalled, mut dropped) = (self.state.recalled.clone(), self.state.dropped.clone());
-        dropped.retain(|file, _| {
-            own.revived.get(file).is_none_or(BTreeSet::is_empty)
-                || self.state.seen(*file) != Some(&self.state.token)
-        });
-        if open != recalled.edits && !left.iter().any(|it| recalled.paths.contains(&it.path)) {
-            for (file, edits) in &recalled.edits {
-                if own.decided.get(file).is_some_and(BTreeSet::is_empty) && !edits.contains(&file.0) {
-                    dropped.entry(*file).or_default().extend(edits);
-                }
-            }
-            recalled =
-                if open.is_empty() { Recalled::default() } else { Recalled { edits: open, ..recalled } };
-        }
-        if recalled.edits == self.state.recalled.edits && dropped == self.state.dropped {
+    /// the others.
+    pub(crate) fn forget_decided(&mut self, open: HeldEdits, left: &[Skipped]) -> Result<()> {
+        let Recalled { edits, paths, .. } = &self.state.recalled;
+        if open == *edits || left.iter().any(|it| paths.contains(&it.path)) {
             return Ok(());
         }
-        self.commit(&Updates::new(), State { recalled, dropped, ..self.state.clone() })
+        let recalled = if open.is_empty() {
+            Recalled::default()
+        } else {
+            Recalled { edits: open, ..self.state.recalled.clone() }
+        };
+        self.commit(&Updates::new(), State { recalled, ..self.state.clone() })
     }
 }
 

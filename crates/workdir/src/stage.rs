@@ -43,8 +43,6 @@ pub struct Candidate {
     pub discard: bool,
     /// If held edits that the local changes say again have been decided: the lines of theirs that it has at the new cut.
     pub decided: Option<BTreeSet<usize>>,
-    /// Its lines at the new cut from held edits that were dropped. The local changes may or may not still have them.
-    pub revived: BTreeSet<usize>,
     pub trouble: Option<Trouble>,
     /// For a merge tool, the versions that clash.
     pub clash: Option<Versions>,
@@ -322,10 +320,8 @@ fn source(was: &Tracked, ours: &Old, theirs: &Tracked) -> Option<Source> {
 
 impl Judged {
     fn merge(&mut self, mut versions: Versions, to: &SyncTo) {
-        let mut kept = overlap::added_by_us_too(&versions, &self.candidate.revived);
-        if self.candidate.decided.is_some() || !kept.is_empty() {
-            kept.extend(self.candidate.decided.iter().flatten());
-            versions = overlap::with_kept_lines(versions, &kept);
+        if let Some(kept) = &self.candidate.decided {
+            versions = overlap::with_kept_lines(versions, kept);
         }
         let Versions { base, ours, theirs } = &versions;
         let merged = merge(base, ours, theirs, Grain::Apart)

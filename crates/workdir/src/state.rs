@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use ogv_client::{HeldEdits, Trail};
+use ogv_client::Trail;
 use ogv_core::api::Ack;
 use ogv_core::{EditId, FileId, Hash, RepoPath, Result, Token, codec};
 use serde::{Deserialize, Serialize};
@@ -45,9 +45,6 @@ pub struct State {
     /// Files whose `moved_from` no `ogv mv` gave: a sync took them for moved, as they are like a missing file.
     #[serde(skip)]
     pub guessed: BTreeSet<FileId>,
-    /// Recalled edits that a decision has dropped, in files that have not been landed or discarded since.
-    #[serde(skip)]
-    pub dropped: HeldEdits,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -77,9 +74,7 @@ impl State {
     /// The fields that Serde skips follow the others, and only while they are in use.
     pub fn encode(&self) -> Vec<u8> {
         let (bytes, Self { guessed, recalled: Recalled { yielded, .. }, .. }) = (codec::encode(self), self);
-        if !self.dropped.is_empty() {
-            codec::append(&(guessed, yielded, &self.dropped), bytes)
-        } else if guessed.is_empty() && yielded.is_empty() {
+        if guessed.is_empty() && yielded.is_empty() {
             bytes
         } else {
             codec::append(&(guessed, yielded), bytes)
@@ -87,12 +82,9 @@ impl State {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let (mut state, mut rest) = codec::take::<Self>(bytes)?;
+        let (mut state, rest) = codec::take::<Self>(bytes)?;
         if !rest.is_empty() {
-            ((state.guessed, state.recalled.yielded), rest) = codec::take(rest)?;
-        }
-        if !rest.is_empty() {
-            state.dropped = codec::decode(rest)?;
+            (state.guessed, state.recalled.yielded) = codec::decode(rest)?;
         }
         Ok(state)
     }

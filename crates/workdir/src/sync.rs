@@ -15,7 +15,6 @@ use crate::apply::IN_THE_WAY;
 use crate::checkout::outer_ignores;
 use crate::index::{Tracked, Updates};
 use crate::merging::Merging;
-use crate::recall::OwnLines;
 use crate::stage::{Candidate, Trouble, Verdict};
 use crate::state::{Apart, State};
 use crate::together::Together;
@@ -62,17 +61,13 @@ impl WorkingCopy {
             newest.still_held(&self.state.recalled.edits)
         )?;
         let decided = self.state.recalled.edits.iter().filter(|(file, edits)| open.get(file) != Some(edits));
-        let dropped = self.state.dropped.iter().filter(|_| to.cut.is_none());
-        let own = OwnLines {
-            decided: lines_of(&exact, decided.collect()).await?,
-            revived: lines_of(&exact, dropped.collect()).await?,
-        };
+        let decided = lines_of(&exact, decided.collect()).await?;
         if to.cut.is_none() {
             self.follow_kept(&exact, &open).await?;
         }
         let places = held.keys().filter_map(|file| Some((*file, self.state.apart.get(file)?.place.clone()?)));
         let places = Vec::from_iter(places);
-        let mut synced = self.sync_once(&exact, to, &own, progress).await?;
+        let mut synced = self.sync_once(&exact, to, &decided, progress).await?;
         synced.held =
             places.into_iter().filter(|it| self.state.ahead(it.0).is_empty()).map(|it| it.1).collect();
         synced.held.sort();
@@ -81,7 +76,7 @@ impl WorkingCopy {
             if synced.torn.is_empty() {
                 break;
             }
-            let again = self.sync_once(&exact, to, &own, progress).await?;
+            let again = self.sync_once(&exact, to, &decided, progress).await?;
             synced.torn.retain(|file| self.state.seen(*file) != Some(&self.state.token));
             synced.torn.extend(again.torn);
             synced.merged.extend(again.merged);
@@ -90,16 +85,17 @@ impl WorkingCopy {
             (synced.updated, synced.left) = (synced.updated + again.updated, again.left);
         }
         if to.cut.is_none() {
-            self.forget_decided(open, &own, &synced.left)?;
+            self.forget_decided(open, &synced.left)?;
         }
         Ok((resent, synced))
     }
 
+    /// `decided` are the files with recalled edits that are no longer held, and the lines of those edits in each.
     async fn sync_once(
         &mut self,
         exact: &Client,
         to: &SyncTo,
-        own: &OwnLines,
+        decided: &BTreeMap<FileId, BTreeSet<usize>>,
         progress: Progress<'_>,
     ) -> Result<Synced> {
         let leaves_clashes = matches!(to.merging, Merging::Never);
@@ -130,9 +126,8 @@ impl WorkingCopy {
         if !to_merge.is_empty() {
             candidates = self.candidates(exact).await?;
         }
-        for it in candidates.values_mut() {
-            it.decided = own.decided.get(&it.file).filter(|_| self.says_recalled(it)).cloned();
-            it.revived = own.revived.get(&it.file).cloned().unwrap_or_default();
+        for it in candidates.values_mut().filter(|it| self.says_recalled(it)) {
+            it.decided = decided.get(&it.file).cloned();
         }
         let mut verdicts = self.judge_all(exact, candidates, to, progress).await?;
         let mut obstacles = self.obstacles(&mut verdicts)?;

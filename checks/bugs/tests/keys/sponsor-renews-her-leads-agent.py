@@ -1,5 +1,6 @@
+# Known issue: A sponsor cannot renew or widen an agent that her lead agent has granted, although the admin's refusal sends you to her. Have the lead do it, or make a new key. [broken promise]
 # Input: Ada's lead agent has granted another agent. She grants that one's key again, with more paths and time.
-# Without the fix: she is refused, and so are the admin and the lead. Right: she may. CONTROL=1: she made the first grant too.
+# Wrong: she is refused, and so are the admin and the lead. Right: she may. CONTROL=1: she made the first grant too.
 from lab import *
 
 os.environ["OGV_URL"] = cluster_up("c", *ONE)[0]["url"]

@@ -227,9 +227,12 @@ impl Catalog {
             |key| Vec::from_iter(self.of_key(key).into_iter().filter_map(|id| self.grants.get(id)));
         // A renewed key has several grants, and is still one sponsor.
         let is_theirs = |other: &Arc<Granted>| self.grants.sponsors(other).any(|it| it.grant.key == *key);
+        // A grant by a sponsor further up would keep an agent going after the key that made it had been revoked.
+        let is_granted_by_them =
+            |other: &Arc<Granted>| self.grants.get(other.by).is_some_and(|by| by.grant.key == *key);
         match &signed.op.body {
             Body::Grant(new) | Body::LimitedGrant(new, _)
-                if is_new && !admin && !grants_of(new.key).iter().all(is_theirs) =>
+                if is_new && !admin && !grants_of(new.key).iter().all(is_granted_by_them) =>
             {
                 fail!(Forbidden, "someone else has granted the key {} already; make a new key", new.key)
             }

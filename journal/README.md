@@ -170,7 +170,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A decision lands no markers](decision-lands-no-markers.md)
 - [The delete of a secret lands when its directory is named](delete-of-a-secret-lands-or-is-named.md)
 - [A discarded file gets the lines that a decision keeps](discarded-file-gets-the-lines-that-are-kept.md)
-- [A copy has its own line once, if a drop is reversed](dropped-line-that-comes-back-is-there-once.md)
+- [A copy has its own line twice, if a drop is reversed](dropped-line-that-comes-back-is-there-once.md)
 - [Empty files are no evidence of a move](empty-files-are-no-evidence.md)
 - [A copy's equal edit is not counted once](equal-edit-of-a-copy-is-not-counted-once.md)
 - [Going back past your own land](going-back-past-your-own-land.md)
@@ -182,7 +182,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keeping a later land keeps its order](keeping-a-later-land-keeps-its-order.md)
 - [Kept empty files of one name each follow their own](kept-empty-files-of-one-name-each-follow-their-own.md)
 - [A land after taking the other side withdraws the held change](land-after-taking-theirs-withdraws-the-held-change.md)
-- [A land takes no markers from a renamed file](land-takes-no-markers-from-a-renamed-file.md)
+- [A land takes markers from a renamed file](land-takes-no-markers-from-a-renamed-file.md)
 - [Large text in a land of each file](large-text-in-a-land-of-each-file.md)
 - [A line that was removed in a merge stays out after a decision](line-removed-in-a-merge-stays-out-after-a-decision.md)
 - [Markers of a second merge](markers-of-a-second-merge.md)
@@ -195,6 +195,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A changed secret that has moved outlives the next land](moved-secret-outlives-a-second-land.md)
 - [A working copy's new file does not stay behind in a moved directory](new-file-is-held-by-an-unseen-move.md)
 - [New files get their own ids](new-files-get-their-own-ids.md)
+- [A partial clone cannot merge a held file that has moved out](partial-clone-merges-a-held-file-that-moved-out.md)
 - [Recalled edits follow a rename](recalled-edits-follow-a-rename.md)
 - [Rules outside a partial clone](rules-outside-a-partial-clone.md)
 - [Setting aside a file with a long name](setting-aside-a-long-name.md)
@@ -345,6 +346,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A list entry lands at level 0](level-0-list-entry-lands.md)
 - [List entries land when notices overflow](list-entries-land-when-notices-overflow.md)
 - [A list entry waits beside a removal that a heal has displaced](list-entry-beside-a-displaced-removal-lands.md)
+- [A merge tool gets no joined lines](merge-tool-gets-no-joined-lines.md)
 - [Merged files keep the edits that landed since the look](merged-files-keep-edits-since-the-look.md)
 - [`--mine` has a delete or a new file that is in the tree](mine-has-a-delete-in-the-tree.md)
 - [An outcome that is read during a decision is consistent](outcome-during-a-decision-is-consistent.md)
@@ -384,6 +386,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A dry run names the conflict that it would open](dry-run-names-the-conflict-it-reopens.md)
 - [An edit that is held again is its author's](edit-held-again-is-its-authors.md)
 - [An edit is held again when all its decisions are undone](edit-is-held-again-when-all-its-decisions-are-undone.md)
+- [An edit is lost when a restore is redone](edit-is-lost-when-a-restore-is-redone.md)
 - [A file stays gone while one of its undos stands](file-stays-gone-while-one-undo-stands.md)
 - [A file stays while its delete stands undone](file-stays-while-its-delete-stands-undone.md)
 - [An undo restores a final newline](final-newline-is-restored.md)
@@ -451,6 +454,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Undoing a drop holds a chain of edits again as a chain](undone-drop-keeps-a-chain.md)
 - [Undoing a late decision that was kept says what stays](undone-late-decision-gives-back-its-drop.md)
 - [Lines that were undone stay out](undone-lines-stay-out.md)
+- [Undos list no targets in a kept new file](undos-list-no-targets-in-a-kept-new-file.md)
 - [Undoing a drop holds the work on a new file again](work-on-a-new-file-is-held-again.md)
 
 ### Clients
@@ -555,7 +559,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A running MCP server follows a renewal](running-mcp-follows-a-renewal.md)
 - [A write is not refused for good while it can still land](send-is-not-refused-before-a-renewal-in-a-cut.md)
 - [A client that signs and sends sees its renewal](signing-client-sees-its-renewal.md)
-- [A sponsor renews an agent that her lead has granted](sponsor-renews-her-leads-agent.md)
+- [A sponsor cannot renew an agent that her lead has granted](sponsor-renews-her-leads-agent.md)
 - [A tag is saved with its cut](tag-is-saved-with-its-cut.md)
 - [A widened key keeps its conflicts](widened-key-keeps-its-conflicts.md)
 - [A widened key publishes its unconfirmed land](widened-key-publishes-its-unconfirmed-land.md)

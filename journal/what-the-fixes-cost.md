@@ -13,6 +13,8 @@ Every run is here. `e1c6ebc` has about four fifths of the fixes.
 | `1a4f806`, in turn with it | 2,304; 2,493; 2,489 | 379; 379; 393 | | 6,192; 5,919; 6,447 | 231; 232; 240 |
 | `f4552cc` | 1,083; 1,176; 1,453 | 367; 369; 387 | 3.2 | 3,462; 3,307; 3,632 | 139; 141; 141 |
 | `640d66b`, in turn with it | 2,678; 2,923; 2,708 | 385; 1,483; 782 | 3.9 to 4.0 | 5,412; 6,704; 5,733 | 229; 255; 235 |
+| `f4552cc` | 1,153; 1,111; 1,120 | 369; 367; 367 | 3.2 | 3,148; 3,244; 3,338 | 132; 137; 136 |
+| `27b0904`, in turn with it | 2,408; 2,605; 2,615 | 383; 389; 395 | 4.0 to 4.1 | 5,915; 6,082; 6,227 | 236; 232; 237 |
 
 - **Processor time has doubled under both loads,** and that was so at `e1c6ebc` already. We have not found which fix it is. Bytes sent rose from 21 to 33 kB an operation,
   so the watchers' new reads are the first suspect. An edit to a file of its own, which the hot file's script measures first, costs about the same: 1,280 to 1,440 µs then, and 1,350 to 1,390 now.
@@ -20,3 +22,4 @@ Every run is here. `e1c6ebc` has about four fifths of the fixes.
 - **One wrong answer came in each of three runs** of the hot file, two of `e1c6ebc` and one of `4ed5578`: a result was held and named no conflict. `82fd3f7` has since mended one
   cause of that, which the simulator found, and six later runs had none.
 - **`640d66b` costs about a tenth more again** under `ogv bench`, with more calls. In its two runs with a high p99 the host kept the machine's processors waiting, for 42 s and 21 s in all. 0.2.0 hardly showed a wait of 15 s, so this build has less room.
+- **`27b0904` costs about the same.** The commits after it change only undo, merges, working copies, MCP and a rule for grants, and were not timed.

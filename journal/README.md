@@ -309,6 +309,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An undo keeps a line that two authors added](an-undo-keeps-a-line-that-both-added.md)
 - [A side that has been undone offers no lines](an-undone-side-offers-no-lines.md)
 - [Bots with a tool double no line](bots-with-a-tool-double-no-line.md)
+- [A change held for a binary list cannot be kept](change-held-for-a-binary-list-cannot-be-kept.md)
 - [A change over a dropped one takes no half of another](change-over-a-dropped-one-takes-no-half-of-another.md)
 - [A change that is held again can be merged](change-that-is-held-again-can-be-merged.md)
 - [A decision that is made again brings back no deleted line](decision-made-again-brings-back-no-deleted-line.md)
@@ -417,6 +418,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An older client's undo of something else is no redo](older-clients-undo-is-no-redo.md)
 - [An undo keeps the order of lines where the final newline is missing](order-holds-with-no-final-newline.md)
 - [An undo by path follows a file that has moved since](path-undo-follows-a-moved-file.md)
+- [A redo of a kept change returns only a part](redo-of-a-kept-change-returns-only-a-part.md)
 - [A redo that crosses the undo of a decision takes the rival's lines out](redo-that-crosses-a-decisions-undo.md)
 - [A restored file has the edits that stand](restored-file-has-the-edits-that-stand.md)
 - [Restored lines keep their order beside a decision's](restored-lines-keep-their-order.md)
@@ -444,6 +446,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Undoing a line does not delete its file](undo-of-a-line-leaves-an-empty-file.md)
 - [Undoing a file that won a path brings back the one that lost it](undo-of-a-paths-winner-is-not-silent.md)
 - [Undoing a restore spares others' lines, whatever the clocks say](undo-of-a-restore-spares-others-lines.md)
+- [The undo of a restore splits changes that land at that moment](undo-of-a-restore-splits-changes.md)
 - [Undoing a side that was kept at the second try restores its rival](undo-of-a-side-kept-at-second-try-restores-its-rival.md)
 - [The undo of an undo is exact](undo-of-an-undo-is-exact.md)
 - [Undoing an undo restores a link](undo-of-undo-restores-a-link.md)
@@ -548,6 +551,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A refused write does not land after a renewal](refused-write-does-not-land-after-a-renewal.md)
 - [A refused write does not land while a node is silent](refused-write-does-not-land-while-a-node-is-silent.md)
 - [A renewed agent stops with its sponsor](renewed-agent-stops-with-its-sponsor.md)
+- [A renewed key is told it expired while a region is lost](renewed-key-is-told-it-expired-while-a-region-is-lost.md)
 - [A renewed key keeps its conflicts](renewed-key-keeps-its-conflicts.md)
 - [A renewed key sends its unconfirmed commands](renewed-key-sends-its-unconfirmed-undo.md)
 - [A renewed person keeps MCP and her agents](renewed-person-keeps-mcp-and-agents.md)
@@ -714,6 +718,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A dead claim blocks nothing in a cut](dead-claim-blocks-nothing-in-a-cut.md)
 - [A dead claim is voided after an accepted loss](dead-claim-is-voided-after-an-accepted-loss.md)
 - [A dead client's failed condition leaves no conflict](dead-clients-failed-condition-leaves-no-conflict.md)
+- [A decision just after a heal splits a later change](decision-just-after-a-heal-splits-a-later-change.md)
 - [A decision or a posted change that fails over in a cut stays](decision-or-posted-change-that-fails-over-stays.md)
 - [A drop is not voided with its file](drop-is-not-voided-with-its-file.md)
 - [A lone delete with `each_file` splits no change](each-file-delete-splits-no-change.md)
@@ -725,14 +730,18 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A failed condition leaves no conflict](failed-condition-leaves-no-conflict.md)
 - [The first edit to land stays after a split network](first-to-land-stays-after-a-split.md)
 - [An edit that is passed on is not sealed after a freeze](handed-edit-is-not-sealed-after-a-freeze.md)
+- [A heal holds changes for their list entries](heal-holds-changes-for-their-list-entries.md)
 - [A heal is not taken for a stall](heal-is-not-taken-for-a-stall.md)
 - [Held changes leave no list entries](held-changes-leave-no-list-entries.md)
 - [A condition holds across a cut](if-unchanged-holds-across-a-cut.md)
 - [A condition sees a last-moment edit](if-unchanged-sees-a-last-moment-edit.md)
 - [A new directory spares an edited file](imported-directory-spares-an-edited-file.md)
+- [Keeping a later change lands an earlier list entry](keeping-a-later-change-lands-an-earlier-list-entry.md)
 - [A kept change takes no half of one that is held again](kept-change-takes-no-half-of-one-held-again.md)
 - [A kept change takes no half of the one under it](kept-change-takes-no-half-of-the-one-under-it.md)
 - [A conditional change that was kept is not called unsaved](kept-conditional-change-is-not-called-unsaved.md)
+- [A kept fix of a list entry splits a held change](kept-fix-of-a-list-entry-splits-a-held-change.md)
+- [A kept undo adds a held list entry](kept-undo-adds-a-held-list-entry.md)
 - [A landed change can be sent again](landed-change-can-be-sent-again.md)
 - [A late edit gives way after an outage](late-edit-gives-way-after-an-outage.md)
 - [A late edit gives way while a region is down](late-edit-gives-way-while-a-region-is-down.md)

@@ -1,31 +1,7 @@
 # Known issue: If a merge by hand keeps a line that Git's held commit had replaced, and Git then puts that line back, `--all` doubles it. Keep the tree's side instead. [wrong answer]
 # Input: people replace c. Git removes c, and then replaces b; both are held. They are merged by hand, and b stays. Git puts b back, and all is kept.
 # Wrong: b is there twice. CONTROL=1: they are dropped, not merged.
-from single import *
-
-serve()
-repo = ogv.connect()
-G = ROOT / "g"
-git(ROOT, "init", "-q", G)
-text = lambda words: "".join(w + "\n" for w in words.split())
-clock = iter(range(1700000000, 1800000000, 5))
-
-
-def commit(words):
-    os.environ["GIT_AUTHOR_DATE"] = os.environ["GIT_COMMITTER_DATE"] = f"{next(clock)} +0000"
-    put(G / "f", text(words))
-    git(G, "add", ".")
-    git(G, "commit", "-qm", words)
-    cli("git", "import", G)
-    repo.latest()
-
-
-def decide(**how):
-    made = []
-    while held := repo.conflicts():
-        made.append(repo.decide(min(held, key=lambda c: min(k.stamp for k in c.contenders)), **how).op)
-    return made
-
+from onefile import *
 
 commit("a b c d e f g")
 repo.land(repo.read("f").write(text("a b H d e f g")), message="Here")

@@ -396,6 +396,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keeping all of a held undo leaves none of what it takes back](held-undo-that-is-merged-leaves-no-half.md)
 - [Keeping a lost undo spares a line that another decision has kept](keeping-a-lost-undo-spares-a-line-kept-again.md)
 - [A late undo does not double a line](late-undo-does-not-double-a-line.md)
+- [At level 0, chains of undone and redone restores still go wrong](level-0-chains-of-restores.md)
 - [At level 0 a late undo closes no conflict that another has opened](level-0-late-undo-closes-no-reopened-conflict.md)
 - [At level 0, undoing a drop does not displace the winner](level-0-undo-of-a-drop-spares-the-winner.md)
 - [An undone line stays out when what displaced its removal is undone](level-0-undone-line-stays-out-after-a-displacement.md)

@@ -16,3 +16,5 @@ Python is unchanged: it takes the oldest read among a change's edits, and the cl
 So a lone `create` still stays behind after an unrelated read, as [`lone-create-follows-a-move-after-an-unrelated-read.py`](../checks/bugs/tests/clients/lone-create-follows-a-move-after-an-unrelated-read.py) shows.
 
 **A second fix.** At first a plain list counted only for its own entries. A tester of the fix listed the root, which showed the move, and a new file two levels down was still sent after it. A list of any directory above now counts, so one that is too far up to show a move lets the file stay, as in 0.2.0. The test is [`listing-the-root-shows-a-move-further-down.py`](../checks/bugs/tests/clients/listing-the-root-shows-a-move-further-down.py).
+
+**Still open.** A tester of the second fix showed what that costs, and that a land in which a file followed a move now counts as such a look too. The release before this one leaves those files behind as well. Keeping a land's looks shallow was not tried. [`new-file-follows-a-move-that-no-list-has-shown.py`](../checks/bugs/tests/clients/new-file-follows-a-move-that-no-list-has-shown.py) shows it.

@@ -22,4 +22,4 @@ Every run is here. `e1c6ebc` has about four fifths of the fixes.
 - **One wrong answer came in each of three runs** of the hot file, two of `e1c6ebc` and one of `4ed5578`: a result was held and named no conflict. `82fd3f7` has since mended one
   cause of that, which the simulator found, and six later runs had none.
 - **`640d66b` costs about a tenth more again** under `ogv bench`, with more calls. In its two runs with a high p99 the host kept the machine's processors waiting, for 42 s and 21 s in all. 0.2.0 hardly showed a wait of 15 s, so this build has less room.
-- **`27b0904` costs about the same.** The commits after it change only undo, merges, working copies, MCP and a rule for grants, and were not timed.
+- **`27b0904` costs about the same.** The commits after it change only undo, merges, working copies, MCP, a rule for grants and one check of a hedged write, and were not timed.

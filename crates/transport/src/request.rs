@@ -171,6 +171,7 @@ impl Client {
                 }
                 let attempt = Attempt { approach, is_repeat: false, avoid };
                 let answers = self.attempt(peer, plan, attempt, chain, retry).await?;
+                let copies = retry.copies.count();
                 if plan.pace == Pace::Quick {
                     routes.note_round_trip(node, sent.elapsed());
                 }
@@ -183,7 +184,7 @@ impl Client {
                 if is_regional {
                     Box::pin(self.keep_to_one_side(routes, node, chain)).await?;
                 }
-                Ok(answers)
+                retry.copies.unless_overtaken(answers, copies)
             };
             (call.inspect_err(move |_: &Error| trials.lock()[rank] = Trial::Failed), watch.overdue())
         };

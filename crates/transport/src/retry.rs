@@ -34,6 +34,19 @@ impl Copies {
         self.0.fetch_add(1, Relaxed) > 0
     }
 
+    pub(crate) fn count(&self) -> u32 {
+        self.0.load(Relaxed)
+    }
+
+    /// For answers that have waited since they [ended](Self::end), when there were `count` copies. One that was sent
+    /// meanwhile may save what they found stale.
+    pub(crate) fn unless_overtaken(&self, answers: Answers, count: u32) -> Result<Answers> {
+        match answers.replies.first() {
+            Some(Ok(Reply::Save(all))) if all.iter().any(is_stale) && self.count() > count => in_doubt(),
+            _ => Ok(answers),
+        }
+    }
+
     /// One node's word that it saved nothing is passed on only if no other may have. A key that has expired or been
     /// revoked was still in force for an earlier copy.
     ///
@@ -45,7 +58,6 @@ impl Copies {
                 .flat_map(|it| it.replies.iter_mut().flatten())
                 .for_each(Reply::note_other_copy);
         }
-        let is_stale = |saved: &Result<Saved>| matches!(saved, Ok(Saved::Stale(_)));
         let lacks_right = |error: &Error| matches!(error.code, Code::Forbidden | Code::RevokedKey);
         let is_refused = match outcome.as_ref().map(|answers| answers.replies.first()) {
             Ok(Some(Ok(Reply::Later { .. }))) => {
@@ -55,7 +67,7 @@ impl Copies {
             Ok(Some(Ok(Reply::Save(all))))
                 if !is_repeat && all.iter().any(is_stale) && self.0.load(Relaxed) > 1 =>
             {
-                fail!(NotConfirmed, "one node found the write stale, and another has not answered")
+                return in_doubt();
             }
             Ok(Some(Ok(Reply::Save(all)))) => {
                 !all.is_empty() && all.iter().all(|it| it.as_ref().is_err_and(lacks_right))
@@ -71,6 +83,14 @@ impl Copies {
         }
         outcome
     }
+}
+
+fn is_stale(saved: &Result<Saved>) -> bool {
+    matches!(saved, Ok(Saved::Stale(_)))
+}
+
+fn in_doubt() -> Result<Answers> {
+    fail!(NotConfirmed, "one node found the write stale, and another has not answered")
 }
 
 impl Retry {

@@ -482,6 +482,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Forked workers make different keys](forked-workers-make-different-keys.md)
 - [An HTTP append keeps CRLF](http-append-keeps-crlf.md)
 - [An entry in a list holds no change that is drafted over HTTP](http-list-entry-holds-nothing.md)
+- [A land of a shared client is saved once](land-of-a-shared-client-is-saved-once.md)
 - [MCP does not book a change to another conversation's version](mcp-books-a-change-to-its-own-reader.md)
 - [MCP does not merge an edit into an equal one that it never showed](mcp-counts-equal-edits-twice.md)
 - [An MCP decision drops only what was shown](mcp-decides-only-what-it-showed.md)

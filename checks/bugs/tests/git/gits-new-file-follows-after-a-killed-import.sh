@@ -13,5 +13,5 @@ if [ -z "$CONTROL" ]; then
   kill -KILL $STARTED; wait $STARTED 2>/dev/null; STARTED=""
   [ -n "$(tree old/c)" ] || { echo "could not kill the import in time"; exit 2; }
 fi
-again() { show ogv git import git; }; again || again || again || exit 2
+import_again || exit 2
 expect "$(files)" "n.txt new/a new/b new/c"

@@ -11,4 +11,4 @@ need g fast-import --quiet < stream; need ogv git import git --rev main~1; peopl
 for _ in $(seq 1000); do [ -z "$(tree feature.txt)" ] || break; sleep 0.02; done
 if [ -z "$CONTROL" ]; then kill -KILL $STARTED; else kill -STOP $STARTED; fi # The control only pauses it.
 sleep 1; [ -n "$(tree feature.txt)" ] && [ "$(tree n.txt)" != 13999 ] || { echo "could not stop the import within the merge"; exit 2; }
-resume() { [ -z "$CONTROL" ] || kill -CONT $STARTED; wait $STARTED 2>/dev/null; STARTED=""; cd "$T"; show ogv git import git; }
+resume() { [ -z "$CONTROL" ] || kill -CONT $STARTED; wait $STARTED 2>/dev/null; STARTED=""; cd "$T"; import_again; }

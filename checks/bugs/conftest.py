@@ -10,7 +10,7 @@ import pytest
 from checks.bugs.scripts import FOLDER, VERSIONS, Script, is_script
 
 SECONDS = 600
-BUILDS = {"OGV": "target/release/ogv", "PYTHON": sys.executable}
+BUILDS = {"OGV": "target/repro/ogv", "PYTHON": sys.executable}
 BUILDS |= {name: f"target/repro/ogv-{version}" for version, name in VERSIONS.items()}
 IS_ROOT = os.getuid() == 0
 

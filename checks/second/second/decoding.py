@@ -90,7 +90,7 @@ class _OperationReader(Reader):
     def __init__(self, encoded: bytes) -> None:
         super().__init__(encoded[:-SIGNATURE_BYTES])
         [self.format] = self.take(1)
-        if self.format not in (1, 2):
+        if self.format not in (1, 2, 3):
             raise FormatError(f"format {self.format} is unknown")
         self.parents: list[bytes] = []
         self.referenced: set[bytes] = set()
@@ -175,7 +175,7 @@ class _OperationReader(Reader):
         elif self.choice(2):
             hunks = [Hunk([Span(self.ref(), 0, 1)], [])]
             entry, seen = self.option(self.entry), self.each(self.ref)
-            short = self.each(lambda: int.from_bytes(self.take(8), "little")) if self.format == 2 else []
+            short = self.each(lambda: int.from_bytes(self.take(8), "little")) if self.format >= 2 else []
         settles, keeps = self.each(self.ref), self.each(self.ref)
         return Change(
             file, kind == 2, hunks, settles, keeps, entry, seen, short, self.terms(), self.referenced
@@ -198,7 +198,7 @@ class _OperationReader(Reader):
                 if policy != 1:
                     raise FormatError(f"policy {policy} is unknown")
                 self.skip_grant()
-                _level = self.take(self.format == 2)
+                _level = self.take(self.format >= 2)
             case 1:
                 self.skip_grant()
             case 2:
@@ -226,7 +226,7 @@ class _OperationReader(Reader):
     def operation(self) -> Operation:
         _repository, _author, _vouched = self.id(), self.id(), self.option(self.string)
         self.parents = self.each(self.id)
-        _rests_on = self.cut() if self.format == 2 else {}
+        _rests_on = self.cut() if self.format >= 2 else {}
         op = Operation(self.format, self.parents, self.number())
         message, label = (self.string, self.string) if self.format == 1 else (self.text, self.one_line)
         _message, _labels = message(), self.each(lambda: (label(), label()))

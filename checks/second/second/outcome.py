@@ -99,7 +99,7 @@ class Outcome:
             return not self._is_overruled(edit)
         if not (twin := twins.get(edit.change())):
             return False
-        if edit.format == 2:
+        if edit.format >= 2:
             return bool(edit.settles)
         return self.live.issuperset(twin.made()) and (bool(edit.settles) or twin.format == 1)
 
@@ -108,4 +108,4 @@ class Outcome:
             return True
         settlers = (self.spender.get(right_to_apply(settled)) for settled in drop.settles)
         is_taken = any(settler and self.edits[settler].hunks for settler in settlers)
-        return drop.format == 2 and drop.keeps <= self.applied and is_taken
+        return drop.format >= 2 and drop.keeps <= self.applied and is_taken

@@ -116,7 +116,7 @@ class Track:
 
     def _depth(self, op: Operation, referenced: set[bytes]) -> int:
         def lends(lender: Edit) -> int:
-            is_level = op.format == 2 and not self.is_name and lender.stamp // 1000 == op.stamp // 1000
+            is_level = op.format >= 2 and not self.is_name and lender.stamp // 1000 == op.stamp // 1000
             return lender.depth + (not is_level)
 
         lenders = op.parents if op.format == 1 else referenced
@@ -143,7 +143,7 @@ class Track:
         )
         edit.settles, edit.keeps = frozenset(change.settles), frozenset(change.keeps)
         require(all(settled in self.edits for settled in change.settles), 1)
-        require(edit.format == 2 or self.file not in change.settles, 9)
+        require(edit.format >= 2 or self.file not in change.settles, 9)
         settles_claimed = any(self.edits[settled].standing.is_claimed for settled in change.settles)
         require(edit.standing.is_claimed or not settles_claimed, 10)
         for hunk in change.hunks:

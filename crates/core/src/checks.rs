@@ -61,9 +61,17 @@ impl Operation {
                 "upgrade ogv"
             ),
             Body::Genesis { level, .. } | Body::Level(Raise { level, .. })
-                if self.format == Format::Two && *level == Level::FORMAT_1 =>
+                if *level < self.format.level() =>
             {
-                fail!(NotCanonical, "format 2 starts at feature level 1")
+                fail!(
+                    NotCanonical,
+                    "format {} starts at feature level {}",
+                    self.format as u8,
+                    self.format.level()
+                )
+            }
+            body if self.format == Format::Two && body.level() >= Level::FORMAT_3 => {
+                fail!(NotCanonical, "the operation needs format 3")
             }
             Body::Publish(parts) if !ascends(parts) => {
                 fail!(NotCanonical, "published parts must be parents, ascending and without repeats")
@@ -165,7 +173,7 @@ impl Operation {
                 });
                 (limits::PARENTS, changed.collect::<BTreeSet<&EditId>>().len() * self.parents.len())
             }
-            Format::Two => (limits::PARENTS_2, 0),
+            Format::Two | Format::Three => (limits::PARENTS_2, 0),
         };
         let spanned = edits.iter().flat_map(|edit| spends(edit).chain(copies(edit)));
         let labels = self.all_labels();

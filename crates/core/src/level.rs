@@ -11,6 +11,24 @@ use crate::{Body, Edit, Kind, OpId, Operation, Result, Signed, Terms, fail};
 pub enum Format {
     One = 1,
     Two = 2,
+    /// Encoded as format 2 is. It has more kinds of operations and edits, and other rules of reduction.
+    Three = 3,
+}
+
+impl Format {
+    /// The lowest level that admits it.
+    pub fn level(self) -> Level {
+        match self {
+            Format::One => Level::FORMAT_1,
+            Format::Two => Level::FORMAT_2,
+            Format::Three => Level::FORMAT_3,
+        }
+    }
+
+    /// The newest that `level` admits.
+    pub fn at(level: Level) -> Self {
+        [Format::Three, Format::Two].into_iter().find(|it| it.level() <= level).unwrap_or(Format::One)
+    }
 }
 
 /// A set of features. Each level has all that those below it have, and its meaning never changes.
@@ -28,11 +46,13 @@ impl Level {
     pub const LIMITED_KEYS: Level = Level(3);
     /// Claims that list what they read.
     pub const READ_CLAIMS: Level = Level(4);
+    /// Format 3, and its rules.
+    pub const FORMAT_3: Level = Level(5);
 
     /// The highest level whose operations this release can decode and reduce.
-    pub const KNOWN: Level = Level::READ_CLAIMS;
+    pub const KNOWN: Level = Level::FORMAT_3;
     /// The highest level that this release's nodes and clients can work at. New repositories start there.
-    pub const SUPPORTED: Level = Level::READ_CLAIMS;
+    pub const SUPPORTED: Level = Level::FORMAT_3;
 }
 
 impl fmt::Display for Level {
@@ -133,7 +153,7 @@ impl Operation {
     pub fn level(&self) -> Level {
         match (self.format, &self.body) {
             (Format::One, _) | (_, Body::Level(_)) => Level::FORMAT_1,
-            (Format::Two, body) => body.level().max(Level::FORMAT_2),
+            (format, body) => body.level().max(format.level()),
         }
     }
 
@@ -142,7 +162,7 @@ impl Operation {
     /// Format 1 has no [`Terms`]: there an edit that would wait contends, and credited lines go to the signer.
     /// A kind of operation that the level lacks stays as it is, and admission will refuse it.
     pub fn at_level(mut self, level: Level) -> Self {
-        self.format = if level.max(self.body.level()) == Level::FORMAT_1 { Format::One } else { Format::Two };
+        self.format = Format::at(level.max(self.body.level()));
         if let (Format::One, Body::Edits(edits) | Body::Staged(edits)) = (self.format, &mut self.body) {
             edits.iter_mut().for_each(|edit: &mut Edit| *edit.terms_mut() = Terms::default());
         }

@@ -165,7 +165,7 @@ impl Operation {
         parents.retain(|parent| *parent != author);
         parents.sort_unstable();
         parents.dedup();
-        let format = if body.level() == Level::FORMAT_1 { Format::One } else { Format::Two };
+        let format = Format::at(body.level());
         let (vouched, message, labels, nonce, rests_on) = Default::default();
         Self { format, repository, author, vouched, parents, rests_on, stamp, message, labels, nonce, body }
     }

@@ -14,10 +14,11 @@ pub struct Patch {
     pub author: OpId,
     pub vouched: Option<String>,
     pub stamp: u64,
+    /// A `Listing` or a `Step` counts as format 2, whatever its operation's is.
     pub format: Format,
     pub role: Role,
     /// The parents that can lend its edits depth, ascending. In format 1 that is all of them, unless this creates
-    /// the file. In format 2 it is those that the operation's edits of this file name.
+    /// the file. In later formats it is those that the operation's edits of this file name.
     pub parents: Vec<OpId>,
     /// Each with its index in the operation, ascending.
     pub edits: Vec<(u32, Edit)>,
@@ -69,7 +70,7 @@ impl Signed {
             });
             patch.edits.push((index, edit.clone()));
         }
-        if self.op.format == Format::Two {
+        if self.op.format != Format::One {
             for (file, _, edit) in edits {
                 patches
                     .get_mut(&file)
@@ -209,6 +210,8 @@ enum Head<'a> {
     Two(Cow<'a, Option<String>>, u64, Cow<'a, [OpId]>, Option<Cow<'a, Role>>),
     /// An edit with no operation is the claim's own.
     Step(Step, Vec<(TrackKind, Option<OpId>, u32)>),
+    /// As `Two`.
+    Three(Cow<'a, Option<String>>, u64, Cow<'a, [OpId]>, Option<Cow<'a, Role>>),
 }
 
 impl Patch {
@@ -247,6 +250,9 @@ impl Serialize for Patch {
                 let short = |&(track, EditId { op, index })| (track, (op != self.op).then_some(op), index);
                 Head::Step(*step, listed.iter().map(short).collect())
             }
+            _ if self.format == Format::Three => {
+                Head::Three(Cow::Borrowed(&self.vouched), self.stamp, parents, role)
+            }
             _ => Head::Two(Cow::Borrowed(&self.vouched), self.stamp, parents, role),
         };
         (self.op, self.author, head, edits.map_err(S::Error::custom)?).serialize(out)
@@ -275,14 +281,16 @@ impl<'de> serde::de::Visitor<'de> for PatchVisitor {
             fields.next_element()?.ok_or_else(|| A::Error::custom("a patch is cut short"))
         }
         let (op, author) = (next(&mut fields)?, next(&mut fields)?);
-        let (format, vouched, stamp, parents, role) = match next(&mut fields)? {
+        let head = next(&mut fields)?;
+        let newer = if matches!(head, Head::Three(..)) { Format::Three } else { Format::Two };
+        let (format, vouched, stamp, parents, role) = match head {
             Head::Own(stamp, parents) => (Format::One, None, stamp, parents, Role::Edits),
             Head::Vouched(name, stamp, parents) => {
                 (Format::One, Some(name.into_owned()), stamp, parents, Role::Edits)
             }
-            Head::Two(vouched, stamp, parents, role) => {
+            Head::Two(vouched, stamp, parents, role) | Head::Three(vouched, stamp, parents, role) => {
                 let role = role.map_or(Role::Claim(Age { stamp, first: op }), Cow::into_owned);
-                (Format::Two, vouched.into_owned(), stamp, parents, role)
+                (newer, vouched.into_owned(), stamp, parents, role)
             }
             Head::Step(step, listed) => {
                 let whole = |(track, other, index): (_, Option<_>, _)| {

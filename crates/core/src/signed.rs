@@ -32,7 +32,7 @@ pub struct Unsigned {
     pub bytes: Vec<u8>,
 }
 
-/// The fields of format 2, as they are encoded.
+/// The fields of formats 2 and 3, as they are encoded.
 #[derive(Serialize, Deserialize)]
 struct Fields<'a> {
     head: Head<'a>,
@@ -71,12 +71,12 @@ impl Operation {
         self.check_form()?;
         let unsigned = match self.format {
             Format::One => v1::encode(self)?,
-            Format::Two => {
+            format => {
                 let fields = Fields::of(self)?;
-                let (mut bytes, lines) = (codec::encode(&(Format::Two as u8, &fields)), fields.lines()?);
+                let (mut bytes, lines) = (codec::encode(&(format as u8, &fields)), fields.lines()?);
                 let seed = (lines > 0).then(|| seed_for(&bytes));
                 bytes.extend(seed.iter().flat_map(|seed| seed.0));
-                Unsigned { id: fields.id(seed, lines), bytes }
+                Unsigned { id: fields.id(format, seed, lines), bytes }
             }
         };
         check_size(unsigned.bytes.len() + SIGNATURE_BYTES)?;
@@ -85,7 +85,7 @@ impl Operation {
 }
 
 impl Signed {
-    /// Reads an operation of either format, and refuses any spelling but the canonical one.
+    /// Reads an operation of any format, and refuses any spelling but the canonical one.
     pub fn decode(bytes: Bytes) -> Result<Self> {
         Self::decode_known(bytes, None)
     }
@@ -98,10 +98,11 @@ impl Signed {
         };
         let (id, op) = match format {
             1 => v1::decode(rest)?,
-            2 => Fields::decode(rest, id)?,
+            2 => Fields::decode(Format::Two, rest, id)?,
+            3 => Fields::decode(Format::Three, rest, id)?,
             _ => fail!(
                 UnsupportedVersion,
-                "operation format {format} is not supported: this release has 1 and 2";
+                "operation format {format} is not supported: this release has 1 to 3";
                 "upgrade ogv"
             ),
         };
@@ -125,7 +126,7 @@ impl<'a> Fields<'a> {
     }
 
     /// Gives the id of the fields that `bytes` start with, before `rest`.
-    fn check(&self, bytes: &[u8], rest: &[u8]) -> Result<OpId> {
+    fn check(&self, format: Format, bytes: &[u8], rest: &[u8]) -> Result<OpId> {
         check_items(self.body.edits().iter().map(items_of).sum())?;
         check_canonical(self, &bytes[..bytes.len() - rest.len()])?;
         let lines = self.lines()?;
@@ -134,17 +135,17 @@ impl<'a> Fields<'a> {
             (1.., Ok(seed)) => Some(Seed(seed)),
             _ => fail!(Malformed, "an operation has a seed of 16 bytes if it has text, and otherwise none"),
         };
-        Ok(self.id(seed, lines))
+        Ok(self.id(format, seed, lines))
     }
 
-    fn decode(bytes: &[u8], known: Option<OpId>) -> Result<(OpId, Operation)> {
+    fn decode(format: Format, bytes: &[u8], known: Option<OpId>) -> Result<(OpId, Operation)> {
         let (fields, rest) = codec::take::<Fields>(bytes)?;
-        let id = known.map_or_else(|| fields.check(bytes, rest), Ok)?;
+        let id = known.map_or_else(|| fields.check(format, bytes, rest), Ok)?;
         let Fields { head, message, labels, body } = fields;
         let body = body.convert(&mut decoding(&head.parents))?;
         let mut labels = labels.into_owned();
         let op = Operation {
-            format: Format::Two,
+            format,
             repository: head.repository,
             author: head.author,
             body,
@@ -174,14 +175,14 @@ impl<'a> Fields<'a> {
         Ok(lines)
     }
 
-    fn id(&self, seed: Option<Seed>, lines: usize) -> OpId {
+    fn id(&self, format: Format, seed: Option<Seed>, lines: usize) -> OpId {
         let mut salter = Salter::new(seed.unwrap_or(Seed([0; 16])), lines);
         let message = salter.lines_of(self.message.as_bytes());
         let labels =
             self.labels.iter().map(|(key, value)| [key, value].map(|it| salter.whole(it.as_bytes())));
         let labels = Vec::from_iter(labels);
         let body = self.body.convert(&mut salter).expect("copying a reference cannot fail");
-        OpId(Hash::of(&codec::encode(&(Format::Two as u8, &self.head, message, labels, body))).0)
+        OpId(Hash::of(&codec::encode(&(format as u8, &self.head, message, labels, body))).0)
     }
 }
 

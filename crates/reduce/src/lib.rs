@@ -31,13 +31,13 @@ use ogv_core::{EditId, Format, Patch, Receipt, Source, TrackKind};
 pub const fn copy_bytes(format: Format) -> u64 {
     match format {
         Format::One => 8 << 20,
-        Format::Two => 64 << 20,
+        Format::Two | Format::Three => 64 << 20,
     }
 }
 
 /// The depth that a parent with this depth and stamp lends to a patch's edits.
 fn lent_depth(track: TrackKind, patch: &Patch, depth: u32, stamp: u64) -> u32 {
-    let counts_seconds = patch.format == Format::Two && track == TrackKind::Content;
+    let counts_seconds = patch.format >= Format::Two && track == TrackKind::Content;
     depth + u32::from(!counts_seconds || stamp / 1000 != patch.stamp / 1000)
 }
 

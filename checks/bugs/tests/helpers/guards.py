@@ -161,7 +161,7 @@ class Writer:
             self.each(piece[3], self.parent)
 
     def terms(self, manner=0, after=(), credits=()):
-        if self.format == 2:
+        if self.format >= 2:
             self.number(manner)
             self.each(after, self.ref)
             self.each(
@@ -200,7 +200,7 @@ def content(file, hunks=(), settles=(), keeps=(), **terms):
 
 def name(file, spends=None, entry=None, seen=(), settles=(), keeps=(), **terms):
     change = lambda w: (
-        lambda it: (w.ref(it), w.maybe(entry, w.entry), w.each(seen, w.ref), w.format == 2 and w.number(0))
+        lambda it: (w.ref(it), w.maybe(entry, w.entry), w.each(seen, w.ref), w.format >= 2 and w.number(0))
     )
     return lambda w: (
         w.number(2),
@@ -297,7 +297,7 @@ class Key(Caller):
         w.string(self.grant)
         w.maybe(vouched, w.string)
         w.each(parents, w.string)
-        format == 2 and w.cut(rests_on)
+        format >= 2 and w.cut(rests_on)
         w.number(time.time_ns() // 10**6 if stamp is None else stamp)
         w.text(message, is_content=False)
         w.each(labels, lambda it: (w.text(it[0], True, False), w.text(it[1], True, False)))

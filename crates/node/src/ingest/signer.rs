@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ogv_core::{Body, Cut, Format, Kind, OpId, Operation, Position, Result, SecretKey, Signed, error};
+use ogv_core::{Body, Cut, Kind, OpId, Operation, Position, Result, SecretKey, Signed, error};
 use tokio::sync::Mutex;
 use tokio::time::{Duration, Instant, timeout};
 
@@ -78,7 +78,7 @@ impl Signer {
     pub async fn sign(&self, live: &LiveView, body: Body, others: &[OpId]) -> Result<(Signed, Position)> {
         let op = Operation::new(self.repository, self.grant(live).await?, self.clock.now(), body, others);
         let key = self.key_of(live, op.author);
-        let signed = Operation { format: Format::Two, ..op }.sign(&key)?;
+        let signed = op.at_level(live.view.catalog().features().level()).sign(&key)?;
         let (_, granted_at) = live.view.catalog().authorise(&signed)?;
         Ok((signed, granted_at))
     }

@@ -262,7 +262,7 @@ impl Edits {
         {
             return;
         }
-        let by_seconds = patch.format == Format::Two && track == TrackKind::Content;
+        let by_seconds = patch.format >= Format::Two && track == TrackKind::Content;
         let parents = patch.parents.iter().filter_map(|&parent| Some(self.node(self.first_of(parent)?)));
         let lent = |parent: &Node| {
             parent.depth + u32::from(!by_seconds || parent.stamp / 1000 != patch.stamp / 1000)
@@ -283,7 +283,7 @@ impl Edits {
         let (first_gap, first_line) = (self.gap_count(), self.lines);
         let may_settle = |it: &Self, settled: Ix| {
             let is_claimed = patch.is_claimed() && manner != Manner::Loose;
-            (settled != 0 || patch.format == Format::Two) && (is_claimed || !it.node(settled).is_claimed())
+            (settled != 0 || patch.format >= Format::Two) && (is_claimed || !it.node(settled).is_claimed())
         };
         let named = self
             .spell_out(edit, may_copy)

@@ -205,7 +205,7 @@ impl Outcome {
 
     fn is_quiet(&self, held: Ix) -> bool {
         let (edits, node) = (&self.edits, self.edits.node(held));
-        let (is_new, settles) = (node.format == Format::Two, edits.settles(held));
+        let (is_new, settles) = (node.format >= Format::Two, edits.settles(held));
         if edits.hunks(held).len() == 0 {
             let is_taken =
                 |&edit: &Ix| self.spender(Slot::Right(edit)).is_some_and(|by| edits.hunks(by).len() > 0);

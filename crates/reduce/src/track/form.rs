@@ -75,7 +75,7 @@ impl Forming<'_, '_> {
         for &kept in &self.shape.keeps {
             require(!self.work.load(kept)?.malformed())?;
         }
-        require(self.patch.format == Format::Two || self.shape.settles.first() != Some(&CREATE))?;
+        require(self.patch.format >= Format::Two || self.shape.settles.first() != Some(&CREATE))?;
         for &settled in self.shape.settles.iter().filter(|_| Class::of(self.patch, edit) != Class::Claimed) {
             require(!self.work.load(settled)?.is_claimed())?;
         }

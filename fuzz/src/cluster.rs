@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use ogv_core::api::{Call, Health, IfStale, Reply, Request, Response, Saved, Saving, Submission};
+use ogv_core::api::{
+    Call, Envelope, Frame, Health, IfStale, Proof, Reply, Request, Response, Saved, Saving, Submission,
+};
 use ogv_core::{
     Body, ClusterId, Code, Error, Layout, NodeId, OpId, Operation, Placement, Receipt, Result, SecretKey,
-    Signed, Token,
+    Signature, Signed, Token,
 };
 use ogv_disk::MemoryDisk;
 use ogv_net::{Connection, Network, Rpc};
@@ -40,6 +42,15 @@ pub fn unchecked(ops: Vec<Submission>) -> Call {
         pack_ends: Vec::new(),
         drive: false,
     })
+}
+
+/// A request in the admin's name, with this for its proof.
+pub fn frame(proof: Signature, request: Request) -> Frame {
+    let (approach, is_repeat, avoid) = Default::default();
+    Frame(
+        Envelope { key: ADMIN.public(), proof: Proof::Signature(proof), approach, is_repeat, avoid },
+        request.into(),
+    )
 }
 
 pub fn layout(nodes: usize) -> Layout {

@@ -8,23 +8,22 @@ use ogv_core::{Purpose, RepoPath, Token, Wanted, WantedConflicts, codec};
 use ogv_net::{Network, Rpc};
 use tokio::time::sleep;
 
-use crate::cluster::{ADMIN, Door, Running, layout, simulate};
+use crate::cluster::{ADMIN, Door, Running, frame, layout, simulate};
 use crate::sample::{self, OPS};
 
 /// One of each, which the sample history can answer.
 pub fn calls(token: &Token) -> Vec<Call> {
     let (file, stream) = (sample::file(), token.packs.iter().next().unwrap().stream);
     let (ids, scope, limit) = (Vec::from_iter(OPS.iter().map(|signed| signed.id)), RepoPath::from("d"), 9);
-    let read = |target, conflicts| Call::Read {
-        target,
-        wanted: Wanted { lines: Some(1..3), conflicts, fates: ids[2..5].to_vec() },
+    let read = |target, conflicts| {
+        Call::read(target, Wanted { lines: Some(1..3), conflicts, fates: ids[2..5].to_vec() })
     };
     let labels = [("k".into(), "v".into())].into();
     let filter =
         Filter { author: Some("admin".into()), labels, stamps: Some(1..9), scope: Some(scope.clone()) };
     vec![
         Call::Welcome,
-        Call::Submit(vec![Submission { op: OPS[3].bytes.clone(), receipts: vec![Default::default()] }]),
+        Call::Save(vec![Submission { op: OPS[3].bytes.clone(), receipts: vec![Default::default()] }].into()),
         read(Target::Path("d/a".into()), WantedConflicts::All),
         read(Target::File(file), WantedConflicts::Naming(vec![ids[3]])),
         Call::List { scope: scope.clone(), recursive: false, after: Some("b".into()), limit },
@@ -56,12 +55,7 @@ async fn sample_cluster(nodes: usize) -> (Running, Token) {
 
 pub fn frames() -> Vec<Vec<u8>> {
     let token = simulate(async { sample_cluster(1).await.1 });
-    let frame = |call| Frame::Request {
-        slot: 0,
-        approach: Default::default(),
-        request: Request { token: token.clone(), exact: true, call },
-    };
-    calls(&token).into_iter().map(frame).chain([hello()]).map(|frame| codec::encode(&frame)).collect()
+    calls(&token).into_iter().map(|call| codec::encode(&admins(&token, call))).collect()
 }
 
 pub fn responses() -> Vec<Vec<u8>> {
@@ -74,8 +68,8 @@ pub fn responses() -> Vec<Vec<u8>> {
     })
 }
 
-fn hello() -> Frame {
-    Frame::Hello { key: ADMIN.public(), signature: ADMIN.sign(Purpose::Connection, &[0; 32]) }
+fn admins(token: &Token, call: Call) -> Frame {
+    frame(ADMIN.sign(Purpose::Connection, &[0; 32]), Request { token: token.clone(), exact: true, call })
 }
 
 /// It is answered, and the node goes on answering.
@@ -83,7 +77,7 @@ pub fn client(input: &[u8]) {
     simulate(async {
         let (cluster, token) = sample_cluster(1).await;
         let rpc = Rpc::new(Door(cluster.node(0)).connect("").await.unwrap());
-        rpc.call(codec::encode(&hello()).into()).await.unwrap();
+        rpc.call(codec::encode(&admins(&token, Call::Welcome)).into()).await.unwrap();
         rpc.call(Bytes::copy_from_slice(input)).await.unwrap();
         cluster.ask(&token, Call::Digest).await.unwrap();
     })

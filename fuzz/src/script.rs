@@ -116,7 +116,7 @@ impl Script<'_> {
                 let submission =
                     |signed: &Signed| Submission { op: signed.bytes.clone(), receipts: Vec::new() };
                 let ops = Vec::from_iter(sent.iter().map(submission));
-                (self.either(Call::Submit(ops.clone()), unchecked(ops))?, sent)
+                (self.either(Call::Save(ops.clone().into()), unchecked(ops))?, sent)
             }
         };
         let request = Request { token: self.token()?, exact: self.input.arbitrary()?, call };
@@ -124,9 +124,6 @@ impl Script<'_> {
             Ok(response) => {
                 self.tokens.push(response.token);
                 match response.reply {
-                    Reply::Submit(acks) => {
-                        self.saved.extend(sent.into_iter().zip(acks).filter(|it| it.1.is_ok()).map(|it| it.0))
-                    }
                     Reply::Save(acks) => {
                         self.saved.extend(sent.into_iter().zip(acks).filter(|it| it.1.is_ok()).map(|it| it.0))
                     }
@@ -399,7 +396,7 @@ impl Script<'_> {
                 let lines = self.maybe(|it| Ok(it.short()?..it.short()?))?;
                 let wanted = Wanted { lines, conflicts, fates: ids };
                 if kind < 16 {
-                    return Ok(Call::Read { target, wanted });
+                    return Ok(Call::read(target, wanted));
                 }
                 let readings = vec![Reading { target, wanted, known: Option::None }];
                 Call::Query(Query::Files { readings, at_one_cut: self.input.arbitrary()? })

@@ -94,7 +94,7 @@ impl From<std::io::Error> for Error {
     }
 }
 
-/// An error as it travels. The released shape has one text, so the hint follows the message in it.
+/// An error as it travels. This shape never changes, so that a client of any release can read why it is refused.
 #[derive(Serialize, Deserialize)]
 struct Wire {
     code: Code,

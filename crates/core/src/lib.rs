@@ -27,7 +27,7 @@ mod seat;
 mod signed;
 mod state;
 mod trace;
-pub mod v1;
+mod v1;
 
 pub use claim::*;
 pub use credit::*;

@@ -56,7 +56,7 @@ pub(crate) async fn scan(
     for Position { stream, number } in cut.iter() {
         let (mut packs, mut limit) = (1..number + 1, 16);
         while !packs.is_empty() {
-            let call = Call::ScanAll { stream, packs, filter: filter.clone(), limit };
+            let call = Call::Scan { stream, packs, filter: filter.clone(), limit };
             let Reply::Scan { found, rest } = client.call(call).await?.reply else {
                 fail!(
                     UnsupportedVersion,

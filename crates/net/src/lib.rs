@@ -30,7 +30,7 @@ pub use pulse::Pulse;
 pub use rpc::Rpc;
 pub use serve::{Caller, serve, serve_polls};
 pub use shaped::{Condition, Shaped};
-pub use tls::{Accepted, Acceptor, Tls, TlsStream};
+pub use tls::{Accepted, Acceptor, RELEASE, Tls, TlsStream};
 pub use tuning::HEDGE_DELAY;
 pub use url::Url;
 

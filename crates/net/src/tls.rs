@@ -12,7 +12,9 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig};
+use rustls::{
+    AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig,
+};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -22,8 +24,18 @@ use crate::certificates::{NODE_NAME, unusable};
 use crate::tuning::HANDSHAKE;
 use crate::{Connection, Identity, Network, Pin, unavailable};
 
-const CLIENT: &[u8] = b"ogv/1";
-const PEER: &[u8] = b"ogv-peer/1";
+macro_rules! with_release {
+    ($prefix:literal) => {
+        concat!($prefix, env!("CARGO_PKG_VERSION_MAJOR"), ".", env!("CARGO_PKG_VERSION_MINOR"))
+    };
+}
+
+/// Both ends of a connection must have this in common, as messages change between releases.
+pub const RELEASE: &str = with_release!("");
+const CLIENT: &[u8] = with_release!("ogv/").as_bytes();
+const PEER: &[u8] = with_release!("ogv-peer/").as_bytes();
+/// Clients before 0.4 would take a failed handshake for a node that is down, so they are let in and told.
+const EARLIER_CLIENT: &[u8] = b"ogv/1";
 const BINDING_LABEL: &[u8] = b"EXPORTER-ogv-binding";
 
 pub type TlsStream = tokio_rustls::TlsStream<TcpStream>;
@@ -75,16 +87,21 @@ impl Tls {
     }
 
     fn explain(&self, address: &str, cause: io::Error) -> Error {
+        // To a node, a stranger at a peer's address only means that the peer is not there.
+        let is_peer = self.connector.config().alpn_protocols == [PEER];
         match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
             Some(rustls::Error::InvalidCertificate(_)) => {
-                // To a node, a stranger at a peer's address only means that the peer is not there.
-                let is_peer = self.connector.config().alpn_protocols == [PEER];
                 let message = format!(
                     "the server at {address} is not of the cluster that the pin names; \
                      if the cluster was made anew, use the URL that it printed"
                 );
                 Error::new(if is_peer { Code::Unavailable } else { Code::Untrusted }, message)
             }
+            Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => Error::new(
+                if is_peer { Code::Unavailable } else { Code::UnsupportedVersion },
+                format!("this is ogv {RELEASE}, and the node at {address} runs another release"),
+            )
+            .with_hint("upgrade the older of the two: all nodes and clients must run one release"),
             _ => unavailable(format!("cannot connect to {address}: {cause}"))
                 .with_hint("check that the node is running"),
         }
@@ -108,6 +125,8 @@ pub enum Accepted {
     Client(Connection),
     /// It holds a certificate of this cluster.
     Peer(Connection),
+    /// It can read nothing but an error.
+    EarlierClient(Connection),
     Http(Box<TlsStream>),
 }
 
@@ -124,7 +143,7 @@ impl Acceptor {
             .with_client_cert_verifier(verifier.build().map_err(unusable)?)
             .with_single_cert(identity.chain()?, identity.private_key()?)
             .map_err(unusable)?;
-        config.alpn_protocols = [CLIENT, PEER, b"h2", b"http/1.1"].map(Vec::from).into();
+        config.alpn_protocols = [CLIENT, PEER, EARLIER_CLIENT, b"h2", b"http/1.1"].map(Vec::from).into();
         // Resuming saves little, and a ticket costs every connection a packet.
         config.send_tls13_tickets = 0;
         Ok(Self(Arc::new(config).into()))
@@ -143,6 +162,7 @@ impl Acceptor {
         let session = stream.get_ref().1;
         Ok(match session.alpn_protocol() {
             Some(CLIENT) => Accepted::Client(connection(stream, false)?),
+            Some(EARLIER_CLIENT) => Accepted::EarlierClient(connection(stream, false)?),
             Some(PEER) if session.peer_certificates().is_some() => Accepted::Peer(connection(stream, true)?),
             Some(PEER) => fail!(Untrusted, "a peer connected without a certificate of this cluster"),
             _ => Accepted::Http(Box::new(stream)),

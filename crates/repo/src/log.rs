@@ -181,7 +181,7 @@ impl Cursor {
     async fn fill(&mut self, client: &Client, then: &Client, filter: &Filter) -> Result<()> {
         while self.found.is_empty() && !self.packs.is_empty() {
             let Self { stream, limit, .. } = *self;
-            let call = Call::ScanAll { stream, packs: self.packs.clone(), filter: filter.clone(), limit };
+            let call = Call::Scan { stream, packs: self.packs.clone(), filter: filter.clone(), limit };
             match client.call(call).await?.reply {
                 Reply::Scan { found, rest } if rest != self.packs => {
                     // A retry stores an operation again, in a later pack.

@@ -12,7 +12,6 @@ mod monitor;
 mod process;
 mod server;
 pub mod testing;
-mod v1;
 
 pub use cluster::{ClusterDir, Founding, Host, Origin, Running, SERVED, check_distinct};
 pub use config::{Config, node_named};

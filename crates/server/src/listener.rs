@@ -4,18 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ogv_net::{Accepted, Acceptor};
+use ogv_core::{codec, error};
+use ogv_net::{Accepted, Acceptor, RELEASE};
 use ogv_node::Node;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use ogv_http::Api;
 
 use crate::accept::next_socket;
-use crate::v1::Released;
 
 /// More wait in the kernel's queue.
 const HANDSHAKES: u64 = 1024;
@@ -36,8 +36,8 @@ pub async fn bind(address: &str) -> Result<TcpListener> {
     bind.await.with_context(|| format!("cannot listen on {address} (choose a free address with --listen)"))
 }
 
-pub async fn serve(listener: TcpListener, acceptor: Acceptor, node: Arc<Node>, api: Api, released: Released) {
-    let http = Arc::new((api, released));
+pub async fn serve(listener: TcpListener, acceptor: Acceptor, node: Arc<Node>, api: Api) {
+    let http = Arc::new(api);
     // Three eighths of the files are kept for the disk and for other nodes.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let clients = Arc::new(Semaphore::new(CLIENTS.min(files / 2) as usize));
@@ -58,7 +58,7 @@ pub async fn serve(listener: TcpListener, acceptor: Acceptor, node: Arc<Node>, a
     }
 }
 
-async fn attend(accepted: Accepted, node: Arc<Node>, (api, released): &(Api, Released), clients: &Semaphore) {
+async fn attend(accepted: Accepted, node: Arc<Node>, api: &Api, clients: &Semaphore) {
     match (accepted, clients.try_acquire()) {
         (Accepted::Peer(connection), room) => {
             drop(room);
@@ -78,10 +78,20 @@ async fn attend(accepted: Accepted, node: Arc<Node>, (api, released): &(Api, Rel
                 () = still_a_stranger => {}
             }
         }
-        (Accepted::Http(stream), Ok(_room)) => {
-            if let Some(stream) = Box::pin(released.pipe(stream)).await {
-                Box::pin(api.serve(stream)).await;
-            }
+        (Accepted::EarlierClient(connection), Ok(_room)) => {
+            let refusal = error!(
+                UnsupportedVersion,
+                "this node runs ogv {RELEASE}, and the client is of an earlier release";
+                "upgrade the client"
+            );
+            let refusal = codec::encode(&Err::<(), _>(refusal));
+            timeout(
+                STRANGER_TIME,
+                ogv_net::serve(connection, |_| std::future::ready(refusal.clone().into())),
+            )
+            .await
+            .ok();
         }
+        (Accepted::Http(stream), Ok(_room)) => Box::pin(api.serve(stream)).await,
     }
 }

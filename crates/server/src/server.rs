@@ -15,7 +15,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::config::{LAYOUT, SECRETS, Secrets};
 use crate::gauges::Gauges;
-use crate::v1::Released;
 use crate::{Config, data, files, listener, memory, monitor, node_named};
 
 /// How long to wait for a killed process to let go of its directory and ports.
@@ -80,8 +79,7 @@ impl Server {
 
         let mut tasks = JoinSet::new();
         let api = ogv_http::Api::new(node.clone(), id, identity.pin()?)?;
-        let released = Released::new(node.clone(), id, identity.pin()?, ogv_node::node_grant(&secret.0).key);
-        tasks.spawn(listener::serve(listener, Acceptor::new(&identity)?, node.clone(), api, released));
+        tasks.spawn(listener::serve(listener, Acceptor::new(&identity)?, node.clone(), api));
         tasks.spawn(keep_layout(node.clone(), config.folder.join(LAYOUT), version));
         tasks.spawn(memory::keep_within(limit as usize, node.budget()));
         let mut monitor = None;

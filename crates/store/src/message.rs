@@ -11,8 +11,6 @@ const PROTOCOL: u8 = 1;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// What a node of the first release sends in place of `Tell`. Answered with the bare [`Report`].
-    TellV1(Telling),
     /// Answered with records from `first` on. They are the same whoever sends them, so nobody is fenced.
     Fetch { stream: StreamId, first: u64, max_bytes: u32 },
     /// With the version of the sender's layout, and the label of each pushed record. Answered with an [`Answer`], once

@@ -104,17 +104,6 @@ impl Client {
         ))
     }
 
-    /// As [`Client::conflicted`], but each file as it is now. On a busy repository that is much cheaper.
-    pub fn contested(&self, scope: RepoPath, author: Option<OpId>) -> Stream<Conflicted> {
-        items(self.pages(
-            move |last: Option<&Conflicted>, _| {
-                let after = last.map(|conflicted| conflicted.view.file);
-                Call::Contested { scope: scope.clone(), author, after, limit: PAGE }
-            },
-            |reply| Ok(reply!(reply, Conflicts)),
-        ))
-    }
-
     /// The operations on a file, across renames, children before parents.
     pub fn history(&self, target: Target) -> Stream<Summary> {
         items(self.pages(

@@ -7,9 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use ogv_core::api::{Answers, Author, Call, Chain, News, Welcome};
-use ogv_core::{
-    Code, Error, NodeId, OpId, RepoPath, Result, SecretKey, Shard, Signed, SignedLayout, Token, error,
-};
+use ogv_core::{Code, NodeId, OpId, RepoPath, Result, SecretKey, Shard, Signed, SignedLayout, Token};
 use ogv_net::{HEDGE_DELAY, Link, Network, hedged};
 use parking_lot::{Mutex, RwLock};
 use rand::rngs::{OsRng, StdRng};
@@ -118,9 +116,7 @@ async fn first_welcome(
             let (rpc, sent) = (line.link.rpc().await?, Instant::now());
             is_there.store(true, Relaxed);
             is_trusted.store(true, Relaxed);
-            let answers = line.call(&rpc, bearer, Attempt::default(), chain, Duration::ZERO).await;
-            let answers =
-                answers.map_err(|error| if error.code == Code::Malformed { too_old() } else { error })?;
+            let answers = line.call(&rpc, bearer, Attempt::default(), chain, Duration::ZERO).await?;
             peer.reads.note_latency(sent.elapsed());
             Ok((peer.clone(), answers, sent.elapsed()))
         });
@@ -135,10 +131,6 @@ async fn first_welcome(
             outcome => return outcome,
         }
     }
-}
-
-fn too_old() -> Error {
-    error!(UnsupportedVersion, "the node runs an older release of ogv than this client"; "upgrade the nodes first")
 }
 
 impl Cluster {

@@ -181,8 +181,7 @@ fn is_bulky(chain: &Chain) -> bool {
     chain.calls.iter().any(is_checkout) || bytes_saved(chain) >= BULK_BYTES
 }
 
-/// The encoding of `Frame::Chain`, without a copy of the chain.
+/// The encoding of a `Frame`, without a copy of the chain.
 fn chain_frame(envelope: Envelope, chain: &Chain) -> Bytes {
-    const VARIANT: u32 = 2;
-    codec::append(&(VARIANT, envelope, chain), Vec::with_capacity(512 + bytes_saved(chain))).into()
+    codec::append(&(envelope, chain), Vec::with_capacity(512 + bytes_saved(chain))).into()
 }

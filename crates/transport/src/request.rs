@@ -343,7 +343,6 @@ fn unless_all_must_retry(answers: Answers) -> Result<Answers> {
         outcomes.first()?.as_ref().err().filter(|_| all)
     }
     let failed = match answers.replies.first() {
-        Some(Ok(Reply::Submit(outcomes))) => failure(outcomes),
         Some(Ok(Reply::Save(outcomes))) => failure(outcomes),
         _ => None,
     };

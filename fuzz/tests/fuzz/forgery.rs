@@ -1,8 +1,8 @@
 //! Proofs and rights that an honest client never makes up, so no test with one tries them.
 
-use ogv_core::api::{Frame, Response};
+use ogv_core::api::{Answers, Call, Request};
 use ogv_core::{Body, Code, Grant, Kind, Operation, Purpose, Receipt, Result, SecretKey, Signed, codec};
-use ogv_fuzz::cluster::{ADMIN, Door, GENESIS, Running, sign, simulate};
+use ogv_fuzz::cluster::{ADMIN, Door, GENESIS, Running, frame, sign, simulate};
 use ogv_net::{Network, Rpc};
 
 fn empty(stamp: u64, parents: &[&Signed]) -> Signed {
@@ -15,9 +15,12 @@ fn a_hello_needs_the_keys_signature_of_this_connection() {
         let cluster = Running::new(1).await;
         let rpc = Rpc::new(Door(cluster.node(0)).connect("").await.unwrap());
         let greet = async |signer: &SecretKey, purpose, binding: &[u8; 32]| {
-            let hello = Frame::Hello { key: ADMIN.public(), signature: signer.sign(purpose, binding) };
+            let hello = frame(
+                signer.sign(purpose, binding),
+                Request { token: Default::default(), exact: false, call: Call::Welcome },
+            );
             let answer = rpc.call(codec::encode(&hello).into()).await.unwrap();
-            codec::decode::<Result<Response>>(&answer).unwrap().err().map(|error| error.code)
+            codec::decode::<Result<Answers>>(&answer).unwrap().err().map(|error| error.code)
         };
         let (refused, stranger) = (Some(Code::BadSignature), SecretKey::from_seed([9; 32]));
         assert_eq!(greet(&stranger, Purpose::Connection, rpc.binding()).await, refused);

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use ogv_core::api::{Call, Frame, Reply, Request, Submission, Target};
+use ogv_core::api::{Answer, Call, FileAnswer, Reply, Submission, Target};
 use ogv_core::{
     Body, Code, Edit, EditId, Entry, FileId, FileView, Hunk, Mode, Piece, Rename, Signed, Span, Token,
     Wanted, WantedConflicts, codec, limits,
 };
 use ogv_fuzz::cluster::{GENESIS, Running, sign, simulate};
+use ogv_reduce::Picture;
 
 fn entry(path: &str) -> Entry {
     Entry { path: path.into(), mode: Mode::File }
@@ -43,9 +44,14 @@ fn write(file: EditId, gaps: std::ops::Range<u32>, piece: Piece) -> Edit {
 }
 
 async fn read(cluster: &Running, token: &Token, file: EditId, wanted: Wanted) -> FileView {
-    match cluster.ask(token, Call::Read { target: Target::File(FileId(file)), wanted }).await.unwrap().reply {
-        Reply::Read(view) => *view,
-        other => panic!("{other:?}"),
+    let reply =
+        cluster.ask(token, Call::read(Target::File(FileId(file)), wanted.clone())).await.unwrap().reply;
+    let Reply::Answer(Answer::Files(mut files)) = reply else { panic!("{reply:?}") };
+    match files.remove(0).unwrap() {
+        FileAnswer::View(view) => *view,
+        FileAnswer::Image { head, update } => {
+            Picture::updated(None, &update).unwrap().fill(*head, wanted.lines).unwrap()
+        }
     }
 }
 
@@ -81,15 +87,10 @@ fn an_id_that_is_repeated_is_answered_once() {
 
 #[test]
 fn a_frame_of_empty_submissions_is_refused_without_being_spelt_out() {
-    let call = Call::Submit(vec![Submission { op: Default::default(), receipts: vec![] }; 100_000]);
-    let frame = Frame::Request {
-        slot: 0,
-        approach: Default::default(),
-        request: Request { token: Token::default(), exact: false, call },
-    };
-    let Ok(Frame::Request { request, .. }) = codec::decode(&codec::encode(&frame)) else { panic!() };
-    assert!(matches!(&request.call, Call::Submit(kept) if kept.len() < 5000));
-    let answer = simulate(async { Running::new(1).await.ask(&request.token, request.call).await });
+    let call = Call::Save(vec![Submission { op: Default::default(), receipts: vec![] }; 100_000].into());
+    let call: Call = codec::decode(&codec::encode(&call)).unwrap();
+    assert!(call.submissions().unwrap().len() < 5000);
+    let answer = simulate(async { Running::new(1).await.ask(&Token::default(), call).await });
     assert_eq!(answer.unwrap_err().code, Code::TooLarge);
 }
 
@@ -97,9 +98,13 @@ fn a_frame_of_empty_submissions_is_refused_without_being_spelt_out() {
 fn an_error_does_not_repeat_a_huge_path_or_prefix() {
     simulate(async {
         let (cluster, huge) = (Running::new(1).await, "\x01".repeat(1 << 20));
-        let read = Call::Read { target: Target::Path(huge.as_str().into()), wanted: Wanted::default() };
+        let read = Call::read(Target::Path(huge.as_str().into()), Wanted::default());
         for call in [read, Call::Find { prefix: huge }] {
-            assert!(cluster.ask(&Token::default(), call).await.unwrap_err().message.len() < 1000);
+            let error = match cluster.ask(&Token::default(), call).await.map(|it| it.reply) {
+                Ok(Reply::Answer(Answer::Files(mut files))) => files.remove(0).unwrap_err(),
+                other => other.unwrap_err(),
+            };
+            assert!(error.message.len() < 1000);
         }
     })
 }

@@ -10,7 +10,7 @@ class Wire:
     def __init__(self, key):
         context, log = ssl.create_default_context(cafile=key.cluster.ca), tempfile.mktemp(dir=ROOT)
         context.check_hostname, context.keylog_filename = False, log
-        context.set_alpn_protocols(["ogv/1"])
+        context.set_alpn_protocols(["ogv/0.4"])
         host, port = key.address.split(":")
         self.socket = context.wrap_socket(socket.create_connection((host, int(port)), timeout=30))
         self.key, self.input, self.number = key, self.socket.makefile("rb"), 0
@@ -41,8 +41,7 @@ class Wire:
     def call(self, call, token=bytes(9), exact=False):
         """Sends a chain of one encoded `Call`, and gives the encoded `Result<Answers>`."""
         return self.frame(
-            b"\2"
-            + sized(bytes.fromhex(self.key.public))
+            sized(bytes.fromhex(self.key.public))
             + self.proof
             + bytes(4)
             + token
@@ -51,8 +50,8 @@ class Wire:
         )
 
     def submit(self, operation, receipts=()):
-        """`Call::Submit`. Gives the encoded receipt, or None."""
+        """`Call::Save`. Gives the encoded receipt, or None."""
         whole = base64.b64decode(operation["bytes"]) + bytes.fromhex(operation["signature"])
-        self.last = self.call(b"\1\1" + sized(whole) + varint(len(receipts)) + b"".join(receipts))
-        _, found, rest = self.last.partition(b"\1\0\3\1\0" + sized(bytes.fromhex(operation["id"])))
+        self.last = self.call(b"\1\1" + sized(whole) + varint(len(receipts)) + b"".join(receipts) + bytes(4))
+        _, found, rest = self.last.partition(b"\1\0\2\1\0\0" + sized(bytes.fromhex(operation["id"])))
         return rest[: 8 + next(n for n, byte in enumerate(rest[8:]) if byte < 128) + 1 + 8] if found else None

@@ -69,7 +69,7 @@ impl Script {
 
     /// Answers a chain's first call, and refuses a second.
     async fn answer(&self, node: usize, frame: Frame) -> Result<Answers> {
-        let Frame::Chain(envelope, Chain { token, exact, mut calls }) = frame else { panic!("{frame:?}") };
+        let Frame(envelope, Chain { token, exact, mut calls }) = frame;
         let request = Request { token, exact, call: calls.remove(0) };
         let Response { token, reply } = self.answer_call(node, envelope.approach, request).await?;
         let refused = calls.first().map(|_| Err(Error::new(Code::NotFound, "scripted")));
@@ -125,7 +125,7 @@ impl Network for Script {
 
 fn read_in(shard: u8) -> Call {
     let file = FileId(EditId { op: OpId([shard; 32]), index: 0 });
-    Call::Read { target: Target::File(file), wanted: Wanted::default() }
+    Call::read(Target::File(file), Wanted::default())
 }
 
 fn new_file(path: &str) -> Draft {

@@ -13,14 +13,7 @@ pub enum Call {
     /// The layout, which node this is, and the caller's grant.
     Welcome,
     /// Saves operations, parents first, and answers for each. Best sent to a node that takes writes.
-    Submit(
-        #[serde(deserialize_with = "codec::cut_short::<{ limits::SUBMISSIONS }, _, _, _>")] Vec<Submission>,
-    ),
-    /// Best sent to a node that serves the file's shard.
-    Read {
-        target: Target,
-        wanted: Wanted,
-    },
+    Save(Saving),
     /// The files within `scope`, in byte order of path, after `after`. Unless `recursive`, a
     /// directory directly beneath `scope` is one item.
     List {
@@ -54,8 +47,7 @@ pub enum Call {
         skip: u32,
         limit: u32,
     },
-    /// The operations in some packs of one stream that pass `filter`, newest first. It leaves out the steps of
-    /// claims and the holds, whose kinds released clients cannot decode.
+    /// The operations in some packs of one stream that pass `filter`, newest first.
     Scan {
         stream: StreamId,
         packs: Range<u64>,
@@ -99,31 +91,14 @@ pub enum Call {
     Status,
     /// `Done`. For admins.
     SetLayout(Box<SignedLayout>),
-    /// As `Conflicts`, for those who poll: each file as it is now, at least at the token but at no one cut.
-    /// That spares reducing every busy file again as it was a moment ago.
-    Contested {
-        scope: RepoPath,
-        author: Option<OpId>,
-        after: Option<FileId>,
-        limit: u32,
-    },
     /// As `Digest`, but from this node's region alone, for those who compare regions.
     OwnDigest,
     /// As `Latest`, but fails retryably unless every group says what it has acknowledged.
     Everything,
-    /// As `Submit`, with a say in how the operations are checked.
-    Save(Saving),
     /// Answered by `Reply::Answer`.
     Query(super::Query),
     /// The shard of the file at each path, as far as this node knows now. That only guides the next call.
     Shards(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<RepoPath>),
-    /// As `Scan`, with the steps of claims and the holds too.
-    ScanAll {
-        stream: StreamId,
-        packs: Range<u64>,
-        filter: Filter,
-        limit: u32,
-    },
     /// `Cut`: the packs that stores hold. Any that the reply's token leaves out have been given up. For admins.
     Stranded,
     /// `Packs`: the first of these that can be read, in the cut or not, and perhaps more. For admins.
@@ -176,23 +151,29 @@ impl Target {
 }
 
 impl Call {
+    /// Reads one file.
+    pub fn read(target: Target, wanted: Wanted) -> Self {
+        Call::Query(Query::Files {
+            readings: vec![Reading { target, wanted, known: None }],
+            at_one_cut: true,
+        })
+    }
+
     /// Where it is best sent, and how long it takes there. Clients and nodes both route by this.
     pub fn aim(&self) -> (Aim<'_>, Pace) {
         use Call::*;
         let first = |shard: Option<Shard>| shard.map_or(Aim::Any, Aim::Shard);
         match self {
             Welcome | Cut | Shards(_) | Find { .. } | Authors { .. } => (Aim::Any, Pace::Quick),
-            Read { target, .. } => (target.aim(), Pace::Quick),
-            Submit(_) | Save(_) => (Aim::Writer, Pace::Round),
+            Save(_) => (Aim::Writer, Pace::Round),
             Latest | Everything => (Aim::Any, Pace::Round),
             History { target, .. } => (target.aim(), Pace::Sweep),
             Contents { files } => (first(files.first().map(|&file| Shard::of_file(file))), Pace::Sweep),
             Operations { ids } => (first(ids.first().map(|&op| Shard::of_op(op))), Pace::Sweep),
-            Scan { stream, .. }
-            | ScanAll { stream, .. }
-            | Packs { stream, .. }
-            | StrandedPacks { stream, .. } => (Aim::Stream(*stream), Pace::Sweep),
-            List { .. } | Changed { .. } | Conflicts { .. } | Contested { .. } => (Aim::Any, Pace::Sweep),
+            Scan { stream, .. } | Packs { stream, .. } | StrandedPacks { stream, .. } => {
+                (Aim::Stream(*stream), Pace::Sweep)
+            }
+            List { .. } | Changed { .. } | Conflicts { .. } => (Aim::Any, Pace::Sweep),
             Grants { .. } | Tags { .. } | Status | SetLayout(_) | Stranded | KeptGrants => {
                 (Aim::Any, Pace::Sweep)
             }
@@ -205,7 +186,7 @@ impl Call {
     /// The operations that it saves.
     pub fn submissions(&self) -> Option<&[Submission]> {
         match self {
-            Call::Submit(ops) | Call::Save(Saving { ops, .. }) => Some(ops),
+            Call::Save(Saving { ops, .. }) => Some(ops),
             _ => None,
         }
     }
@@ -215,17 +196,10 @@ impl Call {
     pub fn is_new_work(&self) -> bool {
         use Call::*;
         match self {
-            Read { wanted, .. } => wanted.fates.is_empty() && wanted.conflicts == WantedConflicts::None,
             Query(query) => query.is_new_work(),
             _ => matches!(
                 self,
-                List { .. }
-                    | Contents { .. }
-                    | Changed { .. }
-                    | History { .. }
-                    | Scan { .. }
-                    | ScanAll { .. }
-                    | Packs { .. }
+                List { .. } | Contents { .. } | Changed { .. } | History { .. } | Scan { .. } | Packs { .. }
             ),
         }
     }
@@ -233,11 +207,9 @@ impl Call {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Slot(u32),
     Done,
     Welcome(Box<Welcome>),
-    Submit(Vec<Result<Ack>>),
-    Read(#[serde(with = "crate::v1::view")] Box<FileView>),
+    Save(Vec<Result<Saved>>),
     List(Page<Listed>),
     Contents(Vec<Content>),
     Changed(Page<Changed>),
@@ -263,7 +235,6 @@ pub enum Reply {
     },
     /// To `Latest`: a replica group is cut off or has no majority, so the token may lack its newest work.
     Incomplete,
-    Save(Vec<Result<Saved>>),
     Answer(Answer),
     Shards(Vec<Option<Shard>>),
 }
@@ -272,7 +243,6 @@ impl Reply {
     /// Whether a chain goes on after it.
     pub fn continues(&self) -> bool {
         match self {
-            Reply::Submit(outcomes) => outcomes.iter().all(Result::is_ok),
             Reply::Save(outcomes) => outcomes.iter().all(|it| matches!(it, Ok(Saved::Acked(_)))),
             Reply::Later { .. } => false,
             _ => true,

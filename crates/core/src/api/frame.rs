@@ -5,24 +5,9 @@ use serde::{Deserialize, Serialize};
 use super::{Call, Reply};
 use crate::{NodeId, PublicKey, Result, Signature, Token, codec};
 
-/// What a client sends on a connection. The first two are of the first release, and are answered with a
-/// `Result<Response>`.
+/// What a client sends on a connection. It is answered with a `Result<Answers>`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Frame {
-    /// Proves that this connection holds `key`: a `Purpose::Connection` signature of its binding.
-    /// Many keys may share a connection. Answered with `Reply::Slot`.
-    Hello {
-        key: PublicKey,
-        signature: Signature,
-    },
-    Request {
-        slot: u32,
-        approach: Approach,
-        request: Request,
-    },
-    /// Answered with a `Result<Answers>`. The client pings, so the node sends it no heartbeats.
-    Chain(Envelope, Chain),
-}
+pub struct Frame(pub Envelope, pub Chain);
 
 /// Who sends a [`Chain`], and how it came here.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -116,7 +101,7 @@ pub struct Request {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Response {
-    /// The cut that was read, which stands for all of the request's token. For `Submit`, the request's
+    /// The cut that was read, which stands for all of the request's token. For `Save`, the request's
     /// token joined with the new pack. Further pages are asked for exactly at this.
     pub token: Token,
     pub reply: Reply,

@@ -1,6 +1,6 @@
 //! The calls that a node answers, whichever way they reach it. Any node answers any call.
 //!
-//! Values travel by position, so a released shape never changes. Enums gain variants only at their ends.
+//! Values travel by position, so both ends must run one release. `ogv-net` sees to that.
 
 mod call;
 mod frame;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use ogv_core::{Code, Layout, NodeId, Result, SignedLayout, codec, fail};
+use ogv_core::{Layout, NodeId, Result, SignedLayout, codec, fail};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
@@ -190,14 +190,11 @@ impl Agreement {
         let mates = own.layout.groups[group].seats.iter().copied().filter(|&seat| seat != peers.me);
         let ask = async |mate| (mate, peers.call_within::<Vote>(PATIENCE, mate, &PeerCall::Pledge).await);
         for (mate, answer) in join_all(mates.map(ask)).await {
-            // A node of the first release has never voted.
-            if !answer.as_ref().is_err_and(|error| error.code == Code::Malformed) {
-                let vote = answer?;
-                if self.membership.level_layouts(mate, vote.layout_version).await.is_none() {
-                    fail!(Unavailable, "this node does not have its group's layout yet");
-                }
-                self.change_pledge(|pledge| pledge.merge(vote.pledge)).await?;
+            let vote = answer?;
+            if self.membership.level_layouts(mate, vote.layout_version).await.is_none() {
+                fail!(Unavailable, "this node does not have its group's layout yet");
             }
+            self.change_pledge(|pledge| pledge.merge(vote.pledge)).await?;
         }
         *self.is_recovered.lock().await = true;
         Ok(())

@@ -1,4 +1,4 @@
-//! What one node asks another's view or store, for reads that came after the first release.
+//! What one node asks another's view or store.
 
 use ogv_core::api::{LogCursor, LogFilter, Reading, SearchCursor, Searching, Subject};
 use ogv_core::{FileId, OpId, Position, RepoPath, ShardSet, Token};

@@ -1,4 +1,4 @@
-//! What nodes ask each other. Values travel by position, so a released shape never changes.
+//! What nodes ask each other.
 
 use std::time::Duration;
 
@@ -15,15 +15,10 @@ use crate::cluster::Ask;
 
 use crate::cluster::ballot::Motion;
 
-/// Each is answered with a `Result` of what its handler in `rpc/peers.rs` returns. New calls go at the end.
+/// Each is answered with a `Result` of what its handler in `rpc/peers.rs` returns.
 #[derive(Serialize, Deserialize)]
 pub enum PeerCall {
     Store(Bytes),
-    /// Only nodes of the first release send this, and `Borrowed`, `Relay` and `Latest`.
-    Feed(FeedRequest),
-    /// The same packs, whole.
-    Packs(FeedRequest),
-    Borrowed,
     /// A client's request, which may be passed on `hops` more times.
     Answer {
         key: PublicKey,
@@ -60,11 +55,6 @@ pub enum PeerCall {
     Status,
     GetLayout,
     PutLayout(Box<SignedLayout>),
-    Relay {
-        shards: ShardSet,
-        cut: Cut,
-    },
-    Latest,
     /// What a view has missed of one group.
     Parcels(FeedRequest),
     /// Asks a seat for its vote on the next layout.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
-use ogv_core::{Code, NodeId, Result, codec, error, fail};
+use ogv_core::{NodeId, Result, codec, fail};
 use ogv_net::{HEDGE_DELAY, Link, Network, Rpc, hedged_by};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
@@ -205,18 +205,7 @@ impl Peers {
         call: &PeerCall,
     ) -> impl Future<Output = Result<T>> + use<T> {
         let answer = self.send_bytes(to, lane, call);
-        let is_for_a_client = matches!(call, PeerCall::Answer { .. } | PeerCall::Ask(..));
-        async move {
-            // That is what a node says of a call which its release does not have. The node's own parts fall back on it.
-            codec::decode::<Result<T>>(&answer.await?)?.map_err(|error| match error.code {
-                Code::Malformed
-                    if is_for_a_client && error.message.starts_with("the bytes cannot be decoded") =>
-                {
-                    error!(Unavailable, "node {} runs an older release", to.0; "finish upgrading the nodes")
-                }
-                _ => error,
-            })
-        }
+        async move { codec::decode::<Result<T>>(&answer.await?)? }
     }
 
     fn send_bytes(

@@ -2,7 +2,7 @@
 //! later backup may yet bring what it did. To do them again would give another tree.
 
 use ogv_core::api::Target;
-use ogv_core::{Code, FileId, Position, Result, fail};
+use ogv_core::{FileId, Position, Result, fail};
 use ogv_net::HEDGE_DELAY;
 
 use crate::cluster::PeerCall;
@@ -15,15 +15,9 @@ impl Duties {
         if topology.layout().adopted.iter().any(|(stream, _)| *stream == pack.stream) {
             return Ok(true);
         }
-        match self
-            .peers
+        self.peers
             .call_any(topology.holding_stream(pack.stream)?, HEDGE_DELAY, &PeerCall::IsImported(pack))
             .await
-        {
-            // An older release marks no pack.
-            Err(error) if error.code == Code::Malformed => Ok(false),
-            answer => answer,
-        }
     }
 
     /// Whether the last thing to happen to a file was history. No import goes on while its group is out of reach.

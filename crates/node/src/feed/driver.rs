@@ -94,10 +94,7 @@ impl Driver {
                     Poll::Pending => break,
                     Poll::Ready(Event::Heard(message)) => self.inputs.push(Input::Heard(id, message)),
                     Poll::Ready(Event::Flushed) => self.inputs.push(Input::Flushed(id)),
-                    Poll::Ready(ending) => {
-                        if matches!(ending, Event::Refused) {
-                            self.feeds.released.note(wire.node);
-                        }
+                    Poll::Ready(Event::Closed) => {
                         self.inputs.push(Input::Closed(id));
                         return false;
                     }

@@ -22,7 +22,6 @@ use crate::feed::routes::Routes;
 use crate::feed::shelf::Shelf;
 use crate::feed::supply::Backlog;
 use crate::feed::tuning::{BACKLOG_SHARE, FROZEN, MOST_BACKLOG_BYTES, REVIEW};
-use crate::feed::v1::Released;
 use crate::tuning::Tuning;
 use crate::views::Views;
 use crate::vitals::Vitals;
@@ -44,7 +43,6 @@ pub struct Feeds {
     pub(super) asking_seats: tokio::sync::Mutex<()>,
     pub(super) store_hurried: Notify,
     pub(super) backlog: Backlog,
-    pub(super) released: Released,
     /// What a stand-in has fetched from another region. With regional placement, a region that is cut off goes on
     /// writing on top of whatever any of its views has, so that must stay within reach of the others.
     pub(super) borrowed: Mutex<Shelf>,
@@ -78,7 +76,7 @@ impl Feeds {
         let routes = Routes::new(peers.topology().layout(), peers.me, <[_]>::to_vec);
         let machine = Mutex::new(Machine::new(peers.me, routes, tuning.feed, Instant::now()));
         let ((requests, asked), (hand, handed)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let (news, store_hurried, released, losses, followed, last_view) = Default::default();
+        let (news, store_hurried, losses, followed, last_view) = Default::default();
         let feeds = Arc::new(Self {
             peers,
             membership,
@@ -94,7 +92,6 @@ impl Feeds {
             store_hurried,
             backlog: Backlog::new(),
             budget,
-            released,
             borrowed: Mutex::default(),
             piece_counts: Mutex::default(),
             losses,
@@ -108,7 +105,6 @@ impl Feeds {
         tokio::spawn(Driver::new(feeds.clone(), asked, hand).run());
         tokio::spawn(feeds.clone().keep_reading_store());
         tokio::spawn(feeds.clone().keep_counting_memory());
-        tokio::spawn(feeds.clone().keep_polling_released_nodes());
         (feeds, handed)
     }
 

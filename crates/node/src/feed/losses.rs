@@ -14,15 +14,22 @@ use futures::future::join_all;
 use ogv_core::api::Health;
 use ogv_core::{Cut, Error, Group, Position, Result, StreamId, error, fail};
 use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::PeerCall;
 use crate::feed::Feeds;
 use crate::feed::tuning::{BRIEFLY, OVERDUE};
-use crate::feed::v1::Frontier;
 
 /// A loss is believed for this long after it was last found. The packs may turn up.
 const MEMORY: Duration = Duration::from_secs(6);
+
+/// What one store has saved.
+#[derive(Serialize, Deserialize)]
+pub struct Frontier {
+    saved: Cut,
+    health: Health,
+}
 
 #[derive(Default)]
 pub struct Losses(RwLock<State>);
@@ -154,6 +161,10 @@ impl Feeds {
             Some(first) => Err(lost_work(*first)),
             None => Ok(()),
         }
+    }
+
+    pub fn frontier(&self) -> Frontier {
+        Frontier { health: self.store.health(), saved: self.store.frontier() }
     }
 
     /// The saved packs that the seats of a group hold, void or not.

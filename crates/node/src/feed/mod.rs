@@ -2,7 +2,6 @@
 //!
 //! `machine` decides, and never sees a socket or a clock; `driver` does what it says. `stored` gives it this node's
 //! own packs, and `view` takes what it delivers. A view that has missed some fetches them from a holder's `supply`.
-//! `v1` lets all that work beside nodes of the first release.
 
 mod driver;
 mod feeds;
@@ -20,7 +19,6 @@ mod shelf;
 mod stored;
 mod supply;
 mod tuning;
-pub mod v1;
 mod view;
 mod wire;
 

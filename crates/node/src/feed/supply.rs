@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use futures::stream::{self, StreamExt};
 use ogv_core::api::Health;
 use ogv_core::{Pack, Position, Result, ShardSet, StreamId, fail};
@@ -123,15 +122,6 @@ impl Feeds {
                 && topology.layout().group_of(last.stream) == Some(request.group)
         };
         Ok(self.store.frontier().beyond(&request.after).iter().filter(is_wanted).collect())
-    }
-
-    pub(super) async fn read_packs(&self, request: &FeedRequest) -> Result<Vec<Arc<Pack>>> {
-        let ahead = self.on_offer(request)?;
-        let reads = Vec::from_iter(ahead.iter().map(|last| {
-            let wanted = request.after.get(last.stream) + 1..last.number + 1;
-            self.store.read(last.stream, wanted, FETCH_BYTES / ahead.len())
-        }));
-        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
     /// Parcels from `first` on, for about so many `bytes` of packs.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::Health;
-use ogv_core::{Code, Cut, NodeId, Position, Result, ShardSet, error, fail};
+use ogv_core::{Cut, NodeId, Position, Result, ShardSet, error, fail};
 use ogv_net::{HEDGE_DELAY, hedged_by};
 use ogv_view::Slice;
 use parking_lot::Mutex;
@@ -194,13 +194,7 @@ impl Feeds {
             let parcels = match node == self.peers.me {
                 true => self.supply(request).await,
                 false => self.peers.call_in(lane, node, &PeerCall::Parcels(request.clone())).await,
-            };
-            let parcels = match parcels {
-                Err(error) if error.code == Code::Malformed => {
-                    self.fetch_from_released(lane, node, request).await?
-                }
-                other => other?,
-            };
+            }?;
             if !parcels.iter().any(|parcel| lacking.contains(parcel.position)) {
                 fail!(Behind, "node {} lacks those packs too", node.0);
             }

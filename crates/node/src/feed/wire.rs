@@ -25,8 +25,6 @@ pub enum Event {
     Heard(Message),
     Flushed,
     Closed,
-    /// Closed, as the other end is a node of the first release.
-    Refused,
 }
 
 pub struct Wire {
@@ -111,7 +109,6 @@ impl Wire {
             Some(Some((from, rest))) if from == self.node => {
                 codec::decode(rest).map_or(Event::Closed, Event::Heard)
             }
-            Some(None) => Event::Refused,
             _ => Event::Closed,
         })
     }

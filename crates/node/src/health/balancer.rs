@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use ogv_core::api::Health;
-use ogv_core::{Code, NodeId, Result, SecretKey, ShardSet, fail};
+use ogv_core::{NodeId, Result, SecretKey, ShardSet};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -119,9 +119,6 @@ impl Balancer {
                     watch.silent_since.remove(&node);
                     is_settled &= load.is_some();
                     loads.insert(node, load.unwrap_or_default());
-                }
-                Err(error) if error.code == Code::Malformed => {
-                    fail!(Unavailable, "a node is not upgraded yet")
                 }
                 Err(_) => _ = watch.silent_since.entry(node).or_insert_with(Instant::now),
             }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use ogv_core::{Code, NodeId, OpId, Result};
+use ogv_core::{NodeId, OpId, Result};
 
 use crate::cluster::{PeerCall, Peers};
 use crate::ingest::tuning::{LAST_SEAL, SILENCES_WAIT};
@@ -17,11 +17,7 @@ pub async fn stalled_seats(peers: &Peers) -> Vec<(NodeId, Duration)> {
     let topology = peers.topology();
     let groups = topology.layout().groups.iter().filter(|group| !group.retired);
     let each = groups.map(async |group| {
-        let ask = async |&seat| match peers.call_within(SILENCES_WAIT, seat, &PeerCall::Silences).await {
-            // An older release does not say.
-            Err(error) if error.code == Code::Malformed => (seat, Ok(Silences::new())),
-            answer => (seat, answer),
-        };
+        let ask = async |&seat| (seat, peers.call_within(SILENCES_WAIT, seat, &PeerCall::Silences).await);
         stalled(&join_all(group.seats.iter().map(ask)).await, group.majority())
     });
     join_all(Vec::from_iter(each)).await.concat()

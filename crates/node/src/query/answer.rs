@@ -124,10 +124,8 @@ impl Query {
         let at = snapshot.clone();
         let author = |id: OpId| live.view.catalog().author(id);
         Ok(match request.call.clone() {
-            Call::Submit(_)
-            | Call::Save(_)
+            Call::Save(_)
             | Call::Shards(_)
-            | Call::Read { .. }
             | Call::Query(_)
             | Call::Latest
             | Call::Everything
@@ -166,8 +164,7 @@ impl Query {
                 self.check_token(&since)?;
                 Reply::Changed(self.changed(since, scope, after, limit, snapshot).await?)
             }
-            Call::Conflicts { scope, author, after, limit }
-            | Call::Contested { scope, author, after, limit } => Reply::Conflicts(
+            Call::Conflicts { scope, author, after, limit } => Reply::Conflicts(
                 self.conflicts(Sought { scope, author, after, limit, exact: true }, snapshot).await?,
             ),
             Call::Digest => Reply::Digest(self.digest(Reach::Anywhere, snapshot).await?),
@@ -177,13 +174,6 @@ impl Query {
                 Reply::History(self.history(&owner, target, skip, limit, &snapshot.token).await?)
             }
             Call::Scan { stream, packs, filter, limit } => {
-                let mut reply = self.scan(&live, stream, packs, filter, limit, snapshot).await?;
-                if let Reply::Scan { found, .. } = &mut reply {
-                    found.retain(|summary| !summary.kind.is_step());
-                }
-                reply
-            }
-            Call::ScanAll { stream, packs, filter, limit } => {
                 self.scan(&live, stream, packs, filter, limit, snapshot).await?
             }
             Call::Operations { ids } => Reply::Operations(self.operations(&ids, snapshot).await?),

@@ -65,28 +65,6 @@ fn read_on(
 }
 
 impl Query {
-    /// The first release's read.
-    pub async fn read(
-        &self,
-        any: Arc<LiveView>,
-        request: &Request,
-        target: &Target,
-        wanted: &Wanted,
-    ) -> Result<Response> {
-        let live = self.view_for(any, request, target).await?;
-        let snapshot = self.begin_reading(&live, &request.token, request.exact).await?;
-        let mut read = live.watch(live.view.read(target, wanted, snapshot.as_ref(), Effort::Quick))?;
-        if read.is_none() {
-            let _turns = self.turns_for(&live, target, wanted).await?;
-            let (target, wanted) = (target.clone(), wanted.clone());
-            read =
-                live.slowly(move |view| view.read(&target, &wanted, snapshot.as_ref(), Effort::Full)).await?;
-        }
-        let (snapshot, view) = read.expect("a full effort does not give up");
-        self.vitals.reads.add(1);
-        Ok(Response { token: Token::clone(&snapshot.token), reply: Reply::Read(Box::new(view)) })
-    }
-
     /// Waits for the view to reach `token`, and gives exactly that cut if it must.
     async fn begin_reading(&self, live: &LiveView, token: &Token, exact: bool) -> Result<Option<Snapshot>> {
         if live.is_far_from(&token.packs) && self.peers.topology().layout().regions().len() > 1 {

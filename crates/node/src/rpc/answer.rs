@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use crate::cluster::Mover;
 use crate::feed::Wait;
-use crate::rpc::{Service, v1};
+use crate::rpc::Service;
 use crate::scheduler::{Permit, Start};
 use crate::views::LiveView;
 use crate::work::sized;
@@ -92,10 +92,6 @@ impl Service {
             Call::Save(saving) if has_stopped || caller.is_ok() => {
                 return Box::pin(self.save(&live, caller, saving, request)).await;
             }
-            Call::Submit(ops) if has_stopped || caller.is_ok() => {
-                let saving = Saving::from(ops.clone());
-                return Box::pin(self.save(&live, caller, &saving, request)).await.map(v1::submitted);
-            }
             Call::Authors { grants } if has_stopped && grants.is_empty() => {
                 return Ok(Response { token: request.token.clone(), reply: Reply::Authors(Vec::new()) });
             }
@@ -109,7 +105,6 @@ impl Service {
                 let shards = sized(paths.len() << 10, || paths.into_iter().map(shard).collect()).await;
                 Ok(Response { token: request.token.clone(), reply: Reply::Shards(shards) })
             }
-            Call::Read { target, wanted } => self.query.read(live, request, target, wanted).await,
             Call::Query(query) => {
                 // Thousands of watchers may wait for their turns at once, and must not hold what decisions need.
                 let is_large = query.aim().1 == Pace::Sweep && !matches!(query, Query::Happened { .. });

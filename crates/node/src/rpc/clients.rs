@@ -14,18 +14,16 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::reply;
 use crate::rpc::Service;
 use crate::rpc::answer::Caller;
-use crate::rpc::v1::Slots;
 use crate::scheduler::{Permit, Start};
 
 /// One client's connection.
-pub(super) struct Session {
+struct Session {
     binding: [u8; 32],
-    pub gate: Gate,
-    pub slots: Slots,
+    gate: Gate,
 }
 
 impl Session {
-    pub fn check(&self, key: PublicKey, signature: &Signature) -> Result<()> {
+    fn check(&self, key: PublicKey, signature: &Signature) -> Result<()> {
         if !key.verifies(Purpose::Connection, &self.binding, signature) {
             fail!(BadSignature, "the signature does not prove the key {key} on this connection");
         }
@@ -48,25 +46,22 @@ impl Service {
         connection.charge_to(self.scheduler.budget.clone());
         let _open = self.vitals.client_connections.open();
         let (binding, gate) = (connection.binding, connection.gate());
-        let session = Arc::new(Session { binding, gate, slots: Slots::default() });
+        let session = Arc::new(Session { binding, gate });
         ogv_net::serve_polls(connection, |frame, caller| {
             // Taken on arrival, so that requests which wait for a thread are counted too.
             let (taken, arrived) = (self.take(&session, &frame), Instant::now());
             let (service, session) = (self.clone(), session.clone());
             let only_waits = |chain: &Chain| chain.calls.iter().all(|call| call.aim().1 == Pace::Poll);
-            let gone = matches!(&taken, Ok((Frame::Chain(_, chain), _)) if only_waits(chain)).then(|| caller.gone());
+            let gone = matches!(&taken, Ok((Frame(_, chain), _)) if only_waits(chain)).then(|| caller.gone());
             async move {
                 let is_read = taken.as_ref().is_ok_and(|(frame, _)| only_reads(frame));
                 let answer = match taken {
-                    Ok((Frame::Chain(envelope, chain), _permit)) => {
+                    Ok((Frame(envelope, chain), _permit)) => {
                         tokio::select! {
                             biased;
                             Some(()) = OptionFuture::from(gone) => reply::<()>(Err(error!(Unavailable, "the call was abandoned"))),
                             answers = service.answer_chain(&session, envelope, chain, arrived) => reply(answers),
                         }
-                    }
-                    Ok((frame, _permit)) => {
-                        reply(Box::pin(service.answer_v1(&session, frame, arrived)).await)
                     }
                     Err(error) => reply::<()>(Err(error)),
                 };
@@ -85,25 +80,18 @@ impl Service {
         self.vitals.client_bytes_received.add(frame.len());
         // Until a key is proved, all strangers share one allowance.
         let (frame, stranger) = (codec::decode(frame)?, PublicKey::default());
-        let permit = match &frame {
-            Frame::Hello { .. } => self.permit(stranger, &[Call::Welcome]),
-            Frame::Request { slot, request, .. } => {
-                self.permit(session.slots.key(*slot)?, std::slice::from_ref(&request.call))
+        let Frame(Envelope { key, proof, .. }, Chain { calls, .. }) = &frame;
+        session.gate.expect_pings();
+        if !(1..=Chain::CALLS).contains(&calls.len()) {
+            fail!(Malformed, "a chain has 1 to {} calls", Chain::CALLS);
+        }
+        let permit = match proof {
+            Proof::Signature(_) => self.permit(stranger, calls),
+            Proof::Ticket(Ticket(ticket)) if self.tickets.ticket(*key) == *ticket => {
+                session.gate.open();
+                self.permit(*key, calls)
             }
-            Frame::Chain(Envelope { key, proof, .. }, Chain { calls, .. }) => {
-                session.gate.expect_pings();
-                if !(1..=Chain::CALLS).contains(&calls.len()) {
-                    fail!(Malformed, "a chain has 1 to {} calls", Chain::CALLS);
-                }
-                match proof {
-                    Proof::Signature(_) => self.permit(stranger, calls),
-                    Proof::Ticket(Ticket(ticket)) if self.tickets.ticket(*key) == *ticket => {
-                        session.gate.open();
-                        self.permit(*key, calls)
-                    }
-                    Proof::Ticket(_) => fail!(BadSignature, "the ticket does not prove the key {key}"),
-                }
-            }
+            Proof::Ticket(_) => fail!(BadSignature, "the ticket does not prove the key {key}"),
         };
         Ok((frame, permit?))
     }
@@ -158,7 +146,7 @@ impl Service {
     }
 
     /// Answers a call that begins something, unless the client had better wait or go elsewhere.
-    pub(super) async fn receive(
+    async fn receive(
         &self,
         mut caller: Caller,
         approach: Approach,
@@ -213,12 +201,8 @@ impl Service {
     }
 }
 
-fn only_reads(frame: &Frame) -> bool {
-    match frame {
-        Frame::Hello { .. } => false,
-        Frame::Request { request, .. } => request.call.submissions().is_none(),
-        Frame::Chain(_, chain) => chain.calls.iter().all(|call| call.submissions().is_none()),
-    }
+fn only_reads(Frame(_, chain): &Frame) -> bool {
+    chain.calls.iter().all(|call| call.submissions().is_none())
 }
 
 /// The shard of a quick read that names its file by id.

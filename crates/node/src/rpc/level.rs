@@ -38,7 +38,6 @@ impl Service {
         fail!(Unavailable, "this node is catching up, and no other says what the feature level is"; "try again")
     }
 
-    /// A node of the first release reports none, and is at level 0.
     async fn level_at(&self, node: NodeId) -> Result<Level> {
         let status: NodeStatus = self.peers.call_within(PATIENCE, node, &PeerCall::Status).await?;
         if status.health == Health::Starting {

@@ -6,7 +6,6 @@ mod forward;
 mod level;
 mod losses;
 mod peers;
-mod v1;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;

@@ -47,12 +47,7 @@ impl Service {
         match call {
             PeerCall::Store(message) => reply(self.store.handle(from, message).await),
             PeerCall::Parcels(request) => reply(self.feeds.supply(&request).await),
-            PeerCall::Feed(request) => reply(self.feeds.v1_feed(&request).await),
-            PeerCall::Packs(request) => reply(self.feeds.v1_packs(&request).await),
-            PeerCall::Frontier => reply(Ok(self.feeds.v1_frontier())),
-            PeerCall::Borrowed | PeerCall::Relay { .. } | PeerCall::Latest => {
-                reply::<()>(Err(Error::new(Code::Unavailable, "this node relays only by feed links")))
-            }
+            PeerCall::Frontier => reply(Ok(self.feeds.frontier())),
             PeerCall::Answer { key, request, hops } => {
                 reply(Box::pin(self.answer_for_peer(key, request, hops)).await)
             }

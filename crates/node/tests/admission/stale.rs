@@ -18,11 +18,13 @@ async fn a_stale_edit_of_either_format_waits_although_it_would_have_won() {
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
 
         let wanted = Wanted { fates: vec![stale.id], ..Wanted::default() };
-        let read = Call::Read { target: Target::File(file.file), wanted };
+        let read = Call::read(Target::File(file.file), wanted);
         let (saved, replies) = late.in_region("r1").unwrap().save_then(saving(&stale), vec![read]).await;
-        let ([Ok(Saved::Acked(_))], [Ok(Reply::Read(view))]) = (&saved[..], &replies[..]) else {
+        let ([Ok(Saved::Acked(_))], [Ok(Reply::Answer(Answer::Files(files)))]) = (&saved[..], &replies[..])
+        else {
             panic!("{saved:?}")
         };
+        let [Ok(FileAnswer::View(view))] = &files[..] else { panic!("{files:?}") };
         assert!(matches!(view.fates[..], [(_, Fate::Open(_))]) && view.lines.text == "a\nhotfix\nc\n");
 
         // The edit in the tree is contested now, but it is saved, so sending it again holds nothing.

@@ -180,7 +180,7 @@ fn a_conflict_shows_the_later_rewrite_that_stands_in_place_of_its_sides() {
 }
 
 #[test]
-fn a_credited_line_keeps_its_writer_when_copied_and_a_released_client_can_copy_it() {
+fn a_credited_line_keeps_its_writer_when_copied() {
     let base = Set::new();
     let (writer, mut moved) = (base.read("g").sources[0].clone(), base.write("f", &[0], "g2"));
     moved.terms_mut().credits.push(Credit::new(0, &writer, 2, 1));
@@ -188,17 +188,11 @@ fn a_credited_line_keeps_its_writer_when_copied_and_a_released_client_can_copy_i
     let view = base.and([&carrier]).read("f");
     assert_eq!((view.source(view.lines.origins[0].edit), view.lines.origins[0].start), (&writer, 2));
 
-    #[derive(serde::Serialize, serde::Deserialize)]
-    struct Released(#[serde(with = "v1::view")] FileView);
-    let Released(old) = codec::decode(&codec::encode(&Released(view.clone()))).unwrap();
-    assert_eq!(old.source(old.lines.origins[0].edit).stamp, writer.stamp);
-    for view in [view, old] {
-        let mut copy = base.and([&carrier]).write("f", &[3], "-");
-        let Edit::Content { hunks, .. } = &mut copy else { unreachable!() };
-        hunks[0].lines = vec![Piece::Copy(crate::world::singly(&view, &view.lines.origins)[0])];
-        let copied = base.and([&carrier, &edits(2, [copy])]).read("f");
-        assert_eq!(copied.authors(&copied.lines).last(), Some(&writer));
-    }
+    let mut copy = base.and([&carrier]).write("f", &[3], "-");
+    let Edit::Content { hunks, .. } = &mut copy else { unreachable!() };
+    hunks[0].lines = vec![Piece::Copy(crate::world::singly(&view, &view.lines.origins)[0])];
+    let copied = base.and([&carrier, &edits(2, [copy])]).read("f");
+    assert_eq!(copied.authors(&copied.lines).last(), Some(&writer));
 }
 
 #[test]

@@ -169,19 +169,3 @@ async fn of_two_regions_that_claim_one_line_exactly_one_lands() {
         }
     }
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_released_scan_has_no_kind_that_released_clients_lack() {
-    let fixture = Fixture::start(1, 1).await;
-    let (admin, mut draft) = (&fixture.admin, Draft::new());
-    ["a", "b"].into_iter().for_each(|path| draft.create(entry(path), "line\n").unwrap());
-    admin.land(draft, "Two files").await.unwrap();
-    let last = admin.cut().await.unwrap().0.iter().next().unwrap();
-    let (stream, packs) = (last.stream, 1..last.number + 1);
-    let released = Call::Scan { stream, packs: packs.clone(), filter: Filter::default(), limit: 32 };
-    let all = Call::ScanAll { stream, packs, filter: Filter::default(), limit: 32 };
-    for (call, kinds) in [(released, &[OpKind::Edits][..]), (all, &[OpKind::Step, OpKind::Edits])] {
-        let Reply::Scan { found, .. } = admin.call(call).await.unwrap().reply else { panic!("not a scan") };
-        assert_eq!(Vec::from_iter(found.iter().map(|it| it.kind)), kinds);
-    }
-}

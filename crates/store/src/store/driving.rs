@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::{Code, NodeId, Position, Result, StreamId, fail};
+use ogv_core::{NodeId, Position, Result, StreamId, fail};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Store, Trouble, count};
@@ -106,22 +106,11 @@ impl Store {
     }
 
     async fn tell(&self, to: NodeId, telling: Telling) -> Result<(Report, Word)> {
-        let call = |message| within(TELL_TIMEOUT, to, self.peers.call(to, message::encode(&message)));
-        if !self.state.lock().released.contains(&to) {
-            let labels = telling.pushed().map(|pack| self.label(pack)).collect();
-            match call(Message::Tell(telling.clone(), self.layout_version(), labels)).await {
-                // A node of the first release cannot read it. Once upgraded, it calls in the new way itself.
-                Err(error) if error.code == Code::Malformed => _ = self.state.lock().released.insert(to),
-                answer => {
-                    let Answer { report, word, layout_version } = message::decode(&answer?)?;
-                    return Ok((
-                        report,
-                        if self.compare_layouts(to, layout_version) { word } else { Word::None },
-                    ));
-                }
-            }
-        }
-        Ok((message::decode(&call(Message::TellV1(telling)).await?)?, Word::None))
+        let labels = telling.pushed().map(|pack| self.label(pack)).collect();
+        let message = message::encode(&Message::Tell(telling, self.layout_version(), labels));
+        let answer = within(TELL_TIMEOUT, to, self.peers.call(to, message)).await?;
+        let Answer { report, word, layout_version } = message::decode(&answer)?;
+        Ok((report, if self.compare_layouts(to, layout_version) { word } else { Word::None }))
     }
 
     /// Fetches for a replica, and tells it while the answer is arriving. It gives no records if it fails.

@@ -79,8 +79,6 @@ struct State {
     beyond_repair: BTreeSet<Position>,
     /// When a damaged pack was last repaired.
     repaired_at: Option<Instant>,
-    /// The peers that run the first release.
-    released: BTreeSet<NodeId>,
 }
 
 /// How current a store is with one group that it holds.
@@ -171,7 +169,6 @@ impl Store {
             alarms: BTreeMap::new(),
             beyond_repair: BTreeSet::new(),
             repaired_at: None,
-            released: BTreeSet::new(),
         };
         let store = Arc::new_cyclic(|this| Store {
             this: this.clone(),
@@ -203,10 +200,8 @@ impl Store {
                 let records = self.records_for_peer(stream, first, max_bytes as usize).await?;
                 Ok(by_size(total_bytes(&records), move || message::encode(&records)).await)
             }
-            Message::TellV1(telling) => Ok(message::encode(&self.told(from, telling).await?.0)),
             Message::Tell(telling, version, labels) => {
                 telling.pushed().zip(labels).for_each(|(pack, label)| self.labels.lock().add(pack, label));
-                self.state.lock().released.remove(&from);
                 self.compare_layouts(from, version);
                 let (report, word) = self.told(from, telling).await?;
                 Ok(message::encode(&Answer { report, word, layout_version: self.layout_version() }))

@@ -89,7 +89,9 @@ async fn newest(client: &Client, since: &Cut, cut: &Cut) -> Result<Vec<(Logged, 
     }));
     let mut seen = BTreeSet::new();
     let mut sample = Vec::from_iter(try_join_all(scans).await?.into_iter().flatten());
-    sample.retain(|(op, _)| !matches!(op.kind, OpKind::Chunk | OpKind::Staged) && seen.insert(op.id));
+    sample.retain(|(op, _)| {
+        !matches!(op.kind, OpKind::Chunk | OpKind::Staged) && !op.kind.is_step() && seen.insert(op.id)
+    });
     sample.sort_by_key(|(op, _)| std::cmp::Reverse(op.stamp));
     client.authors(Vec::from_iter(sample.iter().map(|(op, _)| op.author))).await?;
     try_join_all(sample.into_iter().map(async |(op, weight)| Ok((client.credited(op).await?, weight)))).await

@@ -66,7 +66,6 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let is_accepted = args.yes && !firsts.is_empty();
     let is_closed = is_accepted || args.yes && layout.layout.rescuer().is_some();
     if is_closed {
-        check_nodes_can_rescue(&client).await?;
         let rescuers = rescuers(&client).await?;
         change(&client, args.force, |layout| {
             layout.set_rescuers(&rescuers);
@@ -127,18 +126,6 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         }
         Ok(())
     })
-}
-
-/// A node of version 0.2 would stay open, and could not hand out what is given up.
-async fn check_nodes_can_rescue(admin: &Client) -> Result<()> {
-    let layout = admin.cluster().layout();
-    for (node, answer) in rescue::ask_for_grants(admin).await {
-        if let Err(Error { code: Code::Malformed | Code::UnsupportedVersion, .. }) = answer {
-            let name = &layout.layout.node(node).name;
-            fail!(UnsupportedVersion, "{name} runs an older release, so nothing is given up"; "upgrade it first");
-        }
-    }
-    Ok(())
 }
 
 /// This key, and then the other admins. They are noted before the vote, since views lack revocations after it.

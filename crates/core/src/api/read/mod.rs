@@ -82,7 +82,6 @@ pub struct Changed {
 pub struct Conflicted {
     /// The file's path, or the last that it had.
     pub path: RepoPath,
-    #[serde(with = "crate::v1::view")]
     pub view: FileView,
 }
 

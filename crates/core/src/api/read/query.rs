@@ -1,4 +1,4 @@
-//! The reads that came after the first release.
+//! The reads of files, conflicts and history.
 
 use serde::{Deserialize, Serialize};
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::NodeStatus;
-use ogv_core::{Code, Group, Placement, Result, fail};
+use ogv_core::{Group, Placement, Result, fail};
 use ogv_net::hedged;
 use serde::de::DeserializeOwned;
 
@@ -19,7 +19,7 @@ const HEDGE: Duration = Duration::from_millis(350);
 const TRIED: usize = 3;
 
 impl Peers {
-    /// The answers of most seats of `group`. That of an older release, which does not know the call, is the default.
+    /// The answers of most seats of `group`.
     pub async fn ask_most<T: DeserializeOwned + Default>(
         &self,
         group: &Group,
@@ -30,7 +30,6 @@ impl Peers {
         while answers.len() < group.majority() {
             match asked.next().await {
                 Some(Ok(answer)) => answers.push(answer),
-                Some(Err(error)) if error.code == Code::Malformed => answers.push(T::default()),
                 Some(Err(_)) => {}
                 None => {
                     fail!(NoMajority, "too few seats answer for this node to check the write"; "try again, or another node")

@@ -31,8 +31,6 @@ pub struct Group {
     pub standing: Standing,
     pub reported: Standing,
     pub goes_far: bool,
-    /// Whether the group's holders are the only sources left, and none of them is sound.
-    pub is_starved: bool,
     /// The known packs take in all that the group had acknowledged before this time.
     pub as_of: Option<Instant>,
     /// Its silence until then says nothing, as this process was not running.

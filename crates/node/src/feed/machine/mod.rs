@@ -213,11 +213,6 @@ impl Machine {
         (claimed, routed().flat_map(|it| Vec::from_iter(here(it).iter())).collect())
     }
 
-    /// How far the cached parcels of a group go.
-    pub fn end(&self, group: usize) -> Cut {
-        self.groups.get(group).map(Group::end).unwrap_or_default()
-    }
-
     /// The cached parcels from `first` on.
     pub fn cached(&self, group: u16, first: Position, shards: ShardSet) -> Vec<Parcel> {
         self.groups.get(usize::from(group)).map_or(Vec::new(), |group| group.cached(first, shards))

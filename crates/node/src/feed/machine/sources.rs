@@ -33,11 +33,6 @@ impl Machine {
         (0..self.routes.groups.len()).for_each(|group| self.choose_for(group));
     }
 
-    /// Whether no link brings `group`, and it is this node's turn to ask its holders.
-    pub fn is_starved(&self, group: usize) -> bool {
-        self.groups.get(group).is_some_and(|it| it.is_starved)
-    }
-
     /// Whom a view should ask for packs of `group` that it has missed, in order.
     pub fn suppliers(&self, group: usize) -> Vec<NodeId> {
         let Some(route) = self.routes.groups.get(group) else { return Vec::new() };
@@ -73,10 +68,9 @@ impl Machine {
         route.far_holders.iter().for_each(|&holder| self.ask(index, holder, false, &mut walk));
 
         let group = &mut self.groups[index];
-        group.is_starved = has_turn && !walk.is_served;
-        group.goes_far =
-            walk.chosen.len() > near_links || (group.is_starved && !route.far_holders.is_empty());
-        if !group.is_starved {
+        let is_starved = has_turn && !walk.is_served;
+        group.goes_far = walk.chosen.len() > near_links || (is_starved && !route.far_holders.is_empty());
+        if !is_starved {
             group.polled = Source::default();
         }
         group.standing = walk.best.max(group.polled.standing);

@@ -127,6 +127,7 @@ impl Operation {
             {
                 fail!(Malformed, "only an edit in a claim that does nothing but insert lines can be loose")
             }
+            Manner::Entry => fail!(Malformed, "a list's entry needs format 3"),
             Manner::Plain | Manner::Waits | Manner::Loose => Ok(()),
         }
     }

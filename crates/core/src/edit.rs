@@ -44,6 +44,9 @@ pub enum Manner {
     Waits,
     /// An insertion in a claim that the claim does not depend on. Once published, it is an ordinary edit.
     Loose,
+    /// Adds whole lines to a list. Each hunk names one gap and does not spend it, so it contends with nothing.
+    /// Only in format 3.
+    Entry,
 }
 
 /// Spends an unbroken run of gaps, and makes one more gap than it has lines.

@@ -162,8 +162,8 @@ class _OperationReader(Reader):
     def terms(self) -> Terms:
         if self.format == 1:
             return Terms()
-        manner, _after = self.choice(3), self.each(self.ref)
-        return Terms(manner, tuple(self.each(self.credit)))
+        manner, after = self.choice(5 if self.format >= 3 else 3), tuple(self.each(self.ref))
+        return Terms(manner, tuple(self.each(self.credit)), after)
 
     def edit(self) -> Create | Change:
         kind, self.referenced = self.choice(3), set()

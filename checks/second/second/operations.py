@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-PLAIN, WAITS, LOOSE = range(3)
+PLAIN, WAITS, LOOSE, ENTRY, YIELDS = range(5)
 PUBLISH, VOID, WITHDRAW, RENEW = range(4)
 
 
@@ -49,6 +49,7 @@ class Credit(NamedTuple):
 class Terms(NamedTuple):
     manner: int = PLAIN
     credits: tuple[Credit, ...] = ()
+    after: tuple[EditId, ...] = ()
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from .operations import Age, EditId
+from .operations import YIELDS, Age, Blob, EditId
 from .track import Edit, Line, Slot, Track, right_to_apply
 
 
@@ -36,6 +36,9 @@ class Outcome:
             self._try(edit.id)
         made = (slot for id in self.applied for slot in self.edits[id].made())
         self.live = {slot for slot in made if slot not in self.spender}
+        blobs = {gap for gap in self.live if (line := self._after(gap)) and isinstance(line.value, Blob)}
+        if blobs:
+            self.live = blobs | {gap for gap in self.live if self._after(gap) is None}
 
     def _try(self, first: EditId) -> None:
         taken: set[EditId] = set()
@@ -59,15 +62,34 @@ class Outcome:
     def makers(self) -> set[EditId]:
         return {slot.edit for slot in self.live}
 
-    def lines(self) -> Iterator[Line]:
-        following = dict(self.edits[slot.edit].gaps[slot.number] for slot in self.live)
-        line = following.get(None)
-        while line is not None:
-            yield line
-            line = following[line]
+    def _after(self, gap: Slot) -> Line | None:
+        return self.edits[gap.edit].gaps[gap.number].after
+
+    def lines(self) -> list[Line]:
+        live = {self._after(gap) for gap in self.live}
+        return sorted((line for line in self._all_lines() if line in live), key=lambda it: not it.is_whole)
+
+    def _all_lines(self) -> Iterator[Line]:
+        """Of every edit, applied or not, in their order."""
+        hanging: dict[tuple[Line | None, bool], list[Line]] = defaultdict(list)
+        for side in (False, True):
+            for edit in sorted(self.edits.values(), key=lambda it: (-it.turn if side else it.turn, it.id)):
+                for on, is_after, lines in edit.hangings:
+                    hanging[on, side] += lines if is_after == side else []
+        todo = [(line, False) for line in reversed(hanging[None, False])]
+        while todo:
+            line, is_opened = todo.pop()
+            if is_opened:
+                yield line
+            else:
+                before, after = (
+                    [(it, False) for it in hanging.get((line, side), [])] for side in (False, True)
+                )
+                todo += reversed([*before, (line, True), *after])
 
     def contentions(self) -> Iterator[Contention]:
-        twins = {self.edits[id].change(): self.edits[id] for id in self.applied if self.edits[id].hunks}
+        applied = (self.edits[id] for id in self.applied)
+        twins = {edit.change(): edit for edit in applied if edit.hunks and not edit.is_entry}
         filed: dict[EditId, Slot | Age] = {}
         waiting: dict[Slot | Age, set[EditId]] = defaultdict(set)
         for edit in self.edits.values():  # Parents first, so what it needs is filed already.
@@ -95,6 +117,8 @@ class Outcome:
             return True
         if edit.is_malformed or edit.id == self.file:
             return False
+        if edit.manner == YIELDS:
+            return True
         if not edit.hunks:
             return not self._is_overruled(edit)
         if not (twin := twins.get(edit.change())):

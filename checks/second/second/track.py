@@ -4,10 +4,23 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import NamedTuple
 
-from .operations import Blob, Change, Create, Credit, EditId, Entry, Hunk, Operation, Span, split_lines
+from .operations import (
+    ENTRY,
+    PLAIN,
+    Blob,
+    Change,
+    Create,
+    Credit,
+    EditId,
+    Entry,
+    Hunk,
+    Operation,
+    Span,
+    split_lines,
+)
 from .standing import Standing, Standings
 
-COPY_BYTES = {1: 8_388_608, 2: 67_108_864}
+COPY_BYTES = {1: 8_388_608, 2: 67_108_864, 3: 67_108_864}
 RIGHT_NUMBER = 4_294_967_295
 
 
@@ -31,6 +44,18 @@ class Line:
     origin: EditId
     is_copy: bool = False
 
+    @property
+    def is_whole(self) -> bool:
+        return isinstance(self.value, bytes) and self.value.endswith(b"\n")
+
+
+class Hanging(NamedTuple):
+    """How a hunk's lines hang on another line, or on the end of the file."""
+
+    on: Line | None
+    is_after: bool
+    lines: list[Line]
+
 
 class Gap(NamedTuple):
     before: Line | None
@@ -45,7 +70,10 @@ class Edit:
     depth: int
     standing: Standing
     slots: list[Slot]
+    turn: int
     is_malformed: bool = False
+    manner: int = PLAIN
+    is_on_entry: bool = False
     entry: Entry | None = None
     seen: frozenset[EditId] = frozenset()
     seen_short: frozenset[int] = frozenset()
@@ -53,19 +81,29 @@ class Edit:
     keeps: frozenset[EditId] = frozenset()
     needs: frozenset[EditId] = frozenset()
     lines: list[Line] = field(default_factory=list)
-    gaps: list[Gap] = field(default_factory=list)
+    gaps: dict[int, Gap] = field(default_factory=dict)
+    hangings: list[Hanging] = field(default_factory=list)
     hunks: list[tuple[tuple[Slot, ...], tuple[bytes | Blob, ...]]] = field(default_factory=list)
+
+    @property
+    def is_entry(self) -> bool:
+        return self.manner == ENTRY
 
     def change(self) -> object:
         """Equal for two edits that make the same change."""
         return self.settles, tuple(self.hunks), self.entry
 
     def made(self) -> list[Slot]:
-        return [Slot(False, self.id, number) for number in range(len(self.gaps))]
+        return [Slot(False, self.id, number) for number in self.gaps]
 
-    def put(self, before: Line | None, lines: list[Line], after: Line | None) -> None:
+    def put(self, run: list[Gap], lines: list[Line]) -> None:
+        """Adds a hunk that names this run of gaps."""
+        row = [None if self.is_entry else run[0].before, *lines, run[-1].after]
+        require(all(may_follow(*pair) for pair in pairwise(row)), 7)
+        gaps = [Gap(*pair) for pair in pairwise(row[:-1] if self.is_entry else row)]
+        self.gaps.update(enumerate(gaps, len(self.lines) + len(self.hangings)))
         self.lines += lines
-        self.gaps += [Gap(*pair) for pair in pairwise([before, *lines, after])]
+        self.hangings.append(Hanging(run[0].after, len(run) > 1, lines))
 
 
 class Malformed(Exception):
@@ -104,15 +142,15 @@ class Track:
         edit = self._blank(op, file, 0)
         edit.entry = create.entry if is_name else None
         pieces = (piece for piece in create.content if not is_name and not isinstance(piece, Span))
-        edit.put(
-            None, [line for piece in pieces for line in written(piece, file, 0, create.terms.credits)], None
-        )
+        lines = [line for piece in pieces for line in written(piece, file, 0, create.terms.credits)]
+        edit.put([Gap(None, None)], lines)
         self.edits = {file: edit}
         self.lent = {file.op: edit}
         """An edit of each operation that has any here."""
 
     def _blank(self, op: Operation, id: EditId, depth: int) -> Edit:
-        return Edit(id, op.format, op.stamp, depth, self.standings.of(op, id), [right_to_apply(id)])
+        standing, turn = self.standings.of(op, id), min(op.stamp, 2**63)
+        return Edit(id, op.format, op.stamp, depth, standing, [right_to_apply(id)], turn)
 
     def _depth(self, op: Operation, referenced: set[bytes]) -> int:
         def lends(lender: Edit) -> int:
@@ -146,10 +184,17 @@ class Track:
         require(edit.format >= 2 or self.file not in change.settles, 9)
         settles_claimed = any(self.edits[settled].standing.is_claimed for settled in change.settles)
         require(edit.standing.is_claimed or not settles_claimed, 10)
+        edit.manner = change.terms.manner
         for hunk in change.hunks:
             self._fill_hunk(edit, hunk, change.terms.credits)
-        spent = [gap for gaps, _ in edit.hunks for gap in gaps]
-        edit.needs = frozenset([gap.edit for gap in spent] + [self._sound(kept).id for kept in change.keeps])
+        named = [gap for gaps, _ in edit.hunks for gap in gaps]
+        earlier = [self.edits[gap.edit] for gap in named]
+        edit.is_on_entry = edit.is_entry or any(maker.is_on_entry for maker in earlier)
+        if edit.format >= 3 and any(len(gaps) == 1 for gaps, _ in edit.hunks):
+            earlier += [self.edits[id] for id in change.terms.after if id in self.edits]
+        edit.turn = max([edit.turn, *(it.turn + 1 for it in earlier)])
+        spent, makers = ([], [self.file]) if edit.is_entry else (named, [gap.edit for gap in named])
+        edit.needs = frozenset(makers + [self._sound(kept).id for kept in change.keeps])
         edit.slots += spent + [right_to_apply(settled) for settled in change.settles]
         require(len(set(edit.slots)) == len(edit.slots), 5)
         copies = (line.value for line in edit.lines if line.is_copy)
@@ -158,14 +203,11 @@ class Track:
     def _fill_hunk(self, edit: Edit, hunk: Hunk, credits: tuple[Credit, ...]) -> None:
         spent: list[Slot] = []
         for maker, start, length in hunk.spends:
-            require(start + length <= len(self._sound(maker).gaps), 3)
+            require(all(number in self._sound(maker).gaps for number in range(start, start + length)), 3)
             spent += [Slot(False, maker, number) for number in range(start, start + length)]
         require(bool(spent), 3)
         run = [self.edits[slot.edit].gaps[slot.number] for slot in spent]
-        require(
-            all(first.after is not None and first.after is second.before for first, second in pairwise(run)),
-            4,
-        )
+        require(all(self._may_be_in_a_row(edit, *pair) for pair in pairwise(spent)), 4)
         lines: list[Line] = []
         for piece in hunk.pieces:
             lines += (
@@ -173,9 +215,16 @@ class Track:
                 if isinstance(piece, Span)
                 else written(piece, edit.id, len(edit.lines) + len(lines), credits)
             )
-        require(all(may_follow(*pair) for pair in pairwise([run[0].before, *lines, run[-1].after])), 7)
-        edit.put(run[0].before, lines, run[-1].after)
+        require(not edit.is_entry or lines[-1].is_whole, 7)
+        edit.put(run, lines)
         edit.hunks.append((tuple(spent), tuple(line.value for line in lines)))
+
+    def _may_be_in_a_row(self, edit: Edit, *slots: Slot) -> bool:
+        first, second = (self.edits[slot.edit].gaps[slot.number] for slot in slots)
+        if first.after is None or first.after is second.before:
+            return first.after is not None
+        may_be_apart = edit.format >= 3 or any(self.edits[slot.edit].is_on_entry for slot in slots)
+        return may_be_apart and all(line.is_whole for line in (first.after, second.before) if line)
 
     def _copy(self, span: Span) -> list[Line]:
         lines = self._sound(span.edit).lines[span.start : span.start + span.length]

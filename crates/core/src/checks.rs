@@ -119,7 +119,7 @@ impl Operation {
         if matches!(edit, Edit::Name { change: Some(change), .. } if !ascends(&change.seen_short)) {
             fail!(NotCanonical, "the short ids that a delete has seen must ascend, without repeats");
         }
-        let inserts = |hunk: &crate::Hunk| matches!(hunk.spends[..], [Span { count: 1, .. }]);
+        let inserts = crate::Hunk::has_one_gap;
         match edit.terms().manner {
             Manner::Waits if self.is_claimed() => fail!(Malformed, "an edit in a claim cannot wait"),
             Manner::Loose
@@ -127,8 +127,16 @@ impl Operation {
             {
                 fail!(Malformed, "only an edit in a claim that does nothing but insert lines can be loose")
             }
-            Manner::Entry => fail!(Malformed, "a list's entry needs format 3"),
-            Manner::Plain | Manner::Waits | Manner::Loose => Ok(()),
+            Manner::Entry | Manner::Yields if self.format < Format::Three => {
+                fail!(NotCanonical, "an entry, or an edit that yields, needs format 3")
+            }
+            Manner::Yields if self.is_claimed() || edit.hunks().is_empty() || !edit.settles().is_empty() => {
+                fail!(Malformed, "only an edit of lines that is in no claim and settles nothing can yield")
+            }
+            Manner::Entry if !edit.can_be_entry() => {
+                fail!(Malformed, "only an edit that does nothing but insert whole lines can be an entry")
+            }
+            Manner::Plain | Manner::Waits | Manner::Loose | Manner::Entry | Manner::Yields => Ok(()),
         }
     }
 

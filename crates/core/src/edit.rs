@@ -47,6 +47,16 @@ pub enum Manner {
     /// Adds whole lines to a list. Each hunk names one gap and does not spend it, so it contends with nothing.
     /// Only in format 3.
     Entry,
+    /// It matters so little that it opens no conflict if it is held. It gives a list's last line its newline, which
+    /// several may do at once. Only in format 3, and not in a claim.
+    Yields,
+}
+
+impl Manner {
+    /// Whether a node checks such an edit against the tree before saving it.
+    pub fn is_checked(self) -> bool {
+        !matches!(self, Manner::Waits | Manner::Loose)
+    }
 }
 
 /// Spends an unbroken run of gaps, and makes one more gap than it has lines.
@@ -55,6 +65,13 @@ pub enum Manner {
 pub struct Hunk<R = EditId, T = Bytes> {
     pub spends: Vec<Span<R>>,
     pub lines: Vec<Piece<R, T>>,
+}
+
+impl<R, T> Hunk<R, T> {
+    /// Whether it removes no line.
+    pub fn has_one_gap(&self) -> bool {
+        matches!(self.spends[..], [Span { count: 1, .. }])
+    }
 }
 
 /// Consecutive gaps, or consecutive lines, that one edit made.
@@ -123,8 +140,10 @@ pub fn count_lines(text: &[u8]) -> u32 {
 }
 
 impl Edit {
-    /// The same, but that it writes no lines.
+    /// The same, but that it writes no lines of text.
     pub fn without_text(&self) -> Edit {
+        let blobs =
+            |hunk: &Hunk| hunk.lines.iter().filter(|it| matches!(it, Piece::Blob(_))).cloned().collect();
         match self {
             Edit::Create { entry, terms, .. } => {
                 Edit::Create { entry: entry.clone(), content: None, terms: terms.clone() }
@@ -133,7 +152,7 @@ impl Edit {
                 file: *file,
                 hunks: hunks
                     .iter()
-                    .map(|hunk| Hunk { spends: hunk.spends.clone(), lines: Vec::new() })
+                    .map(|hunk| Hunk { spends: hunk.spends.clone(), lines: blobs(hunk) })
                     .collect(),
                 settles: settles.clone(),
                 keeps: keeps.clone(),
@@ -141,6 +160,21 @@ impl Edit {
             },
             Edit::Name { .. } => self.clone(),
         }
+    }
+
+    /// Whether it has the form of an entry: it settles nothing, and only inserts whole lines.
+    pub fn can_be_entry(&self) -> bool {
+        let is_whole = |piece: &Piece| match piece {
+            Piece::Text(text) => text.ends_with(b"\n"),
+            Piece::Copy(_) => true,
+            Piece::Blob(_) => false,
+        };
+        let inserts = |hunk: &Hunk| hunk.has_one_gap() && !hunk.lines.is_empty();
+        let hunks = self.hunks();
+        !hunks.is_empty()
+            && self.settles().is_empty()
+            && hunks.iter().all(inserts)
+            && self.pieces().all(is_whole)
     }
 
     /// The file that this edit changes, given the edit's own id.
@@ -217,6 +251,16 @@ impl<R, T> Edit<R, T> {
             Edit::Content { hunks, .. } => hunks,
             _ => &[],
         }
+    }
+
+    pub fn is_entry(&self) -> bool {
+        self.terms().manner == Manner::Entry
+    }
+
+    /// The gaps that its hunks spend. An entry only names its own.
+    pub fn spends(&self) -> impl Iterator<Item = &Span<R>> {
+        let hunks = if self.is_entry() { &[] } else { self.hunks() };
+        hunks.iter().flat_map(|hunk| &hunk.spends)
     }
 
     pub fn pieces(&self) -> impl Iterator<Item = &Piece<R, T>> {

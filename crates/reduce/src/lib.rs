@@ -41,6 +41,11 @@ fn lent_depth(track: TrackKind, patch: &Patch, depth: u32, stamp: u64) -> u32 {
     depth + u32::from(!counts_seconds || stamp / 1000 != patch.stamp / 1000)
 }
 
+/// The earliest turn that an edit with this stamp can have. No number of edits can count on from there to overflow.
+fn first_turn(stamp: u64) -> u64 {
+    stamp.min(1 << 63)
+}
+
 fn source_of(patch: &Patch, index: u32, receipt: Receipt) -> Source {
     let (edit, vouched) = (EditId { op: patch.op, index }, patch.vouched.clone());
     Source { edit, author: patch.author, vouched, stamp: patch.stamp, receipt }

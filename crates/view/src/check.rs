@@ -108,14 +108,14 @@ impl View {
             for (_, edit) in checking
                 .edits
                 .iter()
-                .filter(|(_, edit)| edit.terms().manner == Manner::Plain || !edit.settles().is_empty())
+                .filter(|(_, edit)| edit.terms().manner.is_checked() || !edit.settles().is_empty())
             {
                 is_free = is_free
                     && edit.settles().is_empty()
                     && match edit {
                         Edit::Name { change: Some(Rename { entry: None, .. }), .. } => false,
                         Edit::Name { .. } => !state.names.contests(edit, state.names_archive)?,
-                        _ => state.image.is_free(edit),
+                        _ => state.image.is_free(checking.op, edit),
                     };
             }
             Ok(is_free.then(Checked::default))
@@ -168,7 +168,7 @@ fn check_tracks(seen: Option<&Seen>, checking: &Checking) -> Result<Checked> {
     }
     for (index, edit) in &checking.edits {
         let kind = if matches!(edit, Edit::Name { .. }) { TrackKind::Name } else { TrackKind::Content };
-        let is_stale = edit.terms().manner == Manner::Plain
+        let is_stale = edit.terms().manner.is_checked()
             && (checking.taken.binary_search(index).is_ok()
                 || seen.map_or(Ok(false), |seen| meets_unseen(seen, checking, kind, edit))?);
         checked.stale.extend(is_stale.then_some(Held {
@@ -193,7 +193,7 @@ fn held_with(checking: &Checking, stale: &[Held]) -> Vec<Held> {
     let edits = checking
         .edits
         .iter()
-        .filter(|(_, edit)| edit.terms().manner == Manner::Plain && edit.settles().is_empty());
+        .filter(|(_, edit)| edit.terms().manner.is_checked() && edit.settles().is_empty());
     let others = edits.filter_map(|(index, edit)| {
         let track = match edit {
             Edit::Name { change: Some(_), .. } => TrackKind::Name,

@@ -242,7 +242,9 @@ impl Reader<'_> {
         for edit in self.track.listed_by(claim) {
             let record = self.record(edit)?;
             self.spenders(record.shape.slots(edit), &mut rivals)?;
-            if record.malformed() || !record.holds.is_empty() || !rivals.is_empty() {
+            let may_cover =
+                self.track.is_woven() && (record.shape.blob.is_some() || self.track.blob().is_some());
+            if may_cover || record.malformed() || !record.holds.is_empty() || !rivals.is_empty() {
                 return Ok(false);
             }
             for need in record.shape.needs() {
@@ -277,6 +279,9 @@ impl Reader<'_> {
                     Obstacle::Displaces
                 }));
             }
+        }
+        if track.covered.len() > self.track.covered.len() {
+            obstacle = Some(Obstacle::Stale);
         }
         Ok((track, obstacle))
     }

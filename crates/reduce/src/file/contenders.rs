@@ -16,7 +16,7 @@ use super::conflicts::{Found, Member};
 use super::reader::{Reader, Sources};
 use super::sides::{cuts_off, is_taken_whole};
 use crate::track::Lookup;
-use crate::track::record::Ref;
+use crate::track::record::{CREATE, Ref};
 
 /// One answer lists no further conflict once it has this many contenders.
 const CONTENDERS: usize = 100_000;
@@ -188,6 +188,9 @@ impl Reader<'_> {
     fn bases(&mut self, edit: Ref) -> Result<Vec<Ref>> {
         let (mut bases, mut seen) = (Vec::new(), BTreeSet::new());
         let mut todo = Vec::from_iter(self.record(edit)?.shape.spends.iter().map(|&span| (span, None)));
+        bases.extend(
+            (self.record(edit)?.shape.is_entry() && !self.record(CREATE)?.applied()).then_some(CREATE),
+        );
         while let Some((span, is_cut_off)) = todo.pop() {
             let record = self.record(span.edit)?;
             if record.applied() {

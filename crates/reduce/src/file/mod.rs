@@ -13,6 +13,7 @@ pub(crate) mod reader;
 mod settling;
 mod sides;
 mod trace;
+mod woven;
 
 use alloc::{format, sync::Arc, vec::Vec};
 

@@ -6,7 +6,7 @@ use ogv_core::{Carried, Excerpt, Lines, Result, Source, SourceIx, Span, TrackKin
 
 use crate::track::pool::Pool;
 use crate::track::record::{CREATE, Header, Record, Ref, extend_spans};
-use crate::track::runs::Run;
+use crate::track::runs::{Run, Runs};
 use crate::track::{Lookup, Track};
 use crate::{Archive, Map};
 
@@ -17,6 +17,8 @@ pub struct Reader<'a> {
     records: Map<Ref, Arc<Record>>,
     headers: Map<Ref, Cow<'a, Header>>,
     fetched: Pool,
+    /// The runs by the numbers of their lines, and how many they are.
+    pub(super) numbered: Option<(Runs, usize)>,
 }
 
 impl Lookup for Reader<'_> {
@@ -117,7 +119,8 @@ impl Sources {
 
 impl<'a> Reader<'a> {
     pub fn new(track: &'a Track, archive: &'a dyn Archive) -> Self {
-        Self { track, archive, records: Map::default(), headers: Map::default(), fetched: Pool::default() }
+        let (records, headers, fetched, numbered) = Default::default();
+        Self { track, archive, records, headers, fetched, numbered }
     }
 
     /// Cheaper than the whole record, if that is packed.
@@ -187,7 +190,7 @@ impl<'a> Reader<'a> {
 
     /// The runs of some of the file's lines, and then one of the gap after them. None if the `Create` is not applied.
     pub fn window(&self, first: u32, mut count: u32) -> Vec<Run> {
-        let (mut runs, (from_first, mut skip)) = (Vec::new(), self.track.runs.iter_from(first));
+        let (mut runs, (from_first, mut skip)) = (Vec::new(), self.track.runs.iter_from(first.into()));
         for run in from_first {
             let taken = count.min(run.count - skip);
             runs.extend((taken > 0).then(|| run.slice(skip, taken)));

@@ -84,6 +84,9 @@ impl Reader<'_> {
                     reach((span.edit, maker.shape.hunk_of(span.start) as u32), ends_chain);
                 }
             }
+            if record.shape.is_entry() && !self.record(CREATE)?.applied() {
+                reach((CREATE, 0), ends_chain);
+            }
             // Of any other, such as one that a decision has settled, only what is built on comes back.
             if is_whole {
                 reach((each, (index + 1) % record.shape.hunks.len() as u32), false);
@@ -123,7 +126,10 @@ impl Reader<'_> {
                 );
             }
         }
-        let Some(mut base) = base_of(self, &roots, budget)? else { return Ok(None) };
+        let is_woven = self.track.is_woven();
+        let base =
+            if is_woven { self.woven_base(&hunks, &roots, budget)? } else { base_of(self, &roots, budget)? };
+        let Some(mut base) = base else { return Ok(None) };
         let (mut side, mut new) = (base.clone(), Vec::new());
         let mut open = Set::default();
         for (each, index) in hunks {
@@ -133,7 +139,11 @@ impl Reader<'_> {
             new.clear();
             shape.lay_out(hunk.gaps(each), &mut new);
             let spends = if each == CREATE { &[NO_FILE] } else { shape.spends_of(hunk) };
-            if !budget.spend(new.len(), 0) || side.replace(spends, &new).is_none() {
+            let put_in = |reader: &mut Self, runs: &mut Runs| match is_woven {
+                true => reader.weave_into(runs, each, index),
+                false => Ok(runs.replace(spends, &new).is_some()),
+            };
+            if !budget.spend(new.len(), 0) || !put_in(self, &mut side)? {
                 return Ok(None);
             }
             // What has been decided is no part of this contest, and nor is a decision that only repeats the one in the tree.
@@ -146,7 +156,7 @@ impl Reader<'_> {
                 || spends.iter().any(|span| open.contains(&span.edit))
             {
                 open.insert(each);
-            } else if base.replace(spends, &new).is_none() {
+            } else if !put_in(self, &mut base)? {
                 return Ok(None);
             }
         }
@@ -177,9 +187,15 @@ fn divide(base: &Runs, side: &Runs, edit: Ref, shape: &Shape) -> Vec<Stretch> {
             let gaps = run.gap..run.gap + if shared { 1 } else { run.count };
             let hunks =
                 shape.hunks[shape.hunk_of(run.gap)..].iter().take_while(|hunk| hunk.first_gap < gaps.end);
-            for hunk in hunks.filter(|hunk| gaps.contains(&hunk.first_gap)) {
-                let first = length + (hunk.first_gap - run.gap);
-                stretch.own.push(first..first + hunk.lines);
+            for hunk in hunks {
+                let [from, to] = [hunk.first_gap, hunk.last_gap()]
+                    .map(|gap| length + (gap.clamp(gaps.start, gaps.end) - run.gap));
+                // An entry can part a hunk's lines.
+                match stretch.own.last_mut() {
+                    _ if gaps.contains(&hunk.first_gap) => stretch.own.push(from..to),
+                    Some(own) if own.end == from => own.end = to,
+                    _ => stretch.own.extend((from < to).then_some(from..to)),
+                }
             }
         }
         if !shared {

@@ -14,6 +14,7 @@ use super::Reading;
 use super::reader::{Reader, Sources};
 use crate::track::Lookup;
 use crate::track::record::{CREATE, Ending, Hunk, Line, Record, Ref, extend_spans};
+use crate::track::weave::stands_before;
 use crate::{Map, Set};
 
 /// How often lines may be moved on, in all.
@@ -147,7 +148,9 @@ impl Reader<'_> {
         for edit in (count.saturating_sub(LATEST_EDITS).max(CREATE + 1)..count).rev() {
             let shape = &self.record(edit)?.shape;
             let spent = shape.spends.iter().map(|span| u64::from(span.count)).sum::<u64>();
-            if let Some(rest) = room.checked_sub(spent + u64::from(shape.gap_count())).filter(|_| spent > 0) {
+            if let Some(rest) =
+                room.checked_sub(spent + u64::from(shape.gap_count())).filter(|_| !shape.hunks.is_empty())
+            {
                 room = rest;
                 found.push(edit);
             }
@@ -198,7 +201,9 @@ impl Reader<'_> {
 
     pub fn make_the_same_change(&mut self, a: &Record, b: &Record) -> Result<bool> {
         let entries = [a, b].map(|record| record.shape.name.as_deref().map(|name| name.live_entry()));
-        if a.shape.spends != b.shape.spends || entries[0] != entries[1] {
+        let [places, others] =
+            [a, b].map(|it| it.shape.hunks.iter().filter(|_| it.shape.is_entry()).map(|hunk| hunk.after));
+        if a.shape.spends != b.shape.spends || !places.eq(others) || entries[0] != entries[1] {
             return Ok(false);
         }
         let mut texts = [Vec::new(), Vec::new()];
@@ -231,6 +236,21 @@ impl Reader<'_> {
         }
         lines.pop();
         Ok(lines.into_iter().flatten().collect())
+    }
+
+    /// An entry does not spend its gap, so the lines that are gone from there are still found below it. This gives the
+    /// place of such a line, above the entries that stand after it.
+    fn above_entries(&mut self, mut at: u64, gone: Line) -> Result<u64> {
+        while self.track.is_woven() && at > 0 && gone.ending == Ending::Whole {
+            let run = self.track.runs.rest_from(at - 1);
+            let line =
+                self.record(run.maker)?.shape.line_after(run.maker, run.gap).expect("a gap follows it");
+            if !self.record(line.maker)?.shape.is_entry() || stands_before(self, line, gone)? {
+                break;
+            }
+            at -= 1;
+        }
+        Ok(at)
     }
 
     pub fn identify(&mut self, Line { origin: (edit, number), .. }: Line) -> Result<LineId> {
@@ -440,9 +460,19 @@ impl Follower {
             .ghosts
             .into_iter()
             .filter_map(|((maker, gap), ghosts)| Some((runs.position(maker, gap)?, ghosts)));
-        let mut gone = Vec::new();
-        for (at, mut ghosts) in BTreeMap::from_iter(live) {
+        let (mut gone, mut placed) = (Vec::new(), BTreeMap::<u64, Vec<Ghost>>::new());
+        for (mut at, mut ghosts) in BTreeMap::from_iter(live) {
             ghosts.retain(|ghost| self.followed.contains(&ghost.id));
+            let mut places = Vec::with_capacity(ghosts.len());
+            for ghost in ghosts.iter().rev() {
+                at = if ghost.sticks { at } else { reader.above_entries(at, ghost.line)? };
+                places.push(at);
+            }
+            for (ghost, at) in ghosts.into_iter().zip(places.into_iter().rev()) {
+                placed.entry(at).or_default().push(ghost);
+            }
+        }
+        for (at, ghosts) in placed {
             let goes_on = |a: &Ghost, b: &Ghost| {
                 (a.by, a.is_replaced, a.line.ending) == (b.by, b.is_replaced, Ending::Whole)
                     && (a.line.origin.0, a.line.origin.1 + 1) == b.line.origin

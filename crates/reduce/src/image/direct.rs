@@ -8,7 +8,8 @@ use ogv_core::{
     Source, Span, TrackKind,
 };
 
-use super::step::{Known, Splice, Step};
+use super::list::Listed;
+use super::step::{Known, Splice, Step, known_at};
 use super::{Image, MOST_SPLICES, MOST_TEXT, Pending};
 use crate::track::record::{Depth, Ending, ending_of};
 use crate::{ConflictChange, ConflictOutline, change_id, lent_depth, source_of};
@@ -17,18 +18,20 @@ use crate::{ConflictChange, ConflictOutline, change_id, lent_depth, source_of};
 const MOST_PENDING: usize = 16;
 /// Hunks times runs. Past this the track, which has an index, is quicker.
 const MOST_SEARCHING: usize = 1 << 18;
+/// The file, the deepest edit, and the makers of two gaps. Most are among the recent entries, and need no search.
+const PARENTS_OF_AN_ENTRY: usize = 4;
 
-/// The hunks of a patch's one edit on the content track, if that settles, keeps and credits nothing.
-fn plain_hunks(patch: &Patch) -> Option<(u32, &[Hunk])> {
+/// A patch's one edit on the content track, if that has hunks, and settles, keeps and credits nothing.
+fn plain_edit(patch: &Patch) -> Option<(u32, &Edit)> {
     let mut edits = patch.edits.iter().filter(|(_, edit)| edit.is_on(TrackKind::Content));
-    let (Some((index, Edit::Content { hunks, settles, keeps, terms, .. })), None) =
+    let (Some((index, edit @ Edit::Content { hunks, settles, keeps, terms, .. })), None) =
         (edits.next(), edits.next())
     else {
         return None;
     };
     let is_plain =
         settles.is_empty() && keeps.is_empty() && terms.credits.is_empty() && terms.manner != Manner::Waits;
-    (is_plain && (1..=MOST_SPLICES).contains(&hunks.len())).then_some((*index, hunks))
+    (is_plain && (1..=MOST_SPLICES).contains(&hunks.len())).then_some((*index, edit))
 }
 
 fn overlaps(a: &Span, b: &Span) -> bool {
@@ -36,12 +39,12 @@ fn overlaps(a: &Span, b: &Span) -> bool {
 }
 
 impl Pending {
-    fn hunks(&self) -> &[Hunk] {
-        plain_hunks(&self.patch).expect("it was plain when it came").1
+    fn edit(&self) -> &Edit {
+        &self.patch.edits[0].1
     }
 
     fn spends(&self) -> impl Iterator<Item = &Span> {
-        self.hunks().iter().flat_map(|hunk| &hunk.spends)
+        self.edit().spends()
     }
 
     fn id(&self) -> EditId {
@@ -91,29 +94,43 @@ impl Image {
     }
 
     fn enter(&mut self, patch: &Patch, receipt: Receipt) -> Option<Vec<ConflictChange>> {
-        let ((index, hunks), age) =
-            (plain_hunks(patch)?, if let Role::Claim(age) = patch.role { Some(age) } else { None });
-        let places = self.places_of(hunks)?;
+        let ((index, edit), age) =
+            (plain_edit(patch)?, if let Role::Claim(age) = patch.role { Some(age) } else { None });
+        let id = EditId { op: patch.op, index };
+        let turns = self.list.as_ref().map(|list| list.turns_of(edit, patch.stamp));
+        let turn = turns.filter(|[earliest, latest]| edit.is_entry() && earliest == latest).map(|[it, _]| it);
+        let places = self.places_of(id, edit, turn)?;
         let depth = self.depth_of(patch)?;
-        let is_new =
-            self.held.is_none_or(|held| depth > held.0 || patch.stamp > held.1) && !self.is_pending(patch.op);
+        let is_new = match self.list.as_ref().filter(|_| edit.is_entry()) {
+            Some(list) => list.find(patch.op).is_none(),
+            None => {
+                self.held.is_none_or(|held| depth > held.0 || patch.stamp > held.1)
+                    && !self.is_pending(patch.op)
+            }
+        };
         let has_room = self.pending.len() < MOST_PENDING && age.is_none_or(|age| age.first == patch.op);
         if !is_new || patch.is_claimed() && !has_room {
             return None;
         }
         self.latest = self.latest.max(patch.stamp);
+        if let Some((list, [_, latest])) = self.list.as_mut().zip(turns) {
+            match turn {
+                Some(turn) => list.keep(Listed::new(id, edit, turn, patch.stamp, depth)),
+                None => list.pass(latest),
+            }
+        }
         let source = source_of(patch, index, receipt);
         let key = Depth::of(depth, false, &source);
         if self.deepest.as_ref().is_some_and(|deepest| key > deepest.key) {
             self.set_deepest(source.clone(), key);
         }
         if !patch.is_claimed() {
-            self.apply(Known { source, depth, is_alone: true }, hunks, &places);
+            self.apply(Known { source, depth, is_alone: true }, edit, &places);
             return Some(Vec::new());
         }
         let mut patch = patch.clone();
         patch.edits.retain(|(other, _)| *other == index);
-        self.pending.push(Pending { patch, receipt, depth, age });
+        self.pending.push(Pending { patch, receipt, depth, turn, age });
         Some(Vec::from_iter(age.map(|age| ConflictChange {
             edit: source,
             before: None,
@@ -123,12 +140,12 @@ impl Image {
 
     fn publish(&mut self, step: &Patch) -> Option<Vec<ConflictChange>> {
         let at = self.only_marked(step).filter(|&at| self.pending[at].is_listed_by(step.op))?;
-        let places = self.places_of(self.pending[at].hunks())?;
+        let places = self.places_of_pending(&self.pending[at])?;
         let pending = self.pending.remove(at);
         self.pending.shrink_to_fit();
         self.apply(
             Known { source: pending.source(), depth: pending.depth, is_alone: true },
-            pending.hunks(),
+            pending.edit(),
             &places,
         );
         Some(vec![ConflictChange { edit: pending.source(), before: pending.age.map(change_id), after: None }])
@@ -155,14 +172,15 @@ impl Image {
         if patch.parents.binary_search(&deepest.source.edit.op).is_ok() && lent(of_deepest) == most {
             return Some(most);
         }
-        for &parent in
-            patch.parents.iter().filter(|_| patch.parents.len() * self.gaps.len() <= MOST_SEARCHING)
-        {
+        let is_quick = patch.parents.len() * self.gaps.len() <= MOST_SEARCHING
+            || self.list.is_some() && patch.parents.len() <= PARENTS_OF_AN_ENTRY;
+        for &parent in patch.parents.iter().filter(|_| is_quick) {
             let known = match deepest.previous {
                 _ if parent == self.file.0.op => Some((0, self.created)),
                 _ if parent == deepest.source.edit.op => Some(of_deepest),
                 Some((op, depth, stamp)) if parent == op => Some((depth, stamp)),
-                _ => self.maker_of(parent).map(|known| (known.depth, known.source.stamp)),
+                _ => (self.list.as_ref().and_then(|list| list.find(parent)))
+                    .or_else(|| self.maker_of(parent).map(|known| (known.depth, known.source.stamp))),
             };
             let pending =
                 || self.pending.iter().find(|it| it.patch.op == parent).map(|it| (it.depth, it.patch.stamp));
@@ -171,35 +189,53 @@ impl Image {
                 None => knows_all = false,
             }
         }
-        (knows_all && patch.parents.len() * self.gaps.len() <= MOST_SEARCHING || depth == most)
-            .then_some(depth)
+        (knows_all && is_quick || depth == most).then_some(depth)
+    }
+
+    fn places_of_pending(&self, pending: &Pending) -> Option<Vec<Range<u32>>> {
+        self.places_of(pending.id(), pending.edit(), pending.turn)
     }
 
     /// The numbers in the file of the gaps that each hunk spends, if they are well formed, write only text, and meet
-    /// no other edit, applied or held.
-    fn places_of(&self, hunks: &[Hunk]) -> Option<Vec<Range<u32>>> {
-        let watched = self.contest.as_ref().map_or(Some(&[][..]), |contest| contest.watched.as_deref())?;
-        if self.ending == Ending::Blob || hunks.len() * self.gaps.len() > MOST_SEARCHING {
+    /// no other edit, applied or held. For an entry, which needs its `turn`, it is the gap that its lines go before.
+    fn places_of(&self, id: EditId, edit: &Edit, turn: Option<u64>) -> Option<Vec<Range<u32>>> {
+        let (hunks, is_entry) = (edit.hunks(), edit.is_entry());
+        let contest = self.contest.as_ref().filter(|_| !is_entry);
+        let watched = contest.map_or(Some(&[][..]), |contest| contest.watched.as_deref())?;
+        if self.ending == Ending::Blob
+            || (hunks.len() - usize::from(is_entry)) * self.gaps.len() > MOST_SEARCHING
+        {
+            return None;
+        }
+        // In a list, a line that lacks its newline may be out of its place, and where an insertion goes takes its turn.
+        let inserts = || !is_entry && hunks.iter().any(Hunk::has_one_gap);
+        if self.list.is_some() && (self.ending != Ending::Whole || inserts()) {
             return None;
         }
         let (total, mut size, mut places) =
             (self.gaps.iter().map(|run| run.count).sum::<u32>(), self.size, Vec::new());
         for hunk in hunks {
-            let place = self.place_of(&hunk.spends)?;
+            let place = match is_entry {
+                true => self.place_of_entry(turn?, id, &hunk.spends[0]).map(|at| at..at + 1)?,
+                false => self.place_of(&hunk.spends)?,
+            };
             let mut ending = if place.start + 1 == total { self.ending } else { Ending::Whole };
             for piece in &hunk.lines {
                 let (Piece::Text(text), Ending::Whole) = (piece, ending) else { return None };
                 (ending, size) = (ending_of(text), size + text.len() as u64);
             }
             let is_watched = hunk.spends.iter().any(|span| watched.iter().any(|other| overlaps(span, other)));
-            if ending == Ending::Blob || ending == Ending::Unfinished && place.end < total || is_watched {
+            if ending == Ending::Blob
+                || ending == Ending::Unfinished && (is_entry || place.end < total)
+                || is_watched
+            {
                 return None;
             }
             places.push(place);
         }
         let mut sorted = places.clone();
         sorted.sort_unstable_by_key(|place| place.start);
-        (size <= MOST_TEXT && sorted.is_sorted_by(|a, b| a.end <= b.start)).then_some(places)
+        (size <= MOST_TEXT && (is_entry || sorted.is_sorted_by(|a, b| a.end <= b.start))).then_some(places)
     }
 
     /// The numbers in the file of these gaps, if they are all live and stand in a row.
@@ -231,7 +267,8 @@ impl Image {
         Some(start..end)
     }
 
-    fn apply(&mut self, known: Known, hunks: &[Hunk], places: &[Range<u32>]) {
+    fn apply(&mut self, known: Known, edit: &Edit, places: &[Range<u32>]) {
+        let (hunks, mut sources) = (edit.hunks(), vec![known]);
         let (mut numbered, mut first_line) = (Vec::with_capacity(hunks.len()), 0);
         for ((index, hunk), place) in (0..).zip(hunks).zip(places) {
             let lines = hunk.lines.iter().map(Piece::line_count).sum();
@@ -244,7 +281,7 @@ impl Image {
             first_line += lines;
         }
         // In the order of the file, so that a line without its newline comes last in the text.
-        numbered.sort_unstable_by_key(|(place, ..)| place.start);
+        numbered.sort_unstable_by_key(|(place, _, first_gap, _)| (place.start, *first_gap));
         let (mut splices, mut text, mut grown) = (Vec::with_capacity(hunks.len()), Vec::new(), 0u32);
         let total = self.gaps.iter().map(|run| run.count).sum::<u32>();
         for (place, hunk, first_gap, lines) in numbered {
@@ -256,7 +293,14 @@ impl Image {
                 self.ending = if lines.count > 0 { ending_of(&text) } else { Ending::Whole };
             }
             let (at, spent) = (place.start.wrapping_add(grown), place.len() as u32);
-            let gaps = vec![Span { edit: 0, start: first_gap, count: lines.count + 1 }];
+            let mut gaps = vec![Span { edit: 0, start: first_gap, count: lines.count + 1 }];
+            if edit.is_entry() {
+                // It gives back the gap that the splice takes.
+                let kept = self.gap_from_end(total - place.start);
+                gaps[0].count -= 1;
+                gaps.push(Span { edit: sources.len() as u32, ..kept });
+                sources.push(known_at(self.source_at(kept.edit)));
+            }
             splices.push(Splice {
                 at,
                 spent,
@@ -265,12 +309,32 @@ impl Image {
             });
             grown = grown.wrapping_add(lines.count + 1).wrapping_sub(spent);
         }
-        self.push(&Step { sources: vec![known], splices, text: text.into(), ..Step::default() });
+        self.push(&Step { sources, splices, text: text.into(), ..Step::default() });
+    }
+
+    /// The last gap has the number 1.
+    fn gap_from_end(&self, mut number: u32) -> Span<u32> {
+        let found = self.gaps.iter().rev().find_map(|run| {
+            let skip = run.count.checked_sub(number);
+            number = number.saturating_sub(run.count);
+            Some(Span { start: run.start + skip?, count: 1, ..*run })
+        });
+        found.expect("the file has that gap")
     }
 
     /// As [`Track::contests`](crate::Track::contests), if the image can tell, which it can only where the answer is no.
-    /// Such an edit is not in the tree already, either.
-    pub fn is_free(&self, edit: &Edit) -> bool {
+    /// Such an edit of `op` has no lines in the tree already, either.
+    pub fn is_free(&self, op: OpId, edit: &Edit) -> bool {
+        if edit.is_entry() {
+            let takes_lines = !self.gaps.is_empty() && self.ending != Ending::Blob;
+            return takes_lines
+                && edit.keeps().is_empty()
+                && !self.is_pending(op)
+                && self.maker_of(op).is_none();
+        }
+        if self.list.is_some() && edit.blobs().next().is_some() {
+            return false;
+        }
         let is_live = |hunk: &Hunk| self.place_of(&hunk.spends).is_some();
         let is_quick = (1..=MOST_SEARCHING / self.gaps.len().max(1)).contains(&edit.hunks().len());
         is_quick && edit.settles().is_empty() && edit.keeps().is_empty() && edit.hunks().iter().all(is_live)
@@ -342,7 +406,7 @@ impl Image {
             let is_few = own.spends().count() * other.spends().count() <= MOST_SEARCHING;
             other.id() == own.id() || is_few && !other.spends().any(meets)
         };
-        listed().all(|it| is_apart(it) && self.places_of(it.hunks()).is_some()).then(|| !own.is_loose())
+        listed().all(|it| is_apart(it) && self.places_of_pending(it).is_some()).then(|| !own.is_loose())
     }
 
     pub(crate) fn has_claims(&self) -> bool {

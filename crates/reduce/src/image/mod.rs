@@ -7,6 +7,7 @@
 //! Any other goes to a [`Track`], and what that does becomes a step.
 
 mod direct;
+mod list;
 mod packing;
 mod picture;
 mod step;
@@ -16,6 +17,7 @@ mod unpacked;
 use alloc::{boxed::Box, vec::Vec};
 
 use bytes::Bytes;
+use list::List;
 use ogv_core::api::Content;
 use ogv_core::{Age, EditId, FileId, ImageUpdate, ImageVersion, OpId, Patch, Receipt, Source, Span};
 pub use packing::Frame;
@@ -68,6 +70,8 @@ pub struct Image {
     contest: Option<Box<Contest>>,
     /// The claimed edits that it has taken, and that are not published yet.
     pending: Vec<Pending>,
+    /// Only of a file that has had entries.
+    list: Option<Box<List>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,6 +98,8 @@ struct Pending {
     patch: Patch,
     receipt: Receipt,
     depth: u32,
+    /// Only of an entry.
+    turn: Option<u64>,
     /// That of the first attempt that lists it, once there is one.
     age: Option<Age>,
 }
@@ -115,6 +121,7 @@ impl Image {
             + self.tail.capacity()
             + gaps
             + watched
+            + self.list.as_ref().map_or(0, |list| list.weight())
             + 1024 * self.pending.len()
     }
 

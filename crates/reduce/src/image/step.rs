@@ -89,6 +89,10 @@ pub fn is_edit(bytes: &[u8], edit: EditId) -> bool {
     is_of(bytes, edit.op) && codec::take::<u32>(&bytes[33..]).is_ok_and(|(index, _)| index == edit.index)
 }
 
+pub fn edit_at(bytes: &[u8]) -> EditId {
+    codec::take(bytes).expect("an image's own bytes are sound").0
+}
+
 /// The source that `bytes` start with, which this process has written.
 pub fn known_at(bytes: &[u8]) -> Known {
     codec::take(bytes).expect("an image's own bytes are sound").0

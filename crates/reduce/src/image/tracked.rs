@@ -3,15 +3,16 @@
 use alloc::{boxed::Box, vec, vec::Vec};
 
 use bytes::Bytes;
-use ogv_core::{Edit, FileId, Patch, Piece, Receipt, Result, Role, Span, Terms, count_lines};
+use ogv_core::{Edit, EditId, FileId, Patch, Piece, Receipt, Result, Role, Span, Terms, count_lines};
 
+use super::list::{List, Listed};
 use super::step::{Known, Splice, Step};
 use super::{Contest, Deepest, Frame, HASH_BYTES, Image, MOST_SPLICES, MOST_TEXT, short_hash};
 use crate::file::reader::{Reader, Sources};
 use crate::track::Lookup;
 use crate::track::record::{CREATE, Depth, Ending, Ref, ending_of};
 use crate::track::work::{Notes, Spliced};
-use crate::{Archive, ConflictChange, Track, source_of};
+use crate::{Archive, ConflictChange, Map, Track, source_of};
 
 /// Past so many, every patch goes to the track, which such a file keeps in memory anyway.
 const MOST_WATCHED: usize = 64;
@@ -25,8 +26,23 @@ impl Track {
         archive: &dyn Archive,
     ) -> Result<Vec<ConflictChange>> {
         let notes = Notes { splices: Some(Vec::new()), most_splices: MOST_SPLICES, ..Notes::default() };
+        let (first_new, mut entries) = (self.records.count(), Map::default());
+        let patches = patches.into_iter().inspect(|&(patch, ..)| {
+            let own = patch.edits.iter().filter(|(_, edit)| edit.is_entry());
+            entries.extend(own.map(|(index, edit)| (EditId { op: patch.op, index: *index }, edit)));
+        });
+        let floor = self.last_turn;
         let (changes, notes) = self.add_with_notes(patches, notes, archive)?;
         let mut reader = Reader::new(self, archive);
+        for edit in (first_new..self.records.count()).filter(|_| self.is_woven()) {
+            let (list, record) =
+                (image.list.get_or_insert_with(|| Box::new(List::new(floor))), reader.record(edit)?);
+            let (id, turn, header) = (record.id(), record.turn(), &record.header);
+            match entries.get(&id).filter(|_| record.shape.is_entry()) {
+                Some(entry) => list.keep(Listed::new(id, entry, turn, header.source.stamp, header.depth)),
+                None => list.pass(turn),
+            }
+        }
         let splices = notes.splices.filter(|_| !image.base.is_empty() && image.ending != Ending::Blob);
         match splices
             .map(|splices| step_of(&mut reader, &splices, MOST_TEXT.saturating_sub(image.size)))
@@ -46,6 +62,7 @@ impl Image {
     /// Of a content track, which need not have been kept until the image is next given a patch that it cannot take.
     pub fn of(track: &Track, archive: &dyn Archive) -> Result<Image> {
         let mut image = Image::empty(track.records.file);
+        image.list = track.is_woven().then(|| Box::new(List::new(track.last_turn)));
         let mut reader = Reader::new(track, archive);
         image.draw(&mut reader)?;
         image.take_note(&mut reader)?;
@@ -98,6 +115,7 @@ impl Image {
             latest,
             contest,
             pending,
+            list: None,
         }
     }
 

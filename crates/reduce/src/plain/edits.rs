@@ -46,7 +46,7 @@ pub enum Bytes<'a> {
     Blob(u64, Hash),
 }
 
-/// A hunk. It makes a gap before each of its lines, and one after the last.
+/// A hunk. It makes a gap before each of its lines, and one after the last. An entry's only has a number for that one.
 struct Row {
     maker: Ix,
     spent: u64,
@@ -55,6 +55,8 @@ struct Row {
     /// The lines around it.
     before: Option<LineIx>,
     after: Option<LineIx>,
+    /// The line after its first gap, which its lines hang on.
+    hangs_on: Option<LineIx>,
 }
 
 impl Row {
@@ -75,6 +77,9 @@ pub struct Node {
     pub id: EditId,
     pub stamp: u64,
     pub depth: u32,
+    pub turn: u64,
+    /// It is an entry, or spends a gap of such an edit as this.
+    is_on_entry: bool,
     pub format: Format,
     pub manner: Manner,
     /// It is in a part or a claim.
@@ -129,6 +134,8 @@ pub struct Edits {
     spends: Vec<Range<GapIx>>,
     /// What edits settle and keep. What one settles ascends.
     named: Vec<Ix>,
+    /// Some hunk has been an entry's, or has had gaps that do not lead from each to the next.
+    pub is_woven: bool,
 }
 
 fn hash_of(op: OpId) -> u64 {
@@ -142,7 +149,21 @@ fn part<'a, T>(list: &'a [T], range: &Range<u32>) -> &'a [T] {
 impl Edits {
     pub fn new(file: FileId, track: TrackKind) -> Self {
         let (all, firsts, lines, runs, written, text, blobs, hunks, spends, named) = Default::default();
-        Self { file, track, all, firsts, lines, runs, written, text, blobs, hunks, spends, named }
+        Self {
+            file,
+            track,
+            all,
+            firsts,
+            lines,
+            runs,
+            written,
+            text,
+            blobs,
+            hunks,
+            spends,
+            named,
+            is_woven: false,
+        }
     }
 
     pub fn node(&self, edit: Ix) -> &Node {
@@ -171,6 +192,17 @@ impl Edits {
 
     pub fn maker(&self, gap: GapIx) -> Ix {
         self.hunks[self.row_of(gap)].maker
+    }
+
+    /// Each hunk's maker and lines, the line that those hang on, and whether they hang after it.
+    pub fn hangings(&self) -> impl Iterator<Item = (Ix, Range<LineIx>, Option<LineIx>, bool)> {
+        self.hunks.iter().map(|row| (row.maker, row.lines.clone(), row.hangs_on, row.spent > 1))
+    }
+
+    /// Of some gaps of one hunk, those that it makes.
+    pub fn made_among(&self, gaps: Range<GapIx>) -> Range<GapIx> {
+        let row = &self.hunks[self.row_of(gaps.start)];
+        gaps.start..gaps.end.min(row.gaps().end - u64::from(self.node(row.maker).manner == Manner::Entry))
     }
 
     /// `gaps`, cut where hunks end.
@@ -202,7 +234,10 @@ impl Edits {
 
     /// With repeats.
     pub fn needs(&self, edit: Ix) -> impl Iterator<Item = Ix> {
-        self.spends(edit).iter().map(|gaps| self.maker(gaps.start)).chain(self.keeps(edit).iter().copied())
+        let node = self.node(edit);
+        let file = (node.well_formed && node.manner == Manner::Entry).then_some(0);
+        let makers = self.spends(edit).iter().map(|gaps| self.maker(gaps.start));
+        makers.chain(self.keeps(edit).iter().copied()).chain(file)
     }
 
     /// The rest of the run that has `line`, and where it ends.
@@ -286,7 +321,7 @@ impl Edits {
             (settled != 0 || patch.format >= Format::Two) && (is_claimed || !it.node(settled).is_claimed())
         };
         let named = self
-            .spell_out(edit, may_copy)
+            .spell_out(edit, patch.format, may_copy)
             .filter(|[settles, _]| settles.iter().all(|&it| may_settle(self, it)));
         if named.is_none() {
             self.hunks.truncate(starts[0]);
@@ -307,10 +342,18 @@ impl Edits {
             let (author, vouched) = (patch.author, patch.vouched.clone());
             Box::new((Source { edit: id, author, vouched, stamp, receipt: Receipt::default() }, edit.clone()))
         });
+        let named = |id| self.find(id).filter(|_| well_formed).map(|it| self.node(it));
+        let makers = || edit.hunks().iter().flat_map(|hunk| &hunk.spends).filter_map(|span| named(span.edit));
+        let inserts = format >= Format::Three && edit.hunks().iter().any(ogv_core::Hunk::has_one_gap);
+        let after = edit.terms().after.iter().filter(|_| inserts).filter_map(|&id| named(id));
+        let turn = makers().chain(after).map(|node| node.turn + 1).fold(stamp.min(1 << 63), u64::max);
+        let is_on_entry = manner == Manner::Entry || makers().any(|node| node.is_on_entry);
         self.all.push(Node {
             id,
             stamp,
             depth,
+            turn,
+            is_on_entry,
             format,
             manner,
             in_claim,
@@ -326,21 +369,26 @@ impl Edits {
     }
 
     /// Adds the next edit's hunks to the lists, and gives what it settles and keeps. `None` if it is malformed.
-    fn spell_out(&mut self, edit: &Edit, mut may_copy: u64) -> Option<[Vec<Ix>; 2]> {
+    fn spell_out(&mut self, edit: &Edit, format: Format, mut may_copy: u64) -> Option<[Vec<Ix>; 2]> {
         let first_spent = self.spends.len();
         match edit {
             Edit::Create { content, .. } => {
                 let pieces = if self.track == TrackKind::Content { content.as_slice() } else { &[] };
-                self.add_hunk(Vec::new(), pieces, &mut may_copy)?;
+                self.add_hunk(Vec::new(), pieces, false, &mut may_copy)?;
             }
             Edit::Content { hunks, .. } => {
                 for hunk in hunks {
-                    self.add_hunk(self.run_of_gaps(&hunk.spends)?, &hunk.lines, &mut may_copy)?;
+                    self.add_hunk(
+                        self.run_of_gaps(&hunk.spends, format)?,
+                        &hunk.lines,
+                        edit.is_entry(),
+                        &mut may_copy,
+                    )?;
                 }
             }
             Edit::Name { change: Some(change), .. } => {
-                let slot = self.run_of_gaps(&[Span { edit: change.spends, start: 0, count: 1 }])?;
-                self.add_hunk(slot, &[], &mut may_copy)?;
+                let slot = self.run_of_gaps(&[Span { edit: change.spends, start: 0, count: 1 }], format)?;
+                self.add_hunk(slot, &[], false, &mut may_copy)?;
             }
             Edit::Name { change: None, .. } => {}
         }
@@ -355,13 +403,13 @@ impl Edits {
         sound.then_some([settles, keeps])
     }
 
-    /// The gaps of these spans, if there are any, they all exist, and each shares a line with the next.
-    fn run_of_gaps(&self, spans: &[Span]) -> Option<Vec<Range<GapIx>>> {
+    /// The gaps of these spans, if there are any, they all exist, and each may be followed by the next.
+    fn run_of_gaps(&self, spans: &[Span], format: Format) -> Option<Vec<Range<GapIx>>> {
         let mut run: Vec<Range<GapIx>> = Vec::new();
         for span in spans {
             for gaps in self.by_hunk(among(&self.node(self.find(span.edit)?).gaps, span)?) {
-                let before = self.stretch(&gaps).before;
-                if run.last().is_some_and(|last| before.is_none() || self.stretch(last).after != before) {
+                let follows = |last| self.may_follow(&self.stretch(last), &self.stretch(&gaps), format);
+                if self.made_among(gaps.clone()) != gaps || !run.last().is_none_or(follows) {
                     return None;
                 }
                 run.push(gaps);
@@ -370,7 +418,24 @@ impl Edits {
         (!run.is_empty()).then_some(run)
     }
 
-    fn add_hunk(&mut self, spends: Vec<Range<GapIx>>, pieces: &[Piece], may_copy: &mut u64) -> Option<()> {
+    fn is_whole(&self, line: LineIx) -> bool {
+        matches!(self.bytes(line), Bytes::Text([.., b'\n']))
+    }
+
+    fn may_follow(&self, first: &Stretch, second: &Stretch, format: Format) -> bool {
+        let may_be_apart =
+            format >= Format::Three || [first, second].iter().any(|it| self.node(it.maker).is_on_entry);
+        let are_whole = || first.after.into_iter().chain(second.before).all(|line| self.is_whole(line));
+        first.after.is_some() && (first.after == second.before || may_be_apart && are_whole())
+    }
+
+    fn add_hunk(
+        &mut self,
+        mut spends: Vec<Range<GapIx>>,
+        pieces: &[Piece],
+        is_entry: bool,
+        may_copy: &mut u64,
+    ) -> Option<()> {
         let first = self.lines;
         for piece in pieces {
             match piece {
@@ -388,14 +453,21 @@ impl Edits {
             }
         }
         let (maker, lines) = (self.all.len() as Ix, first..self.lines);
-        let before = spends.first().and_then(|gaps| self.stretch(gaps).before);
+        let before = spends.first().and_then(|gaps| self.stretch(gaps).before).filter(|_| !is_entry);
         let after = spends.last().and_then(|gaps| self.stretch(gaps).after);
+        let hangs_on = spends.first().and_then(|gaps| self.stretch(&(gaps.start..gaps.start + 1)).after);
+        if is_entry {
+            spends.clear();
+            lines.clone().next_back().filter(|&last| self.is_whole(last))?;
+        }
         let row = || before.into_iter().chain(lines.clone()).chain(after).map(|line| self.bytes(line));
         if row().zip(row().skip(1)).any(|pair| !matches!(pair, (Bytes::Text([.., b'\n']), Bytes::Text(_)))) {
             return None;
         }
         let (spent, first_gap) = (spends.iter().map(|gaps| gaps.end - gaps.start).sum(), self.gap_count());
-        self.hunks.push(Row { maker, spent, first_gap, lines, before, after });
+        self.is_woven |=
+            is_entry || !spends.is_sorted_by(|a, b| self.stretch(a).after == self.stretch(b).before);
+        self.hunks.push(Row { maker, spent, first_gap, lines, before, after, hangs_on });
         self.spends.extend(spends);
         Some(())
     }

@@ -5,6 +5,7 @@
 mod edits;
 mod marks;
 mod numbering;
+mod order;
 mod rule;
 
 use alloc::collections::{BTreeMap, BTreeSet};

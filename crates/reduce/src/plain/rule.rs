@@ -5,10 +5,11 @@ use alloc::{vec, vec::Vec};
 use core::cmp::Reverse;
 use core::ops::Range;
 
-use ogv_core::{Age, EditId, Format, TrackKind};
+use ogv_core::{Age, EditId, Format, Manner, TrackKind};
 
-use super::edits::{Edits, GapIx, Ix, LineIx, Stretch};
+use super::edits::{Bytes, Edits, GapIx, Ix, LineIx, Stretch};
 use super::marks::Marks;
+use super::order::in_order;
 use crate::{Map, Set};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -141,15 +142,25 @@ impl Outcome {
         }
     }
 
-    /// The gaps that an applied edit made and none spends.
+    /// The unspent gaps. If a blob is after one, that is the file's only line, so only the two around it.
     fn live_gaps(&self) -> impl Iterator<Item = Stretch> {
+        let is_blob = |line: &LineIx| matches!(self.edits.bytes(*line), Bytes::Blob(..));
+        let has_blob =
+            move |gaps: &Stretch| gaps.lines.clone().next_back().iter().chain(&gaps.after).any(is_blob);
+        let is_covered = self.edits.is_woven && self.unspent_gaps().any(|gaps| has_blob(&gaps));
+        self.unspent_gaps().filter(move |gaps| !is_covered || has_blob(gaps) || gaps.after.is_none())
+    }
+
+    /// The gaps that an applied edit made and none spends.
+    fn unspent_gaps(&self) -> impl Iterator<Item = Stretch> {
         let applied = (0..self.edits.all.len() as Ix).filter(|&edit| self.is_applied(edit));
         let unspent = applied.flat_map(|edit| {
             let Range { start: mut next, end } = self.edits.node(edit).gaps.clone();
             let spent = self.spent_among(next..end).map(|(gaps, _)| gaps).chain(core::iter::once(end..end));
             spent.map(move |gaps| core::mem::replace(&mut next, gaps.end)..gaps.start)
         });
-        unspent.flat_map(|gaps| self.edits.by_hunk(gaps)).map(|gaps| self.edits.stretch(&gaps))
+        let made = unspent.flat_map(|gaps| self.edits.by_hunk(gaps)).map(|gaps| self.edits.made_among(gaps));
+        made.filter(|gaps| !gaps.is_empty()).map(|gaps| self.edits.stretch(&gaps))
     }
 
     /// With repeats.
@@ -157,11 +168,16 @@ impl Outcome {
         self.live_gaps().map(|gap| gap.maker)
     }
 
-    /// The file: each live gap leads from the line before it to the line after it.
+    /// The file: the lines after the live gaps. Without entries, each of those leads from one line to the next.
     pub fn lines(&self) -> Vec<Range<LineIx>> {
+        let lines_after =
+            |gaps: &Stretch| [gaps.lines.clone(), gaps.after.map_or(0..0, |line| line..line + 1)];
+        if self.edits.is_woven {
+            return in_order(&self.edits, self.live_gaps().flat_map(|gaps| lines_after(&gaps)));
+        }
         let from = Map::from_iter(self.live_gaps().map(|gaps| (gaps.before, gaps)));
         let chain = core::iter::successors(from.get(&None), |gaps| gaps.after.map(|line| &from[&Some(line)]));
-        chain.flat_map(|gaps| [gaps.lines.clone(), gaps.after.map_or(0..0, |line| line..line + 1)]).collect()
+        chain.flat_map(lines_after).collect()
     }
 
     /// Whether this applied edit is firm, or a firm one that is applied keeps it.
@@ -213,6 +229,9 @@ impl Outcome {
             let is_overruled = settles.iter().any(|&dropped| self.is_applied(dropped))
                 || is_new && could_stand && settles.iter().any(is_taken);
             return node.well_formed && !is_overruled;
+        }
+        if node.manner == Manner::Yields {
+            return true;
         }
         // An applied edit with the same hunks can only be the one that has the first gap.
         let rival = edits.spends(held).first().and_then(|gaps| self.spender(Slot::Gap(gaps.start)));

@@ -99,8 +99,9 @@ impl Track {
             Edit::Name { change: Some(change), .. } => Some(Span { edit: change.spends, start: 0, count: 1 }),
             _ => None,
         };
-        let gaps = edit.hunks().iter().flat_map(|hunk| &hunk.spends).copied().chain(name_slot);
-        let kept = edit.keeps().iter().map(|&edit| Span { edit, start: 0, count: 0 });
+        let gaps = edit.spends().copied().chain(name_slot);
+        let file = edit.is_entry().then_some(&self.records.file.0);
+        let kept = edit.keeps().iter().chain(file).map(|&edit| Span { edit, start: 0, count: 0 });
         for Span { edit, start, count } in gaps.chain(kept) {
             let Some(edit) = find(edit)? else { continue };
             let maker = reader.record(edit)?;
@@ -114,6 +115,13 @@ impl Track {
         for &settled in edit.settles() {
             reader.spenders(find(settled)?.map(right_of), &mut spenders)?;
         }
-        Ok(!spenders.is_empty())
+        Ok(!spenders.is_empty() || self.would_cover(edit))
+    }
+
+    /// Whether an edit whose gaps are live would leave a blob beside other lines.
+    fn would_cover(&self, edit: &Edit) -> bool {
+        let spent = || edit.spends().map(|span| u64::from(span.count)).sum::<u64>();
+        edit.is_entry() && self.blob().is_some()
+            || self.is_woven() && edit.blobs().next().is_some() && spent() <= self.runs.line_count()
     }
 }

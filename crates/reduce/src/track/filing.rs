@@ -90,7 +90,8 @@ impl Work<'_> {
     fn status(&mut self, record: &Record) -> Result<(Status, Option<Ref>)> {
         const CLOSED: (Status, Option<Ref>) = (Status::Closed, None);
         let is_gone = record.standing == Standing::Rewound || record.is_withdrawn();
-        if record.applied() || record.settled_by.is_some() || is_gone {
+        let yields = record.header.class == Class::Yielding && !record.malformed();
+        if record.applied() || record.settled_by.is_some() || is_gone || yields {
             return Ok(CLOSED);
         }
         let (shape, is_old) = (&record.shape, record.header.class == Class::Old);

@@ -2,11 +2,13 @@
 
 use alloc::{boxed::Box, vec::Vec};
 
-use ogv_core::{Edit, EditId, Error, Format, Patch, Piece, Rename, Result, Span, TrackKind, count_lines};
+use ogv_core::{
+    Edit, EditId, Error, Format, Manner, Patch, Piece, Rename, Result, Span, TrackKind, count_lines,
+};
 
-use super::record::{CREATE, Class, Ending, Hunk, Line, Name, Ref, Shape, ending_of, overlap};
+use super::record::{CREATE, Class, Ending, Footing, Hunk, Line, Name, Ref, Shape, ending_of, overlap};
 use super::work::Work;
-use crate::copy_bytes;
+use crate::{copy_bytes, first_turn};
 
 enum Stop {
     Malformed,
@@ -30,15 +32,17 @@ struct Forming<'a, 'w> {
     shape: Shape,
     /// The bytes that it may still copy.
     allowance: u64,
+    turn: u64,
 }
 
 /// The shape of the track's next edit, or `None` if it is malformed. `sharers` is how many of the patch's
 /// edits have hunks.
 pub fn shape_of(work: &mut Work, patch: &Patch, edit: &Edit, sharers: usize) -> Result<Option<Shape>> {
     let (own, allowance) = (work.track.records.count(), copy_bytes(patch.format) / sharers.max(1) as u64);
-    let mut forming = Forming { work, patch, own, shape: Shape::default(), allowance };
+    let (shape, turn) = (Shape::default(), first_turn(patch.stamp));
+    let mut forming = Forming { work, patch, own, shape, allowance, turn };
     match forming.edit(edit) {
-        Ok(()) => Ok(Some(forming.shape)),
+        Ok(()) => Ok(Some(Shape { lead: forming.turn - turn, ..forming.shape })),
         Err(Stop::Malformed) => Ok(None),
         Err(Stop::Failed(error)) => Err(error),
     }
@@ -57,10 +61,16 @@ impl Forming<'_, '_> {
                 return self.lines(&[], None, None);
             }
             Edit::Create { content, .. } => return self.lines(content.as_slice(), None, None),
-            Edit::Content { hunks, settles, keeps, .. } => {
+            Edit::Content { hunks, settles, keeps, terms, .. } => {
                 for hunk in hunks {
                     let (before, after) = self.spends(&hunk.spends)?;
-                    self.lines(&hunk.lines, before, after)?;
+                    match terms.manner {
+                        Manner::Entry => self.entry(&hunk.lines, after)?,
+                        _ => self.lines(&hunk.lines, before, after)?,
+                    }
+                }
+                if self.patch.format >= Format::Three && hunks.iter().any(ogv_core::Hunk::has_one_gap) {
+                    terms.after.iter().try_for_each(|&named| self.come_after(named))?;
                 }
                 (settles, keeps)
             }
@@ -80,6 +90,21 @@ impl Forming<'_, '_> {
             require(!self.work.load(settled)?.is_claimed())?;
         }
         require(!overlap(self.shape.others_slots().collect()))
+    }
+
+    /// Finishes the next hunk as an entry's, which only names its gap.
+    fn entry(&mut self, pieces: &[Piece], after: Option<Line>) -> Result<(), Stop> {
+        self.shape.spends = Vec::new();
+        (self.shape.footing, self.shape.weaves) = (Footing::Entry, true);
+        self.lines(pieces, None, after)?;
+        require(self.shape.hunks.last().is_some_and(|hunk| hunk.ending == Ending::Whole))
+    }
+
+    fn come_after(&mut self, named: EditId) -> Result<()> {
+        if let Some(edit) = self.work.track.records.find(named, self.work.archive)? {
+            self.turn = self.turn.max(self.work.load(edit)?.turn() + 1);
+        }
+        Ok(())
     }
 
     fn rename(&mut self, change: &Rename) -> Result<(), Stop> {
@@ -112,16 +137,29 @@ impl Forming<'_, '_> {
     /// Takes the gaps of the next hunk, and returns the lines on either side of them.
     fn spends(&mut self, spans: &[Span]) -> Result<(Option<Line>, Option<Line>), Stop> {
         let mut ends: Option<(Option<Line>, Option<Line>)> = None;
+        let mut was_on_entry = false;
         for span in spans {
             let edit = self.resolve(span.edit)?;
             let maker = self.work.load(edit)?;
+            self.turn = self.turn.max(maker.turn() + 1);
+            let is_on_entry = maker.shape.footing != Footing::Plain;
+            if is_on_entry {
+                self.shape.footing = Footing::OnEntry;
+            }
             let (maker, mut start, end) = (&maker.shape, span.start, span.start.saturating_add(span.count));
             require(start < end && end <= maker.gap_count())?;
             while start < end {
                 let hunk = &maker.hunks[maker.hunk_of(start)];
                 let count = end.min(hunk.last_gap() + 1) - start;
                 let before = maker.line_before(edit, start);
-                require(ends.is_none_or(|(_, after)| after.is_some() && after == before))?;
+                require(!maker.is_entry() || start + count <= hunk.last_gap())?;
+                if let Some((_, after)) = ends.filter(|(_, after)| after.is_none() || *after != before) {
+                    let is_whole = |line: Line| line.ending == Ending::Whole;
+                    require(after.is_some_and(is_whole) && before.is_none_or(is_whole))?;
+                    require(self.patch.format >= Format::Three || was_on_entry || is_on_entry)?;
+                    self.shape.weaves = true;
+                }
+                was_on_entry = is_on_entry;
                 match self.shape.spends.last_mut().filter(|_| ends.is_some() && start > hunk.first_gap) {
                     Some(last) if last.edit == edit && last.start + last.count == start => {
                         last.count += count

@@ -159,7 +159,7 @@ impl Ledger {
             None => self.entries.remove(&edit),
         };
         if old.is_some() != new.is_some() {
-            let kept = record.shape.keeps.iter().map(|&edit| Span { edit, start: KEPT, count: 1 });
+            let kept = record.shape.needs_unspent().map(|edit| Span { edit, start: KEPT, count: 1 });
             for span in record.shape.others_slots().chain(kept) {
                 let key = (span.edit, span.count.ilog2(), span.start, span.start + span.count, edit);
                 toggle(&mut self.slots, key, new.is_some());

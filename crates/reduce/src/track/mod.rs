@@ -14,6 +14,7 @@ pub(crate) mod runs;
 pub(crate) mod shared;
 mod spending;
 mod warm;
+pub(crate) mod weave;
 pub(crate) mod work;
 
 use alloc::{collections::BTreeMap, format, sync::Arc, vec::Vec};
@@ -61,6 +62,12 @@ pub struct Track {
     pub(crate) latest: u64,
     /// Not always the strongest edit: a firm one can be shallow.
     pub(crate) deepest: Ref,
+    /// The latest turn of any edit.
+    pub(crate) last_turn: u64,
+    /// How many of its edits [weave](record::Shape::weaves).
+    weavers: u32,
+    /// The lines that would stand before the blob which the file is.
+    pub(crate) covered: Vec<Run>,
 }
 
 impl Track {
@@ -75,6 +82,9 @@ impl Track {
             held: None,
             latest: 0,
             deepest: CREATE,
+            last_turn: 0,
+            weavers: 0,
+            covered: Vec::new(),
         }
     }
 
@@ -136,7 +146,7 @@ impl Track {
     pub fn checkpoint_keeping(&mut self, latest: u32) -> Checkpoint {
         let first_recent = self.records.count().saturating_sub(latest);
         let active = |edit: Ref| edit >= first_recent || self.ledger.entry(edit).is_some();
-        let live = self.runs.iter().flat_map(|run| [run.maker, run.origin]);
+        let live = self.runs.iter().chain(&self.covered).flat_map(|run| [run.maker, run.origin]);
         let live: Set<Ref> = live.chain([CREATE, self.deepest]).collect();
         debug_assert!(
             live.iter().all(|&edit| edit >= self.records.count() || self.records.is_resident(edit))
@@ -277,6 +287,11 @@ impl Track {
     pub(crate) fn blob(&self) -> Option<Blob> {
         let only = self.line_runs().next().filter(|run| self.pool.bytes(run.at, 1).is_empty())?;
         self.records.kept(only.origin).shape.blob.as_deref().cloned()
+    }
+
+    /// Whether its lines go by the order of [`weave`].
+    pub(crate) fn is_woven(&self) -> bool {
+        self.weavers > 0
     }
 
     pub(crate) fn line_runs(&self) -> impl Iterator<Item = &Run> {

@@ -9,7 +9,7 @@ use alloc::{vec, vec::Vec};
 use ogv_core::Result;
 
 use super::Lookup;
-use super::record::{Rank, Ref, Standing, overlap};
+use super::record::{CREATE, Rank, Ref, Standing, overlap};
 use super::work::Work;
 use crate::Set;
 
@@ -173,6 +173,14 @@ impl Work<'_> {
             // Those that it holds as their rival go first, since those that it holds from now on need it.
             self.release(edit)?;
             let (mut going, mut seen, mut next) = (vec![edit], Set::default(), 0);
+            if edit == CREATE && self.track.is_woven() {
+                for each in CREATE + 1..self.track.records.count() {
+                    let record = self.load(each)?;
+                    going.extend(
+                        (record.applied() && record.shape.is_entry() && seen.insert(each)).then_some(each),
+                    );
+                }
+            }
             while let Some(&each) = going.get(next) {
                 going.extend(self.load(each)?.dependents().filter(|&dependent| seen.insert(dependent)));
                 next += 1;

@@ -51,6 +51,8 @@ pub enum Class {
     Waiting,
     Claimed,
     Loose,
+    /// As `Plain`, but quiet if it is held.
+    Yielding,
 }
 
 impl Class {
@@ -60,6 +62,7 @@ impl Class {
             (_, true, Manner::Loose) => Self::Loose,
             (_, true, _) => Self::Claimed,
             (_, false, Manner::Waits) => Self::Waiting,
+            (_, false, Manner::Yields) => Self::Yielding,
             (_, false, _) => Self::Plain,
         }
     }
@@ -170,6 +173,22 @@ pub struct Shape {
     pub keeps: Vec<Ref>,
     pub blob: Option<Box<Blob>>,
     pub name: Option<Box<Name>>,
+    /// How much later its turn is than its stamp alone would make it.
+    pub lead: u64,
+    pub footing: Footing,
+    /// It is an entry, or has a hunk whose gaps do not lead from each to the next. The file's then may not, either.
+    pub weaves: bool,
+}
+
+/// What an edit has to do with entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Footing {
+    #[default]
+    Plain,
+    /// It spends a gap of an entry, or of an edit that does so in turn.
+    OnEntry,
+    /// Its hunks spend nothing, and each has a number for a last gap that it does not make.
+    Entry,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -272,6 +291,10 @@ impl Record {
         self.header.source.edit
     }
 
+    pub fn turn(&self) -> u64 {
+        crate::first_turn(self.header.source.stamp) + self.shape.lead
+    }
+
     pub fn applied(&self) -> bool {
         self.standing == Standing::Applied
     }
@@ -309,7 +332,7 @@ impl Record {
         self.fronts.get(&line).copied().unwrap_or_else(|| (own, self.shape.gap_before(line)))
     }
 
-    /// The applied edits that need it, with repeats.
+    /// The applied edits that need it, with repeats. The `Create` does not list the entries.
     pub fn dependents(&self) -> impl Iterator<Item = Ref> {
         self.spent.from(0).map(|spent| spent.by).chain(self.kept_by.iter().copied())
     }
@@ -318,7 +341,16 @@ impl Record {
 impl Shape {
     /// With repeats.
     pub fn needs(&self) -> impl Iterator<Item = Ref> {
-        self.spends.iter().map(|span| span.edit).chain(self.keeps.iter().copied())
+        self.spends.iter().map(|span| span.edit).chain(self.needs_unspent())
+    }
+
+    /// What it needs without spending its gaps.
+    pub fn needs_unspent(&self) -> impl Iterator<Item = Ref> {
+        self.keeps.iter().copied().chain(self.is_entry().then_some(CREATE))
+    }
+
+    pub fn is_entry(&self) -> bool {
+        self.footing == Footing::Entry
     }
 
     /// Every slot that it spends but its own right to apply.

@@ -80,6 +80,7 @@ impl Work<'_> {
             self.release(edit)?;
         }
         self.change(edit)?.standing = Standing::Rewound;
+        self.track.weavers -= u32::from(self.load(edit)?.shape.weaves);
         self.touched.insert(edit);
         Ok(())
     }

@@ -98,13 +98,20 @@ impl Runs {
     }
 
     /// The runs from the one that holds this gap of the file, and how far into it that gap is.
-    pub fn iter_from(&self, gap: u32) -> (impl Iterator<Item = &Run>, u32) {
-        let mut rest = u64::from(gap);
+    pub fn iter_from(&self, gap: u64) -> (impl Iterator<Item = &Run>, u32) {
+        let mut rest = gap;
         let mut passes = |gaps: u64| rest.checked_sub(gaps).inspect(|&less| rest = less).is_some();
         let blocks = &self.blocks[self.blocks.iter().take_while(|block| passes(block.gaps)).count()..];
         let first = blocks.first().map_or(&[][..], |block| &block.runs[..]);
         let first = &first[first.iter().take_while(|run| passes(run.count.into())).count()..];
         (first.iter().chain(blocks.iter().skip(1).flat_map(|block| block.runs.iter())), rest as u32)
+    }
+
+    /// The run that holds this gap of the file, from that gap on.
+    pub fn rest_from(&self, gap: u64) -> Run {
+        let (mut runs, skip) = self.iter_from(gap);
+        let run = runs.next().expect("the file has that gap");
+        run.slice(skip, run.count - skip)
     }
 
     /// For changing only their `at`.

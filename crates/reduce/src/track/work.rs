@@ -6,10 +6,11 @@ use alloc::{sync::Arc, vec::Vec};
 use ogv_core::{Edit, EditId, Patch, Receipt, Result, Role, Source, Span, TrackKind};
 
 use super::ledger::Entry;
-use super::record::{CREATE, Class, Header, Hunk, Rank, Record, Ref, Shape, Standing};
+use super::record::{CREATE, Class, Ending, Header, Hunk, Rank, Record, Ref, Shape, Standing};
 use super::records::Group;
 use super::runs::{NONE, Run, Runs};
 use super::spending::Spent;
+use super::weave::Weave;
 use super::{Lookup, Track, form};
 use crate::{Archive, lent_depth, source_of};
 
@@ -48,6 +49,17 @@ pub struct Spliced {
 impl Lookup for Work<'_> {
     fn record(&mut self, edit: Ref) -> Result<Arc<Record>> {
         self.load(edit)
+    }
+}
+
+impl Weave for Work<'_> {
+    fn runs(&self) -> &Runs {
+        &self.track.runs
+    }
+
+    fn replace(&mut self, old: &[Span<Ref>], new: Vec<Run>) -> Result<()> {
+        self.scratch = new;
+        self.splice(old)
     }
 }
 
@@ -126,7 +138,10 @@ impl<'a> Work<'a> {
                 credits: if kind == TrackKind::Content { edit.terms().credits.clone() } else { Vec::new() },
             };
             let malformed = shape.is_none();
-            self.track.records.push(Record::new(header, shape, own - self.track.deepest));
+            let record = Record::new(header, shape, own - self.track.deepest);
+            self.track.last_turn = self.track.last_turn.max(record.turn());
+            self.track.weavers += u32::from(record.shape.weaves);
+            self.track.records.push(record);
             self.consider_deepest(own)?;
             if let Role::Claim(_) = patch.role {
                 self.mark(own, patch, 1)?;
@@ -153,7 +168,13 @@ impl<'a> Work<'a> {
         let Some(original) = self.track.records.find(named, self.archive)? else { return Ok(None) };
         let original = self.load(original)?;
         let does = |it: &Shape| {
-            let hunks = it.hunks.iter().map(|hunk| (hunk.spends.clone(), hunk.lines));
+            let hunks = it.hunks.iter().map(|hunk| {
+                (
+                    hunk.spends.clone(),
+                    hunk.lines,
+                    hunk.after.filter(|_| it.is_entry()).map(|line| line.origin),
+                )
+            });
             (Vec::from_iter(hunks), it.name.as_ref().map(|name| name.live_entry().cloned()))
         };
         if copy.hunks.is_empty()
@@ -201,6 +222,7 @@ impl<'a> Work<'a> {
         while let Some((rank, edit)) = self.unplaced.pop() {
             self.place(edit, rank)?;
         }
+        self.cover()?;
         if self.lacks_text {
             let mut runs = core::mem::take(&mut self.track.runs);
             for run in runs.iter_mut().filter(|run| run.at == NONE && run.has_lines()) {
@@ -250,14 +272,20 @@ impl<'a> Work<'a> {
         let record = self.load(edit)?;
         let shape = &record.shape;
         for (index, hunk) in (0..).zip(&shape.hunks) {
-            shape.lay_out(hunk.gaps(edit), &mut self.scratch);
-            self.splice(shape.spends_of(hunk))?;
+            if self.track.is_woven() && edit != CREATE {
+                self.weave_hunk(edit, index as usize, true)?;
+            } else {
+                shape.lay_out(hunk.gaps(edit), &mut self.scratch);
+                self.splice(shape.spends_of(hunk))?;
+            }
             for &span in shape.spends_of(hunk) {
                 self.touched.extend(self.track.ledger.twins(span.edit));
                 let spent = Spent { start: span.start, count: span.count, by: edit, hunk: index };
                 self.change(span.edit)?.spent.insert(spent);
             }
-            self.set_front(hunk, (edit, hunk.last_gap()))?;
+            if !shape.is_entry() {
+                self.set_front(hunk, (edit, hunk.last_gap()))?;
+            }
         }
         for &settled in &shape.settles {
             self.change(settled)?.settled_by = Some(edit);
@@ -274,21 +302,25 @@ impl<'a> Work<'a> {
     pub fn unapply(&mut self, edit: Ref) -> Result<()> {
         let record = self.load(edit)?;
         let shape = &record.shape;
-        for hunk in &shape.hunks {
+        for (index, hunk) in shape.hunks.iter().enumerate() {
+            if edit == CREATE {
+                self.note_splice(&[]);
+                self.track.runs = Runs::default();
+                self.track.covered.clear();
+            } else if self.track.is_woven() {
+                self.weave_hunk(edit, index, false)?;
+            } else {
+                for &span in shape.spends_of(hunk) {
+                    self.load(span.edit)?.shape.lay_out(span, &mut self.scratch);
+                }
+                self.splice(&[hunk.gaps(edit)])?;
+            }
             for &span in shape.spends_of(hunk) {
-                self.load(span.edit)?.shape.lay_out(span, &mut self.scratch);
                 self.change(span.edit)?.spent.remove(span.start, span.count);
                 self.touch_copies_of(span.edit)?;
             }
-            match shape.spends_of(hunk).last() {
-                Some(last) => {
-                    self.splice(&[hunk.gaps(edit)])?;
-                    self.set_front(hunk, (last.edit, last.start + last.count - 1))?;
-                }
-                None => {
-                    self.note_splice(&[]);
-                    self.track.runs = Runs::default();
-                }
+            if let Some(last) = shape.spends_of(hunk).last() {
+                self.set_front(hunk, (last.edit, last.start + last.count - 1))?;
             }
         }
         for &settled in &shape.settles {
@@ -302,6 +334,38 @@ impl<'a> Work<'a> {
         self.touched.insert(edit);
         self.notes.iter_mut().for_each(|notes| _ = notes.unapplied.insert(edit));
         self.touch_around(edit, &record, false)
+    }
+
+    fn weave_hunk(&mut self, edit: Ref, index: usize, is_coming: bool) -> Result<()> {
+        if !self.track.covered.is_empty() {
+            let covered = self.track.covered.drain(..).map(|run| Run { at: NONE, ..run });
+            self.track.runs = Runs::new(covered.chain(self.track.runs.iter().copied()).collect());
+            self.lacks_text = true;
+            self.note_splice(&[]);
+        }
+        assert!(self.weave(edit, index, is_coming)?, "applied edits always fit");
+        Ok(())
+    }
+
+    /// A blob is a file's only line, so this puts aside any others that entries have left before one.
+    fn cover(&mut self) -> Result<()> {
+        let last = self.track.runs.line_count().saturating_sub(1);
+        if !self.track.is_woven() || last == 0 {
+            return Ok(());
+        }
+        let [blob, end] = [last, last + 1].map(|at| self.track.runs.rest_from(at));
+        let line = self.load(blob.maker)?.shape.line_after(blob.maker, blob.gap);
+        if line.is_some_and(|line| line.ending == Ending::Blob) {
+            let mut left = last;
+            self.track.covered = Vec::from_iter(self.track.runs.iter().map_while(|run| {
+                let count = left.min(run.count.into());
+                left -= count;
+                (count > 0).then(|| run.slice(0, count as u32))
+            }));
+            self.track.runs = Runs::new(alloc::vec![blob, end]);
+            self.note_splice(&[]);
+        }
+        Ok(())
     }
 
     /// Notes which gap now stands before the line after this hunk.

@@ -225,3 +225,31 @@ fn a_reader_of_a_large_file_is_sent_about_what_has_changed() {
         assert_eq!(spelt_out(&view), spelt_out(&image.view(&wanted).unwrap().unwrap()));
     }
 }
+
+/// An entry every millisecond, from reads that are up to 100 ms old, and from regions 0, 30 and 75 ms away.
+#[test]
+fn an_image_takes_the_entries_of_a_busy_list_by_itself() {
+    use crate::lists::{sign, splice};
+    for is_at_top in [false, true] {
+        let (mut rng, create) =
+            (StdRng::seed_from_u64(1), sign(0, crate::authors::create("f", "title\nold\n")));
+        let file = FileId(nth(&create, 0));
+        let (mut kept, mut edits, mut flying, mut tracked) = (Kept::new(file), Vec::new(), Vec::new(), 0);
+        kept.add(create.patches().remove(&file).unwrap(), true);
+        for now in 1_000..2_000 {
+            if now % 10 == 0 {
+                let view = kept.states().0.view(&Wanted::default()).unwrap();
+                let at = if is_at_top { 1 } else { view.total_lines as usize };
+                edits.push(splice(&view, at..at, vec![crate::story::text("entry\n")]));
+            }
+            let edit = edits[edits.len().saturating_sub(10)..].choose(&mut rng).unwrap().clone();
+            let signed = sign(now, crate::authors::with_manner(edit, Manner::Entry));
+            flying.push((now + [0, 30, 75].choose(&mut rng).unwrap(), signed));
+            for (_, signed) in flying.extract_if(.., |(due, _)| *due <= now) {
+                tracked += usize::from(!kept.add(signed.patches().remove(&file).unwrap(), true));
+            }
+        }
+        assert_eq!(tracked, 1, "only the first entry goes to the track");
+        assert_eq!(kept.states().1.leaves().unwrap(), Some(Replay::new(file, &kept.patches).leaves(None)));
+    }
+}

@@ -8,6 +8,7 @@ mod export;
 mod images;
 mod level_1;
 mod level_2;
+mod lists;
 mod random;
 mod rule;
 mod story;

@@ -18,6 +18,8 @@ pub struct World {
     /// The share of operations that are in format 2, and of those the share that are claims.
     new: f64,
     claims: f64,
+    /// The share of edits of format 3 that are entries.
+    entries: f64,
     is_calm: bool,
 }
 
@@ -84,9 +86,10 @@ impl World {
         let (steps, meeting) = (rng.gen_range(5..longest), *[0.05, 0.3, 0.7].choose(&mut rng).unwrap());
         let (liars, renames, meeting) =
             if is_calm { (liars / 4.0, renames / 8.0, 0.95) } else { (liars, renames, meeting) };
-        let level = Level([0, 1, 2, 2][seed as usize % 4]);
+        let level = Level([0, 1, 2, 2, 5, 5, 5][seed as usize % 7]);
         let new = if level == Level::FORMAT_1 { 0.0 } else { *[0.5, 1.0].choose(&mut rng).unwrap() };
-        let claims = if level == Level::CLAIMS { *[0.2, 0.6].choose(&mut rng).unwrap() } else { 0.0 };
+        let claims = if level >= Level::CLAIMS { *[0.2, 0.6].choose(&mut rng).unwrap() } else { 0.0 };
+        let entries = if level == Level::FORMAT_3 { *[0.0, 0.2, 0.7].choose(&mut rng).unwrap() } else { 0.0 };
         let mut world = Self {
             rng,
             log: Vec::new(),
@@ -97,6 +100,7 @@ impl World {
             level,
             new,
             claims,
+            entries,
             is_calm,
         };
         let create = world.create();
@@ -161,7 +165,8 @@ impl World {
 
     fn land(&mut self, here: usize, mut edits: Vec<Edit>, others: Vec<OpId>) {
         let level = if self.rng.gen_bool(self.new) { self.level } else { Level::FORMAT_1 };
-        let is_claimed = level == Level::CLAIMS && self.rng.gen_bool(self.claims);
+        let level = if level == Level::FORMAT_3 && self.rng.gen_bool(0.1) { Level::CLAIMS } else { level };
+        let is_claimed = level >= Level::CLAIMS && self.rng.gen_bool(self.claims);
         edits.iter_mut().for_each(|edit| self.set_terms(edit, level, is_claimed));
         if is_claimed {
             return self.claim(here, edits);
@@ -177,13 +182,17 @@ impl World {
 
     fn set_terms(&mut self, edit: &mut Edit, level: Level, is_claimed: bool) {
         let inserts = |hunk: &Hunk| matches!(hunk.spends[..], [Span { count: 1, .. }]);
+        let may_yield = !edit.hunks().is_empty() && edit.settles().is_empty();
         edit.terms_mut().manner = match is_claimed {
-            true if !edit.hunks().is_empty()
+            _ if level == Level::FORMAT_3 && edit.is_entry() && edit.can_be_entry() => Manner::Entry,
+            true if level < Level::FORMAT_3
+                && !edit.hunks().is_empty()
                 && edit.hunks().iter().all(inserts)
                 && self.rng.gen_bool(0.4) =>
             {
                 Manner::Loose
             }
+            false if level == Level::FORMAT_3 && may_yield && self.trouble(0.05) => Manner::Yields,
             false if self.trouble(0.1) => Manner::Waits,
             _ => Manner::Plain,
         };
@@ -307,6 +316,7 @@ impl World {
             let mut edit = match view.conflicts.choose(&mut self.rng) {
                 Some(conflict) if self.trouble(0.5) => self.decide(&view, conflict),
                 _ if self.rng.gen_bool(self.renames) => self.rename(&view, Vec::new()),
+                _ if self.entries > 0.0 && self.rng.gen_bool(self.entries) => self.add_to_list(&view),
                 _ => self.write(&view, Vec::new()),
             };
             if self.trouble(0.1) {
@@ -392,6 +402,19 @@ impl World {
             hunks.reverse();
         }
         Edit::Content { file: view.file.0, hunks, settles, keeps: Vec::new(), terms: Default::default() }
+    }
+
+    /// Mostly at the top or at the end, where others add too.
+    fn add_to_list(&mut self, view: &FileView) -> Edit {
+        let (gaps, mut edit) = (singly(view, &view.gaps), self.write(view, Vec::new()));
+        let Edit::Content { hunks, terms, .. } = &mut edit else { unreachable!() };
+        for hunk in hunks {
+            let places = [gaps[0], gaps[gaps.len() - 1], Span { count: 1, ..hunk.spends[0] }];
+            hunk.spends = vec![*places.choose(&mut self.rng).unwrap()];
+            hunk.lines.extend(hunk.lines.is_empty().then(|| self.text(3)));
+        }
+        terms.manner = Manner::Entry;
+        edit
     }
 
     fn rename(&mut self, view: &FileView, settles: Vec<EditId>) -> Edit {

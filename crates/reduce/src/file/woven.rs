@@ -1,0 +1,109 @@
+//! Other versions of a file that has entries, made by taking hunks back and carrying others out.
+//!
+//! [`base`](super::base) cannot find its stretches there, since a gap no longer tells which line is before it. An entry
+//! that none of those hunks removes stays in every version, so it parts two sides and no decision takes it away.
+
+use alloc::{collections::BTreeSet, sync::Arc, vec, vec::Vec};
+
+use ogv_core::{Result, Span};
+
+use super::base::NO_FILE;
+use super::budget::Budget;
+use super::reader::Reader;
+use crate::track::Lookup;
+use crate::track::record::{CREATE, Record, Ref};
+use crate::track::runs::{NONE, Run, Runs};
+use crate::track::weave::Weave;
+
+/// Weaving a hunk costs about as much as laying out this many runs.
+const STEPS_FOR_A_HUNK: usize = 16;
+/// Passing over this many runs costs one step.
+const RUNS_FOR_A_STEP: usize = 16;
+
+struct Version<'a, 'r> {
+    reader: &'a mut Reader<'r>,
+    runs: &'a mut Runs,
+}
+
+impl Lookup for Version<'_, '_> {
+    fn record(&mut self, edit: Ref) -> Result<Arc<Record>> {
+        self.reader.record(edit)
+    }
+}
+
+impl Weave for Version<'_, '_> {
+    fn runs(&self) -> &Runs {
+        self.runs
+    }
+
+    fn replace(&mut self, old: &[Span<Ref>], new: Vec<Run>) -> Result<()> {
+        self.runs.replace(old, &new).expect("the gaps stand in a row");
+        Ok(())
+    }
+}
+
+impl Reader<'_> {
+    /// The file without the applied ones among `hunks`, the hunks that spend `roots`, and all that is built on either.
+    /// A line that stays has its number in the file as its `at`. `None` if the budget is spent.
+    pub(super) fn woven_base(
+        &mut self,
+        hunks: &[(Ref, u32)],
+        roots: &[Span<Ref>],
+        budget: &mut Budget,
+    ) -> Result<Option<Runs>> {
+        let (mut going, mut todo) = (BTreeSet::new(), Vec::new());
+        for &(edit, index) in hunks {
+            todo.extend(self.record(edit)?.applied().then_some((edit, index)));
+        }
+        for &gaps in roots {
+            todo.extend(self.record(gaps.edit)?.spent_among(gaps).map(|spent| (spent.by, spent.hunk)));
+        }
+        while let Some((edit, index)) = todo.pop() {
+            if going.insert((edit, index)) {
+                if !budget.spend(STEPS_FOR_A_HUNK, 0) {
+                    return Ok(None);
+                }
+                let record = self.record(edit)?;
+                let gaps = record.shape.hunks[index as usize].gaps(edit);
+                todo.extend(record.spent_among(gaps).map(|spent| (spent.by, spent.hunk)));
+            }
+        }
+        let (mut runs, count) = self.numbered();
+        if !budget.spend(count / RUNS_FOR_A_STEP, 0) {
+            return Ok(None);
+        }
+        for &(edit, index) in going.iter().rev() {
+            let fits = Version { reader: self, runs: &mut runs }.weave(edit, index as usize, false)?;
+            assert!(fits, "all that was built on it has been taken back");
+        }
+        Ok(Some(runs))
+    }
+
+    /// Carries out a hunk in such a version. `false` if its gaps are not there.
+    pub(super) fn weave_into(&mut self, runs: &mut Runs, edit: Ref, index: u32) -> Result<bool> {
+        if edit != CREATE {
+            return Version { reader: self, runs }.weave(edit, index as usize, true);
+        }
+        let (shape, mut new) = (&self.record(CREATE)?.shape, Vec::new());
+        shape.lay_out(shape.hunks[0].gaps(CREATE), &mut new);
+        Ok(runs.replace(&[NO_FILE], &new).is_some())
+    }
+
+    /// The file's runs, each with the number of its first line, and how many they are.
+    fn numbered(&mut self) -> (Runs, usize) {
+        let (track, mut next) = (self.track, 0);
+        let numbered = self.numbered.get_or_insert_with(|| {
+            let mut runs = Vec::from_iter(track.covered.iter().map(|run| Run { at: NONE, ..*run }));
+            for run in track.runs.iter() {
+                runs.push(Run { at: next, ..*run });
+                next += run.count;
+            }
+            if runs.is_empty() {
+                runs = vec![Run { maker: NO_FILE.edit, gap: 0, count: 1, origin: NONE, line: 0, at: 0 }];
+            }
+            let count = runs.len();
+            (Runs::new(runs), count)
+        });
+        numbered.clone()
+    }
+}

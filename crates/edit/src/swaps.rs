@@ -63,7 +63,7 @@ fn moved_among(old: &[&[u8]], new: &[&[u8]], changes: &[Change]) -> Vec<Range<us
 
 /// What each side has changed in the base, which comes first. If one has moved records where the other has changed
 /// one of them, all of that move is one change, so that the two clash.
-pub(crate) fn changes_to_merge(texts: [&[u8]; 3]) -> [Vec<Change>; 2] {
+pub fn changes_to_merge(texts: [&[u8]; 3]) -> [Vec<Change>; 2] {
     let [base, sides @ ..] = &texts.map(|text| Vec::from_iter(split_lines(text)));
     let changes = sides.each_ref().map(|side| diff(base.iter(), side.iter()));
     [(0, 1), (1, 0)].map(|(own, other)| {

@@ -2,6 +2,7 @@
 
 mod checkout;
 mod export;
+mod held;
 mod import;
 mod lfs;
 mod record;

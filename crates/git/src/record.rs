@@ -28,6 +28,13 @@ const SINCE: &str = "git.since";
 /// tree as that commit has it.
 const VISIT: &str = "git.visit";
 
+/// On a held edit of a file's lines: the two blobs that it is the difference of.
+const HELD: &str = "git.held";
+/// On a held edit that replaces another: the number and the id of the first commit whose change it has.
+const FIRST_HELD: &str = "git.first";
+
+pub(crate) type Labels = BTreeMap<String, String>;
+
 /// An operation of an import.
 #[derive(Clone, Debug)]
 pub struct Record {
@@ -74,6 +81,27 @@ pub(crate) fn about(commit: &Commit, number: u64, exact: bool) -> About {
 
 pub(crate) fn label_since(commit: ObjectId) -> (String, String) {
     (SINCE.into(), commit.to_string())
+}
+
+pub(crate) fn label_held([from, to]: [ObjectId; 2]) -> (String, String) {
+    (HELD.into(), format!("{from} {to}"))
+}
+
+pub(crate) fn held_blobs(labels: &Labels) -> Option<[ObjectId; 2]> {
+    let (from, to) = labels.get(HELD)?.split_once(' ')?;
+    Some([from.parse().ok()?, to.parse().ok()?])
+}
+
+pub(crate) fn label_first_held((number, commit): (u64, ObjectId)) -> (String, String) {
+    (FIRST_HELD.into(), format!("{number} {commit}"))
+}
+
+/// The number and the id of the first commit whose change a held edit with these labels has.
+pub(crate) fn first_held(labels: &Labels) -> Option<(u64, ObjectId)> {
+    let Some((number, commit)) = labels.get(FIRST_HELD).and_then(|it| it.split_once(' ')) else {
+        return commit_of(labels);
+    };
+    Some((number.parse().ok()?, commit.parse().ok()?))
 }
 
 /// For an operation of a visit to `commit`, or of the return to it. `is_return` is given for the last of them.

@@ -222,6 +222,12 @@ impl Git {
         Ok(data.into())
     }
 
+    /// The id of a blob with these bytes, whether or not there is one.
+    pub(crate) fn id_of(&self, bytes: &[u8]) -> Result<ObjectId> {
+        gix::objs::compute_hash(self.repo.object_hash(), gix::objs::Kind::Blob, bytes)
+            .explain(|| "cannot hash a file".into())
+    }
+
     /// A version's place and bytes.
     pub(crate) fn snapshot(&self, version: Option<&Version>) -> Result<Option<(Entry, Bytes)>> {
         version.map(|version| self.blob(version.blob).map(|bytes| (version.entry.clone(), bytes))).transpose()

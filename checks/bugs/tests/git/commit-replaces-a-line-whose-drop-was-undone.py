@@ -1,4 +1,3 @@
-# Known issue: If a decision on Git's held commit is undone, and Git then replaces that commit's line, `--all` keeps both lines. Delete the older one. [wrong answer]
 # Input: a commit from Git is held and dropped, and the drop is undone. Git then replaces that line of its own, and all is kept.
 # Wrong: the file has the new line and the one that it replaced. CONTROL=1: no drop and no undo.
 from onefile import *

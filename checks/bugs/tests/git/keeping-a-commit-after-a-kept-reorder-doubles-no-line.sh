@@ -1,6 +1,5 @@
 # Ada replaces a and b, and later c. Git swaps b and c, and then adds two lines. The swap is kept with `--all`, and then the second commit.
 # Right: no line is there twice.
-# Known issue: If `--all` has kept Git's reorder of lines that people replaced, keeping a commit that was held on top of it can double a line. Its side shows that. Delete one copy. [wrong answer]
 . "$(dirname "$0")/../helpers/team.sh"
 up; mkdir git; need g init -b main
 bring() { printf '%s\n' "$@" > git/f; commit; need ogv git import git; }

@@ -1,6 +1,5 @@
 # Ada swaps b and c. Git rewrites c and d and reverts that, and both are held. Git makes her swap too, and rewrites e. Its held commits are kept, oldest first.
 # Right: the file is Git's.
-# Known issue: If Git repeats a reorder of people's while its own revert there is held, a later commit beside it lands, and keeping the revert takes that back. Its side shows that. Make it again. [wrong answer]
 . "$(dirname "$0")/../helpers/team.sh"
 up; mkdir git; need g init -b main
 bring() { printf '%s\n' "$@" > git/f; commit; need ogv git import git; }

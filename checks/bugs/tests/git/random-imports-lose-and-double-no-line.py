@@ -1,4 +1,4 @@
-# Known issue: About one random history in ten of Git's commits, people's edits and decisions on one file loses a line, doubles one, or keeps one that Git removed. Decide each conflict before the next import. [lost work]
+# Known issue: If people move a line into or out of a stretch after Git's change to it was held, keeping Git's side loses or doubles that line. Look at the side first, or keep all. [lost work]
 # Input: many files, each with a random story of commits, reverts, people's edits and decisions. No two lines have one text.
 # Right: no line is ever there twice, and none of people's goes unless a decision keeps Git's side. Once all is decided, the file
 # has Git's lines and lacks those that Git removed, but for what people removed, moved or decided against.

@@ -1,4 +1,3 @@
-# Known issue: If a merge by hand keeps a line that Git's held commit had replaced, and Git then puts that line back, `--all` doubles it. Keep the tree's side instead. [wrong answer]
 # Input: people replace c. Git removes c, and then replaces b; both are held. They are merged by hand, and b stays. Git puts b back, and all is kept.
 # Wrong: b is there twice. CONTROL=1: they are dropped, not merged.
 from onefile import *

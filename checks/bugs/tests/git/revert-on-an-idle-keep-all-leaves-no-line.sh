@@ -1,6 +1,5 @@
 # Ada replaces b and c. Git removes b, and then rewrites c. All is kept of the removal, which changes nothing. Git reverts the rewrite, and all is kept of both.
 # Right: the line that Git reverted is not in the file.
-# Known issue: If `--all` on one of Git's held commits changes nothing, and Git reverts a later one that is still held, keeping all leaves the reverted lines. Delete them. [wrong answer]
 . "$(dirname "$0")/../helpers/team.sh"
 up; mkdir git; need g init -b main
 bring() { printf '%s\n' "$@" > git/f; commit; need ogv git import git; }

@@ -3,8 +3,6 @@
 //! Git takes a commit to hold all that its ancestors did, and merges it accordingly. So an export descends from the
 //! last imported commit, but never from one whose change is held in a conflict, and so is missing from the tree.
 
-use std::collections::BTreeSet;
-
 use futures::TryStreamExt;
 use gix::ObjectId;
 use ogv_client::report::Conflict;
@@ -13,8 +11,8 @@ use ogv_core::{OpId, RepoPath, Result, fail};
 
 use super::branch::Branch;
 use super::trailers::exported_cut;
-use crate::record;
 use crate::source::Git;
+use crate::{held, record};
 
 /// What imports have brought, of the commits that one Git repository has.
 #[derive(Default)]
@@ -73,11 +71,10 @@ async fn first_held(exact: &Client) -> Result<Option<(u64, ObjectId, RepoPath)>>
     let contenders =
         conflicts.iter().flat_map(|conflict| conflict.contenders.iter().map(|it| (it, &conflict.path)));
     let held = contenders.filter(|(it, _)| !it.in_tree && it.credit.vouched_by.is_some());
-    let (ops, paths): (Vec<OpId>, Vec<_>) =
-        BTreeSet::from_iter(held.map(|(it, path)| (it.edit.op, path))).into_iter().unzip();
-    let operations = exact.operations(&ops).await?.into_iter().zip(paths);
-    let commits = operations.filter_map(|((signed, _), path)| {
-        record::commit_of(&signed.op.labels).map(|(number, commit)| (number, commit, path.clone()))
+    let (edits, paths): (Vec<_>, Vec<_>) = held.map(|(it, path)| (it.edit, path)).unzip();
+    let labels = held::labels_of(exact, &edits).await?.into_iter().zip(paths);
+    let commits = labels.filter_map(|(labels, path)| {
+        record::first_held(&labels).map(|(number, commit)| (number, commit, path.clone()))
     });
     Ok(commits.min())
 }

@@ -3,7 +3,9 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use ogv_core::{EditId, FileId, FileView, Piece, Signed, Source, count_lines, split_lines};
+use ogv_core::{
+    EditId, FileId, FileView, Lines, Piece, Signed, Source, SourceIx, Span, count_lines, split_lines,
+};
 use ogv_edit::{Change, diff_lines, is_binary};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -24,6 +26,9 @@ pub(super) enum Line {
     /// It is older than this import, and no longer in the tree.
     Lost,
 }
+
+/// What makes a line the same line wherever it stands, in a form that is quick to compare.
+pub(super) type Key = (u128, u32, u32);
 
 /// Runs of lines, each given by its first.
 #[derive(Clone, Default)]
@@ -52,8 +57,7 @@ impl Writer {
 }
 
 impl Line {
-    /// What makes it the same line wherever it stands, in a form that is quick to compare.
-    pub fn key(&self) -> Option<(u128, u32, u32)> {
+    pub fn key(&self) -> Option<Key> {
         let Self::By(writer, number) = self else { return None };
         let EditId { op, index } = &writer.source.edit;
         Some((u128::from_le_bytes(*op.0.first_chunk()?), *index, *number))
@@ -90,8 +94,12 @@ impl Blame {
     }
 
     pub fn of_view(view: &FileView) -> Self {
+        Self::of_origins(view, &view.lines.origins)
+    }
+
+    fn of_origins<'a>(view: &FileView, origins: impl IntoIterator<Item = &'a Span<SourceIx>>) -> Self {
         let mut writers = FxHashMap::default();
-        let runs = view.lines.origins.iter().map(|run| {
+        let runs = origins.into_iter().map(|run| {
             let file = (view.copyable(*run) == *run).then_some(view.file);
             let writer = writers
                 .entry(run.edit)
@@ -126,6 +134,17 @@ impl Blame {
 }
 
 impl Text {
+    pub fn of(lines: &[(&[u8], Line)]) -> Self {
+        let (texts, writers): (Vec<_>, Vec<_>) = lines.iter().cloned().unzip();
+        Self { bytes: texts.concat().into(), blame: Blame::of(&writers) }
+    }
+
+    /// Some parts of a view, one after another.
+    pub fn of_parts<'a>(view: &FileView, parts: impl Iterator<Item = &'a Lines> + Clone) -> Self {
+        let bytes = Vec::from_iter(parts.clone().map(|part| &part.text[..])).concat().into();
+        Self { bytes, blame: Blame::of_origins(view, parts.flat_map(|part| &part.origins)) }
+    }
+
     pub fn lines(&self) -> Vec<(&[u8], Line)> {
         split_lines(&self.bytes).zip(self.blame.lines()).collect()
     }

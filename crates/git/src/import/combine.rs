@@ -1,9 +1,9 @@
-//! Merges Git's change to a file with what people have done to that file in ogv.
+//! Merges Git's change to a file's name, or to all of its content, with what people have done to that file in ogv.
 
 use bytes::Bytes;
 use gix::bstr::ByteSlice;
 use ogv_core::{Entry, FileView, Hash, Result};
-use ogv_edit::{Draft, Grain, merge, outlives_a_removal};
+use ogv_edit::Draft;
 
 /// A file's place and bytes in one commit, or `None` if the commit lacks it.
 pub(super) type Snapshot = Option<(Entry, Bytes)>;
@@ -61,13 +61,7 @@ pub(super) fn combine(view: &FileView, before: &Snapshot, after: &Snapshot) -> O
     let content = match view.lines.blob {
         _ if base == theirs || holds(view, theirs) => None,
         _ if holds(view, base) => Some(theirs.clone()),
-        Some(_) => return None,
-        None => {
-            let ours = &view.lines.text;
-            let [base, theirs] = converted_like(ours, [base, theirs]);
-            let merged = merge(&base, ours, &theirs, Grain::Apart);
-            Some(merged.filter(|merged| !outlives_a_removal(&base, ours, &theirs, merged))?.into())
-        }
+        _ => return None,
     };
     Some(Outcome { entry, content })
 }
@@ -85,11 +79,9 @@ pub(super) fn has_part(view: &FileView, before: &Snapshot, after: &Snapshot) -> 
     let (Some((old, base)), Some((new, theirs)), Some(own)) = (before, after, &view.entry) else {
         return view.entry.is_some() == after.is_some();
     };
-    let ours = &view.lines.text;
-    let there_and_back = || merge(theirs, &merge(base, ours, theirs, Grain::Apart)?, base, Grain::Apart);
     (old.path != new.path && own.path == new.path)
         || (old.mode != new.mode && own.mode == new.mode)
-        || (base != theirs && !holds(view, base) && there_and_back().is_none_or(|back| back != *ours))
+        || (base != theirs && !holds(view, base))
 }
 
 pub(super) fn pick<'a, T: PartialEq>(base: &T, ours: &'a T, theirs: &'a T) -> Option<&'a T> {

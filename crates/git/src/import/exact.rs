@@ -5,20 +5,23 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use ogv_core::{Edit, Entry, FileId, Level, OpId, RepoPath, Result};
+use ogv_core::{Edit, Entry, FileId, OpId, RepoPath, Result, TrackKind};
 use ogv_edit::{About, Draft, Sealed};
 use sha2::{Digest, Sha256};
 
 use super::blame::{Blame, Line, Text, has_lost, has_text, is_text, recall, trace};
-use super::combine::{Outcome, Snapshot, combine, has_part, holds};
+use super::combine::{Outcome, Snapshot, combine, holds};
 use super::files::Known;
 use super::stretch::{Touched, path_of};
 use super::{DRAFT_BYTES, Importer, rival};
 use crate::source::{Change, Commit, Version};
-use crate::{lfs, remote};
+use crate::{lfs, record, remote};
 
 /// What each touched file is in the commit, and the commit's files that none of them becomes.
 type Matched = (BTreeMap<FileId, Option<Version>>, Vec<Version>);
+
+/// The file that stands for Git's from now on, with its path, if Git's side of a clash had to be a new file.
+type Successor = Option<(FileId, RepoPath)>;
 
 impl Importer<'_> {
     /// `part` describes the operations that go ahead of the one that completes the commit. With `may_revive`, a file
@@ -35,32 +38,13 @@ impl Importer<'_> {
         let (fates, new) = self.match_files(changes.files, may_revive).await?;
 
         let (mut draft, mut bytes, mut staged) = (Draft::new(), 0, Vec::new());
-        let mut clashed = Vec::new();
+        let mut successors = Vec::new();
         let work = fates.iter().map(|(&file, after)| (Some(file), after.as_ref()));
         for (file, after) in work.chain(new.iter().map(|new| (None, Some(new)))) {
             if let Some(file) = file {
-                let outcome = match self.outcome(file, after)? {
-                    Err(versions) => self.despite_following(file, &versions).await?.ok_or(versions),
-                    fitting => fitting,
-                };
-                let outcome = match outcome {
-                    Ok(outcome) => match self.send_on_held(file, after, part).await? {
-                        false => outcome,
-                        true => {
-                            clashed.push((file, None));
-                            Outcome::unchanged(&self.stretch.files[&file].start.view)
-                        }
-                    },
-                    Err([Some(before), None]) if self.is_in_lfs_as(file, &before).await? => {
-                        Outcome::exactly(&None)
-                    }
-                    Err([before, after]) => {
-                        let drafts = self.rivals(file, &before, &after, false).await?;
-                        clashed.push((file, self.send_rivals(file, drafts, &before, &after, part).await?));
-                        Outcome::unchanged(&self.stretch.files[&file].start.view)
-                    }
-                };
-                bytes += self.settle(&mut draft, file, after, outcome).await?;
+                let (size, successor) = self.bring(&mut draft, file, after, part).await?;
+                successors.extend(successor.map(|successor| (file, successor)));
+                bytes += size;
             } else if let Some(new) = after {
                 bytes += self.create(&mut draft, new)?;
             }
@@ -84,7 +68,9 @@ impl Importer<'_> {
         }
         self.outbox.end_pack().await?;
 
+        let mut contested = Vec::new();
         for (id, file) in std::mem::take(&mut self.stretch).files {
+            contested.extend(file.is_contested.then_some(id));
             let after = fates[&id].as_ref();
             // A file that Git never had keeps its place.
             if file.before.is_some() || after.is_some() {
@@ -99,17 +85,58 @@ impl Importer<'_> {
         self.last.replace(commit.id).into_iter().for_each(|last| self.ancestry.release(last));
         self.tree = commit.tree;
         // Only the cluster can say which side of a clash is in the tree.
-        if !clashed.is_empty() {
+        if !contested.is_empty() {
             self.outbox.drain().await?;
         }
-        for (file, successor) in clashed {
-            self.files.take(file);
-            if let Some((successor, path)) = successor {
-                self.files.place(file, None);
-                self.files.place(successor, Some(path));
-            }
+        contested.into_iter().for_each(|file| drop(self.files.take(file)));
+        for (file, (successor, path)) in successors {
+            self.files.place(file, None);
+            self.files.place(successor, Some(path));
         }
         Ok(())
+    }
+
+    /// Drafts what the commit does to a touched file, and sends what clashes. Returns the size of the new content.
+    async fn bring(
+        &mut self,
+        draft: &mut Draft,
+        id: FileId,
+        after: Option<&Version>,
+        about: &About,
+    ) -> Result<(usize, Successor)> {
+        let mut held = self.held_in(id).await?;
+        let lines = match after {
+            Some(after) => self.meet_lines(draft, (id, after), held.as_mut(), about).await?,
+            None => None,
+        };
+        let file = &self.stretch.files[&id];
+        let is_renamed = file.in_git().map(|it| &it.entry) != after.map(|it| &it.entry);
+        let is_replaced =
+            lines.is_none() && file.before.as_ref().map(|it| it.blob) != after.map(|it| it.blob);
+        let mut first = None;
+        for (track, is_changed) in [(TrackKind::Name, is_renamed), (TrackKind::Content, is_replaced)] {
+            if let Some(held) = held.as_ref().filter(|held| is_changed && held.has(track)) {
+                held.drop_in(draft, track);
+                first = first.into_iter().chain(held.first_commit(track)).min();
+            }
+        }
+        let outcome = match self.outcome(id, after, lines.is_some())? {
+            Err(versions) => self.despite_following(id, &versions).await?.ok_or(versions),
+            fitting => fitting,
+        };
+        let (outcome, successor) = match outcome {
+            Ok(outcome) => (outcome, None),
+            Err([Some(before), None]) if self.is_in_lfs_as(id, &before).await? => {
+                (Outcome::exactly(&None), None)
+            }
+            Err(versions) => {
+                let mut about = about.clone();
+                about.labels.extend(first.map(record::label_first_held));
+                let successor = self.send_rival(id, &versions, &about).await?;
+                (Outcome::unchanged(&self.stretch.files[&id].start.view), successor)
+            }
+        };
+        Ok((self.settle(draft, id, after, outcome, lines).await?, successor))
     }
 
     async fn match_files(&mut self, changes: Vec<Change>, may_revive: bool) -> Result<Matched> {
@@ -186,11 +213,20 @@ impl Importer<'_> {
         Ok((fates, new))
     }
 
-    /// What a file becomes, or Git's two versions of it if their difference clashes with people's work.
-    fn outcome(&self, id: FileId, after: Option<&Version>) -> Result<Result<Outcome, [Snapshot; 2]>> {
+    /// What a file becomes, or Git's two versions of it if their difference clashes with people's work. With
+    /// `only_name`, its lines have been seen to.
+    fn outcome(
+        &self,
+        id: FileId,
+        after: Option<&Version>,
+        only_name: bool,
+    ) -> Result<Result<Outcome, [Snapshot; 2]>> {
         let file = &self.stretch.files[&id];
         if file.is_diverged {
-            let versions = [file.shared(self.git)?, self.git.snapshot(after)?];
+            let mut versions = [file.shared(self.git)?, self.git.snapshot(after)?];
+            if let ([Some((_, old)), Some((_, new))], true) = (&mut versions, only_name) {
+                old.clone_from(new);
+            }
             return Ok(combine(&file.start.view, &versions[0], &versions[1]).ok_or(versions));
         }
         Ok(Ok(Outcome { entry: after.map(|after| after.entry.clone()), content: None }))
@@ -220,12 +256,14 @@ impl Importer<'_> {
         id: FileId,
         after: Option<&Version>,
         outcome: Outcome,
+        lines: Option<Text>,
     ) -> Result<usize> {
         let file = &self.stretch.files[&id];
         let Some(entry) = outcome.entry else { return draft.delete(&file.known.view).map(|()| 0) };
         draft.restore(&file.known.view, entry)?;
-        let text = match after {
-            Some(after) if !file.is_diverged => {
+        let text = match (lines, after) {
+            (Some(lines), _) => lines,
+            (_, Some(after)) if !file.is_diverged => {
                 let text = self.traced(after)?;
                 self.report.note_content(&text.bytes);
                 self.recalled(id, text).await?
@@ -271,77 +309,27 @@ impl Importer<'_> {
         Ok(Text { blame: Blame::of(&lines), ..text })
     }
 
-    /// A change may fit the tree although it is to lines that are held: the tree lacks those that it removes, or has
-    /// older ones with their text. It then waits with those. Returns whether so.
-    async fn send_on_held(&mut self, id: FileId, after: Option<&Version>, about: &About) -> Result<bool> {
-        let file = &self.stretch.files[&id];
-        if !file.is_diverged || file.start.view.open_conflicts == 0 || after.is_none() {
-            return Ok(false);
-        }
-        let (before, after) = (file.shared(self.git)?, self.git.snapshot(after)?);
-        if !has_part(&file.start.view, &before, &after) {
-            self.outbox.settle().await?;
-            if !rival::meets_held(self.client, id, &before, &after).await? {
-                return Ok(false);
-            }
-        }
-        let drafts = self.rivals(id, &before, &after, true).await?;
-        if drafts.is_empty() {
-            return Ok(false);
-        }
-        self.send_rivals(id, drafts, &before, &after, about).await.map(|_| true)
-    }
-
-    /// See [`rival::drafts`].
-    async fn rivals(
-        &mut self,
-        id: FileId,
-        before: &Snapshot,
-        after: &Snapshot,
-        only_on_held: bool,
-    ) -> Result<Vec<Draft>> {
+    /// See [`rival::draft`].
+    async fn send_rival(&mut self, id: FileId, versions: &[Snapshot; 2], about: &About) -> Result<Successor> {
         self.outbox.settle().await?;
-        let export = match self.newest_export()? {
-            Some(cut) => Some(self.client.at(cut).cut().await?.0),
-            None => None,
-        };
-        let mut drafts = rival::drafts(self.client, id, export.as_ref(), before, after, only_on_held).await?;
-        drafts.retain(|draft| !draft.is_empty());
-        Ok(drafts)
-    }
-
-    /// Returns the file that stands for Git's from now on, if the rival had to be a new one.
-    async fn send_rivals(
-        &mut self,
-        id: FileId,
-        drafts: Vec<Draft>,
-        before: &Snapshot,
-        after: &Snapshot,
-        about: &About,
-    ) -> Result<Option<(FileId, RepoPath)>> {
-        let path = after.as_ref().or(before.as_ref()).map(|(entry, _)| entry.path.clone());
-        if drafts.is_empty() {
-            self.report.not_deleted.extend(path.filter(|_| after.is_none()));
+        let mut draft = rival::draft(self.client, id, self.exported_cut().await?.as_ref(), versions).await?;
+        let path = versions.iter().flatten().last().map(|(entry, _)| entry.path.clone());
+        if draft.is_empty() {
+            self.report.not_deleted.extend(path.filter(|_| versions[1].is_none()));
             return Ok(None);
         }
         self.report.clashes.extend(path);
-        let mut successor = None;
-        for mut draft in drafts {
-            let waits = !draft.edits().any(|edit| matches!(edit, Edit::Create { .. }));
-            if waits {
-                draft.wait(id);
-            }
-            // What cannot be made to wait must not win by Git's date, which may be older than the edits that it meets.
-            let waits = waits && about.level >= Level::FORMAT_2;
-            let about = About {
-                stamp: if waits { about.stamp } else { self.client.cluster().now() },
-                ..about.clone()
-            };
-            let sealed = rival::seal(draft, &self.outbox.signer, &about)?;
-            successor = successor.or(sealed.created().next().map(|(path, file)| (file, path.clone())));
-            self.outbox.beside(sealed).await?;
+        self.stretch.files.get_mut(&id).expect("it was touched").is_contested = true;
+        let mut about = about.clone();
+        if draft.edits().any(|edit| matches!(edit, Edit::Create { .. })) {
+            // A new file must not win its path by Git's date, which may be older than the file that it meets.
+            about.stamp = self.client.cluster().now();
+        } else {
+            draft.wait(id);
         }
-        Ok(successor)
+        let sealed = rival::seal(draft, &self.outbox.signer, &about)?;
+        let successor = sealed.created().next().map(|(path, file)| (file, path.clone()));
+        self.outbox.beside(sealed).await.map(|()| successor)
     }
 
     /// Sends part of a commit that is too large to hold. Returns its staged operations.

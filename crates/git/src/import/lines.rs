@@ -38,7 +38,7 @@ pub(super) fn replay(standing: &Text, parents: &[Blame], after: &Text) -> Text {
     let last = target.pop();
     target.retain(|(text, _)| text.ends_with(b"\n"));
     target.extend(last);
-    Text { bytes: join(&target), blame: Blame::of(&Vec::from_iter(target.into_iter().map(|(_, line)| line))) }
+    Text::of(&target)
 }
 
 /// Whether a change to `parent` is one to this file, and not to another that had its path in some other history.
@@ -80,7 +80,7 @@ fn credit(first: u32, line: &Line, count: u32) -> Option<Credit> {
     }
 }
 
-fn differences(old: &Lines, new: &Lines) -> Vec<Change> {
+pub(super) fn differences(old: &Lines, new: &Lines) -> Vec<Change> {
     // A line may have gained or lost its final newline, and kept its writer.
     let key = |(at, (text, line)): (usize, &(&[u8], Line))| line.key().map(|key| (key, text.len())).ok_or(at);
     diff(old.iter().enumerate().map(key), (old.len()..).zip(new).map(key))

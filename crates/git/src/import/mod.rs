@@ -10,17 +10,20 @@ mod combine;
 mod exact;
 mod exported;
 mod files;
+mod identify;
 mod lines;
+mod meeting;
 pub(crate) mod order;
 mod outbox;
 mod owners;
+mod past;
+mod regions;
 mod resume;
 mod rival;
 mod side;
 mod strays;
 mod stretch;
 mod tags;
-mod transplant;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -116,6 +119,8 @@ struct Importer<'a> {
     passed: Vec<(ObjectId, Option<Token>)>,
     /// The cut of the newest export that this import has met.
     export: Option<Token>,
+    /// The last export whose cut was needed, with all of that cut.
+    export_cut: Option<(Token, Cut)>,
     files: Files,
     stretch: Stretch,
     ancestry: Ancestry,
@@ -219,6 +224,7 @@ impl<'a> Importer<'a> {
             number: resumed.as_ref().map_or(0, |last| last.number),
             passed: Vec::new(),
             export: None,
+            export_cut: None,
             files: Files::load(client, resumed.map(|last| last.token(client))).await?,
             stretch: Stretch::default(),
             ancestry,

@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use gix::ObjectId;
 use ogv_client::Client;
 use ogv_core::api::{Filter, Summary, Target};
-use ogv_core::{Code, Edit, EditId, Fate, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted};
+use ogv_core::{
+    Code, Cut, Edit, EditId, Fate, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted,
+};
 use rustc_hash::FxHashSet;
 
 use super::Importer;
@@ -239,7 +241,17 @@ impl Importer<'_> {
         self.export.clone().map_or_else(|| self.earlier_export(), |cut| Ok(Some(cut)))
     }
 
-    /// The same, of earlier imports.
+    /// The same, with all that it rests on.
+    pub(super) async fn exported_cut(&mut self) -> Result<Option<Cut>> {
+        if let Some(token) =
+            self.newest_export()?.filter(|it| self.export_cut.as_ref().is_none_or(|(known, _)| known != it))
+        {
+            self.export_cut = Some((token.clone(), self.client.at(token).cut().await?.0));
+        }
+        Ok(self.export_cut.as_ref().map(|(_, cut)| cut.clone()))
+    }
+
+    /// The newest export of earlier imports.
     fn earlier_export(&mut self) -> Result<Option<Token>> {
         if let (None, Some((commit, _))) = (&self.doubts.export, self.doubts.resumed.clone()) {
             let exports = exports_in(self.git, self.client.signer().repository, commit)?;

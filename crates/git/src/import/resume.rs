@@ -15,7 +15,7 @@ use super::Importer;
 use super::exported::Exported;
 use super::outbox::Outbox;
 use super::stretch::path_of;
-use crate::record::Record;
+use crate::record::{self, Record};
 use crate::remote;
 use crate::source::Change;
 
@@ -76,6 +76,11 @@ pub(super) async fn take_back(
         let (before, _) = client.at(first.token(&client)).cut().await?;
         let is_untouched =
             history.iter().all(|op| records.contains_key(&op.id) || before.contains(op.position));
+        // A held edit has all of its commit's change, and may have replaced an earlier one.
+        if record::held_blobs(&last.summary.labels).is_some() {
+            touched.push(Left { view, last, old_path: None });
+            continue;
+        }
         let mut undo = Draft::new();
         undo.undo(&view, &undone, &Default::default())?;
         let old_path = undo.edits().find_map(|edit| Some(edit.entry()?.path.clone()));

@@ -152,7 +152,7 @@ impl Importer<'_> {
         Ok(size)
     }
 
-    async fn sign_side(&mut self, draft: Draft, about: &About) -> Result<()> {
+    pub(super) async fn sign_side(&mut self, draft: Draft, about: &About) -> Result<()> {
         let sealed = self.outbox.seal(draft, about, Draft::seal_unstaged)?;
         for known in self.predict(&sealed) {
             let (file, path) = (known.view.file, known.view.last_entry.path.clone());

@@ -37,6 +37,8 @@ pub(super) struct Touched {
     pub path: Option<RepoPath>,
     /// Whether people had made `start` differ from `before`.
     pub is_diverged: bool,
+    /// Whether an edit of Git's is held in it, or was. Only the cluster can then say what its view is.
+    pub is_contested: bool,
     /// What the exports among the stretch's commits have done to it. None of them descends from another.
     pub exported: Vec<Exported>,
     drafted: Option<Drafted>,
@@ -57,9 +59,15 @@ impl Touched {
             before,
             path,
             is_diverged: false,
+            is_contested: false,
             exported: Vec::new(),
             drafted: None,
         }
+    }
+
+    /// Whether the stretch has signed an edit of it.
+    pub fn is_edited(&self) -> bool {
+        self.known.view.sources.len() > self.start.view.sources.len()
     }
 }
 

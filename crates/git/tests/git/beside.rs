@@ -34,7 +34,7 @@ async fn a_clash_is_a_conflict_between_the_two_authors_and_displaces_no_later_wo
         tip = world.commit("ben", &[tip], &tree(&[("f", words), ("g", words)]));
     }
     assert_eq!(world.import(tip).await.clashes.len(), 1);
-    assert_eq!(world.tree().await, tree(&[("f", "mine again b c d e4"), ("g", "ben b c d e4")]));
+    assert_eq!(world.tree().await, tree(&[("f", "mine again b c d e3"), ("g", "ben b c d e4")]));
     assert_eq!(world.conflicts().await, ["f: admin ben"]);
 
     // Once it is decided, later commits do not bring it back.
@@ -42,8 +42,8 @@ async fn a_clash_is_a_conflict_between_the_two_authors_and_displaces_no_later_wo
     let kept = view.source(view.conflicts[0].contenders[0].source).edit;
     draft.decide(&view, &[], view.conflicts[0].id, &Decision::Keep(kept)).unwrap();
     world.client.land(draft, "Keep mine").await.unwrap();
-    world.import(world.commit("cy", &[tip], &tree(&[("f", "ben b c d e5")]))).await;
-    assert_eq!(world.tree().await, tree(&[("f", "mine again b c d e5")]));
+    world.import(world.commit("cy", &[tip], &tree(&[("f", "ben b cy c d e4")]))).await;
+    assert_eq!(world.tree().await, tree(&[("f", "mine again b cy c d e3")]));
     assert_eq!(world.conflicts().await, [""; 0]);
 }
 
@@ -199,9 +199,86 @@ async fn a_commit_is_made_to_the_lines_that_gits_earlier_ones_wrote() {
     for (mine, steps, right) in [
         ("mine b c d", &["try b c d", "a b c d", "ALL", "b c d"][..], "mine b c d"),
         ("a b mine d", &["a git c d", "DROP", "a git debug c d", "a git c d"], "a b mine d"),
-        ("a b c d mine", &["a b try", "a b c d", "a b later d"], "a b mine later d"),
+        ("a b c d mine", &["a b try", "a b c d", "a b later d"], "a b later d mine"),
     ] {
         let world = after_all_is_kept("a b c d", mine, steps).await;
         assert_eq!(world.tree().await, tree(&[("f", right)]), "{steps:?}");
     }
+}
+
+async fn import_each(world: &World, mut tip: ObjectId, commits: &[(&str, &str)]) -> ObjectId {
+    for (author, words) in commits {
+        tip = world.commit(author, &[tip], &tree(&[("f", words)]));
+        world.import(tip).await;
+    }
+    tip
+}
+
+async fn keep_gits(world: &World) {
+    let view = world.conflicted().await.remove(0);
+    let held = view.conflicts[0].contenders.iter().find(|it| !it.in_tree).unwrap();
+    decide_all(world, Decision::Keep(view.source(held.source).edit)).await;
+}
+
+#[tokio::test]
+async fn later_commits_join_the_held_one_and_each_line_keeps_its_author() {
+    let (world, base) = imported(&[("f", "a b c d e f g")]).await;
+    world.write("f", "mine d e f g").await;
+    import_each(&world, base, &[("ben", "a ben c d e f g"), ("cy", "a ben c d e f cy")]).await;
+    assert_eq!(world.conflicts().await, ["f: admin cy"]);
+    keep_gits(&world).await;
+    assert_eq!(world.blame("f").await, "a@ana ben@ben c@ana d@ana e@ana f@ana cy@cy");
+}
+
+#[tokio::test]
+async fn a_revert_of_what_clashes_closes_the_conflict_and_lands_the_rest() {
+    let (world, base) = imported(&[("f", "a b c d e")]).await;
+    world.write("f", "mine b c d e").await;
+    import_each(&world, base, &[("ben", "try b c d ben"), ("cy", "a b c d ben")]).await;
+    assert_eq!(world.conflicts().await, [""; 0]);
+    assert_eq!(world.blame("f").await, "mine@admin b@ana c@ana d@ana ben@ben");
+}
+
+#[tokio::test]
+async fn a_merge_that_clashes_is_held_against_peoples_edit_with_its_side_commits_lines() {
+    let (world, base) = imported(&[("f", "a b c d e f g")]).await;
+    world.write("f", "a b c mine e f g").await;
+    let main = world.commit("ben", &[base], &tree(&[("f", "ben b c d e f g")]));
+    let side = world.commit("cy", &[base], &tree(&[("f", "a b c one e f two")]));
+    world.import(world.commit("eve", &[main, side], &tree(&[("f", "ben b c one e f two")]))).await;
+    assert_eq!(world.tree().await, tree(&[("f", "ben b c mine e f g")]));
+    assert_eq!(world.conflicts().await, ["f: admin eve"]);
+    keep_gits(&world).await;
+    assert_eq!(world.blame("f").await, "ben@ben b@ana c@ana one@cy e@ana f@ana two@cy");
+}
+
+#[tokio::test]
+async fn keeping_gits_side_of_a_move_spares_peoples_work_between_its_ends() {
+    let (world, base) = imported(&[("f", "a b c d e f g h i")]).await;
+    world.write("f", "a c d mine f g h b i").await;
+    import_each(&world, base, &[("ben", "a b c d e f g h ben i")]).await;
+    keep_gits(&world).await;
+    assert_eq!(world.tree().await, tree(&[("f", "a b c d mine f g h ben i")]));
+}
+
+#[tokio::test]
+async fn equal_new_lines_at_different_places_are_no_clash() {
+    let (world, base) = imported(&[("f", "a b c")]).await;
+    world.write("f", "mine return a b c").await;
+    import_each(&world, base, &[("ben", "a b c ben return")]).await;
+    assert_eq!(world.tree().await, tree(&[("f", "mine return a b c ben return")]));
+}
+
+#[tokio::test]
+async fn git_has_one_held_edit_of_a_deleted_file_a_binary_or_a_name() {
+    let (world, mut tip) = imported(&[("gone", "a b"), ("binary", "\0"), ("moved", "x y")]).await;
+    world.change("gone", |draft, view| draft.delete(view)).await;
+    world.write("binary", "\0mine").await;
+    world.change("moved", |draft, view| draft.rename(view, "here".into())).await;
+    for author in ["ben", "cy"] {
+        let (text, binary) = (format!("a b {author}"), format!("\0{author}"));
+        tip = world.commit(author, &[tip], &tree(&[("gone", &text), ("binary", &binary), (author, "x y")]));
+        world.import(tip).await;
+    }
+    assert_eq!(world.conflicts().await, ["binary: admin cy", "gone: cy", "here: admin cy"]);
 }

@@ -1,0 +1,235 @@
+//! Brings Git's change to the lines of a file that people have changed too. It is merged in, or else held.
+//!
+//! Git has at most one held edit of a file's lines. That goes from the last version that came in or was decided, to
+//! Git's newest. Each later commit replaces it, so nothing is ever built on a held commit.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use ogv_core::{EditId, FileId, FileView, Mode, Result, TrackKind};
+use ogv_edit::{About, Change, Draft, predict};
+
+use super::blame::{Blame, Line, Text, has_text, is_text};
+use super::combine::converted_like;
+use super::files::Known;
+use super::identify::Identities;
+use super::past::Past;
+use super::regions::{Comparison, Unique, bare};
+use super::{Importer, lines, rival};
+use crate::held::Held;
+use crate::record;
+use crate::source::Version;
+
+impl Importer<'_> {
+    /// Git's held edits of a touched file, if it has any open conflict.
+    pub(super) async fn held_in(&mut self, id: FileId) -> Result<Option<Held>> {
+        if self.stretch.files[&id].start.view.open_conflicts == 0 {
+            return Ok(None);
+        }
+        self.outbox.settle().await?;
+        let held = Held::read(self.client, id).await?;
+        let file = self.stretch.files.get_mut(&id).expect("it was touched");
+        // Someone may have decided since the file was read.
+        if !file.is_edited() && held.view.lines.text != file.start.view.lines.text {
+            file.known = Known::of(held.view.clone());
+            (file.start, file.is_diverged) = (file.known.clone(), true);
+        }
+        file.is_diverged |= held.has(TrackKind::Content);
+        file.is_contested = held.has(TrackKind::Content) || held.has(TrackKind::Name);
+        Ok(Some(held))
+    }
+
+    /// What the file's lines become, or `None` if this is no matter of lines. `draft` is that of the commit.
+    pub(super) async fn meet_lines(
+        &mut self,
+        draft: &mut Draft,
+        (id, after): (FileId, &Version),
+        mut held: Option<&mut Held>,
+        about: &About,
+    ) -> Result<Option<Text>> {
+        let Some([old, new]) = self.texts_to_merge(id, after)? else { return Ok(None) };
+        let file = &self.stretch.files[&id];
+        let standing = file.start.text();
+        if old == new && file.exported.is_empty() {
+            return Ok(Some(standing));
+        }
+        let mut from = held.as_mut().map_or(Ok(old.clone()), |held| held.base_of(self.git, old.clone()))?;
+        if from != old {
+            let [base, old_here] = converted_like(&standing.bytes, [&from, &old]);
+            if !is_text(&base) {
+                return Ok(None);
+            } else if Comparison::new(&base, &standing.bytes, &old_here).taken().is_empty() {
+                // People have made the held change themselves.
+                from = old;
+            }
+        }
+        let ([base, theirs], held) = (converted_like(&standing.bytes, [&from, &new]), held.as_deref());
+        let past = Past::new(self.client, id, self.exported_cut().await?);
+        let mut texts = Comparison::new(&base, &standing.bytes, &theirs);
+        self.part_coincidences(&mut texts, &standing.blame, &past).await?;
+
+        let is_gits = |line: &Line| matches!(line, Line::By(writer, _) if past.is_shared(&writer.source));
+        let mut found = Identities::new(&texts, &standing.blame, is_gits);
+        for (view, sides) in held.iter().flat_map(|held| held.sides().map(|sides| (&held.view, sides))) {
+            let base = Text::of_parts(view, sides.iter().map(|side| &side.base));
+            found.inherit(&base, &Text::of_parts(view, sides.iter().map(|side| &side.lines)));
+        }
+        // No line can be credited with another ending than its own.
+        if theirs == new {
+            found.learn_theirs(&self.traced(after)?.blame.lines());
+        }
+        let clashes = found.taken.iter().any(|region| texts.is_changed_here(region));
+        let is_deleted = self.stretch.files[&id].start.view.entry.is_none();
+        let text = if clashes || is_deleted && !found.taken.is_empty() {
+            self.outbox.settle().await?;
+            if !past.has_had(&base, &theirs).await? {
+                if !found.missing().is_empty() {
+                    let mut guesses = found.base.clone();
+                    past.recall(&base, &mut guesses).await?;
+                    found.learn_base(&guesses);
+                }
+                let is_held = self.hold(id, found, (held, &past), [&from, &new], about).await?;
+                self.report.clashes.insert(after.entry.path.clone());
+                return Ok(is_held.then(|| standing.clone()));
+            }
+            standing.clone()
+        } else {
+            Text::of(&found.file_with(|region| found.side_of(region)).0)
+        };
+        if let Some(held) = held.filter(|held| held.has(TrackKind::Content)) {
+            held.drop_in(draft, TrackKind::Content);
+            self.report.clashes.remove(&after.entry.path);
+        }
+        Ok(Some(text))
+    }
+
+    /// Git's last version of a file and its next, if people have changed the file, and all three are plain text.
+    fn texts_to_merge(&self, id: FileId, after: &Version) -> Result<Option<[Bytes; 2]>> {
+        let file = &self.stretch.files[&id];
+        let view = &file.start.view;
+        if !file.is_diverged || view.gaps.is_empty() || !has_text(view) {
+            return Ok(None);
+        }
+        let Some((was, old)) = file.shared(self.git)? else { return Ok(None) };
+        let has_a_link = [&was, &view.last_entry, &after.entry].iter().any(|it| it.mode == Mode::Symlink);
+        Ok(Some([old, self.git.blob(after.blob)?])
+            .filter(|texts| !has_a_link && texts.iter().all(|it| is_text(it))))
+    }
+
+    /// Equal lines that both sides have added are two lines, unless the one in the tree is Git's.
+    async fn part_coincidences(
+        &mut self,
+        texts: &mut Comparison<'_>,
+        standing: &Blame,
+        past: &Past<'_>,
+    ) -> Result<()> {
+        let (writers, ours) = (standing.lines(), &texts.ours);
+        let doubt = |line: &Unique| match line
+            .ours
+            .filter(|_| line.base.is_none())
+            .map(|at| (ours[at], &writers[at]))?
+        {
+            (text, Line::By(writer, _)) if !past.is_shared(&writer.source) => {
+                Some((bare(text), writer.source.clone()))
+            }
+            _ => None,
+        };
+        let doubts = Vec::from_iter(texts.unique.iter().filter_map(doubt));
+        if !doubts.is_empty() {
+            self.outbox.settle().await?;
+            let moved = past.moved(doubts).await?;
+            texts.unique.retain(|line| doubt(line).is_none_or(|(text, _)| moved.contains(text)));
+        }
+        Ok(())
+    }
+
+    /// Sends the change between Git's two `versions` as one held edit, in place of the earlier one. Returns whether
+    /// that is possible.
+    async fn hold(
+        &mut self,
+        id: FileId,
+        mut found: Identities<'_>,
+        (earlier, past): (Option<&Held>, &Past<'_>),
+        versions: [&Bytes; 2],
+        about: &About,
+    ) -> Result<bool> {
+        self.take_out_side_commits(id, about).await?;
+        let file = &self.stretch.files[&id];
+        let (mut view, (mut base, places)) =
+            (file.known.view.clone(), found.file_with(|it| found.base_of(it)));
+        let clashing =
+            places.iter().zip(&found.taken).filter(|(_, region)| found.texts.is_changed_here(region));
+        let clashing = Vec::from_iter(clashing.map(|(place, _)| place.clone()));
+        if !clashing.is_empty() {
+            let rival = match last_writer(&file.start.view, &clashing, past) {
+                Some(writer) => writer,
+                None => past.last_decision().await?.unwrap_or(id.0),
+            };
+            let mut scaffold = Draft::new();
+            lines::splice(&mut scaffold, &view, &base, clashing)?;
+            let Some(sealed) = scaffold.seal_scaffold(rival, &self.outbox.signer, about)? else {
+                return Ok(false);
+            };
+            sealed
+                .operations()
+                .for_each(|signed| predict::apply(&mut view, signed, 0, &Text::of(&base).bytes));
+            self.outbox.stage(sealed).await?;
+            // It has written the lines whose writers were not found.
+            for ((_, line), written) in base.iter_mut().zip(Blame::of_view(&view).lines()) {
+                *line = if line.key().is_some() { line.clone() } else { written };
+            }
+            for (region, place) in found.taken.iter().zip(&places) {
+                let lines = found.base[region.base.clone()].iter_mut().rev();
+                lines
+                    .zip(base[place.after.clone()].iter().rev())
+                    .for_each(|(line, (_, new))| line.clone_from(new));
+            }
+        }
+
+        let (mut side, mut changes, mut draft) = (Vec::new(), Vec::new(), Draft::new());
+        for (region, Change { after: at, .. }) in found.taken.iter().zip(places) {
+            let (first, lines) = (side.len(), found.side_of(region));
+            let mut own = lines::differences(&base[at.clone()], &lines);
+            // A side has only the regions in which it spends a gap.
+            own.extend(own.is_empty().then_some(Change { before: 0..0, after: 0..0 }));
+            changes.extend(own.into_iter().map(|Change { before, after }| Change {
+                before: at.start + before.start..at.start + before.end,
+                after: first + after.start..first + after.end,
+            }));
+            side.extend(lines);
+        }
+        lines::splice(&mut draft, &view, &side, changes)?;
+        draft.wait(id);
+        earlier.inspect(|held| held.drop_in(&mut draft, TrackKind::Content));
+        let mut about = about.clone();
+        about
+            .labels
+            .extend(earlier.and_then(|it| it.first_commit(TrackKind::Content)).map(record::label_first_held));
+        about
+            .labels
+            .extend([record::label_held([self.git.id_of(versions[0])?, self.git.id_of(versions[1])?])]);
+        self.outbox.beside(rival::seal(draft, &self.outbox.signer, &about)?).await?;
+        self.stretch.files.get_mut(&id).expect("it was touched").is_contested = true;
+        Ok(true)
+    }
+
+    /// The change of a merge is held whole, so the file goes back to how its side commits found it.
+    async fn take_out_side_commits(&mut self, id: FileId, about: &About) -> Result<()> {
+        let (file, mut draft) = (&self.stretch.files[&id], Draft::new());
+        if file.is_edited() {
+            self.write(&mut draft, id, file.start.text(), None)?;
+        }
+        if draft.is_empty() { Ok(()) } else { self.sign_side(draft, about).await }
+    }
+}
+
+/// The edit of people's that a clash at these lines is with: one that Git has not had, if possible, and whose lines stand.
+fn last_writer(view: &FileView, clashing: &[Change], past: &Past) -> Option<EditId> {
+    let makers = Vec::from_iter(predict::items(&view.gaps).map(|(maker, _)| view.source(maker)));
+    let writers = Vec::from_iter(view.authors(&view.lines));
+    let standing =
+        BTreeSet::from_iter(clashing.iter().flat_map(|it| &writers[it.before.clone()]).map(|it| it.edit));
+    let near = clashing.iter().flat_map(|it| &makers[it.before.start..=it.before.end]);
+    let peoples = near.filter(|it| it.vouched.is_none() && it.edit != view.file.0);
+    peoples.max_by_key(|it| (!past.is_shared(it), standing.contains(&it.edit), it.stamp)).map(|it| it.edit)
+}

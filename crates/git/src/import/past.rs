@@ -1,0 +1,124 @@
+//! What a file's history in ogv says of a clash with Git.
+
+use std::collections::BTreeSet;
+
+use ogv_client::Client;
+use ogv_core::api::{OpKind, Summary, Target};
+use ogv_core::{
+    Code, Cut, EditId, Fate, FileId, FileView, Position, Result, Source, TrackKind, Wanted, split_lines,
+};
+use tokio::sync::OnceCell;
+
+use super::blame::{Line, has_text, recall};
+use super::regions::{Comparison, bare};
+use crate::remote;
+
+/// How many of a file's newest views are all tried. Further back, the steps grow.
+pub(super) const RECENT: usize = 16;
+/// How many operations are searched for the writers of lines that have left the tree.
+const SEARCHED: usize = 4096;
+
+pub(super) struct Past<'a> {
+    client: &'a Client,
+    file: FileId,
+    /// The cut of the newest export that Git has.
+    export: Option<Cut>,
+    /// Newest first.
+    history: OnceCell<Vec<Summary>>,
+}
+
+impl<'a> Past<'a> {
+    pub fn new(client: &'a Client, file: FileId, export: Option<Cut>) -> Self {
+        Self { client, file, export, history: OnceCell::new() }
+    }
+
+    async fn history(&self) -> Result<&[Summary]> {
+        Ok(self.history.get_or_try_init(|| remote::history(self.client, self.file)).await?)
+    }
+
+    fn is_exported(&self, pack: Position) -> bool {
+        pack.number > 0 && self.export.as_ref().is_some_and(|cut| cut.contains(pack))
+    }
+
+    /// Whether Git has had an edit's lines.
+    pub fn is_shared(&self, edit: &Source) -> bool {
+        edit.vouched.is_some() || self.is_exported(edit.receipt.position)
+    }
+
+    async fn text_at(&self, pack: Position) -> Result<Option<FileView>> {
+        match remote::view(&self.client.at(remote::token_at(self.client, pack)), self.file).await {
+            Err(error) if error.code == Code::NotFound => Ok(None),
+            view => Ok(Some(view?).filter(|view| !view.gaps.is_empty() && has_text(view))),
+        }
+    }
+
+    /// Which of some lines, each given with its writer, are lines of Git's that people have only moved.
+    pub async fn moved<'t>(&self, mut lines: Vec<(&'t [u8], Source)>) -> Result<BTreeSet<&'t [u8]>> {
+        let (mut moved, history) = (BTreeSet::new(), self.history().await?);
+        let packs = Vec::from_iter(history.chunk_by(|a, b| a.position == b.position));
+        for pair in packs.windows(2) {
+            let written =
+                lines.extract_if(.., |(_, writer)| pair[0].iter().any(|op| op.id == writer.edit.op));
+            let written = BTreeSet::from_iter(written.map(|(text, _)| text));
+            if !written.is_empty()
+                && let Some(before) = self.text_at(pair[1][0].position).await?
+            {
+                for (text, writer) in split_lines(&before.lines.text).zip(before.authors(&before.lines)) {
+                    match written.get(bare(text)) {
+                        Some(text) if self.is_shared(writer) => _ = moved.insert(*text),
+                        found => lines.extend(found.map(|text| (*text, writer.clone()))),
+                    }
+                }
+            }
+        }
+        Ok(moved)
+    }
+
+    /// Whether people have made all of Git's change too, since Git last had the file. They have then gone on from it,
+    /// and need not be asked.
+    pub async fn has_had(&self, base: &[u8], theirs: &[u8]) -> Result<bool> {
+        let (packs, mut has_had) = (self.history().await?.chunk_by(|a, b| a.position == b.position), false);
+        for (age, pack) in packs.enumerate() {
+            let is_last = self.is_exported(pack[0].position) || pack.iter().any(|op| op.vouched.is_some());
+            if age > 0
+                && (age <= RECENT || age.is_power_of_two() || is_last)
+                && let Some(view) = self.text_at(pack[0].position).await?
+            {
+                // If no older view lacks it, it is Git that goes back to this one.
+                match Comparison::new(base, &view.lines.text, theirs).taken().is_empty() {
+                    false if has_had => return Ok(true),
+                    has_it => has_had = has_it,
+                }
+            }
+            if is_last {
+                break;
+            }
+        }
+        Ok(false)
+    }
+
+    /// Finds who wrote the lost lines of a version of Git's.
+    pub async fn recall(&self, text: &[u8], lines: &mut [Line]) -> Result<()> {
+        let shared =
+            self.history().await?.iter().filter(|op| op.vouched.is_some() || self.is_exported(op.position));
+        let ids = BTreeSet::from_iter(shared.map(|op| op.id).take(SEARCHED).chain([self.file.0.op]));
+        let found = self.client.operations(&Vec::from_iter(ids)).await?;
+        recall(text, lines, self.file, &Vec::from_iter(found.into_iter().map(|(signed, _)| signed)));
+        Ok(())
+    }
+
+    /// People's last decision on the file's lines.
+    pub async fn last_decision(&self) -> Result<Option<EditId>> {
+        let decisions =
+            self.history().await?.iter().filter(|op| op.vouched.is_none() && op.kind == OpKind::Decision);
+        let ids = Vec::from_iter(decisions.map(|op| op.id).take(RECENT));
+        let wanted = Wanted { lines: Some(0..0), fates: ids.clone(), ..Wanted::default() };
+        let fates = self.client.read(Target::File(self.file), wanted).await?.fates;
+        Ok(self.client.operations(&ids).await?.iter().find_map(|(signed, _)| {
+            let on_lines = (0..).zip(signed.op.edits()).filter(|(_, edit)| edit.is_on(TrackKind::Content));
+            on_lines
+                .map(|(index, _)| EditId { op: signed.id, index })
+                .find(|id| fates.contains(&(*id, Fate::Applied)))
+        }))
+    }
+}

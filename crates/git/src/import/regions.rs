@@ -1,0 +1,130 @@
+//! Compares a file three ways: the *base* that Git's change starts from, *ours* in the tree, and *theirs* in Git.
+
+use std::ops::Range;
+
+use ogv_core::split_lines;
+use ogv_edit::{Change, changes_to_merge};
+use rustc_hash::FxHashMap;
+
+/// Some lines that one side has changed, or both have, in each version. An unchanged line stands between any two.
+pub(super) struct Region {
+    pub base: Range<usize>,
+    pub ours: Range<usize>,
+    pub theirs: Range<usize>,
+}
+
+/// Where each version has a line that is known by its text: none has it twice, and it has a letter or a digit.
+#[derive(Clone, Copy)]
+pub(super) struct Unique {
+    pub base: Option<usize>,
+    pub ours: Option<usize>,
+    pub theirs: Option<usize>,
+}
+
+pub(super) struct Comparison<'a> {
+    pub base: Vec<&'a [u8]>,
+    pub ours: Vec<&'a [u8]>,
+    pub theirs: Vec<&'a [u8]>,
+    pub regions: Vec<Region>,
+    /// Those in regions, that two versions have at least.
+    pub unique: Vec<Unique>,
+}
+
+impl<'a> Comparison<'a> {
+    pub fn new(base: &'a [u8], ours: &'a [u8], theirs: &'a [u8]) -> Self {
+        let regions = regions(&changes_to_merge([base, ours, theirs]));
+        let [base, ours, theirs] = [base, ours, theirs].map(|text| Vec::from_iter(split_lines(text)));
+        let mut all = Self { unique: unique([&base, &ours, &theirs]), base, ours, theirs, regions };
+        let unique = std::mem::take(&mut all.unique).into_iter();
+        all.unique = unique.filter(|line| all.regions_of(line).iter().flatten().count() > 1).collect();
+        all
+    }
+
+    /// Whether the tree has other lines there than the base.
+    pub fn is_changed_here(&self, region: &Region) -> bool {
+        self.base[region.base.clone()] != self.ours[region.ours.clone()]
+    }
+
+    fn is_new(&self, region: &Region) -> bool {
+        let theirs = &self.theirs[region.theirs.clone()];
+        *theirs != self.base[region.base.clone()] && *theirs != self.ours[region.ours.clone()]
+    }
+
+    /// The regions that Git's side takes in. Besides those that it changes, it has both ends of any move of which it has
+    /// one, or keeping it would lose that line or double it. It clashes if one [is changed here](Self::is_changed_here).
+    pub fn taken(&self) -> Vec<&Region> {
+        let mut todo = Vec::from_iter((0..self.regions.len()).filter(|&at| self.is_new(&self.regions[at])));
+        let mut linked = vec![Vec::new(); self.regions.len()];
+        for ends @ [_, ours, theirs] in self.unique.iter().map(|line| self.regions_of(line)) {
+            let ends = ends.into_iter().flatten().filter(|_| ours != theirs);
+            ends.clone().for_each(|end| linked[end].extend(ends.clone()));
+        }
+        // Both sides have taken such a line out of its old place, which passes for one change made twice.
+        for [base, ours, theirs] in self.unique.iter().map(|line| self.regions_of(line)) {
+            todo.extend(ours.filter(|_| theirs.is_none() && ours != base));
+        }
+        let mut is_taken = vec![false; self.regions.len()];
+        while let Some(at) = todo.pop() {
+            is_taken[at] = true;
+            todo.append(&mut linked[at]);
+        }
+        self.regions
+            .iter()
+            .zip(is_taken)
+            .filter_map(|(region, is_taken)| is_taken.then_some(region))
+            .collect()
+    }
+
+    fn regions_of(&self, line: &Unique) -> [Option<usize>; 3] {
+        let find = |line: Option<usize>, lines: fn(&Region) -> &Range<usize>| {
+            let line = line?;
+            let at = self.regions.partition_point(|region| lines(region).end <= line);
+            lines(self.regions.get(at)?).contains(&line).then_some(at)
+        };
+        [find(line.base, |it| &it.base), find(line.ours, |it| &it.ours), find(line.theirs, |it| &it.theirs)]
+    }
+}
+
+fn regions(changes: &[Vec<Change>; 2]) -> Vec<Region> {
+    let mut spans = Vec::from_iter(changes.iter().flatten().map(|change| change.before.clone()));
+    spans.sort_by_key(|span| span.start);
+    spans.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        last.end = if touches { last.end.max(next.end) } else { last.end };
+        touches
+    });
+    let region = |base: Range<usize>| {
+        let [ours, theirs] = changes.each_ref().map(|changes| {
+            let shifted = |line: usize, earlier: usize| {
+                changes[..earlier].last().map_or(line, |last| last.after.end + line - last.before.end)
+            };
+            shifted(base.start, changes.partition_point(|it| it.before.end < base.start))
+                ..shifted(base.end, changes.partition_point(|it| it.before.end <= base.end))
+        });
+        Region { base, ours, theirs }
+    };
+    spans.into_iter().map(region).collect()
+}
+
+fn unique(versions: [&[&[u8]]; 3]) -> Vec<Unique> {
+    let mut found = FxHashMap::<&[u8], ([Option<usize>; 3], bool)>::default();
+    for (version, lines) in versions.into_iter().enumerate() {
+        for (at, line) in lines.iter().enumerate().filter(|(_, line)| is_telling(line)) {
+            let (places, is_repeated) = found.entry(bare(line)).or_default();
+            *is_repeated |= places[version].replace(at).is_some();
+        }
+    }
+    let mut places = Vec::from_iter(found.into_values().filter(|it| !it.1).map(|it| it.0));
+    places.sort_unstable();
+    places.into_iter().map(|[base, ours, theirs]| Unique { base, ours, theirs }).collect()
+}
+
+/// A `}` or a blank line never tells which line it is.
+fn is_telling(line: &[u8]) -> bool {
+    line.iter().any(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())
+}
+
+/// A line without its ending. A last line is the same line once another follows it.
+pub(super) fn bare(line: &[u8]) -> &[u8] {
+    line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(line)
+}

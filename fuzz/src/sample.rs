@@ -60,7 +60,7 @@ pub fn of_format_2() -> Vec<Signed> {
     let mut edits = OPS[2].op.edits().to_vec();
     let lines = Span { edit: file.0, start: 0, count: 1 };
     let credits = vec![Credit { first: 0, lines, author: GENESIS.id, vouched: Some("ada".into()), stamp: 1 }];
-    *edits[0].terms_mut() = Terms { manner: Manner::Plain, after: vec![file.0], credits };
+    *edits[0].terms_mut() = Terms { manner: Manner::Plain, after: vec![file.0], credits, passes: Vec::new() };
     let moves = vec![DirectoryMove { from: "d".into(), to: "e".into() }];
     let (first, read) =
         (Some(Age { stamp: 1, first: claim }), Some(Basis { cut: Cut::default(), paths: vec!["d".into()] }));

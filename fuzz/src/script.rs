@@ -258,6 +258,7 @@ impl Script<'_> {
         let manner = *[Manner::Waits, Manner::Loose].get(self.below(24)?).unwrap_or(&Manner::Plain);
         let after = if kind == 0 { Vec::new() } else { self.some(on_file)? };
         let terms = Terms {
+            passes: Vec::new(),
             manner,
             after,
             credits: Vec::from_iter((self.below(16)? == 0).then(|| self.credit()).transpose()?),

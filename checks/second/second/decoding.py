@@ -6,6 +6,7 @@ from typing import TypeVar
 from blake3 import blake3
 
 from .operations import (
+    PASSES,
     Age,
     Blob,
     Change,
@@ -133,7 +134,7 @@ class _OperationReader(Reader):
         return Span(self.ref(), self.number(), self.number())
 
     def entry(self) -> Entry:
-        return Entry(self.string(), self.choice(3))
+        return Entry(self.string(), self.choice(4 if self.format >= 3 else 3))
 
     def piece(self) -> Piece:
         match self.choice(3):
@@ -162,8 +163,11 @@ class _OperationReader(Reader):
     def terms(self) -> Terms:
         if self.format == 1:
             return Terms()
-        manner, after = self.choice(5 if self.format >= 3 else 3), tuple(self.each(self.ref))
-        return Terms(manner, tuple(self.each(self.credit)), after)
+        head, after, credits = self.number(), tuple(self.each(self.ref)), tuple(self.each(self.credit))
+        has_passes = self.format >= 3 and head >= PASSES
+        manner = Reader(varint(head - PASSES * has_passes)).choice(5 if self.format >= 3 else 3)
+        passes = self.each(lambda: int.from_bytes(self.take(8), "little")) if has_passes else []
+        return Terms(manner, credits, after, frozenset(passes))
 
     def edit(self) -> Create | Change:
         kind, self.referenced = self.choice(3), set()
@@ -224,10 +228,10 @@ class _OperationReader(Reader):
                 _limits = self.option(lambda: self.each(self.string)), self.option(self.number), self.take(1)
 
     def operation(self) -> Operation:
-        _repository, _author, _vouched = self.id(), self.id(), self.option(self.string)
+        _repository, author, _vouched = self.id(), self.id(), self.option(self.string)
         self.parents = self.each(self.id)
         _rests_on = self.cut() if self.format >= 2 else {}
-        op = Operation(self.format, self.parents, self.number())
+        op = Operation(self.format, self.parents, self.number(), author)
         message, label = (self.string, self.string) if self.format == 1 else (self.text, self.one_line)
         _message, _labels = message(), self.each(lambda: (label(), label()))
         self.body(op)

@@ -55,7 +55,7 @@ class File:
 
     def __init__(self, id: EditId, content_track: Track, name_track: Track) -> None:
         content, name = Outcome(content_track), Outcome(name_track)
-        self.id = id
+        self.id, self.is_note = id, bool(name_track.note)
         self.naming = naming = next((name.edits[maker] for maker in name.makers()), None)
         self.lines = list(content.lines())
         self.conflicts: dict[bytes, tuple[set[EditId], set[EditId]]] = defaultdict(lambda: (set(), set()))
@@ -73,6 +73,8 @@ class File:
             unseen = {id for id in content.makers() - naming.seen if short_id(id) not in naming.seen_short}
             if unseen:
                 self.open_conflict(DELETED_AND_EDITED, naming.id, 0, {naming.id}, unseen)
+        if self.is_note:
+            self.conflicts.clear()
 
     def open_conflict(
         self, kind: int, maker: EditId, number: int, in_tree: set[EditId], waiting: set[EditId]
@@ -142,6 +144,24 @@ class Paths:
         return self.best.get(below[0] if below else path)
 
 
+def heed_notes(files: list[File], ops: dict[bytes, Operation]) -> list[File]:
+    """Returns the files that contend for paths, and opens a conflict in each that waits behind a note."""
+    named = [(file, file.naming, file.naming.entry.path) for file in files if file.naming and file.naming.entry]
+    notes = sorted((it for it in named if it[0].is_note), key=lambda it: (it[1].stamp, it[0].id))
+    contending = []
+    for file, naming, path in (it for it in named if not it[0].is_note):
+        op = ops[naming.id.op]
+        for note, left_by, directory in notes:
+            is_one_change = (op.author, op.stamp) == (ops[left_by.id.op].author, left_by.stamp)
+            passes = is_one_change or short_id(note.id) in op.edits[naming.id.place].terms.passes
+            if path.startswith(directory + b"/") and not passes:
+                file.open_conflict(PATH_TAKEN, naming.id, 0, {left_by.id}, {naming.id})
+                break
+        else:
+            contending.append(file)
+    return contending
+
+
 def award_paths(files: list[File]) -> list[tuple[bytes, int, File]]:
     """Returns the tree, and opens a conflict in each file that has a rival."""
     firm, others = (
@@ -170,7 +190,7 @@ def digests(parents_first: Iterable[Operation]) -> dict[str, str | int]:
             raise FormatError(f"operation {op.id.hex()} comes before one of its parents")
         ops.setdefault(op.id, op)
     files = reduce_files(ops)
-    tree = award_paths(files)
+    tree = award_paths(heed_notes(files, ops))
     return {
         "operations": len(ops),
         "frontier": multiset_hash(ops),

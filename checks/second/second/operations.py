@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 PLAIN, WAITS, LOOSE, ENTRY, YIELDS = range(5)
+NOTE, PASSES = 3, 64
 PUBLISH, VOID, WITHDRAW, RENEW = range(4)
 
 
@@ -50,6 +51,7 @@ class Terms(NamedTuple):
     manner: int = PLAIN
     credits: tuple[Credit, ...] = ()
     after: tuple[EditId, ...] = ()
+    passes: frozenset[int] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -98,6 +100,7 @@ class Operation:
     format: int
     parents: list[bytes]
     stamp: int
+    author: bytes
     id: bytes = b""
     edits: list[Create | Change] = field(default_factory=list)
     is_staged: bool = False

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from .operations import (
     ENTRY,
+    NOTE,
     PLAIN,
     Blob,
     Change,
@@ -139,6 +140,7 @@ class Track:
         self, file: EditId, op: Operation, create: Create, is_name: bool, standings: Standings
     ) -> None:
         self.file, self.is_name, self.standings = file, is_name, standings
+        self.note = create.entry if create.entry.mode == NOTE else None
         edit = self._blank(op, file, 0)
         edit.entry = create.entry if is_name else None
         pieces = (piece for piece in create.content if not is_name and not isinstance(piece, Span))
@@ -179,6 +181,10 @@ class Track:
             frozenset(change.seen),
             frozenset(change.seen_short),
         )
+        if self.note:
+            require(self.is_name and edit.standing.is_claimed and change.entry in (None, self.note), 11)
+        else:
+            require(not change.entry or change.entry.mode != NOTE, 11)
         edit.settles, edit.keeps = frozenset(change.settles), frozenset(change.keeps)
         require(all(settled in self.edits for settled in change.settles), 1)
         require(edit.format >= 2 or self.file not in change.settles, 9)

@@ -116,6 +116,7 @@ pub fn mode(mode: Mode) -> &'static str {
         Mode::File => "file",
         Mode::Executable => "executable",
         Mode::Symlink => "symlink",
+        Mode::Note => "note",
     }
 }
 

@@ -165,7 +165,7 @@ pub fn write_counts(out: &mut Out, files: &[FileDiff]) -> io::Result<()> {
 
 fn octal(mode: Mode) -> &'static str {
     match mode {
-        Mode::File => "100644",
+        Mode::File | Mode::Note => "100644",
         Mode::Executable => "100755",
         Mode::Symlink => "120000",
     }

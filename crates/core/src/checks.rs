@@ -119,6 +119,7 @@ impl Operation {
         if matches!(edit, Edit::Name { change: Some(change), .. } if !ascends(&change.seen_short)) {
             fail!(NotCanonical, "the short ids that a delete has seen must ascend, without repeats");
         }
+        self.check_notes(edit)?;
         let inserts = crate::Hunk::has_one_gap;
         match edit.terms().manner {
             Manner::Waits if self.is_claimed() => fail!(Malformed, "an edit in a claim cannot wait"),
@@ -140,6 +141,31 @@ impl Operation {
         }
     }
 
+    fn check_notes(&self, edit: &Edit) -> Result<()> {
+        if !edit.has_notes() {
+            return Ok(());
+        }
+        if self.format < Format::Three {
+            fail!(NotCanonical, "notes need format 3");
+        }
+        let Some(entry) = edit.entry().filter(|_| ascends(&edit.terms().passes)) else {
+            fail!(
+                NotCanonical,
+                "only an edit that gives a path passes notes, and those ascend without repeats"
+            );
+        };
+        if entry.is_note() && !self.is_claimed() {
+            fail!(Malformed, "only a claim can leave a note");
+        }
+        if entry.is_note()
+            && matches!(edit, Edit::Create { .. })
+            && edit.leads_to().is_none_or(|to| to.is_within(&entry.path))
+        {
+            fail!(Malformed, "the text of a note must be a path outside its own");
+        }
+        Ok(())
+    }
+
     /// Refuses unsafe paths and keys, and anything past the [`limits`].
     pub fn check_limits(&self) -> Result<()> {
         if let Some((what, size, limit)) = self.sizes().iter().find(|(_, size, limit)| size > limit) {
@@ -152,6 +178,7 @@ impl Operation {
             fail!(Malformed, "anyone can sign as the key {key}"; "grant one that `ogv key new` made");
         }
         let moves = self.claim().into_iter().flat_map(|claim| &claim.moves).flat_map(|it| [&it.from, &it.to]);
+        self.edits().iter().filter_map(Edit::leads_to).try_for_each(|to| to.check())?;
         let entries = self.edits().iter().filter_map(Edit::entry).map(|entry| &entry.path);
         let scopes = self.key_paths().iter().chain(self.paths_read()).filter(|path| !path.0.is_empty());
         entries.chain(moves).chain(scopes).try_for_each(RepoPath::check)

@@ -68,6 +68,7 @@ impl Leaves {
             crate::Mode::File => 0,
             crate::Mode::Executable => 1,
             crate::Mode::Symlink => 2,
+            crate::Mode::Note => 3,
         };
         let path = entry.path.as_bytes();
         Hash::of(&[b"ogv1 tr:", &(path.len() as u32).to_le_bytes()[..], path, &[mode], &content.0].concat())

@@ -20,18 +20,64 @@ pub enum Edit<R = EditId, T = Bytes> {
 }
 
 /// What format 2 adds to an edit. The default is what an edit of format 1 means.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Terms<R = EditId> {
     pub manner: Manner,
     /// Edits that it names only to take depth from them: the deepest that its author saw on the track.
     pub after: Vec<R>,
     /// Which of the lines that it writes keep an earlier writer. Ascending and apart.
     pub credits: Vec<Credit<R>>,
+    /// The notes above the path that it gives, which its author knows of. Ascending, and only in format 3.
+    pub passes: Vec<ShortId>,
 }
 
 impl<R> Default for Terms<R> {
     fn default() -> Self {
-        Self { manner: Manner::Plain, after: Vec::new(), credits: Vec::new() }
+        Self { manner: Manner::Plain, after: Vec::new(), credits: Vec::new(), passes: Vec::new() }
+    }
+}
+
+/// Added to the number of the manner if `passes` follows the other terms. Few edits have any.
+const PASSES: u8 = 64;
+
+impl<R: Serialize> Serialize for Terms<R> {
+    fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let Self { manner, after, credits, passes } = self;
+        match passes.is_empty() {
+            true => (*manner as u8, after, credits).serialize(out),
+            false => (*manner as u8 | PASSES, after, credits, passes).serialize(out),
+        }
+    }
+}
+
+impl<'de, R: Deserialize<'de>> Deserialize<'de> for Terms<R> {
+    fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_tuple(4, TermsVisitor(std::marker::PhantomData))
+    }
+}
+
+struct TermsVisitor<R>(std::marker::PhantomData<R>);
+
+impl<'de, R: Deserialize<'de>> serde::de::Visitor<'de> for TermsVisitor<R> {
+    type Value = Terms<R>;
+
+    fn expecting(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("an edit's terms")
+    }
+
+    fn visit_seq<A: serde::de::SeqAccess<'de>>(self, mut fields: A) -> Result<Terms<R>, A::Error> {
+        let cut_short = || serde::de::Error::custom("an edit's terms are cut short");
+        let head: u8 = fields.next_element()?.ok_or_else(cut_short)?;
+        Ok(Terms {
+            manner: Manner::deserialize(serde::de::value::U32Deserializer::new((head & !PASSES).into()))?,
+            after: fields.next_element()?.ok_or_else(cut_short)?,
+            credits: fields.next_element()?.ok_or_else(cut_short)?,
+            passes: if head & PASSES == 0 {
+                Vec::new()
+            } else {
+                fields.next_element()?.ok_or_else(cut_short)?
+            },
+        })
     }
 }
 
@@ -366,7 +412,7 @@ impl<R> Terms<R> {
                 stamp,
             })
         })?;
-        Ok(Terms { manner: self.manner, after, credits })
+        Ok(Terms { manner: self.manner, after, credits, passes: self.passes.clone() })
     }
 }
 

@@ -178,13 +178,15 @@ impl Patch {
         edits.iter().filter(move |(on, _)| *on == track).map(|(_, edit)| *edit)
     }
 
-    /// The part that the name track needs, without any text.
+    /// The part that the name track needs, with no text but a note's.
     pub fn names_only(&self) -> Patch {
         let edits = self.edits.iter().filter_map(|(index, edit)| match edit {
-            Edit::Create { entry, terms, .. } => {
-                let bare = || Terms { manner: terms.manner, ..Terms::default() };
+            Edit::Create { entry, content, terms } => {
+                let bare =
+                    || Terms { manner: terms.manner, passes: terms.passes.clone(), ..Terms::default() };
                 let terms = edit.held_again().map_or_else(bare, |_| terms.clone());
-                Some((*index, Edit::Create { entry: entry.clone(), content: None, terms }))
+                let content = content.as_ref().filter(|_| entry.is_note()).cloned();
+                Some((*index, Edit::Create { entry: entry.clone(), content, terms }))
             }
             Edit::Name { .. } => Some((*index, edit.clone())),
             Edit::Content { .. } => None,

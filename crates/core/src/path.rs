@@ -18,6 +18,8 @@ pub enum Mode {
     Executable,
     /// The content is the link's target.
     Symlink,
+    /// No file of the tree. It stands where a directory was, and its content is the path that this has moved to.
+    Note,
 }
 
 /// What a file's name track holds, unless the file is deleted.

@@ -71,7 +71,7 @@ impl Draft {
 
     /// Adds a file. The caller has checked that no file has its path.
     pub fn create(&mut self, entry: Entry, bytes: impl Into<Bytes>) -> Result<()> {
-        entry.path.check()?;
+        entry.path.check().and(check_mode(entry.mode))?;
         let content = self.whole(bytes.into())?;
         self.created.push(Edit::Create { entry, content, terms: Default::default() });
         Ok(())
@@ -79,7 +79,7 @@ impl Draft {
 
     /// Adds a file whose chunks the caller sends, from [`Signer::chunks`](crate::Signer::chunks).
     pub fn create_blob(&mut self, entry: Entry, blob: Blob) -> Result<()> {
-        entry.path.check()?;
+        entry.path.check().and(check_mode(entry.mode))?;
         self.created.push(Edit::Create {
             entry,
             content: Some(Piece::Blob(blob)),
@@ -232,6 +232,7 @@ impl Draft {
     }
 
     pub fn chmod(&mut self, view: &FileView, mode: Mode) -> Result<()> {
+        check_mode(mode)?;
         let entry = Entry { mode, ..self.entry(view)? };
         self.set_entry(view, Some(entry))
     }
@@ -391,6 +392,13 @@ impl Draft {
     fn whole(&mut self, bytes: Bytes) -> Result<Option<Piece>> {
         if is_whole(&bytes) { blob_of(&mut self.unchunked, bytes).map(Some) } else { Ok(text_piece(bytes)) }
     }
+}
+
+fn check_mode(mode: Mode) -> Result<()> {
+    if mode == Mode::Note {
+        fail!(Invalid, "a file cannot have the mode `note`"; "use `file`, `executable` or `symlink`");
+    }
+    Ok(())
 }
 
 /// A blob whose chunks are cut when the draft is signed.

@@ -125,6 +125,7 @@ pub(crate) fn split(edit: Edit, parents: usize, scale: Scale) -> Vec<Link> {
             credits: credits.collect(),
             manner: edit.terms().manner,
             after: edit.terms().after.clone(),
+            passes: if links.is_empty() { edit.terms().passes.clone() } else { Vec::new() },
         };
         let edit = match &edit {
             Edit::Create { entry, .. } if links.is_empty() => {

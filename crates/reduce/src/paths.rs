@@ -1,6 +1,8 @@
 //! Which file gets a path that several claim.
 
-use ogv_core::{Entry, FileId, RepoPath, Result, Source};
+use alloc::vec::Vec;
+
+use ogv_core::{Entry, FileId, Note, RepoPath, Result, ShortId, Source};
 use serde::{Deserialize, Serialize};
 
 /// What a file's name track came to, unless the file is deleted or its `Create` is not applied.
@@ -12,6 +14,25 @@ pub struct PathClaim {
     pub source: Source,
     /// That edit is firm, or an applied firm edit keeps it.
     pub firm: bool,
+    /// The grant that signed that edit. An undo's copy has another author in `source`.
+    pub signer: ogv_core::OpId,
+    /// The notes that the edit passes. Ascending.
+    pub passes: Vec<ShortId>,
+    /// Of a note, where its directory has moved to.
+    pub leads_to: Option<RepoPath>,
+}
+
+impl PathClaim {
+    /// Whether its author knew of a note. The operations of one change share their author and stamp.
+    pub fn passes(&self, note: &PathClaim) -> bool {
+        self.passes.binary_search(&note.file.0.short_id()).is_ok()
+            || (self.signer, self.source.stamp) == (note.signer, note.source.stamp)
+    }
+
+    pub fn as_note(&self) -> Option<Note> {
+        let (from, to) = (self.entry.path.clone(), self.leads_to.clone()?);
+        Some(Note { stamp: self.source.stamp, file: self.file, from, to })
+    }
 }
 
 /// The best of the claims on one path. It is firm if any of them is.
@@ -19,8 +40,20 @@ pub fn best(same_path: &[PathClaim]) -> Option<&PathClaim> {
     same_path.iter().min_by_key(|claim| (!claim.firm, claim.source.stamp, claim.source.edit))
 }
 
-/// Every file's claim, by path.
+/// Every file's claim, by path. Notes, and the files that wait behind them, contend for no path.
 pub trait Paths {
+    /// The notes on the directories above this path, in any order.
+    fn notes_above(&self, path: &RepoPath) -> Result<Vec<PathClaim>>;
+
+    /// The note that a file waits behind: the oldest above it that it does not pass.
+    fn note_before(&self, own: &PathClaim) -> Result<Option<PathClaim>> {
+        let notes = if own.entry.is_note() { Vec::new() } else { self.notes_above(&own.entry.path)? };
+        Ok(notes
+            .into_iter()
+            .filter(|note| !own.passes(note))
+            .min_by_key(|note| (note.source.stamp, note.file)))
+    }
+
     /// The [`best`] claim on this path.
     fn best_on(&self, path: &RepoPath) -> Result<Option<PathClaim>>;
 
@@ -29,7 +62,10 @@ pub trait Paths {
 
     /// The better claim that keeps `own` out of the tree. `own` must be among the claims.
     fn rival(&self, own: &PathClaim) -> Result<Option<PathClaim>> {
-        let path = &own.entry.path;
+        let (path, note) = (&own.entry.path, self.note_before(own)?);
+        if note.is_some() || own.entry.is_note() {
+            return Ok(note);
+        }
         for above in path.directories().filter(|_| !own.firm) {
             if let Some(winner) = self.best_on(&above)?.filter(|claim| claim.firm) {
                 return Ok(Some(winner));

@@ -54,21 +54,30 @@ impl PathTable {
     }
 
     fn holder(&self, path: &RepoPath) -> Option<&PathClaim> {
-        best(self.0.get(path)?).filter(|claim| self.rival(claim) == Ok(None))
+        self.0.get(path)?.iter().find(|claim| !claim.entry.is_note() && self.rival(claim) == Ok(None))
+    }
+
+    fn best_of(&self, same_path: &[PathClaim]) -> Option<PathClaim> {
+        let contends = |claim: &&PathClaim| !claim.entry.is_note() && self.note_before(claim) == Ok(None);
+        best(&Vec::from_iter(same_path.iter().filter(contends).cloned())).cloned()
     }
 }
 
 impl Paths for PathTable {
+    fn notes_above(&self, path: &RepoPath) -> Result<Vec<PathClaim>> {
+        let above = path.directories().filter_map(|directory| self.0.get(&directory)).flatten();
+        Ok(above.filter(|claim| claim.entry.is_note()).cloned().collect())
+    }
+
     fn best_on(&self, path: &RepoPath) -> Result<Option<PathClaim>> {
-        Ok(self.0.get(path).and_then(|claims| best(claims)).cloned())
+        Ok(self.0.get(path).and_then(|claims| self.best_of(claims)))
     }
 
     fn first_beneath(&self, directory: &RepoPath, must_be_firm: bool) -> Result<Option<PathClaim>> {
         Ok(self
             .beneath(directory)
-            .filter_map(|claims| best(claims))
-            .find(|it| it.firm || !must_be_firm)
-            .cloned())
+            .filter_map(|claims| self.best_of(claims))
+            .find(|it| it.firm || !must_be_firm))
     }
 }
 
@@ -179,7 +188,9 @@ impl Repository {
         let paths = self.paths_claimed_by(claim)?;
         for (&id, other) in self.claims.iter().filter(|(id, _)| **id != claim) {
             if self.claim_state(id) == Some(ClaimState::Pending)
-                && claims_clash(&paths, &self.paths_claimed_by(id)?)
+                && claims_clash(&paths, &self.paths_claimed_by(id)?, |file| {
+                    self.files[&file].names.0.records.is_note
+                })
             {
                 verdict.rivals.insert((other.age, id));
             }

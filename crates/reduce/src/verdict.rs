@@ -18,15 +18,19 @@ pub struct Verdict {
     pub obstacles: BTreeMap<FileId, Obstacle>,
 }
 
-/// Whether two claims give or keep clashing paths for different files.
-pub fn claims_clash(a: &[(RepoPath, FileId)], b: &[(RepoPath, FileId)]) -> bool {
+/// Whether two claims give or keep clashing paths for different files. A note clashes only with the files beneath it.
+pub fn claims_clash(
+    a: &[(RepoPath, FileId)],
+    b: &[(RepoPath, FileId)],
+    is_note: impl Fn(FileId) -> bool,
+) -> bool {
     let has_above = |lower: &[(RepoPath, FileId)], upper: &[(RepoPath, FileId)]| {
         let upper = BTreeSet::from_iter(upper.iter().map(|(path, file)| (path.clone(), *file)));
-        lower.iter().any(|(path, file)| {
+        lower.iter().filter(|(_, file)| !is_note(*file)).any(|(path, file)| {
             path.directories().chain([path.clone()]).any(|above| {
-                let same_path =
+                let mut same_path =
                     upper.range((above.clone(), FileId::default())..).take_while(|it| it.0 == above);
-                same_path.take(2).any(|(_, other)| other != file)
+                same_path.any(|(_, other)| other != file && (above != *path || !is_note(*other)))
             })
         })
     };

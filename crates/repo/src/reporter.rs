@@ -409,6 +409,7 @@ fn word(mode: Mode) -> &'static str {
         Mode::File => "file",
         Mode::Executable => "executable",
         Mode::Symlink => "symlink",
+        Mode::Note => "note",
     }
 }
 

@@ -230,6 +230,7 @@ fn what(edit: &Edit) -> String {
         Mode::File => "file",
         Mode::Executable => "executable",
         Mode::Symlink => "symlink",
+        Mode::Note => "note",
     };
     let (verb, settles) = match edit {
         Edit::Create { entry, .. } => return format!("new {}", mode(entry.mode)),

@@ -250,6 +250,16 @@ impl Client {
         Ok(answer!(self.call(Call::Query(Query::Set(op))).await?.reply, Set))
     }
 
+    /// See [`Query::Notes`].
+    pub async fn notes(&self, directories: &[RepoPath]) -> Result<ogv_core::NoteSet> {
+        let mut notes = ogv_core::NoteSet::default();
+        for directories in directories.chunks(ogv_core::api::FILES_PER_READ) {
+            let query = Query::Notes(directories.to_vec());
+            notes.extend(answer!(self.call(Call::Query(query)).await?.reply, Notes).iter().cloned());
+        }
+        Ok(notes)
+    }
+
     /// For each path, where it would be now if a directory above it has been moved after `since`.
     pub async fn moved(&self, paths: Vec<RepoPath>, since: Token) -> Result<Vec<Option<RepoPath>>> {
         let mut moved = Vec::new();

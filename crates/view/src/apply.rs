@@ -185,7 +185,10 @@ impl<'a> Batch<'a> {
         if track == TrackKind::Name {
             let patch = with_edits(head.clone(), &storage.compressor.expand(&edits)?)?;
             let edits = || patch.edits.iter().map(|(_, edit)| edit);
-            for entry in edits().filter_map(Edit::entry) {
+            for note in edits().filter(|edit| edit.leads_to().is_some()).filter_map(Edit::entry) {
+                namespace.paths.add_note(ix, &note.path)?;
+            }
+            for entry in edits().filter_map(Edit::entry).filter(|entry| !entry.is_note()) {
                 let serial = namespace.paths.claim(ix, &entry.path)?;
                 effect =
                     if is_plain_create { Effect::Creates(Place::At(serial, entry.mode)) } else { effect };

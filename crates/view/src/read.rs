@@ -65,6 +65,21 @@ impl View {
         Ok((path, was_within))
     }
 
+    /// Whether any directory has ever been moved.
+    pub fn has_notes(&self) -> bool {
+        self.namespace.paths.sites().notes().next().is_some()
+    }
+
+    pub fn is_note(&self, file: FileId) -> bool {
+        let ix = self.files.read().find(file);
+        ix.is_some_and(|ix| self.namespace.paths.sites().is_note(ix))
+    }
+
+    /// See [`Query::Notes`](ogv_core::api::Query::Notes).
+    pub fn notes(&self, directories: Vec<RepoPath>, snapshot: &Snapshot) -> Result<ogv_core::NoteSet> {
+        self.namespace.notes(directories, snapshot)
+    }
+
     /// Every edit on a file's name track, whether or not it is in the tree.
     pub fn name_edits(&self, file: FileId) -> Result<BTreeMap<EditId, Edit>> {
         let (Some(ix), mut found) = (self.files.read().find(file), BTreeMap::new()) else {

@@ -6,7 +6,7 @@ use ogv_core::api::{ConflictFilter, Hindrance, SetFacts, Verdict};
 use ogv_core::{
     Age, Basis, DirectoryMove, FileId, OpId, RepoPath, Result, Shard, ShardSet, Token, TrackKind,
 };
-use ogv_reduce::{Obstacle, claims_clash, path_obstacles};
+use ogv_reduce::{Obstacle, Paths as _, claims_clash, path_obstacles};
 
 use crate::content::{Effort, Seen};
 use crate::sets::{Effect, Move, Set};
@@ -230,19 +230,25 @@ impl Trial<'_> {
         others.map(|other| Ok((other, names.track.paths_claimed_by(other.1, &archive)?))).collect()
     }
 
-    /// Only files that have ever claimed clashing paths can be rivals for one, or lose one.
+    /// Only files that have ever claimed clashing paths, or been beneath a note, can be rivals for a path or lose one.
     fn try_paths(&mut self, changed: &BTreeSet<FileIx>) -> Result<()> {
-        let (View { namespace, files, chains, .. }, named) = (self.view, self.named(false));
+        let (view @ View { namespace, files, chains, .. }, named) = (self.view, self.named(false));
+        let notes = Vec::from_iter(named.iter().copied().filter(|&ix| namespace.paths.sites().is_note(ix)));
         let own = named
             .iter()
             .chain(changed)
             .copied()
             .filter(|&ix| namespace.paths.may_clash(ix) && self.is_asked(ix));
-        let own = BTreeSet::from_iter(own);
-        let (around, mut paths) = (namespace.paths.clashing_with(own.iter().copied()), Vec::new());
-        for ix in own {
+        let (mut around, mut paths) = (BTreeSet::from_iter(own.chain(notes.iter().copied())), Vec::new());
+        for &ix in &around {
             paths.extend(self.paths_of(ix, self.claim)?.into_iter().map(|path| (path, files.get(ix).id)));
         }
+        for &note in &notes {
+            let beneath = Vec::from_iter(namespace.paths.sites().files_beneath(note));
+            around.extend(beneath.into_iter().filter(|&ix| self.is_asked(ix)));
+        }
+        around.extend(namespace.paths.clashing_with(around.iter().copied()));
+        around.extend(paths.iter().flat_map(|(path, _)| namespace.paths.sites().notes_above(&path.0)));
         let (now, mut then, mut others) =
             (namespace.tree(self.snapshot), namespace.tree(self.snapshot), BTreeMap::<_, Vec<_>>::new());
         for &ix in &around {
@@ -253,24 +259,32 @@ impl Trial<'_> {
                     .extend(theirs.into_iter().map(|path| (path, files.get(ix).id)));
             }
         }
-        self.rivals.extend(
-            others.into_iter().filter(|(_, theirs)| claims_clash(&paths, theirs)).map(|(other, _)| other),
-        );
-        for ix in named.into_iter().filter(|&ix| !around.is_empty() && namespace.paths.may_clash(ix)) {
+        others.retain(|_, theirs| claims_clash(&paths, theirs, |file| view.is_note(file)));
+        self.rivals.extend(others.into_keys());
+        let matters =
+            |ix: &FileIx| around.contains(ix) || !around.is_empty() && namespace.paths.may_contend(*ix);
+        for ix in named.into_iter().filter(matters) {
             let names = namespace.track(ix, self.snapshot)?;
             then.supposed.insert(ix, names.track.claim_if_published(self.claim, &chains.archive(&names))?);
         }
-        let mut claims = Vec::new();
         for ix in around {
-            claims.extend(
-                then.claim(ix)?
-                    .zip(Some(now.claim(ix)?))
-                    .map(|(after, before)| (before, after, changed.contains(&ix))),
-            );
+            let Some(after) = then.claim(ix)? else { continue };
+            let before = now.claim(ix)?;
+            let stays = before.as_ref().is_some_and(|it| it.source.edit == after.source.edit);
+            for (file, obstacle) in
+                path_obstacles(&now, &then, [(before, after.clone(), changed.contains(&ix))])?
+            {
+                let note = then.note_before(&after)?.and_then(|it| it.as_note());
+                self.hinder(
+                    file,
+                    match note.map(|note| after.entry.path.moved(&note.from, &note.to)) {
+                        Some(to) if stays && !changed.contains(&ix) => Hindrance::LeftBehind(to),
+                        Some(to) => Hindrance::Moved(to),
+                        None => hindrance(obstacle),
+                    },
+                );
+            }
         }
-        path_obstacles(&now, &then, claims)?
-            .into_iter()
-            .for_each(|(file, obstacle)| self.hinder(file, hindrance(obstacle)));
         Ok(())
     }
 

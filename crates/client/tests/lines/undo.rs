@@ -581,7 +581,7 @@ fn nobody_can_have_a_file_at_another_path_listed_as_anothers() {
         world.land('B', [create("notes", "b\n")]).await;
         let notes = world.read("notes").await;
         let credits = vec![Credit::new(0, notes.source(0), 0, 1)];
-        let terms = Terms { manner: Manner::Waits, after: vec![notes.file.0], credits };
+        let terms = Terms { manner: Manner::Waits, after: vec![notes.file.0], credits, passes: Vec::new() };
         let entry = Entry { path: "run.sh".into(), mode: Mode::File };
         let edit = Edit::Create { entry, content: Some(Piece::Text("b\n".into())), terms };
         let about = ogv_edit::About { level: Level::KNOWN, stamp: 1_000_100, ..Default::default() };

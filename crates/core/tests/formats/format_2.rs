@@ -9,7 +9,7 @@ pub fn edit(byte: u8, index: u32) -> EditId {
 pub fn inserting(text: &'static str, manner: Manner) -> Edit {
     let spends = vec![Span { edit: edit(2, 0), start: 1, count: 1 }];
     let hunks = vec![Hunk { spends, lines: vec![Piece::Text(text.into())] }];
-    let terms = Terms { manner, after: vec![edit(3, 1)], credits: Vec::new() };
+    let terms = Terms { manner, after: vec![edit(3, 1)], ..Terms::default() };
     Edit::Content { file: edit(2, 0), hunks, settles: Vec::new(), keeps: Vec::new(), terms }
 }
 

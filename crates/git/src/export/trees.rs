@@ -134,7 +134,7 @@ impl<'a> Trees<'a> {
         self.files += making.written.len();
         let written = making.written.into_iter().map(|(Entry { path, mode }, blob)| {
             let kind = match mode {
-                Mode::File => EntryKind::Blob,
+                Mode::File | Mode::Note => EntryKind::Blob,
                 Mode::Executable => EntryKind::BlobExecutable,
                 Mode::Symlink => EntryKind::Link,
             };

@@ -26,7 +26,7 @@ pub fn tree(files: &[(&str, &str)]) -> Tree {
 
 fn marked(Entry { path, mode }: &Entry) -> String {
     match mode {
-        Mode::File => format!("{path}"),
+        Mode::File | Mode::Note => format!("{path}"),
         Mode::Executable => format!("{path}*"),
         Mode::Symlink => format!("{path}@"),
     }

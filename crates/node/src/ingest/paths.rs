@@ -65,6 +65,8 @@ impl PathCheck<'_> {
                 continue;
             }
             edit.entry().map_or(Ok(()), |entry| self.place(&entry.path))?;
+            // Others' new files will follow a note.
+            edit.leads_to().map_or(Ok(()), |to| self.path(&to))?;
             if !matches!(edit, Edit::Create { .. }) {
                 self.place(&self.present_path(edit.file(id))?)?;
             }

@@ -100,6 +100,10 @@ impl Query {
             Keys { whose, after } => Answer::Keys(
                 live.slowly(move |view| view.catalog().keys(&whose, after, KEYS_PER_PAGE)).await?,
             ),
+            Notes(directories) => Answer::Notes(match live.view.has_notes() {
+                true => live.slowly(move |view| view.notes(directories, &snapshot)).await?,
+                false => Default::default(),
+            }),
             Moving(paths) => Answer::Moving(
                 live.slowly(move |view| view.moving(&paths[..paths.len().min(FILES_PER_READ)], &snapshot))
                     .await?,

@@ -123,6 +123,7 @@ pub(super) fn name_files(
         (*path, is_within) = view.whereabouts(*file, scope, snapshot)?;
         any_within |= is_within;
     }
+    summary.files.retain(|(file, _)| !view.is_note(*file));
     if !scope.0.is_empty() {
         as_edits(summary);
     }

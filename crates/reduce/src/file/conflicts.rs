@@ -41,7 +41,7 @@ impl<'a> Reading<'a> {
     pub fn find_clash(&mut self) -> Result<Option<Found>> {
         let naming = (TrackKind::Name, self.named_by);
         let (kind, tag, in_tree, waiting) = match self.naming.shape.name.as_deref() {
-            Some(name) if name.deletes => {
+            Some(name) if name.deletes && !name.entry.is_note() => {
                 let makers = self.content.track.runs.iter().map(|run| run.maker);
                 let mut unseen = Vec::new();
                 for maker in self.content.sorted(makers)? {

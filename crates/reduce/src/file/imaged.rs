@@ -90,7 +90,8 @@ impl ImageState<'_> {
             else {
                 return Ok(None);
             };
-            let (lines, entry) = (picture.lines(), reading.entry().filter(|_| self.rival.is_none()));
+            let (lines, entry) =
+                (picture.lines(), reading.entry().filter(|it| self.rival.is_none() && !it.is_note()));
             let content = || lines.blob.as_ref().map_or_else(|| Hash::of(&lines.text), |blob| blob.hash);
             let tree = entry.map(|entry| tree_leaf(entry, content()));
             let attribution = entry.map(|entry| attribution_leaf(entry, picture.writers()));

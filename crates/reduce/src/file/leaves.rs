@@ -32,6 +32,7 @@ pub fn tree_leaf(entry: &Entry, content: Hash) -> Hash {
         Mode::File => 0,
         Mode::Executable => 1,
         Mode::Symlink => 2,
+        Mode::Note => 3,
     };
     finish(with_path(b"ogv1 tr:", entry).update(&[mode]).update(&content.0))
 }
@@ -48,7 +49,7 @@ pub fn attribution_leaf(entry: &Entry, runs: Vec<(OpId, u32)>) -> Hash {
 
 impl Reading<'_> {
     pub fn leaves(&mut self) -> Result<Leaves> {
-        let entry = self.entry().filter(|_| self.rival.is_none()).cloned();
+        let entry = self.entry().filter(|it| self.rival.is_none() && !it.is_note()).cloned();
         let tree = entry.as_ref().map(|entry| tree_leaf(entry, self.content_hash()));
         let attribution =
             entry.map(|entry| self.writers().map(|runs| attribution_leaf(&entry, runs))).transpose()?;

@@ -119,6 +119,8 @@ impl Node {
 pub struct Edits {
     pub file: FileId,
     pub track: TrackKind,
+    /// If the file is a note, its entry and where it leads.
+    pub note: Option<(Entry, ogv_core::RepoPath)>,
     /// Empty if the file was never created. Otherwise the first creates it.
     pub all: Vec<Node>,
     /// The first edit of each operation. The others follow it, by ascending index.
@@ -163,6 +165,7 @@ impl Edits {
             spends,
             named,
             is_woven: false,
+            note: None,
         }
     }
 
@@ -312,6 +315,19 @@ impl Edits {
         self.firsts.insert_unique(hash_of(patch.op), first, |&edit| hash_of(all[edit as usize].id.op));
     }
 
+    /// A claim may delete a note or bring it back, and nothing else changes one. No other file becomes one.
+    fn suits_notes(&mut self, patch: &Patch, edit: &Edit) -> bool {
+        if let Edit::Create { entry, .. } = edit {
+            self.note = edit.leads_to().map(|to| (entry.clone(), to));
+        }
+        match &self.note {
+            Some((own, _)) => {
+                patch.is_claimed() && edit.is_on(TrackKind::Name) && edit.entry().is_none_or(|it| it == own)
+            }
+            None => !edit.entry().is_some_and(Entry::is_note),
+        }
+    }
+
     fn add_edit(&mut self, patch: &Patch, (id, edit): (EditId, &Edit), depth: u32, may_copy: u64) {
         let lengths = |it: &Self| [it.hunks.len(), it.spends.len(), it.runs.len(), it.written.len()];
         let (starts, manner) = (lengths(self), edit.terms().manner);
@@ -320,8 +336,10 @@ impl Edits {
             let is_claimed = patch.is_claimed() && manner != Manner::Loose;
             (settled != 0 || patch.format >= Format::Two) && (is_claimed || !it.node(settled).is_claimed())
         };
+        let suits_notes = self.suits_notes(patch, edit);
         let named = self
             .spell_out(edit, patch.format, may_copy)
+            .filter(|_| suits_notes)
             .filter(|[settles, _]| settles.iter().all(|&it| may_settle(self, it)));
         if named.is_none() {
             self.hunks.truncate(starts[0]);

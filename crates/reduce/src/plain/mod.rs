@@ -86,7 +86,17 @@ impl History {
         let naming = names.makers_of_live_gaps().next().map(|maker| (maker, names.edits.node(maker).whole()));
         let claim = naming.and_then(|(maker, (source, edit))| {
             let (entry, firm) = (edit.entry()?.clone(), names.is_kept_firm(maker));
-            Some(PathClaim { file, entry, source: source.clone(), firm })
+            let (passes, leads_to) =
+                (edit.terms().passes.clone(), names.edits.note.clone().map(|(_, to)| to));
+            Some(PathClaim {
+                file,
+                entry,
+                source: source.clone(),
+                firm,
+                signer: source.author,
+                passes,
+                leads_to,
+            })
         });
         if let Some((_, (delete, Edit::Name { change: Some(change), .. }))) =
             naming.filter(|_| claim.is_none())
@@ -99,6 +109,9 @@ impl History {
                 let in_tree = [delete.edit].into();
                 conflicts.insert(conflict_id(2, file, delete.edit, 0), Contenders { in_tree, waiting });
             }
+        }
+        if names.edits.note.is_some() {
+            conflicts.clear();
         }
 
         let (stretches, mut authors) = (content.lines(), Vec::<(OpId, u64)>::new());
@@ -130,6 +143,31 @@ fn hash_of_lines<'a>(lines: impl Iterator<Item = Bytes<'a>>) -> Hash {
     Hash(hasher.update(&piece).finalize().into())
 }
 
+/// The claims that contend for their paths, and for each file that waits behind a note, that note.
+fn part_by_notes(
+    claims: impl IntoIterator<Item = PathClaim>,
+) -> (Vec<PathClaim>, BTreeMap<FileId, PathClaim>) {
+    let (mut notes, mut files, mut waiting) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), BTreeMap::new());
+    for claim in claims {
+        match claim.entry.mode {
+            Mode::Note => notes.entry(claim.entry.path.clone()).or_default().push(claim),
+            _ => files.push(claim),
+        }
+    }
+    for own in &files {
+        let above = own.entry.path.directories().filter_map(|directory| notes.get(&directory)).flatten();
+        let missed = above.filter(|note| {
+            !own.passes.contains(&note.file.0.short_id())
+                && (own.signer != note.signer || own.source.stamp != note.source.stamp)
+        });
+        waiting.extend(
+            missed.min_by_key(|note| (note.source.stamp, note.file)).map(|it| (own.file, it.clone())),
+        );
+    }
+    files.retain(|own| !waiting.contains_key(&own.file));
+    (files, waiting)
+}
+
 impl Replay {
     /// Takes all the patches of one file, in any order and with any repeats.
     pub fn new(file: FileId, patches: &[Patch]) -> Self {
@@ -159,7 +197,7 @@ impl Replay {
 
     /// Given every file's claim: for each file that is kept out of the tree, the claim that beats it.
     pub fn rivals(claims: impl IntoIterator<Item = PathClaim>) -> BTreeMap<FileId, PathClaim> {
-        let mut claims: Vec<PathClaim> = claims.into_iter().collect();
+        let (mut claims, behind_notes) = part_by_notes(claims);
         claims.sort_by_cached_key(|it| (!it.firm, it.entry.path.clone(), it.source.stamp, it.source.edit));
         let (firm, others) = claims.split_at(claims.partition_point(|claim| claim.firm));
         fn first_from<'a>(among: &'a [PathClaim], path: &[u8]) -> Option<&'a PathClaim> {
@@ -177,13 +215,14 @@ impl Replay {
                 above.or(beneath(firm)).or(on(firm, path)).or(beneath(others)).or(on(others, path))?;
             (winner.file != own.file).then(|| (own.file, winner.clone()))
         };
-        claims.iter().filter_map(beats).collect()
+        claims.iter().filter_map(beats).chain(behind_notes).collect()
     }
 
     /// `rival` is this file's entry in [`rivals`](Self::rivals).
     pub fn leaves(&self, rival: Option<&PathClaim>) -> Leaves {
         let (mut leaves, mut conflicts) = (Leaves::default(), self.conflicts.clone());
         match (&self.claim, rival) {
+            (Some(note), _) if note.entry.is_note() => {}
             (Some(PathClaim { entry, .. }), None) => {
                 let RepoPath(path) = &entry.path;
                 let length = (path.len() as u32).to_le_bytes();

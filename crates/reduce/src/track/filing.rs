@@ -91,7 +91,7 @@ impl Work<'_> {
         const CLOSED: (Status, Option<Ref>) = (Status::Closed, None);
         let is_gone = record.standing == Standing::Rewound || record.is_withdrawn();
         let yields = record.header.class == Class::Yielding && !record.malformed();
-        if record.applied() || record.settled_by.is_some() || is_gone || yields {
+        if record.applied() || record.settled_by.is_some() || is_gone || yields || record.header.is_of_note {
             return Ok(CLOSED);
         }
         let (shape, is_old) = (&record.shape, record.header.class == Class::Old);

@@ -50,6 +50,9 @@ pub fn shape_of(work: &mut Work, patch: &Patch, edit: &Edit, sharers: usize) -> 
 
 impl Forming<'_, '_> {
     fn edit(&mut self, edit: &Edit) -> Result<(), Stop> {
+        let is_note = self.work.track.records.is_note;
+        require(edit.entry().is_none_or(|entry| entry.is_note() == is_note))?;
+        require(!is_note || self.patch.is_claimed() && edit.is_on(TrackKind::Name))?;
         let (settles, keeps) = match edit {
             Edit::Create { entry, .. } if self.work.track.records.kind == TrackKind::Name => {
                 self.shape.name = Some(Box::new(Name {
@@ -57,6 +60,9 @@ impl Forming<'_, '_> {
                     deletes: false,
                     seen: Vec::new(),
                     seen_short: Vec::new(),
+                    passes: edit.terms().passes.clone(),
+                    signer: self.patch.author,
+                    leads_to: edit.leads_to(),
                 }));
                 return self.lines(&[], None, None);
             }
@@ -75,7 +81,7 @@ impl Forming<'_, '_> {
                 (settles, keeps)
             }
             Edit::Name { change, settles, keeps, .. } => {
-                change.iter().try_for_each(|change| self.rename(change))?;
+                change.iter().try_for_each(|change| self.rename(change, &edit.terms().passes))?;
                 (settles, keeps)
             }
         };
@@ -107,11 +113,12 @@ impl Forming<'_, '_> {
         Ok(())
     }
 
-    fn rename(&mut self, change: &Rename) -> Result<(), Stop> {
+    fn rename(&mut self, change: &Rename, passes: &[ogv_core::ShortId]) -> Result<(), Stop> {
         self.spends(&[Span { edit: change.spends, start: 0, count: 1 }])?;
         let earlier = self.work.load(self.shape.spends[0].edit)?;
         let earlier = earlier.shape.name.as_ref().ok_or(Stop::Malformed)?;
         let entry = change.entry.as_ref().unwrap_or(&earlier.entry).clone();
+        require(!entry.is_note() || entry == earlier.entry)?;
         let mut seen = change.seen.clone();
         seen.sort_unstable();
         self.shape.name = Some(Box::new(Name {
@@ -119,6 +126,9 @@ impl Forming<'_, '_> {
             deletes: change.entry.is_none(),
             seen,
             seen_short: change.seen_short.clone(),
+            passes: passes.to_vec(),
+            signer: self.patch.author,
+            leads_to: earlier.leads_to.clone(),
         }));
         self.lines(&[], None, None)
     }

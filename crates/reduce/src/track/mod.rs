@@ -37,7 +37,7 @@ use work::Work;
 use crate::{Archive, PathClaim, Set};
 
 /// The version of heads and spilled records. They are caches: discard those of any other version.
-pub const CHECKPOINT_FORMAT: u32 = 9;
+pub const CHECKPOINT_FORMAT: u32 = 10;
 
 /// A track as bytes. Store `spilled` in its archive before using the track again.
 #[derive(Clone, Debug)]
@@ -237,9 +237,19 @@ impl Track {
     /// Of a name track. `None` if the file is deleted, or its `Create` is missing or not applied.
     pub fn claim(&self) -> Option<PathClaim> {
         let record = self.records.kept(self.named_by()?);
-        let entry = record.shape.name.as_ref()?.live_entry()?.clone();
+        let name = record.shape.name.as_ref()?;
+        let (entry, passes, leads_to) =
+            (name.live_entry()?.clone(), name.passes.clone(), name.leads_to.clone());
         let firm = record.is_claimed() || record.firm_keepers > 0;
-        Some(PathClaim { file: self.records.file, entry, source: record.header.source.clone(), firm })
+        Some(PathClaim {
+            file: self.records.file,
+            entry,
+            source: record.header.source.clone(),
+            firm,
+            signer: name.signer,
+            passes,
+            leads_to,
+        })
     }
 
     /// Of a name track: whether it has a [`claim`](Self::claim).

@@ -87,6 +87,8 @@ pub struct Header {
     /// The edits that its operation has on this track.
     pub siblings: Range<Ref>,
     pub locator: u64,
+    /// Its file is a note.
+    pub is_of_note: bool,
     /// Which of its lines others first wrote. Ascending.
     pub credits: Vec<Credit>,
 }
@@ -200,6 +202,11 @@ pub struct Name {
     pub seen: Vec<EditId>,
     /// Ascending.
     pub seen_short: Vec<ShortId>,
+    /// Ascending.
+    pub passes: Vec<ShortId>,
+    pub signer: ogv_core::OpId,
+    /// Of a note, its text.
+    pub leads_to: Option<ogv_core::RepoPath>,
 }
 
 impl Name {
@@ -302,7 +309,11 @@ impl Record {
     /// Whether decoding it would cost more than adding an edit does.
     pub fn is_large(&self) -> bool {
         let lists = [&self.kept_by, &self.holds, &self.watched_by, &self.shape.settles, &self.shape.keeps];
-        let seen = self.shape.name.as_ref().map_or(0, |name| name.seen.len() + name.seen_short.len());
+        let seen = self
+            .shape
+            .name
+            .as_ref()
+            .map_or(0, |name| name.seen.len() + name.seen_short.len() + name.passes.len());
         let items = self.spent.len()
             + self.header.credits.len()
             + self.shape.spends.len()

@@ -19,6 +19,7 @@ use crate::Archive;
 pub struct Records {
     pub file: FileId,
     pub kind: TrackKind,
+    pub is_note: bool,
     count: Ref,
     /// The greatest depth of any record that was ever evicted.
     floor: Option<u32>,
@@ -87,7 +88,20 @@ fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
 impl Records {
     pub fn new(file: FileId, kind: TrackKind) -> Self {
         let (packed, fresh, directory, by_op, added, decoded) = Default::default();
-        Self { file, kind, count: 0, floor: None, packed, fresh, stale: 0, directory, by_op, added, decoded }
+        Self {
+            file,
+            kind,
+            is_note: false,
+            count: 0,
+            floor: None,
+            packed,
+            fresh,
+            stale: 0,
+            directory,
+            by_op,
+            added,
+            decoded,
+        }
     }
 
     pub fn count(&self) -> Ref {

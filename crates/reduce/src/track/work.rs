@@ -111,6 +111,7 @@ impl<'a> Work<'a> {
         self.track.latest = self.track.latest.max(patch.stamp);
         let sharers = edits.clone().filter(|(_, edit)| !edit.hunks().is_empty()).count();
         for (own, (index, edit)) in siblings.clone().zip(edits) {
+            self.track.records.is_note |= edit.leads_to().is_some();
             let shape = form::shape_of(self, patch, edit, sharers)?;
             let class = Class::of(patch, edit);
             if let Some(shape) = &shape {
@@ -135,6 +136,7 @@ impl<'a> Work<'a> {
                 goes_first: decides && (class == Class::Old || kind == TrackKind::Name),
                 siblings: siblings.clone(),
                 locator,
+                is_of_note: self.track.records.is_note,
                 credits: if kind == TrackKind::Content { edit.terms().credits.clone() } else { Vec::new() },
             };
             let malformed = shape.is_none();

@@ -9,6 +9,7 @@ mod images;
 mod level_1;
 mod level_2;
 mod lists;
+mod notes;
 mod random;
 mod rule;
 mod story;

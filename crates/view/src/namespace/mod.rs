@@ -5,7 +5,9 @@
 
 mod list;
 mod neighbours;
+mod notes;
 mod paths;
+mod sites;
 mod tree;
 mod walk;
 
@@ -137,8 +139,13 @@ impl Namespace {
     fn best(&self, path: &[u8], claimants: &[Claimant], snapshot: &Snapshot) -> Result<Option<Holder>> {
         let find = || {
             let mut claiming = smallvec::SmallVec::<[_; 2]>::new();
+            let may_wait = !self.paths.sites().notes_above(path).is_empty();
             for &claimant in claimants {
-                claiming.extend(self.claiming(path, claimant, snapshot)?.map(|mode| (claimant.0, mode)));
+                if let Some(mode) = self.claiming(path, claimant, snapshot)?
+                    && (!may_wait || self.tree(snapshot).contending(claimant.0)?.is_some())
+                {
+                    claiming.push((claimant.0, mode));
+                }
             }
             if claiming.len() > 1 {
                 let claims = claiming.iter().filter_map(|&(ix, _)| self.claim(ix, snapshot).transpose());
@@ -173,15 +180,19 @@ impl Namespace {
         claim.map_or(Ok(None), |claim| self.tree(snapshot).rival(&claim))
     }
 
-    /// The file's place in the tree.
+    /// The file's place in the tree. A note has none.
     pub fn place(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Option<Entry>> {
-        Ok(if self.rival(ix, snapshot)?.is_some() { None } else { self.entry(ix, snapshot)? })
+        Ok(if self.rival(ix, snapshot)?.is_some() {
+            None
+        } else {
+            self.entry(ix, snapshot)?.filter(|it| !it.is_note())
+        })
     }
 
     /// Of the files that have ever claimed `path`, the one that has it in the tree.
     pub fn holder(&self, path: &[u8], claimants: &[Claimant], snapshot: &Snapshot) -> Result<Option<Holder>> {
         match self.best(path, claimants, snapshot)? {
-            Some((ix, _)) if self.rival(ix, snapshot)?.is_some() => Ok(None),
+            Some((ix, _)) if self.paths.may_contend(ix) && self.rival(ix, snapshot)?.is_some() => Ok(None),
             best => Ok(best),
         }
     }

@@ -10,6 +10,7 @@ use quick_cache::sync::Cache;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::sites::Sites;
 use crate::storage::keys::path_and_file;
 use crate::storage::{FileIx, Key, Rows};
 use crate::timeline::Tick;
@@ -31,6 +32,7 @@ pub struct Paths {
     /// The claimants of paths that were looked up lately. It is filled while shared, and a claim has it to itself.
     recent: RwLock<Cache<RepoPath, Claimants>>,
     clashes: RwLock<Clashes>,
+    sites: RwLock<Sites>,
 }
 
 /// The paths that two files have claimed, or that one has claimed and another has had as a directory. Only the files
@@ -72,7 +74,34 @@ impl Paths {
             clashes.add(&RepoPath::new(path), ix, tick);
         })?;
         let (directories, recent) = (Cache::new(CACHED_DIRECTORIES), RwLock::new(Cache::new(CACHED_PATHS)));
-        Ok(Paths { rows, serials: serials.into(), directories, recent, clashes: RwLock::new(clashes) })
+        let (clashes, sites, mut notes) = (RwLock::new(clashes), RwLock::default(), Vec::new());
+        rows.each(&Key::Note(&RepoPath::default(), 0).kind(), |key, ()| {
+            let (path, ix) = path_and_file(key);
+            notes.push((ix, RepoPath::new(path)));
+        })?;
+        let paths = Paths { rows, serials: serials.into(), directories, recent, clashes, sites };
+        notes.iter().try_for_each(|(ix, path)| paths.add_site(*ix, path))?;
+        paths.sites.write().stir(&Vec::from_iter(notes.iter().map(|(ix, _)| *ix)), tick);
+        Ok(paths)
+    }
+
+    pub fn sites(&self) -> parking_lot::RwLockReadGuard<'_, Sites> {
+        self.sites.read()
+    }
+
+    /// As [`Paths::claim`], for a note. It is among no path's claimants, so no listing or search meets it.
+    pub fn add_note(&self, ix: FileIx, path: &RepoPath) -> Result<()> {
+        if self.sites().is_note(ix) {
+            return Ok(());
+        }
+        self.rows.put(Key::Note(path, ix), &());
+        self.add_site(ix, path)
+    }
+
+    fn add_site(&self, note: FileIx, path: &RepoPath) -> Result<()> {
+        let beneath = self.within(path, usize::MAX)?.unwrap_or_default();
+        self.sites.write().add_note(note, path, beneath);
+        Ok(())
     }
 
     pub fn serials(&self) -> u32 {
@@ -89,6 +118,7 @@ impl Paths {
         let serial = self.serials.fetch_add(1, Relaxed);
         self.rows.put(Key::Path(&path.0, ix), &serial);
         self.recent.write().remove(path);
+        self.sites.write().add_file(ix, path);
         let mut clashing = Vec::from_iter((is_taken || self.is_directory(path)?).then(|| path.clone()));
         for directory in Vec::from_iter(path.directories()).into_iter().rev() {
             if self.is_directory(&directory)? {
@@ -196,6 +226,11 @@ impl Paths {
 
     /// If not, the file has no rival at any cut.
     pub fn may_clash(&self, ix: FileIx) -> bool {
+        self.may_contend(ix) || self.sites().stirred(ix).is_some()
+    }
+
+    /// If not, only a note can be its rival.
+    pub fn may_contend(&self, ix: FileIx) -> bool {
         self.clashes.read().by_file.contains_key(&ix)
     }
 
@@ -208,8 +243,9 @@ impl Paths {
 
     /// Notes that these files have new names by `tick`, and gives all whose rivals that may change, with repeats.
     pub fn stir(&self, renamed: Vec<FileIx>, tick: Tick) -> Vec<FileIx> {
-        let (Clashes { paths, by_file }, mut stirred) = (&mut *self.clashes.write(), Vec::new());
-        for path in renamed.iter().filter_map(|ix| by_file.get(ix)).flatten() {
+        let behind = self.sites.write().stir(&renamed, tick);
+        let (Clashes { paths, by_file }, mut stirred) = (&mut *self.clashes.write(), behind.clone());
+        for path in renamed.iter().chain(&behind).filter_map(|ix| by_file.get(ix)).flatten() {
             let clash = paths.get_mut(path).expect("both maps have the same pairs");
             if std::mem::replace(&mut clash.stirred, tick) != tick {
                 stirred.extend(&clash.files);
@@ -220,6 +256,7 @@ impl Paths {
 
     /// A tick after which no rival of the file has changed.
     pub fn stirred(&self, ix: FileIx) -> Tick {
+        let by_notes = self.sites().stirred(ix);
         let clashes = self.clashes.read();
         clashes
             .by_file
@@ -227,12 +264,14 @@ impl Paths {
             .into_iter()
             .flatten()
             .map(|path| clashes.paths[path].stirred)
+            .chain(by_notes)
             .max()
             .unwrap_or(0)
     }
 
     /// The files whose rivals may have changed after `tick`, with repeats.
     pub fn stirred_after(&self, tick: Tick) -> Vec<FileIx> {
+        let by_notes = self.sites().stirred_after(tick);
         let clashes = self.clashes.read();
         clashes
             .paths
@@ -240,6 +279,7 @@ impl Paths {
             .filter(|clash| clash.stirred > tick)
             .flat_map(|clash| &clash.files)
             .copied()
+            .chain(by_notes)
             .collect()
     }
 }

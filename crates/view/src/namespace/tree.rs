@@ -29,15 +29,22 @@ impl Tree<'_> {
         self.supposed.get(&ix).cloned().map_or_else(|| self.namespace.claim(ix, self.snapshot), Ok)
     }
 
+    /// A file's claim, unless it waits behind a note.
+    pub fn contending(&self, ix: FileIx) -> Result<Option<PathClaim>> {
+        let Some(claim) = self.claim(ix)? else { return Ok(None) };
+        Ok(self.note_before(&claim)?.is_none().then_some(claim))
+    }
+
     fn best_of(&self, path: &[u8], claimants: &[Claimant]) -> Result<Option<FileIx>> {
         let (supposed, actual): (Vec<Claimant>, Vec<Claimant>) =
             claimants.iter().partition(|(ix, _)| self.supposed.contains_key(ix));
-        if supposed.is_empty() {
+        let notes = self.namespace.paths.sites().notes_above(path);
+        if supposed.is_empty() && !notes.iter().any(|ix| self.supposed.contains_key(ix)) {
             return Ok(self.namespace.best(path, claimants, self.snapshot)?.map(|(ix, _)| ix));
         }
         let (mut files, mut claims) = (Vec::new(), Vec::new());
         for (ix, _) in supposed.into_iter().chain(actual) {
-            if let Some(claim) = self.claim(ix)?.filter(|claim| claim.entry.path.0 == path) {
+            if let Some(claim) = self.contending(ix)?.filter(|claim| claim.entry.path.0 == path) {
                 files.push(ix);
                 claims.push(claim);
             }
@@ -60,6 +67,11 @@ impl Tree<'_> {
 }
 
 impl Paths for Tree<'_> {
+    fn notes_above(&self, path: &RepoPath) -> Result<Vec<PathClaim>> {
+        let notes = self.namespace.paths.sites().notes_above(&path.0);
+        notes.into_iter().filter_map(|ix| self.claim(ix).transpose()).collect()
+    }
+
     fn best_on(&self, path: &RepoPath) -> Result<Option<PathClaim>> {
         let winner = match self.supposed.is_empty() {
             true => self.namespace.best_on(path, self.snapshot)?.map(|(ix, _)| ix),

@@ -44,6 +44,8 @@ pub enum Key<'a> {
     Manifest,
     /// That a claim moves this directory.
     Move(&'a [u8], OpId),
+    /// That a note is, or has been, at this path.
+    Note(&'a RepoPath, FileIx),
     /// The number of an author or a stream, by the kind of its other row.
     Number([u8; 1], &'a [u8]),
     /// Where an operation of this view's shards is stored.
@@ -87,6 +89,7 @@ impl Key<'_> {
             Key::Leaves(ix) => join(&[b"l", &ix.to_be_bytes()]),
             Key::Manifest => join(&[b"z"]),
             Key::Move(from, claim) => join(&[b"m", from, &[0], &claim.0]),
+            Key::Note(path, ix) => join(&[b"n", &path.0, &[0], &ix.to_be_bytes()]),
             Key::Operation(op) => join(&[b"o", &op.0]),
             Key::Path(path, ix) => join(&[b"p", path, &[0], &ix.to_be_bytes()]),
             Key::Set(op) => join(&[b"S", &op.0[..SET_ID]]),

@@ -183,6 +183,9 @@ async fn a_trial_on_the_views_is_the_models_verdict() {
                     .unwrap();
                 rivals.extend(verdict.rivals);
                 for (file, hindrance) in verdict.obstacles {
+                    use ogv_core::api::Hindrance::{LeftBehind, Moved, PathTaken};
+                    let hindrance =
+                        if matches!(hindrance, LeftBehind(_) | Moved(_)) { PathTaken } else { hindrance };
                     obstacles.insert(file, obstacles.get(&file).cloned().max(Some(hindrance)).unwrap());
                 }
             }
@@ -220,7 +223,9 @@ async fn a_search_finds_every_copy_that_passes_newest_first() {
         });
         let within = BTreeSet::from_iter(
             named
-                .filter(|(_, edit)| edit.entry().is_some_and(|it| it.path.is_within(&filter.scope)))
+                .filter(|(_, edit)| {
+                    edit.entry().is_some_and(|it| !it.is_note() && it.path.is_within(&filter.scope))
+                })
                 .map(|(id, edit)| edit.file(id)),
         );
         let passes = |signed: &Signed| {

@@ -63,8 +63,8 @@ impl World {
                     let known = world.operations(cut).map(|(_, signed)| signed).collect();
                     // The level rises early, and some writers never hear of it.
                     let level =
-                        if stamp > 12 && random.gen_bool(0.85) { Level::CLAIMS } else { Level::FORMAT_1 };
-                    let claims = level == Level::CLAIMS && random.gen_bool(0.45);
+                        if stamp > 12 && random.gen_bool(0.85) { Level::FORMAT_3 } else { Level::FORMAT_1 };
+                    let claims = level == Level::FORMAT_3 && random.gen_bool(0.45);
                     let mut writer = Writer {
                         random,
                         repository: world.repository(cut),
@@ -187,8 +187,41 @@ impl Writer<'_> {
                 self.edits_of(&self.repository.read(&Target::File(*file), &wanted).unwrap(), is_claimed),
             );
         }
+        self.add_notes(&mut edits, is_claimed);
         let after = edits.iter().flat_map(|edit| &edit.terms().after).map(|edit| edit.op).collect();
         (edits, after)
+    }
+
+    /// Passes some notes. A claim may also leave one, delete one or bring one back.
+    fn add_notes(&mut self, edits: &mut Vec<Edit>, is_claimed: bool) {
+        let all = self
+            .known
+            .iter()
+            .flat_map(|it| (0..).map(|index| EditId { op: it.id, index }).zip(it.op.edits()));
+        let notes =
+            BTreeMap::from_iter(all.filter(|it| it.1.leads_to().is_some()).map(|it| (it.0.short_id(), it.0)));
+        for edit in edits.iter_mut().filter(|edit| edit.entry().is_some()) {
+            edit.terms_mut().passes = notes.keys().copied().filter(|_| self.random.gen_bool(0.7)).collect();
+        }
+        match (self.random.gen_range(0..10), notes.values().choose(self.random)) {
+            (0 | 1, _) if is_claimed => {
+                edits.push(Edit::note((*["a", "a/b", "f"].choose(self.random).unwrap()).into(), "z".into()))
+            }
+            (2 | 3, Some(&file)) if is_claimed => {
+                let view = self.repository.read(&Target::File(FileId(file)), &Wanted::default()).unwrap();
+                let (spends, entry) =
+                    (view.source(view.named_by).edit, view.entry.xor(Some(view.last_entry)));
+                let change = Some(Rename { spends, entry, seen: vec![], seen_short: vec![] });
+                edits.push(Edit::Name {
+                    file,
+                    change,
+                    settles: vec![],
+                    keeps: vec![],
+                    terms: Terms::default(),
+                });
+            }
+            _ => {}
+        }
     }
 
     fn unclaimed(&mut self) -> Vec<Signed> {

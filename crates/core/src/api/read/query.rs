@@ -49,6 +49,9 @@ pub enum Query {
     Counts(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<OpId>),
     /// The pending claims that move a directory above any of these paths, of which it takes [`FILES_PER_READ`].
     Moving(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<RepoPath>),
+    /// The notes at or above these directories, and those that a file would meet which followed any of them.
+    /// The root stands for every note.
+    Notes(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<RepoPath>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +70,7 @@ pub enum Answer {
     Happened(Page<FileNotices>),
     Counts(Vec<bool>),
     Moving(Vec<OpId>),
+    Notes(NoteSet),
 }
 
 impl Query {
@@ -85,7 +89,9 @@ impl Query {
             Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),
             Query::Conflicts { .. } | Query::Log { .. } | Query::Changes { .. } => (Aim::Any, Pace::Sweep),
             Query::Search { .. } | Query::Keys { .. } | Query::Happened { .. } => (Aim::Any, Pace::Sweep),
-            Query::Moved { .. } | Query::Counts(_) | Query::Moving(_) => (Aim::Any, Pace::Quick),
+            Query::Moved { .. } | Query::Counts(_) | Query::Moving(_) | Query::Notes(_) => {
+                (Aim::Any, Pace::Quick)
+            }
         }
     }
 

@@ -186,14 +186,22 @@ async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Resu
     Ok(match request {
         Request::Change { steps, each_file, if_unchanged, dry_run } => {
             let named = steps.iter().flat_map(|step| step.move_to.iter().chain([&step.path]));
+            let absolute = Vec::from_iter(named.clone().filter(|it| is_absolute(it)).cloned());
             let directories = Vec::from_iter(named.filter(|it| it.ends_with('/')).map(|it| path(it)));
             let steps = steps.into_iter().map(args::Step::parse).collect::<Result<_>>()?;
             let mut intended = reader.plan(client, steps).await?;
             for change in &intended.changes {
-                if let Change::Create(Entry { path, .. }, _) | Change::To(_, Wish::Move(path)) = change
-                    && directories.contains(path)
-                {
-                    fail!(Invalid, "\"{}/\" names a directory", one_line(path); "give the file's whole path");
+                let (Change::Create(Entry { path: new, .. }, _)
+                | Change::To(_, Wish::Move(new))
+                | Change::MoveDirectory { to: new, .. }) = change
+                else {
+                    continue;
+                };
+                if directories.contains(new) && !matches!(change, Change::MoveDirectory { .. }) {
+                    fail!(Invalid, "\"{}/\" names a directory", one_line(new); "give the file's whole path");
+                }
+                if let Some(typed) = absolute.iter().find(|it| path(it) == *new) {
+                    fail!(Invalid, "nothing was saved: {typed:?} is an absolute path"; "count it from the repository's root, as `list` does");
                 }
             }
             let changes = std::mem::take(&mut intended.changes);
@@ -236,6 +244,11 @@ async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Resu
             }
         }
     })
+}
+
+/// Whether it is a path on the model's own disk, by its looks. As a new path here, it would make a stray file.
+fn is_absolute(path: &str) -> bool {
+    matches!(path.as_bytes(), [b'/', ..] | [b'~', b'/', ..] | [b'A'..=b'Z' | b'a'..=b'z', b':', b'/' | b'\\', ..])
 }
 
 impl args::Undo {

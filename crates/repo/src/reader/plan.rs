@@ -238,6 +238,9 @@ impl Intended {
             let (text, is_whole) =
                 (base.onto(now, meant)?, wishes.iter().any(|it| matches!(it, Wish::Write(_))));
             base.refuse_blind(&text, !is_whole)?;
+            if !is_whole && !is_named {
+                base.refuse_misquoting(others, &wishes, meant)?;
+            }
             if is_whole
                 && !is_named
                 && base.is_unread()

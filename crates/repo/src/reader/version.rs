@@ -197,6 +197,22 @@ impl Version {
         fail!(Invalid, "nothing was saved: {path:?} has changes that you have not seen, from line {lines}"; "read it again")
     }
 
+    /// Refuses replacements that the holder of one of `others` could have asked for too, if they alter a line that it
+    /// never saw. `limit = 3` also stands in `limit = 30`.
+    pub fn refuse_misquoting(&self, others: &[Self], wishes: &[Wish], meant: &[u8]) -> Result<()> {
+        let may_ask = |it: &&Self| {
+            let is_forgotten = it.known.is_empty() && it.unread.is_some();
+            it.known != self.known && (is_forgotten || rewritten(&it.view, &it.known, wishes).is_ok())
+        };
+        let older = BTreeSet::from_iter(others.iter().filter(may_ask).map(|it| &it.known));
+        if older.is_empty() {
+            return Ok(());
+        }
+        let altered = BTreeSet::from_iter(diff_lines(&self.known, meant).into_iter().flat_map(|it| it.before));
+        let unseen = older.into_iter().flat_map(|old| diff_lines(old, &self.known));
+        self.ask_for_version(unseen.filter_map(|it| altered.range(it.after).next().copied()).collect())
+    }
+
     /// Refuses a whole new text that, if its author really holds one of `others`, undoes what they never saw.
     /// Lines that pass `is_known` count only if they go back to what they were. So do those of the `agent`, unless
     /// another conversation may have read the whole file before they were written.
@@ -236,7 +252,11 @@ impl Version {
                 }
             }
         }
-        let undone = if undone.is_empty() { doubtful } else { undone };
+        self.ask_for_version(if undone.is_empty() { doubtful } else { undone })
+    }
+
+    /// Fails unless no lines would be `undone`.
+    fn ask_for_version(&self, undone: BTreeSet<usize>) -> Result<()> {
         if undone.is_empty() {
             return Ok(());
         }

@@ -83,6 +83,7 @@ impl Client {
         seen: impl Fn(&RepoPath) -> Option<Token>,
         changes: Vec<Change>,
     ) -> Result<Plan> {
+        Box::pin(self.refuse_ignored_secrets(&changes)).await?;
         let (mut plan, mut claimed, mut vacated) = (Plan::default(), Vec::new(), BTreeSet::new());
         let mut files: BTreeMap<FileId, (Arc<FileView>, Vec<Wish>)> = BTreeMap::new();
         let (mut directories, mut changes) = (Vec::new(), changes);
@@ -267,6 +268,7 @@ fn refuse_clashes<'a>(paths: impl Iterator<Item = &'a RepoPath> + Clone) -> Resu
 
 pub(crate) fn apply_wishes(draft: &mut Draft, view: &FileView, wishes: &[Wish]) -> Result<()> {
     refuse_garbling(view, wishes)?;
+    crate::secrets::refuse_becoming_a_key(view, wishes)?;
     change_content(draft, view, wishes)?;
     let mut names = wishes.iter().filter(|wish| matches!(wish, Wish::Move(_) | Wish::Delete));
     match (names.next(), names.next()) {

@@ -81,6 +81,7 @@ impl Client {
             reading = then.unabridged(&reading, &Decision::All).await?.map_or(reading, Arc::new);
         }
         let (is_read, decision) = (matches!(choice, Choice::Tool(_)), self.decision(&reading, choice).await?);
+        crate::secrets::refuse_merging_to_a_key(&reading.view.last_entry.path, &decision)?;
         if !is_read {
             reading = then.unabridged(&reading, &decision).await?.map_or(reading, Arc::new);
         }

@@ -58,7 +58,7 @@ pub fn read_key(path: &Path) -> Result<SecretKey> {
 }
 
 /// Whether these bytes are a private key, as [`create_key`] writes one.
-pub fn is_key_file(bytes: &[u8]) -> bool {
+pub(crate) fn is_key_file(bytes: &[u8]) -> bool {
     key_in(without_mark(bytes)).is_some()
 }
 

@@ -146,6 +146,10 @@ impl Client {
     pub fn sign(&self, plan: impl Into<Plan>, message: &str) -> Result<Parcel> {
         let mut plan = plan.into();
         plan.claim_if_lone();
+        // What a decision or an undo writes again is in history already.
+        if !plan.is_undo && !plan.is_routine && plan.decides.is_empty() {
+            crate::secrets::refuse_keys_in(&plan.draft)?;
+        }
         let Plan {
             mut draft,
             summary,
@@ -214,6 +218,7 @@ impl Client {
     /// Saves a part of a change outside the tree. It counts once a plan that lists it in `staged` lands.
     /// If that will not be claimed, set `claiming.each_file` here too.
     pub async fn stage(&self, draft: Draft) -> Result<Vec<Staged>> {
+        crate::secrets::refuse_keys_in(&draft)?;
         let about = About { nonce: Some(self.cluster().nonce()), ..self.about("") };
         self.stage_sealed(&draft.seal_parts(self.signer(), &about)?).await
     }

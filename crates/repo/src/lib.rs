@@ -41,6 +41,8 @@ mod reporter;
 mod resolve;
 mod rules;
 mod search;
+#[doc(hidden)]
+pub mod secrets;
 mod seen;
 mod signing;
 mod splits;
@@ -63,7 +65,7 @@ pub use client::{Client, Cluster, Embedded};
 pub use conflicts::{ConflictPage, Conflicts, Listing};
 pub use decide::Choice;
 pub use differences::Difference;
-pub use home::{Home, create_key, is_key_file, read_key, write_private};
+pub use home::{Home, create_key, read_key, write_private};
 pub use imported::Published;
 pub use landed::{Landed, Lost, Outcome, Standing};
 pub use log::Shown;

@@ -7,10 +7,10 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ogv_client::secrets::Rules;
 use ogv_core::{Mode, RepoPath, Result};
 use rustc_hash::FxHashSet;
 
-use crate::rules::Rules;
 use crate::tree::{Tree, join};
 use crate::withheld::Withheld;
 use crate::{Home, WorkingCopy};

@@ -3,6 +3,7 @@
 //! A working copy holds no history. It knows each file's bytes and the cut at which it last saw them, and
 //! reads the file's gaps there when it lands a change. Only `sync` and `mv` touch the files.
 
+mod access;
 mod apply;
 mod bases;
 mod changes;
@@ -27,10 +28,8 @@ mod rename;
 mod replaced;
 mod restored;
 mod resume;
-mod rules;
 mod scan;
 mod sealed;
-mod secrets;
 mod stage;
 mod stamp;
 mod state;

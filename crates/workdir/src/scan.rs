@@ -4,6 +4,7 @@
 
 use std::os::fd::OwnedFd;
 
+use ogv_client::secrets;
 use ogv_core::{Hash, Mode, RepoPath, Result, codec};
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -13,7 +14,7 @@ use crate::index::{Directory, Index, Pointer, Tracked, Untracked};
 use crate::stamp::{DiskTime, Stamp};
 use crate::tree::{self, Listed, Local, failed, join};
 use crate::withheld::{Why, Withheld};
-use crate::{Skipped, secrets};
+use crate::Skipped;
 
 /// The first four lists are sorted by path.
 #[derive(Default)]

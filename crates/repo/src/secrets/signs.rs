@@ -7,10 +7,11 @@ use std::io::Read;
 use memchr::memmem;
 use ogv_core::{RepoPath, Result, fail};
 
-use crate::tree::split;
+use super::name_of;
+use crate::home::is_key_file;
 
 /// No key, or file of credentials, is longer.
-const MOST_BYTES: u64 = 16 << 10;
+pub(super) const MOST_BYTES: u64 = 16 << 10;
 
 const NAMES: [&str; 7] =
     [".env", ".netrc", "_netrc", ".pgpass", ".git-credentials", ".vault-token", ".s3cfg"];
@@ -29,7 +30,7 @@ const BACKUPS: [&str; 10] =
 
 /// The path of the file that `path` is a backup of, to go by its name.
 pub fn backed_up(path: &RepoPath) -> Option<RepoPath> {
-    let name = split(path).1;
+    let name = name_of(path);
     let ending = BACKUPS.iter().find(|it| name.len() > it.len() && name.ends_with(it.as_bytes()))?;
     Some(RepoPath(path.0.slice(..path.0.len() - ending.len())))
 }
@@ -37,7 +38,7 @@ pub fn backed_up(path: &RepoPath) -> Option<RepoPath> {
 /// `open` is called only if the name does not tell.
 pub fn is_plain<R: Read>(path: &RepoPath, size: u64, open: impl FnOnce() -> Option<R>) -> bool {
     let path = &backed_up(path).unwrap_or_else(|| path.clone());
-    let name = String::from_utf8_lossy(split(path).1).to_ascii_lowercase();
+    let name = String::from_utf8_lossy(name_of(path)).to_ascii_lowercase();
     let is_environment = name.starts_with(".env.") && !EXAMPLES.iter().any(|it| name.contains(it));
     if is_environment || NAMES.contains(&&*name) || PATHS.iter().any(|end| path.0.ends_with(end.as_bytes())) {
         return true;
@@ -60,6 +61,19 @@ pub fn is_plain<R: Read>(path: &RepoPath, size: u64, open: impl FnOnce() -> Opti
         })
     };
     marks.into_iter().any(is_set) || is_private_key(&text)
+}
+
+/// Whether a file has any word that goes with a secret. Much source code has too, so this counts only together with an
+/// ignore rule.
+pub(super) fn is_possible(path: &RepoPath, bytes: &[u8]) -> bool {
+    const WORDS: [&str; 16] = [
+        "pass", "pwd", "secret", "token", "key", "credential", "auth", "private", "cookie", "://", "env", "local",
+        ".pem", ".p12", ".pfx", ".jks",
+    ];
+    let start = &bytes[..bytes.len().min(MOST_BYTES as usize)];
+    let text = [path.as_bytes(), b"\n", start].concat().to_ascii_lowercase();
+    WORDS.iter().any(|word| memmem::find(&text, word.as_bytes()).is_some())
+        || is_plain(path, bytes.len() as u64, || Some(bytes))
 }
 
 /// A key file, or a service account's. Source code and docs that merely quote a key are neither.
@@ -85,10 +99,11 @@ pub fn refuse_our_own(path: &RepoPath, bytes: &[u8]) -> Result<()> {
                 .iter()
                 .all(|mark| memmem::find(bytes, mark.as_bytes()).is_some())
     };
-    if bytes.len() as u64 <= MOST_BYTES && (is_of_cluster() || ogv_client::is_key_file(bytes)) {
+    let may_be_key = bytes.len() as u64 <= MOST_BYTES && memmem::find(bytes, b"secret").is_some();
+    if may_be_key && (is_of_cluster() || is_key_file(bytes)) {
         fail!(
             Invalid, "{path:?} holds a private key of ogv's, which every reader would get, so nothing has landed";
-            "move it elsewhere, or name it in .gitignore"
+            "keep it elsewhere, or in a working copy name it in .gitignore"
         );
     }
     Ok(())

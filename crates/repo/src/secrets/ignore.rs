@@ -5,9 +5,7 @@ use std::path::Path;
 use gix_ignore::glob::Pattern;
 use gix_ignore::glob::pattern::Case;
 use gix_ignore::glob::wildmatch::Mode;
-use ogv_core::Result;
-
-use crate::tree::failed;
+use ogv_core::{Result, error};
 
 #[derive(Default)]
 pub struct Rules(Vec<Pattern>);
@@ -32,7 +30,7 @@ impl Rules {
     pub fn read(file: &Path) -> Result<Self> {
         match std::fs::read(file) {
             Err(_) if !file.exists() => Ok(Self::default()),
-            read => Ok(Self::parse(&read.map_err(failed("read", file.display()))?)),
+            read => Ok(Self::parse(&read.map_err(|cause| error!(Io, "cannot read {file:?}: {cause}"))?)),
         }
     }
 

@@ -1,0 +1,157 @@
+//! Keeps secrets out of history, whichever interface offers them.
+//!
+//! A program names each file that it lands. So it is refused what a working copy is refused even by name: a key of
+//! ogv's own, and a secret that an ignore rule hides.
+
+mod ignore;
+mod signs;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::api::Target;
+use ogv_core::{Code, Edit, FileView, Mode, Piece, RepoPath, Result, Wanted, fail};
+use ogv_edit::{Decision, Draft};
+
+pub use self::ignore::Rules;
+pub use self::signs::{backed_up, is_plain, refuse_our_own};
+use crate::{Change, Client, Wish, rewritten};
+
+impl Client {
+    /// Refuses a new file that may hold a secret, if a `.gitignore` of the tree or of these changes hides it.
+    /// It makes a call only if there is such a file.
+    pub(crate) async fn refuse_ignored_secrets(&self, changes: &[Change]) -> Result<()> {
+        let suspects = Vec::from_iter(changes.iter().filter_map(|change| match change {
+            Change::Create(entry, bytes) if entry.mode != Mode::Symlink => {
+                signs::is_possible(&entry.path, bytes).then_some(&entry.path)
+            }
+            _ => None,
+        }));
+        if suspects.is_empty() {
+            return Ok(());
+        }
+        let files = suspects.iter().flat_map(|path| rule_files(path)).collect();
+        let rules = self.ignore_rules(files, changes).await?;
+        match suspects.into_iter().find_map(|path| Some((path, hidden_by(&rules, path)?))) {
+            Some((path, file)) => fail!(
+                Invalid, "nothing was saved: {file:?} ignores {path:?}, which may hold a secret that history would keep for good";
+                "leave it out, or if everyone may read it, exempt it there with a `!` rule"
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// Those of `files` that exist, as they will be after `changes`.
+    async fn ignore_rules(
+        &self,
+        files: BTreeSet<RepoPath>,
+        changes: &[Change],
+    ) -> Result<BTreeMap<RepoPath, Rules>> {
+        let reads = files.iter().map(|file| (Target::Path(file.clone()), Wanted::default())).collect();
+        let mut rules = BTreeMap::new();
+        for (file, view) in files.iter().zip(self.live().read_each(reads).await?) {
+            match view {
+                Ok(view) => drop(rules.insert(file.clone(), Rules::parse(&self.bytes(&view.lines).await?))),
+                Err(error) if matches!(error.code, Code::NotFound | Code::Invalid) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        for change in changes {
+            let (file, text) = match change {
+                Change::Create(entry, text) if files.contains(&entry.path) => (&entry.path, Some(text.clone())),
+                Change::To(view, wish) if files.contains(&view.last_entry.path) => {
+                    (&view.last_entry.path, text_after(view, wish)?)
+                }
+                _ => continue,
+            };
+            rules.extend(text.map(|text| (file.clone(), Rules::parse(&text))));
+        }
+        Ok(rules)
+    }
+}
+
+/// `None` if the wish leaves the text alone, or only some of that was read.
+fn text_after(view: &FileView, wish: &Wish) -> Result<Option<bytes::Bytes>> {
+    let mut lines = Vec::from_iter(ogv_core::split_lines(&view.lines.text));
+    match wish {
+        _ if lines.len() != view.total_lines as usize => Ok(None),
+        Wish::Splice(at, text) if at.start <= at.end && at.end <= view.total_lines => {
+            // An empty line is no rule, and keeps the new ones apart from a last line that has no newline.
+            lines.splice(at.start as usize..at.end as usize, [b"\n", &text[..], b"\n"]);
+            Ok(Some(lines.concat().into()))
+        }
+        _ => rewritten(view, &view.lines.text, std::slice::from_ref(wish)),
+    }
+}
+
+/// The paths at which a `.gitignore` has a say over `path`, the nearest last.
+fn rule_files(path: &RepoPath) -> Vec<RepoPath> {
+    let inner = path.directories().map(|directory| RepoPath::new([&directory.0, &b"/.gitignore"[..]].concat()));
+    [RepoPath::new(".gitignore")].into_iter().chain(inner).collect()
+}
+
+/// The file whose rule hides `path` or one of its directories. For each of those, the nearest rule decides.
+fn hidden_by(rules: &BTreeMap<RepoPath, Rules>, path: &RepoPath) -> Option<RepoPath> {
+    path.directories().chain([path.clone()]).find_map(|part| {
+        let verdict = |file: RepoPath| {
+            let relative = &part.0[file.0.len() - name_of(&file).len()..];
+            Some((rules.get(&file)?.verdict(relative, part != *path, false)?, file))
+        };
+        rule_files(&part).into_iter().rev().find_map(verdict).and_then(|(hides, file)| hides.then_some(file))
+    })
+}
+
+/// Refuses wishes that would turn a file into a key file.
+pub(crate) fn refuse_becoming_a_key(view: &FileView, wishes: &[Wish]) -> Result<()> {
+    let is_whole = wishes.iter().any(|wish| matches!(wish, Wish::Write(_)));
+    if (is_whole || view.lines.text.len() as u64 <= signs::MOST_BYTES)
+        && let Some(text) = rewritten(view, &view.lines.text, wishes)?
+    {
+        refuse_our_own(&view.last_entry.path, &text)?;
+    }
+    Ok(())
+}
+
+/// Refuses a merge that is a key file. `path` is that of the conflict.
+pub(crate) fn refuse_merging_to_a_key(path: &RepoPath, decision: &Decision) -> Result<()> {
+    match decision {
+        Decision::File(text) | Decision::Amend(_, text) => refuse_our_own(path, text),
+        Decision::Files(files) => files.iter().try_for_each(|(path, text)| refuse_our_own(path, text)),
+        _ => Ok(()),
+    }
+}
+
+/// Refuses a draft that writes a key file, as a new file or as a block of lines.
+pub(crate) fn refuse_keys_in(draft: &Draft) -> Result<()> {
+    for edit in draft.edits() {
+        let path = match edit {
+            Edit::Content { file, .. } => draft.path_of(ogv_core::FileId(*file)),
+            _ => edit.entry().map(|entry| &entry.path),
+        };
+        for piece in edit.pieces() {
+            if let Piece::Text(text) = piece {
+                refuse_our_own(path.unwrap_or(&RepoPath::default()), text)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn name_of(path: &RepoPath) -> &[u8] {
+    path.0.rsplit(|&byte| byte == b'/').next().unwrap_or_default()
+}
+
+#[test]
+fn the_nearest_rule_decides_but_brings_nothing_out_of_an_ignored_directory() {
+    let rules = [(".gitignore", ".env\n/private/\n"), ("app/.gitignore", "!.env\n/local.yml\n"), ("private/.gitignore", "!a\n")];
+    let rules = BTreeMap::from(rules.map(|(file, text)| (file.into(), Rules::parse(text.as_bytes()))));
+    for (path, file) in [
+        ("lib/.env", Some(".gitignore")),
+        ("app/.env", None),
+        ("app/local.yml", Some("app/.gitignore")),
+        ("app/lib/local.yml", None),
+        ("private/a", Some(".gitignore")),
+        ("private", None),
+    ] {
+        assert_eq!(hidden_by(&rules, &path.into()), file.map(Into::into), "{path}");
+    }
+}

@@ -14,6 +14,7 @@ use ogv_client::Notice;
 use ogv_core::{FileId, Hash, Mode, RepoPath, Result};
 use ogv_edit::Versions;
 use rayon::prelude::*;
+use rustix::fs;
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Tracked, Updates};
@@ -167,9 +168,18 @@ impl Stage<'_> {
         Ok(if self.add(step, path)? { Progress::Done } else { Progress::Blocked })
     }
 
+    /// Gives a staged file the present time. It may have been written long before, and would then look older than
+    /// what has been built from the file that it replaces.
+    fn touched<'n>(&self, name: &'n [u8]) -> &'n [u8] {
+        let now = fs::Timespec { tv_sec: 0, tv_nsec: fs::UTIME_NOW };
+        let times = fs::Timestamps { last_access: now, last_modification: now };
+        fs::utimensat(&self.handle, name, &times, fs::AtFlags::SYMLINK_NOFOLLOW).ok();
+        name
+    }
+
     /// Whether the staged bytes are at `path` afterwards.
     fn add(&self, step: &Step, path: &RepoPath) -> Result<bool> {
-        Ok(self.tree.add(&self.handle, &staged_name(step.file), path)?
+        Ok(self.tree.add(&self.handle, self.touched(&staged_name(step.file)), path)?
             || self.tree.hash(path)?.is_some_and(|now| Some(now.1) == step.staged))
     }
 
@@ -179,7 +189,7 @@ impl Stage<'_> {
         let (staged, parked) = (staged_name(step.file), parked_name(step.file));
         if !self.holds(&parked)?
             && let Some(local) = self.still(&old.path, old.mode, old.hash)?
-            && !self.tree.exchange(&self.handle, &staged, &old.path, local)?
+            && !self.tree.exchange(&self.handle, self.touched(&staged), &old.path, local)?
         {
             self.tree.take(&old.path, local, &self.handle, &parked)?;
         }

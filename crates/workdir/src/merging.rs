@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{FileId, Mode, RepoPath, Result, fail, split_lines};
 use ogv_edit::has_markers;
-use rustix::fs::{self, AtFlags};
 
 use crate::changes::Changes;
 use crate::index::Updates;
@@ -190,8 +189,8 @@ impl WorkingCopy {
         let Some((_, reader)) = self.tree.reader(path)? else { return Ok(()) };
         let staging = self.staging()?;
         copy(reader, &staging, STAGED_ASIDE, mode).map_err(failed("write", aside))?;
-        if let Some(kept) = self.tree.permissions(path, mode)? {
-            fs::chmodat(&staging, STAGED_ASIDE, kept, AtFlags::empty()).ok();
+        if let Some(access) = self.tree.access(path, mode)? {
+            access.give(&staging, STAGED_ASIDE).map_err(failed("write", aside))?;
         }
         self.tree.flush([&join(&STAGING.into(), STAGED_ASIDE)].into_iter(), true)?;
         if !self.tree.add(&staging, STAGED_ASIDE, aside)? {

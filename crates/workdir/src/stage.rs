@@ -11,8 +11,8 @@ use ogv_core::api::Content;
 use ogv_core::{Entry, FileId, Hash, Mode, RepoPath, Result};
 use ogv_edit::{Grain, Versions, merge, merge_with_markers, outlives_a_removal};
 use rayon::prelude::*;
-use rustix::fs::{self, AtFlags};
 
+use crate::access::OTHER_GROUP;
 use crate::apply::{Old, Step, staged_name};
 use crate::changes::{Was, hash_of, online};
 use crate::checkout::{excuse, write_blob};
@@ -296,12 +296,14 @@ impl WorkingCopy {
             (_, Content::Text(text), _) => tree::write(staging, &name, mode, text).map(drop),
             (_, Content::Blob(_), _) => Ok(()),
         };
-        if let (Ok(()), Some(old)) = (&written, &step.old)
-            && let Some(kept) = self.tree.permissions(&old.path, mode)?
-        {
-            // A disk that refuses this has no permissions to keep.
-            fs::chmodat(staging, &name[..], kept, AtFlags::empty()).ok();
-        }
+        let kept = step.old.as_ref().map_or(Ok(None), |old| self.tree.access(&old.path, mode))?;
+        let path = step.paths().next().expect("a step has a path");
+        let access = kept.unwrap_or_else(|| self.tree.inherited_access(path));
+        let written = written.and_then(|()| access.give(staging, &name)).map(|is_kept| {
+            if !is_kept {
+                (each.verdict, each.source) = (Verdict::Leave(OTHER_GROUP.into()), None);
+            }
+        });
         each.excuse(written)
     }
 }

@@ -10,6 +10,7 @@ use ogv_core::{Error, FileId, Hash, RepoPath, Result, codec};
 use ogv_edit::Versions;
 use rustix::fs::AtFlags;
 
+use crate::access::Access;
 use crate::apply::{Step, staged_name};
 use crate::stage::{Candidate, Verdict};
 use crate::tree::{self, Local, failed};
@@ -65,12 +66,10 @@ impl WorkingCopy {
         let replace = || -> std::io::Result<()> {
             let stat = rustix::fs::statat(&staging, &name[..], AtFlags::SYMLINK_NOFOLLOW)?;
             let local = Local::of(&stat).ok_or(std::io::ErrorKind::InvalidData)?;
+            let access = Access::of(&staging, &name, local.mode)?.unwrap_or_default();
             rustix::fs::unlinkat(&staging, &name[..], AtFlags::empty())?;
             tree::write(&staging, &name, local.mode, merged)?;
-            // A disk that refuses this has no permissions to keep.
-            let permissions = rustix::fs::Mode::from_raw_mode(stat.st_mode);
-            rustix::fs::chmodat(&staging, &name[..], permissions, AtFlags::empty()).ok();
-            Ok(())
+            access.give(&staging, &name).map(drop)
         };
         replace().map_err(failed("write", ".ogv/staged"))?;
         step.put_merge(versions, merged);

@@ -75,6 +75,10 @@ impl Tree {
         self.spellings.is_some()
     }
 
+    pub fn loses_modes(&self) -> bool {
+        self.loses_modes
+    }
+
     /// A file's mode, given the one on record, which stands where the disk cannot tell.
     pub fn mode(&self, found: Mode, recorded: Mode) -> Mode {
         match (found, recorded) {
@@ -149,19 +153,6 @@ impl Tree {
     pub fn hash(&self, path: &RepoPath) -> Result<Option<(Local, Hash)>> {
         let Some((local, reader)) = self.reader(path)? else { return Ok(None) };
         Ok(Some((local, hash(reader).map_err(failed("read", path))?)))
-    }
-
-    /// The permissions of the regular file at `path`, with those to execute as `mode` has them.
-    pub fn permissions(&self, path: &RepoPath, mode: Mode) -> Result<Option<fs::Mode>> {
-        let Some((parent, local)) = self.find(path)?.filter(|_| !self.loses_modes) else { return Ok(None) };
-        let found = stat(parent, split(path).1).map_err(failed("read", path))?;
-        let bits = found.map(|stat| stat.st_mode & 0o777).and_then(|bits| match (local.mode, mode) {
-            (Mode::Symlink, _) | (_, Mode::Symlink) => None,
-            (Mode::File, Mode::Executable) => Some(bits | (bits & 0o044) >> 2 | 0o100),
-            (Mode::Executable, Mode::File) => Some(bits & 0o666),
-            _ => Some(bits),
-        });
-        Ok(bits.map(fs::Mode::from_raw_mode))
     }
 
     /// Whether a program has the file open for writing, and would go on writing to it once it is replaced.

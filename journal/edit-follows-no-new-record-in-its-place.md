@@ -7,10 +7,10 @@ edit of the old record into the new one.
 
 **Cause.** An edit has only the bytes before and after. Those are the same as for a rename of the record, in which the concurrent edit must follow.
 
-**Fix.** None is possible, and the bug stays open. Whatever is done with these bytes is wrong for one of the two meanings, and `lines` promises to
-merge neighbouring lines. Landed apart, the delete contends with the edit.
+**Fix.** None is possible, so this is among the README's limits, and no bug. Git 2.47 and Jujutsu 0.40 also put the edit in the new record, if a line is between the two. Whatever is done with these bytes is wrong for one of the two meanings, and `lines` promises to
+merge neighbouring lines. With no such rule, the edit stays in a conflict. Landing the delete and the new record apart was thought to help. It does not, as that merge compares only texts.
 
-**Test.** `checks/bugs/tests/decisions/edit-follows-no-new-record-in-its-place.py`.
+**Test.** `checks/bugs/tests/decisions/record-in-a-deleted-ones-place-counts-as-renamed.py` pins this.
 
 **On the way.** Holding every edit beside a changed line would end it, and would be a rule of `lines` that never merges.
 

@@ -14,8 +14,8 @@ echo text > config/new.tmp;   mv config/new.tmp config/new.yml     # how editors
 ```
 
 So any rule that withholds the first withholds the second. The only trace of a rename is a time of change later than the time of writing, which `chmod`, `cp -p` and
-unpacking an archive leave too. Only a process that watches the disk all the time could know, and a working copy has none. Git takes such a file as well.
+unpacking an archive leave too. Only a process that watches the disk all the time could know, and a working copy has none. Git's `add -A` takes such a file as well, and Jujutsu 0.40 does even after a `status`. So this is among the README's limits, and no bug.
 
-**Test.** `checks/bugs/tests/copies/ignored-file-moved-to-another-name-stays-out.sh`, which is expected to fail.
+**Test.** `checks/bugs/tests/copies/renamed-ignored-file-stays-out-once-a-command-has-seen-it.sh` pins both cases.
 
 **Cost.** None.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ogv_client::reader::Reader;
 use ogv_client::report::Conflict;
-use ogv_client::{Client, Listing, Watching};
+use ogv_client::{Client, Listing, Taken, Update, Watching};
 use ogv_core::{Result, fail};
 
 use crate::Agent;
@@ -75,23 +75,24 @@ impl Agent {
         };
         let watching = Watching { scope: Default::default(), author: Some(client.signer().author) };
         let wait = Duration::from_secs(asked.seconds).min(LONGEST_WAIT);
-        let Some(update) = client.update_within(since, &watching, wait).await? else {
+        let update = client.news_within(since.clone(), &watching, wait).await?;
+        let update = Update { since, ..update };
+        let mut setbacks = client.setbacks_in(&update).await?;
+        setbacks.retain(|it| it.how != Taken::Removed);
+        if update.is_empty() && setbacks.is_empty() {
             return Ok("Nothing new has happened to your edits.".into());
-        };
+        }
+        let notices =
+            update.notices.iter().map(|it| (it.op, &it.path, word(it.happened), it.conflict, &it.by));
+        let news = notices.chain(setbacks.iter().map(|it| (it.op, &it.path, word(it.how), None, &it.by)));
         let mut page = Page::new(LIST_BYTES);
-        let shown = update.notices.iter().take_while(|notice| {
-            let conflict = String::from_iter(notice.conflict.map(|id| format!(", conflict {}", id.short())));
-            let by = String::from_iter(
-                notice.by.iter().map(|by| format!(", by {} of {}", by.op.short(), page::who(by))),
-            );
-            page.add(&format!(
-                "{} in {}: {}{conflict}{by}",
-                notice.op.short(),
-                one_line(&notice.path),
-                word(notice.happened)
-            ))
+        let shown = news.take_while(|(op, path, what, conflict, by)| {
+            let conflict = String::from_iter(conflict.map(|id| format!(", conflict {}", id.short())));
+            let by =
+                String::from_iter(by.iter().map(|by| format!(", by {} of {}", by.op.short(), page::who(by))));
+            page.add(&format!("{} in {}: {what}{conflict}{by}", op.short(), one_line(path)))
         });
-        let hidden = update.notices.len() - shown.count();
+        let hidden = update.notices.len() + setbacks.len() - shown.count();
         let more = if hidden > 0 {
             format!("and {hidden} more; see `conflicts` with mine=true\n")
         } else {

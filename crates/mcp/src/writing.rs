@@ -185,9 +185,10 @@ async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Resu
     let reader = &mut memory.reader;
     Ok(match request {
         Request::Change { steps, each_file, if_unchanged, dry_run } => {
-            let named = steps.iter().flat_map(|step| step.move_to.iter().chain([&step.path]));
-            let absolute = Vec::from_iter(named.clone().filter(|it| is_absolute(it)).cloned());
-            let directories = Vec::from_iter(named.filter(|it| it.ends_with('/')).map(|it| path(it)));
+            let named = Vec::from_iter(
+                steps.iter().flat_map(|step| step.move_to.iter().chain([&step.path])).cloned(),
+            );
+            let directories = Vec::from_iter(named.iter().filter(|it| it.ends_with('/')).map(|it| path(it)));
             let steps = steps.into_iter().map(args::Step::parse).collect::<Result<_>>()?;
             let mut intended = reader.plan(client, steps).await?;
             for change in &intended.changes {
@@ -200,7 +201,7 @@ async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Resu
                 if directories.contains(new) && !matches!(change, Change::MoveDirectory { .. }) {
                     fail!(Invalid, "\"{}/\" names a directory", one_line(new); "give the file's whole path");
                 }
-                if let Some(typed) = absolute.iter().find(|it| path(it) == *new) {
+                if let Some(typed) = named.iter().find(|it| is_absolute(it) && path(it) == *new) {
                     fail!(Invalid, "nothing was saved: {typed:?} is an absolute path"; "count it from the repository's root, as `list` does");
                 }
             }

@@ -44,6 +44,7 @@ mod search;
 #[doc(hidden)]
 pub mod secrets;
 mod seen;
+mod setbacks;
 mod signing;
 mod splits;
 mod strays;
@@ -80,6 +81,7 @@ pub use resolve::{Remedy, Resolver, Round, Rule, Tool};
 pub use rules::{RULES_PATH, Rules};
 pub use search::{Found, by_name};
 pub use seen::{Seen, Sight, Sightings};
+pub use setbacks::{Setback, Taken};
 pub use splits::splitting;
 #[doc(hidden)]
 pub use strays::Stray;

@@ -7,6 +7,6 @@ Area: Working copies
 
 **Cause.** A sync leaves every changed file whose new path is outside the clone, even one whose change it has just recalled from a held land. See `elsewhere` in `crates/workdir/src/stage.rs`.
 
-**Still open.** No fix has been tried. Nothing is lost: his edit stays in its conflict, and the land also names `ogv decide`.
+**Fix.** `sync --merge` widens the clone to that one file, as landing a new file outside it does, and merges it there. A plain sync still leaves it, and names `--merge`.
 
-**Test.** [`partial-clone-merges-a-held-file-that-moved-out.py`](../checks/bugs/tests/copies/partial-clone-merges-a-held-file-that-moved-out.py), which is expected to fail.
+**Test.** [`partial-clone-merges-a-held-file-that-moved-out.py`](../checks/bugs/tests/copies/partial-clone-merges-a-held-file-that-moved-out.py).

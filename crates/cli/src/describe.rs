@@ -137,7 +137,7 @@ impl<'a> Names<'a> {
         self.1.or(self.0).expect("a change has a file")
     }
 
-    fn kind(self) -> &'static str {
+    pub fn kind(self) -> &'static str {
         match self {
             Names(None, _) => "added",
             Names(_, None) => "deleted",

@@ -8,6 +8,9 @@ use ogv_core::{Code, Token};
 
 use crate::describe::parse_time;
 
+/// Names the newest cut, unless a tag has that name.
+pub const NOW: &str = "now";
+
 /// The cut to read. With neither option, all that was acknowledged before the command began.
 #[derive(clap::Args, Default)]
 pub struct ReadArgs {
@@ -20,6 +23,10 @@ pub struct ReadArgs {
 }
 
 impl ReadArgs {
+    pub fn is_given(&self) -> bool {
+        self.at.is_some() || self.after.is_some()
+    }
+
     pub async fn aim(&self, client: Client) -> Result<Client> {
         let token = self.after.as_deref().map(str::parse::<Token>).transpose()?;
         match &token {
@@ -34,9 +41,12 @@ impl ReadArgs {
     }
 }
 
-/// As `Client::at_named`, which also takes a time in the user's zone, or an age.
+/// As `Client::at_named`, which also takes a time in the user's zone, an age, or `now`.
 pub async fn at_cut(client: &Client, text: &str) -> Result<Client> {
     match (client.at_named(text).await, parse_time(text)) {
+        (Err(error), _) if error.code == Code::NotFound && text == NOW => {
+            Ok(client.live().snapshot().await?)
+        }
         (Err(error), Ok(stamp)) if error.code == Code::NotFound => {
             // Shorter ages, such as `30d`, start some id in all but the smallest repository.
             if text.len() >= 4

@@ -4,12 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use ogv_client::{Client, Home, Landed, Options, Plan, Sightings};
-use ogv_core::{Code, Error, Hash, RepoPath, SecretKey, codec, fail};
+use ogv_core::{Code, Error, Hash, RepoPath, SecretKey, Token, codec, fail};
 use ogv_workdir::WorkingCopy;
 
 use crate::context::Context;
 use crate::describe::tell_of_earlier;
-use crate::options::ReadArgs;
+use crate::options::{NOW, ReadArgs, at_cut};
 use crate::output::hint;
 
 /// For an empty answer, which a misspelt path would give too.
@@ -215,9 +215,28 @@ impl Context {
         cut.aim(self.connect().await?).await
     }
 
+    /// As [`Context::read`], for a command that shows the tree or its history.
+    pub async fn read_tree(&self, cut: &ReadArgs) -> Result<Client> {
+        let client = self.connect().await?;
+        match self.pin(cut)?.filter(|pin| pin.cluster == client.cluster().layout().layout.cluster) {
+            Some(pin) => {
+                if !self.json {
+                    hint("this is the cut that the working copy is at; `--at now` gives the newest");
+                }
+                Ok(client.at(pin))
+            }
+            None => cut.aim(client).await,
+        }
+    }
+
+    /// The cut that was chosen for the working copy, unless the command names one.
+    pub fn pin(&self, cut: &ReadArgs) -> Result<Option<Token>> {
+        Ok(self.home()?.filter(|_| !cut.is_given()).and_then(ogv_workdir::pin_of))
+    }
+
     /// As [`Context::read`], for a result that is kept or vouched for. With no cut named, every group must answer.
     pub async fn read_everything(&self, cut: &ReadArgs) -> Result<Client> {
-        if cut.at.is_some() || cut.after.is_some() {
+        if cut.is_given() && cut.at.as_deref() != Some(NOW) {
             return self.read(cut).await;
         }
         let client = self.connect().await?;
@@ -232,7 +251,7 @@ impl Context {
             ogv_core::Error { message, ..cause }
                 .with_hint("see `ogv cluster status` and try again, or name a cut with --after")
         })?;
-        Ok(client)
+        if cut.is_given() { at_cut(&client, NOW).await } else { Ok(client) }
     }
 
     /// A path argument: from the current directory in a working copy, and otherwise from the root.

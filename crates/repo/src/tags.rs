@@ -24,7 +24,7 @@ impl Client {
             fail!(Invalid, "that name is a token, so nothing could be read at the tag"; "choose another");
         }
         let body = async || {
-            if !self.live().tags_named(Some(name.into())).await?.is_empty() {
+            if self.has_tag(name).await? {
                 fail!(Invalid, "the tag {name:?} exists, and a tag never moves"; "choose another name");
             }
             let (cut, token) = self.cut().await?;
@@ -95,6 +95,11 @@ impl Client {
         };
         let op = self.once_signed(request, sealed).await?.op;
         signed.into_iter().find(|each| each.id == op).ok_or_else(wrong_reply)
+    }
+
+    /// Whether a tag has this name, also one that is newer than this client's cut.
+    pub async fn has_tag(&self, name: &str) -> Result<bool> {
+        Ok(!self.live().tags_named(Some(name.into())).await?.is_empty())
     }
 
     /// Oldest first.

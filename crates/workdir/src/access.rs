@@ -13,8 +13,7 @@ use crate::tree::{self, Local, Tree, failed, split};
 const ACCESS_LIST: &str = "system.posix_acl_access";
 const DEFAULT_LIST: &str = "system.posix_acl_default";
 
-pub const OTHER_GROUP: &str =
-    "its group may read it, and you cannot give the new version that group; sync as a member, or change its group";
+pub const OTHER_GROUP: &str = "its group may read it, and you cannot give the new version that group; sync as a member, or change its group";
 
 /// What is `None` stays as the file was made.
 #[derive(Default, PartialEq)]

@@ -10,7 +10,7 @@
 
 use std::os::fd::OwnedFd;
 
-use ogv_client::Notice;
+use ogv_client::Setback;
 use ogv_core::{FileId, Hash, Mode, RepoPath, Result};
 use ogv_edit::Versions;
 use rayon::prelude::*;
@@ -57,8 +57,8 @@ pub struct Synced {
     pub torn: Vec<FileId>,
     /// Files whose local changes clashed, and that the user has to look at, with what was done about it.
     pub to_merge: Vec<Skipped>,
-    /// The user's edits of which a decision has taken lines out, since the last sync.
-    pub removed: Vec<Notice>,
+    /// The user's work that others have removed, dropped or undone since the last sync.
+    pub removed: Vec<Setback>,
     /// Files that had the user's held edits, which are now only in their conflicts.
     pub held: Vec<RepoPath>,
     /// New files in directories that others or the user have moved, with what became of each.
@@ -291,6 +291,7 @@ impl WorkingCopy {
                     }
                     updates.extend(step.new.clone().map(|(path, new)| (path, Some(new))));
                     state.marked.retain(|(file, _)| *file != step.file);
+                    state.dropped.remove(&step.file);
                     synced.updated += 1;
                     continue;
                 }
@@ -338,6 +339,9 @@ impl WorkingCopy {
         state.recalled.follow(moves);
         if !self.state.steps.is_empty() {
             self.tree.flush(updates.keys().chain(&returned), false)?;
+            if !self.state.steps_discard {
+                self.note_former(&updates)?;
+            }
             self.commit(&updates, state)?;
         }
         self.clear_staging()?;

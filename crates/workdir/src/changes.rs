@@ -11,6 +11,7 @@ use rustc_hash::FxHashSet;
 
 use crate::ignores::Ignores;
 use crate::index::Tracked;
+use crate::merging::LOST;
 use crate::scan::{Found, Scan, Wanted};
 use crate::stamp::DiskTime;
 use crate::tree::{Local, split};
@@ -187,7 +188,8 @@ impl WorkingCopy {
             files.sort_by(|a, b| a.path().cmp(b.path()));
         }
         let missing = files.iter().filter(|change| change.now.is_none()).flat_map(|change| &change.was);
-        let lost_markers = missing.flat_map(|was| self.state.marker_widths(was.tracked.file)).collect();
+        let missing = missing.map(|was| was.tracked.file).chain([LOST]);
+        let lost_markers = missing.flat_map(|file| self.state.marker_widths(file)).collect();
         let mut left_out = BTreeMap::from_iter(secrets.into_iter().map(|path| (path, SECRET)));
         files.retain(|change| match (&change.was, &change.now) {
             (None, _) => match wanted.withholding(&self.state.withheld, change.path()) {

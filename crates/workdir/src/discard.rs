@@ -45,6 +45,7 @@ impl WorkingCopy {
         let mut verdicts = self.stage(client, &self.staging()?, batch, &SyncTo::default()).await?;
         let obstacles = self.obstacles(&mut verdicts)?;
         while obstacles.leave_blocked(&mut verdicts) {}
+        self.note_lost_markers(&verdicts)?;
 
         let (mut state, mut left) = (State { steps_discard: true, ..self.state.clone() }, Vec::new());
         let ends = BTreeSet::from_iter(changes.iter().flat_map(Change::entries).map(|entry| &entry.path));

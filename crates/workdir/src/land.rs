@@ -45,8 +45,8 @@ pub struct Landing {
     pub landed: Option<Landed>,
     /// With `each_file`, the lands of files that each needed one of their own, such as very large text.
     pub apart: Vec<Landed>,
-    /// The files that `landed` is the first to have.
-    pub added: Vec<RepoPath>,
+    /// What those lands do to each file.
+    pub changes: Vec<Change>,
     pub skipped: Vec<Skipped>,
     /// Some or all of the files that others have changed since the last sync.
     pub missed: Vec<RepoPath>,
@@ -83,6 +83,10 @@ impl WorkingCopy {
             true => None,
             false => self.withdraw_taken_back(client, how.scopes).await.transpose(),
         };
+        if how.scopes.is_empty() && !how.dry_run && !landing.is_refused {
+            // The land is saved, and a record too many only holds a file back.
+            self.forget_lost_markers().ok();
+        }
         Ok(Landing { resent, withdrawn, ..landing })
     }
 
@@ -122,7 +126,7 @@ impl WorkingCopy {
             client.latest().await?;
         }
         let (current, moves) = (client.token(), self.moved_directories(&files, how.scopes)?);
-        let added = files.iter().filter(|it| it.was.is_none()).map(|it| it.path().clone()).collect();
+        landing.changes = files.clone();
         // Only a claim can be held for missing a move.
         let strays =
             if land.leaves_claims_out { take_strays(client, &mut files, &seen).await? } else { Vec::new() };
@@ -143,6 +147,7 @@ impl WorkingCopy {
             return self.foresee(client, how, land, landing).await.map(Ok);
         }
 
+        self.refuse_returned(&landing.changes)?;
         let is_last = replaces_recalled && left_out.is_empty();
         let parcel =
             client.sign_succession(&mut land, &self.replaced_by(&outcomes, is_last), how.message).await?;
@@ -173,7 +178,7 @@ impl WorkingCopy {
         self.tidy_bases();
         let missed =
             self.state.missed.paths.iter().filter(|_| landing.landed.as_ref().is_some_and(|it| !it.held));
-        Ok(Ok(Landing { added, missed: missed.cloned().collect(), ..landing }))
+        Ok(Ok(Landing { missed: missed.cloned().collect(), ..landing }))
     }
 
     fn succession(&self, how: &Land<'_>, seen: &MovesSeen) -> Succession {
@@ -214,7 +219,8 @@ impl WorkingCopy {
             survey = self.survey(how.scopes, how.even_ignored)?;
         }
         self.find_moves(client, &mut survey).await?;
-        let changes = self.choose(survey)?;
+        let mut changes = self.choose(survey)?;
+        self.pass_over_saves(&mut changes, how.scopes)?;
         if let Some(Skipped { path, reason }) =
             changes.skipped.iter().find(|it| how.scopes.contains(&it.path))
         {
@@ -223,6 +229,7 @@ impl WorkingCopy {
         if let Some(path) = self.unmerged(&changes)?.first() {
             fail!(Invalid, "nothing has landed, as {path:?} still has conflict markers"; "merge it, and land again");
         }
+        self.refuse_going_back(&changes.files, how.scopes)?;
         Ok(changes)
     }
 

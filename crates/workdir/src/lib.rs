@@ -9,7 +9,9 @@ mod bases;
 mod changes;
 mod checkout;
 mod discard;
+mod dropped;
 mod flush;
+mod former;
 mod guesses;
 mod home;
 mod ignores;
@@ -28,6 +30,7 @@ mod rename;
 mod replaced;
 mod restored;
 mod resume;
+mod saves;
 mod scan;
 mod sealed;
 mod stage;
@@ -60,7 +63,7 @@ pub use crate::land::{Land, Landing};
 pub use crate::merging::Merging;
 pub use crate::merging::own_markers;
 use crate::state::State;
-pub use crate::sync::{SyncTo, removals_since};
+pub use crate::sync::SyncTo;
 pub use crate::tool::MergeTool;
 use crate::tree::{Tree, failed};
 
@@ -131,6 +134,11 @@ impl WorkingCopy {
         &self.state.token
     }
 
+    /// The cut of the last clone, sync or land. After a land, it may have others' work that the files lack.
+    pub fn cut(&self) -> &Token {
+        if self.state.is_pinned { &self.state.token } else { &self.state.frontier }
+    }
+
     /// The last cut at which the copy had a file as the tree did, unless the copy made it.
     pub fn version_of(&self, file: FileId) -> Option<&Token> {
         self.state.seen(file)
@@ -152,14 +160,13 @@ impl WorkingCopy {
 
     /// The index has the cut for good, so a disk that cannot be written need not stop the command.
     fn show_cut(&self) {
-        let State { token, frontier, is_pinned, .. } = &self.state;
-        self.home.show_cut(if *is_pinned { token } else { frontier }).ok();
+        self.home.show_cut(self.cut()).ok();
     }
 
     /// Call it once the index has the files whose contents were kept.
     fn tidy_bases(&self) {
         let tracked = || {
-            let mut hashes = Vec::new();
+            let mut hashes = self.former_hashes()?;
             self.index
                 .for_each(&RepoPath::default(), |_, _, tracked| hashes.push(tracked.hash))
                 .map(|()| hashes)
@@ -182,6 +189,12 @@ impl WorkingCopy {
         self.staging()?;
         fs::remove_dir_all(self.home.file("staged")).map_err(failed("remove", STAGING))
     }
+}
+
+/// The cut that the user has chosen for a working copy, if any. It waits for no other command. A copy that is
+/// unfinished, damaged or not yet converted has none, so that the repository can be read from there.
+pub fn pin_of(home: &Home) -> Option<Token> {
+    Index::peek(&home.file("index")).ok().filter(|state| state.is_pinned).map(|state| state.token)
 }
 
 /// Runs work that blocks or computes, off the threads that serve the network.

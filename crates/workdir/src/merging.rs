@@ -4,13 +4,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{FileId, Mode, RepoPath, Result, fail, split_lines};
+use ogv_core::api::Content;
+use ogv_core::{EditId, FileId, Mode, OpId, RepoPath, Result, fail, split_lines};
 use ogv_edit::has_markers;
 
-use crate::changes::Changes;
+use crate::changes::{Change, Changes};
 use crate::index::Updates;
 use crate::obstacles::Obstacles;
 use crate::stage::{Candidate, Trouble, Verdict, copy};
+use crate::state::State;
 use crate::tree::{self, failed, join, split};
 use crate::withheld::Why;
 use crate::{MergeTool, STAGING, Skipped, WorkingCopy};
@@ -21,6 +23,9 @@ pub const YOURS: &str = ".yours";
 const NAME_BYTES: usize = 255;
 /// Where a version that is set aside is written, until it is whole.
 const STAGED_ASIDE: &[u8] = b"aside";
+
+/// In [`State::marked`], stands for the marked files that were missing when a sync replaced or forgot them.
+pub const LOST: FileId = FileId(EditId { op: OpId([0; 32]), index: 0 });
 
 #[derive(Default)]
 pub enum Merging {
@@ -211,11 +216,40 @@ impl WorkingCopy {
                 let bytes = self.text(now)?.unwrap_or_default();
                 // Another file may well have lines like markers, so there only our very own count.
                 let is_marked = own.iter().any(|&width| has_markers(&bytes, width))
-                    || !own_markers(&bytes).is_disjoint(&changes.lost_markers);
+                    || !own_markers(&bytes).is_disjoint(&changes.lost_markers)
+                        && !self.had_as_many_markers(change, &bytes);
                 paths.extend(is_marked.then(|| change.path()));
             }
         }
         Ok(paths)
+    }
+
+    /// A file that shows markers as an example may be changed like any other.
+    fn had_as_many_markers(&self, change: &Change, now: &[u8]) -> bool {
+        let count = |text: &[u8]| split_lines(text).filter(|line| !own_markers(line).is_empty()).count();
+        let base = self.bases.find(change.was.as_ref().map(|was| was.tracked.hash)).into_values().next();
+        matches!(base, Some(Content::Text(base)) if count(&base) >= count(now))
+    }
+
+    /// A marked file that is missing may be under any other name, also once these verdicts have brought it back.
+    pub(crate) fn note_lost_markers(&mut self, verdicts: &[(Candidate, Verdict)]) -> Result<()> {
+        for (Candidate { file, here, .. }, _) in verdicts {
+            for width in Vec::from_iter(self.state.marker_widths(*file)) {
+                if here.as_ref().map_or(Ok(None), |(_, place)| self.tree.look(place))?.is_none() {
+                    self.state.marked.insert((LOST, width));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Call it once a land has found no markers in any file.
+    pub(crate) fn forget_lost_markers(&mut self) -> Result<()> {
+        if self.state.marker_widths(LOST).next().is_none() {
+            return Ok(());
+        }
+        let marked = self.state.marked.iter().copied().filter(|(file, _)| *file != LOST).collect();
+        self.commit(&Updates::new(), State { marked, ..self.state.clone() })
     }
 
     /// Whether a sync has written markers of one of these widths into a file that has not been landed since.

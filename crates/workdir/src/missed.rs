@@ -7,9 +7,10 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_client::Client;
 use ogv_core::api::Changed;
-use ogv_core::{Basis, FileId, RepoPath, Token};
+use ogv_core::{Basis, Entry, FileId, RepoPath, Result, Token};
 use serde::{Deserialize, Serialize};
 
+use crate::changes::hash_of;
 use crate::state::State;
 use crate::{IN_FLIGHT, WorkingCopy};
 
@@ -62,6 +63,32 @@ impl State {
 }
 
 impl WorkingCopy {
+    /// A file that the client's cut has otherwise than the copy last saw or landed it, if there is any.
+    pub async fn first_difference(&self, exact: &Client) -> Result<Option<RepoPath>> {
+        let (candidates, mut same_names) = (self.candidates(exact).await?, Vec::new());
+        for it in candidates.values() {
+            let own = it.here.as_ref().map(|(tracked, place)| Entry {
+                path: it.moved_from.as_ref().unwrap_or(place).clone(),
+                mode: tracked.mode,
+            });
+            if own != it.entry {
+                return Ok(Some(it.path()));
+            }
+            same_names.extend(own.map(|entry| (it.file, entry)));
+        }
+        let mut fetched = exact.fetch(same_names);
+        while let Some(batch) = fetched.try_next().await? {
+            for each in batch {
+                let candidate = &candidates[&each.file];
+                if candidate.here.as_ref().is_some_and(|(tracked, _)| tracked.hash != hash_of(&each.content))
+                {
+                    return Ok(Some(candidate.path()));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// What a land rests on if nothing within `paths` may have changed, or else the files there that are known to
     /// differ from the tree's. With no paths, that is all of the working copy.
     pub(crate) fn basis(&self, paths: &[RepoPath]) -> Result<Basis, Vec<RepoPath>> {

@@ -261,6 +261,7 @@ impl WorkingCopy {
             state.recalled = Default::default();
         }
         state.marked.retain(|(file, _)| !own.contains(file));
+        state.dropped.retain(|file, _| !own.contains(file));
         let (here, drafted_at) = (state.name(&exact.token()), state.name(&pending.drafted_at));
         let mut updates =
             Updates::from_iter(outcomes.iter().filter_map(|each| Some((each.was.clone()?.0, None))));
@@ -286,6 +287,7 @@ impl WorkingCopy {
         state.moved_at = pending.moves_directory.then(|| exact.token()).or(state.moved_at);
         let ack = pending.op.map(|op| Ack { op, receipt: Default::default() });
         (state.frontier, state.previous) = (exact.token(), ack.or(state.previous));
+        self.note_former(&updates)?;
         self.commit(&updates, state)
     }
 }

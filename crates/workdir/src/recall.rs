@@ -203,17 +203,23 @@ impl WorkingCopy {
 
     /// Forgets the recalled edits that have been decided, once a sync has brought what became of them. `open` are
     /// the others.
-    pub(crate) fn forget_decided(&mut self, open: HeldEdits, left: &[Skipped]) -> Result<()> {
+    pub(crate) async fn forget_decided(
+        &mut self,
+        exact: &Client,
+        open: HeldEdits,
+        left: &[Skipped],
+    ) -> Result<()> {
         let Recalled { edits, paths, .. } = &self.state.recalled;
         if open == *edits || left.iter().any(|it| paths.contains(&it.path)) {
             return Ok(());
         }
+        let dropped = self.with_dropped(exact, &open).await?;
         let recalled = if open.is_empty() {
             Recalled::default()
         } else {
             Recalled { edits: open, ..self.state.recalled.clone() }
         };
-        self.commit(&Updates::new(), State { recalled, ..self.state.clone() })
+        self.commit(&Updates::new(), State { recalled, dropped, ..self.state.clone() })
     }
 }
 

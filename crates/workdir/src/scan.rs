@@ -9,12 +9,12 @@ use ogv_core::{Hash, Mode, RepoPath, Result, codec};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
+use crate::Skipped;
 use crate::ignores::{Ignores, InGit};
 use crate::index::{Directory, Index, Pointer, Tracked, Untracked};
 use crate::stamp::{DiskTime, Stamp};
 use crate::tree::{self, Listed, Local, failed, join};
 use crate::withheld::{Why, Withheld};
-use crate::Skipped;
 
 /// The first four lists are sorted by path.
 #[derive(Default)]

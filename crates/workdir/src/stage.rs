@@ -116,7 +116,7 @@ impl WorkingCopy {
             match (&candidate.elsewhere, &to.merging) {
                 (Some(path), _) => {
                     let reason = format!(
-                        "you changed it, and it has moved out of this clone, to {path:?}; land it first"
+                        "you changed it, and it has moved out of this clone, to {path:?}; land it first, or sync with --merge"
                     );
                     return Ok(Verdict::Leave(reason));
                 }
@@ -128,7 +128,7 @@ impl WorkingCopy {
         Ok(Verdict::Step(Box::new(step)))
     }
 
-    fn old(&self, candidate: &Candidate) -> Result<Option<Old>> {
+    pub(crate) fn old(&self, candidate: &Candidate) -> Result<Option<Old>> {
         let Some((tracked, path)) = &candidate.here else { return Ok(None) };
         Ok(self.tree.hash(path)?.map(|(local, hash)| {
             let mode = self.tree.mode(local.mode, tracked.mode);

@@ -51,6 +51,11 @@ impl Stamp {
         }
     }
 
+    /// The nanoseconds from when the file was last written or renamed until `time`.
+    pub fn age(self, time: DiskTime) -> i64 {
+        time.0.saturating_sub(self.changed)
+    }
+
     /// This stamp, if it vouches for bytes read after `time`. One from the same tick does not: the file
     /// could be written again without changing it.
     pub fn settled(self, time: DiskTime) -> Option<Self> {

@@ -6,9 +6,11 @@ use bytes::Bytes;
 use ogv_client::Trail;
 use ogv_core::api::Ack;
 use ogv_core::{EditId, FileId, Hash, RepoPath, Result, Token, codec};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::apply::Step;
+use crate::dropped::Dropped;
 use crate::missed::Missed;
 use crate::recall::Recalled;
 use crate::withheld::Withheld;
@@ -45,6 +47,8 @@ pub struct State {
     /// Files whose `moved_from` no `ogv mv` gave: a sync took them for moved, as they are like a missing file.
     #[serde(skip)]
     pub guessed: BTreeSet<FileId>,
+    #[serde(skip)]
+    pub dropped: BTreeMap<FileId, Dropped>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -71,22 +75,22 @@ impl State {
         state
     }
 
-    /// The fields that Serde skips follow the others, and only while they are in use.
+    /// The fields that Serde skips follow the others, in the order of the releases that brought them.
     pub fn encode(&self) -> Vec<u8> {
-        let (bytes, Self { guessed, recalled: Recalled { yielded, .. }, .. }) = (codec::encode(self), self);
-        if guessed.is_empty() && yielded.is_empty() {
-            bytes
-        } else {
-            codec::append(&(guessed, yielded), bytes)
-        }
+        codec::encode(&(self, (&self.guessed, &self.recalled.yielded), &self.dropped))
     }
 
+    /// What an earlier release wrote ends sooner.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let (mut state, rest) = codec::take::<Self>(bytes)?;
-        if !rest.is_empty() {
-            (state.guessed, state.recalled.yielded) = codec::decode(rest)?;
+        fn next<T: DeserializeOwned + Default>(rest: &mut &[u8]) -> Result<T> {
+            let value;
+            (value, *rest) = if rest.is_empty() { Default::default() } else { codec::take(rest)? };
+            Ok(value)
         }
-        Ok(state)
+        let (mut state, mut rest) = codec::take::<Self>(bytes)?;
+        (state.guessed, state.recalled.yielded) = next(&mut rest)?;
+        state.dropped = next(&mut rest)?;
+        codec::decode(rest).map(|()| state)
     }
 
     pub fn covers(&self, path: &RepoPath) -> bool {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::{Client, Happened, Landed, Notice, Recall, Watching, is_version};
+use ogv_client::{Client, Landed, Recall, is_version};
 use ogv_core::api::{Listed, Target};
 use ogv_core::{Code, EditId, Entry, FileId, FileView, RepoPath, Result, Token, Wanted};
 use rayon::prelude::*;
@@ -28,13 +28,6 @@ pub struct SyncTo {
     /// `None` is the newest. From any other, nothing lands until the next sync.
     pub cut: Option<Token>,
     pub merging: Merging,
-}
-
-/// The client's own edits of which a decision has taken lines out of the tree, after `since`.
-pub async fn removals_since(client: &Client, since: Token) -> Result<Vec<Notice>> {
-    let own = Watching { author: Some(client.signer().author), ..Watching::default() };
-    let notices = client.update_since(since, &own).await?.notices;
-    Ok(notices.into_iter().filter(|notice| notice.happened == Happened::Removed).collect())
 }
 
 impl WorkingCopy {
@@ -85,7 +78,7 @@ impl WorkingCopy {
             (synced.updated, synced.left) = (synced.updated + again.updated, again.left);
         }
         if to.cut.is_none() {
-            self.forget_decided(open, &synced.left)?;
+            self.forget_decided(&exact, open, &synced.left).await?;
         }
         Ok((resent, synced))
     }
@@ -102,7 +95,7 @@ impl WorkingCopy {
         self.adopt_kept(exact).await?;
         let asks = self.has_landed() && to.cut.is_none() && exact.token() != self.state.token;
         let removed = async {
-            if asks { removals_since(exact, self.state.token.clone()).await } else { Ok(Vec::new()) }
+            if asks { exact.setbacks_since(self.state.token.clone()).await } else { Ok(Vec::new()) }
         };
         let outside = self.state.outer_ignores.keys().filter(|path| !self.state.covers(path));
         let ruled = Vec::from_iter(self.state.scopes.iter().chain(outside).cloned());
@@ -113,6 +106,9 @@ impl WorkingCopy {
             && self.state.is_pinned == to.cut.is_some()
         {
             return Ok(Synced::default());
+        }
+        if !leaves_clashes && to.cut.is_none() && self.follow_changed_files(&candidates)? {
+            candidates = self.candidates(exact).await?;
         }
         let moves = self.state.moves();
         let (strays, late) = match to.cut {
@@ -129,6 +125,9 @@ impl WorkingCopy {
         for it in candidates.values_mut().filter(|it| self.says_recalled(it)) {
             it.decided = decided.get(&it.file).cloned();
         }
+        if to.cut.is_none() {
+            self.find_returned(exact, &mut candidates).await?;
+        }
         let mut verdicts = self.judge_all(exact, candidates, to, progress).await?;
         let mut obstacles = self.obstacles(&mut verdicts)?;
         if !leaves_clashes {
@@ -139,6 +138,7 @@ impl WorkingCopy {
         while obstacles.leave_blocked(&mut verdicts)
             | together.leave_companions(self, exact, &mut verdicts).await?
         {}
+        self.note_lost_markers(&verdicts)?;
         let (mut kept, mut left) = (Vec::new(), Vec::new());
         let bring = || {
             if let Merging::Tool(tool) = &to.merging {
@@ -191,6 +191,19 @@ impl WorkingCopy {
         if updates.is_empty() { Ok(()) } else { self.commit(&updates, state) }
     }
 
+    /// Widens a partial clone to each file that has local changes and has moved out of it, so that they can be merged.
+    /// Returns whether there was any.
+    fn follow_changed_files(&mut self, candidates: &BTreeMap<FileId, Candidate>) -> Result<bool> {
+        let mut state = self.state.clone();
+        for (candidate, path) in candidates.values().filter_map(|it| Some((it, it.elsewhere.as_ref()?))) {
+            if self.old(candidate)?.is_some_and(|old| old.edited || candidate.moved_from.is_some()) {
+                state.cover(path);
+            }
+        }
+        let is_wider = state.scopes != self.state.scopes;
+        if is_wider { self.commit(&Updates::new(), state).map(|()| true) } else { Ok(false) }
+    }
+
     async fn judge_all(
         &self,
         exact: &Client,
@@ -230,7 +243,7 @@ impl WorkingCopy {
     }
 
     /// The files that may differ between the index and the cut.
-    async fn candidates(&self, exact: &Client) -> Result<BTreeMap<FileId, Candidate>> {
+    pub(crate) async fn candidates(&self, exact: &Client) -> Result<BTreeMap<FileId, Candidate>> {
         let mut places: BTreeMap<FileId, Option<RepoPath>> = BTreeMap::new();
         let mut entries: BTreeMap<FileId, Option<Entry>> = BTreeMap::new();
         let scopes = stream::iter(self.state.scopes.clone());
@@ -294,6 +307,10 @@ fn plan(
     (state.token, state.missed, state.moved_at) = (cut, Default::default(), None);
     for (candidate, verdict) in verdicts {
         let (file, place) = (candidate.file, candidate.here.clone().map(|here| here.1));
+        if candidate.decided.is_some() && matches!(verdict, Verdict::Record { .. } | Verdict::Step(_)) {
+            // Its lines are in the base from now on.
+            state.dropped.remove(&file);
+        }
         match verdict {
             Verdict::Record { tracked, moved_from } => {
                 state.apart.remove(&file);

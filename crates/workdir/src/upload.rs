@@ -7,8 +7,8 @@ use ogv_core::api::{Content, Submission};
 use ogv_core::{Blob, Code, Error, Mode, RepoPath, Result, error, fail, limits};
 use ogv_edit::lacks_lines;
 
-use crate::tree::{self, Local, Reader, Tree, failed};
 use crate::blocking;
+use crate::tree::{self, Local, Reader, Tree, failed};
 
 /// Chunks that are cut while as many are being sent.
 const CHUNKS_AT_ONCE: usize = 16;

@@ -1,4 +1,3 @@
-# Known issue: If your held line is dropped while you merge it, you sync, and the drop is then reversed, the next `sync --merge` can give you the line twice. Delete one copy. [wrong answer]
 # Input: Bob's insertion is held, and he merges it here. It is dropped, and he syncs. The drop is undone, all is kept, and he syncs and lands.
 # Wrong: his line is in the tree twice. Right: once. If he has taken it out of his file meanwhile, the line that was kept stays.
 from single import *

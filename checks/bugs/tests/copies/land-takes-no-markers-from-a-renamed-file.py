@@ -1,4 +1,3 @@
-# Known issue: If a small file with a sync's markers gets a plain `mv`, and a second `sync --merge` brings its old path back, a land takes the markers. Use `ogv mv`. [wrong answer]
 # Input: `sync --merge` writes markers into `f`. Bob renames it with a plain `mv`, which is not seen as a move. Ada edits `f` again, and a second `sync --merge` brings it back.
 # Wrong: `land` puts the markers in the tree, in `h`. Right: refused, as it is without that second sync (CONTROL=1).
 from single import *

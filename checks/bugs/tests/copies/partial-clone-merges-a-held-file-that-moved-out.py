@@ -1,4 +1,3 @@
-# Known issue: If your land is held and its file has moved out of your partial clone, `sync --merge` says to land it first, and that land is held again. Use `ogv decide`, or merge it in a full clone. [broken promise]
 # Ada edits lib/a and moves it to out/a. Bob has cloned only lib, and his edit of that line is held. He does as the commands say, twice.
 # Right: he is given both sides to merge, or a step that does not lead back. With CONTROL=1, she moves it to lib/c.
 from single import *

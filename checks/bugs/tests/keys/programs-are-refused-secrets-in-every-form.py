@@ -7,7 +7,7 @@ fill({"a": "{\n}\n", "b": "b\n", "app/.gitignore": "/db.yml\n*.out\n"})
 text, repo, wrong = key("spare").read_text(), ogv.connect(), []
 old = repo.read("b")
 repo.land(old.write("one\n"), message="One")
-conflict = repo.conflict(repo.land(old.write("two\n"), message="Two").conflicts[0].id)
+conflict = repo.conflict(repo.land(old.write("two\n"), message="Two").conflicts[0])
 password = ogv.create("app/db.yml", "password: dummy\n")
 for name, call in {
     "rewrite": lambda: repo.land(repo.read("a").write(text), message="Key"),

@@ -58,7 +58,7 @@ struct Lines<'a> {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let path = cx.path(&args.path)?;
-    let client = cx.read(&args.cut).await?;
+    let client = cx.read_tree(&args.cut).await?;
     let blame = client.blame(Target::Path(path), args.lines.clone()).await?;
     let total = blame.view.total_lines;
     if args.lines.is_some_and(|lines| lines.start >= total) {

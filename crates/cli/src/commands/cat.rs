@@ -21,7 +21,7 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let path = cx.path(&args.path)?;
-    let client = cx.read(&args.cut).await?;
+    let client = cx.read_tree(&args.cut).await?;
     let view = client.read_path(path.clone()).await?;
     let mut out = cx.out();
     if cx.json {

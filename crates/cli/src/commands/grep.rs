@@ -100,7 +100,7 @@ pub async fn print_all(
     cut: &ReadArgs,
     cx: &Context,
 ) -> Result<()> {
-    let (mut client, mut out) = (cx.read(cut).await?, cx.paged());
+    let (mut client, mut out) = (cx.read_tree(cut).await?, cx.paged());
     let (mut from, mut skipped, mut is_empty) = (Some(SearchCursor::default()), Vec::new(), true);
     let has_lines = searching.pattern.is_some() && !searching.files_only;
     let mut items = Vec::new();

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use ogv_client::Landed;
 use ogv_core::{RepoPath, fail};
-use ogv_workdir::{Land, Landing};
+use ogv_workdir::{Change, Land, Landing};
 use serde_json::json;
 
 use crate::context::Context;
+use crate::describe::Names;
 use crate::landed::as_json;
 use crate::options::LabelArgs;
 use crate::output::{Safe, follow, hint, progress, warn, warn_skipped};
@@ -70,7 +71,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         dry_run: args.dry_run,
         if_unchanged: read.as_deref(),
     };
-    let Landing { resent, landed, apart, added, skipped, missed, is_refused, withdrawn } =
+    let Landing { resent, landed, apart, changes, skipped, missed, is_refused, withdrawn } =
         copy.land(&client, &how, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &skipped);
     if is_refused && missed.is_empty() {
@@ -91,10 +92,6 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         )),
         None => {}
     }
-    // There is no `add`, so a stray new file should be noticed.
-    if !added.is_empty() && !cx.json {
-        hint(format!("new in the repository: {}", named(&added)));
-    }
     let Some(landed) = joined(resent, landed.map(|landed| apart.into_iter().fold(landed, with_apart))) else {
         let nothing =
             json!({"op": null, "token": client.token().to_string(), "conflicts": [], "held": false});
@@ -103,13 +100,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if cx.json {
         let paths = Vec::from_iter(missed.iter().map(ToString::to_string));
         cx.sightings(&client)?.note(landed.met.iter().map(|conflict| &conflict.seen));
-        let more = json!({"others_changed": paths, "skipped": crate::describe::skipped(&skipped)});
+        let changes = Vec::from_iter(changes.iter().map(|change| Names::of(change).json()));
+        let more = json!({"changes": changes, "others_changed": paths, "skipped": crate::describe::skipped(&skipped)});
         return cx.print(&crate::describe::joined(as_json(&landed), more), |_| Ok(()));
     }
     if args.dry_run {
         cx.print_foreseen(&landed)?
     } else {
-        cx.print_landed(&landed)?
+        cx.print_landed(&landed)?;
+        tell_of(&changes);
     }
     if landed.saved && landed.held {
         hint("or merge it here with `ogv sync --merge`, test, and land again");
@@ -121,6 +120,21 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+/// There is no `add`, so a land takes whatever it finds. A change that was not meant should be noticed.
+fn tell_of(changes: &[Change]) {
+    for kind in ["added", "modified", "renamed", "deleted"] {
+        let such = changes.iter().filter(|change| Names::of(change).kind() == kind);
+        let paths = Vec::from_iter(such.map(|change| change.path().clone()));
+        if !paths.is_empty() {
+            hint(format!(
+                "{}: {}",
+                if kind == "added" { "new in the repository" } else { kind },
+                named(&paths)
+            ));
+        }
+    }
 }
 
 /// An earlier land that has only now been confirmed is reported with this one.

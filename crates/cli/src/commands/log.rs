@@ -70,7 +70,7 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scope = cx.scope(args.path.as_deref())?;
     let cut = ReadArgs { at: args.to.or(args.cut.at), ..args.cut };
-    let client = &cx.read(&cut).await?.snapshot().await?;
+    let client = &cx.read_tree(&cut).await?.snapshot().await?;
     let search = Search {
         scope: scope.clone(),
         author: agents_of(client, args.sponsor).await?.or(args.author),

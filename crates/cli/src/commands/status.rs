@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::TryStreamExt;
 use ogv_client::report::{Conflict, Contender};
-use ogv_client::{Client, Listing, Notice};
+use ogv_client::{Client, Listing, Setback, Taken};
 use ogv_core::{RepoPath, Token};
-use ogv_workdir::{Change, removals_since};
+use ogv_workdir::Change;
 use serde_json::{Value, json};
 
 use super::clone::PINNED;
@@ -40,7 +40,7 @@ struct Fates {
     client: Option<Client>,
     /// Each conflict, with the user's edit in it: a held one if there is any.
     contested: Vec<(Conflict, Contender)>,
-    removed: Vec<Notice>,
+    removed: Vec<Setback>,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -118,7 +118,7 @@ async fn fates(client: Client, synced: Token, scopes: &[RepoPath]) -> Result<Fat
     let me = client.signer().author;
     let listing = client.list_conflicts(Listing { author: Some(me), ..Listing::default() });
     let (conflicts, mut removed): (Vec<Conflict>, _) =
-        futures::try_join!(listing.try_collect(), removals_since(&client, synced))?;
+        futures::try_join!(listing.try_collect(), client.setbacks_since(synced))?;
     let is_wanted = |path: &RepoPath| scopes.is_empty() || scopes.iter().any(|scope| path.is_within(scope));
     let grants = conflicts.iter().flat_map(|it| &it.contenders).map(|it| it.credit.grant);
     let mine = client.of_same_key(me, grants.collect()).await?;
@@ -174,19 +174,26 @@ fn write_short(out: &mut Out, change: &Change, is_unmerged: bool) -> Result<()> 
     Ok(writeln!(out, "{letters} {from}{}", Safe::new(&path.0))?)
 }
 
-pub fn write_removals(out: &mut Out, removed: &[Notice]) -> Result<()> {
-    for Notice { op, path, by, .. } in removed {
-        let by = String::from_iter(by.iter().map(|by| format!(" {} by {}", by.op.short(), Who(by))));
-        let (word, path) = (out.palette.paint(style::BAD, "removed  "), Safe::new(&path.0));
-        writeln!(out, "{word} {path}: the decision{by} took out lines of your {}", op.short())?;
+pub fn write_removals(out: &mut Out, removed: &[Setback]) -> Result<()> {
+    for Setback { op, path, how, by } in removed {
+        let (by, op) =
+            (String::from_iter(by.iter().map(|by| format!(" {} by {}", by.op.short(), Who(by)))), op.short());
+        let (word, what) = match how {
+            Taken::Removed => ("removed  ", format!("the decision{by} took out lines of your {op}")),
+            Taken::Dropped => {
+                ("dropped  ", format!("the decision{by} left out your {op}, which `ogv show` still has"))
+            }
+            Taken::Undone => ("undone   ", format!("the undo{by} took back your {op}")),
+        };
+        writeln!(out, "{} {}: {what}", out.palette.paint(style::BAD, word), Safe::new(&path.0))?;
     }
     Ok(())
 }
 
-pub fn removals_as_json(removed: &[Notice]) -> Value {
-    let each = |Notice { op, path, by, .. }: &Notice| {
+pub fn removals_as_json(removed: &[Setback]) -> Value {
+    let each = |Setback { op, path, how, by }: &Setback| {
         let by = by.as_ref().map(|by| Who(by).json(json!({})));
-        json!({"path": path.to_string(), "op": op, "by": by})
+        json!({"path": path.to_string(), "op": op, "how": how, "by": by})
     };
     removed.iter().map(each).collect()
 }

@@ -167,6 +167,11 @@ fn report(
             "your held work in {files} is now only in its conflict, which `ogv conflicts --mine` shows"
         ));
     }
+    if synced.updated > 0 && !cx.json && copy.has_git() {
+        hint(
+            "Git's HEAD here does not follow a sync, so `git checkout` would bring back old files; export and reset first",
+        );
+    }
     if copy.is_pinned() && !cx.json {
         hint(PINNED);
     }

@@ -4,6 +4,7 @@ use anyhow::Result;
 use ogv_client::Client;
 use ogv_client::report::Credit;
 use ogv_core::api::Tagged;
+use ogv_core::{Token, fail};
 use serde_json::json;
 
 use crate::context::Context;
@@ -12,6 +13,8 @@ use crate::options::ReadArgs;
 use crate::output::{Safe, style};
 
 /// Name an exact set of operations, for good; or list the tags
+///
+/// In a working copy it names the tree that the copy has, and elsewhere the newest.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ogv tag v1.0\n  ogv cat README.md --at v1.0")]
 pub struct Args {
@@ -22,7 +25,7 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let Some(name) = args.name else { return list(&cx.read(&args.cut).await?, cx).await };
-    let client = cx.read_everything(&args.cut).await?;
+    let client = cut_to_name(&name, &args.cut, cx).await?;
     let (ack, token) = cx
         .repeatable(&client, &("tag", &name, client.is_exact().then(|| client.token())), async |client| {
             client.tag(&name).await
@@ -31,6 +34,49 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     cx.print(&json!({"name": name, "op": ack.op, "token": token.to_string()}), |out| {
         Ok(writeln!(out, "Tagged {} at {token}", Safe::new(&name))?)
     })
+}
+
+/// In a working copy, that is the copy's own cut unless another is given. A tag never moves, so this refuses if that
+/// cut is not what the files have, or if the user may have meant the newest and that differs.
+async fn cut_to_name(name: &str, cut: &ReadArgs, cx: &Context) -> Result<Client> {
+    let is_pinned = cx.pin(cut)?.is_some();
+    let client = if is_pinned { cx.read_tree(cut).await? } else { cx.read_everything(cut).await? };
+    let given = cut.at.as_ref().and_then(|at| at.parse::<Token>().ok());
+    if cx.session.client.get().is_none() || cut.is_given() && given.is_none() {
+        return Ok(client);
+    }
+    let mut copy = cx.working_copy().await?;
+    if given.as_ref().is_some_and(|given| given != copy.cut()) {
+        return Ok(client);
+    }
+    let own = client.at(copy.cut().clone());
+    // A repeat of a tag that was saved and not confirmed must succeed.
+    if client.has_tag(name).await? {
+        return Ok(own);
+    }
+    if let Some(path) = copy.first_difference(&own).await? {
+        fail!(
+            Invalid, "nothing is tagged, as this working copy does not have {path:?} as its cut does";
+            "run `ogv sync`, test, and tag again"
+        );
+    }
+    if given.is_some() {
+        return Ok(own);
+    }
+    let survey = copy.survey(&[], false)?;
+    if let Some(change) = copy.choose(survey)?.files.iter().find(|change| change.was.is_some()) {
+        fail!(
+            Invalid, "nothing is tagged, as your change to {:?} has not landed", change.path();
+            "land it, or leave it out with `--at \"$(cat .ogv/token)\"`"
+        );
+    }
+    if !is_pinned && let Some(path) = copy.first_difference(&client.snapshot().await?).await? {
+        fail!(
+            Invalid, "nothing is tagged, as {path:?} has changed since this working copy's last sync";
+            "give `--at \"$(cat .ogv/token)\"` for the tree that you have, or `--at now` for the newest"
+        );
+    }
+    Ok(own)
 }
 
 async fn list(client: &Client, cx: &Context) -> Result<()> {

@@ -208,7 +208,8 @@ impl Version {
         if older.is_empty() {
             return Ok(());
         }
-        let altered = BTreeSet::from_iter(diff_lines(&self.known, meant).into_iter().flat_map(|it| it.before));
+        let altered =
+            BTreeSet::from_iter(diff_lines(&self.known, meant).into_iter().flat_map(|it| it.before));
         let unseen = older.into_iter().flat_map(|old| diff_lines(old, &self.known));
         self.ask_for_version(unseen.filter_map(|it| altered.range(it.after).next().copied()).collect())
     }

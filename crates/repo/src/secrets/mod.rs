@@ -57,7 +57,9 @@ impl Client {
         }
         for change in changes {
             let (file, text) = match change {
-                Change::Create(entry, text) if files.contains(&entry.path) => (&entry.path, Some(text.clone())),
+                Change::Create(entry, text) if files.contains(&entry.path) => {
+                    (&entry.path, Some(text.clone()))
+                }
                 Change::To(view, wish) if files.contains(&view.last_entry.path) => {
                     (&view.last_entry.path, text_after(view, wish)?)
                 }
@@ -85,7 +87,8 @@ fn text_after(view: &FileView, wish: &Wish) -> Result<Option<bytes::Bytes>> {
 
 /// The paths at which a `.gitignore` has a say over `path`, the nearest last.
 fn rule_files(path: &RepoPath) -> Vec<RepoPath> {
-    let inner = path.directories().map(|directory| RepoPath::new([&directory.0, &b"/.gitignore"[..]].concat()));
+    let inner =
+        path.directories().map(|directory| RepoPath::new([&directory.0, &b"/.gitignore"[..]].concat()));
     [RepoPath::new(".gitignore")].into_iter().chain(inner).collect()
 }
 
@@ -142,7 +145,11 @@ fn name_of(path: &RepoPath) -> &[u8] {
 
 #[test]
 fn the_nearest_rule_decides_but_brings_nothing_out_of_an_ignored_directory() {
-    let rules = [(".gitignore", ".env\n/private/\n"), ("app/.gitignore", "!.env\n/local.yml\n"), ("private/.gitignore", "!a\n")];
+    let rules = [
+        (".gitignore", ".env\n/private/\n"),
+        ("app/.gitignore", "!.env\n/local.yml\n"),
+        ("private/.gitignore", "!a\n"),
+    ];
     let rules = BTreeMap::from(rules.map(|(file, text)| (file.into(), Rules::parse(text.as_bytes()))));
     for (path, file) in [
         ("lib/.env", Some(".gitignore")),

@@ -67,8 +67,22 @@ pub fn is_plain<R: Read>(path: &RepoPath, size: u64, open: impl FnOnce() -> Opti
 /// ignore rule.
 pub(super) fn is_possible(path: &RepoPath, bytes: &[u8]) -> bool {
     const WORDS: [&str; 16] = [
-        "pass", "pwd", "secret", "token", "key", "credential", "auth", "private", "cookie", "://", "env", "local",
-        ".pem", ".p12", ".pfx", ".jks",
+        "pass",
+        "pwd",
+        "secret",
+        "token",
+        "key",
+        "credential",
+        "auth",
+        "private",
+        "cookie",
+        "://",
+        "env",
+        "local",
+        ".pem",
+        ".p12",
+        ".pfx",
+        ".jks",
     ];
     let start = &bytes[..bytes.len().min(MOST_BYTES as usize)];
     let text = [path.as_bytes(), b"\n", start].concat().to_ascii_lowercase();

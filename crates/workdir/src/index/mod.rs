@@ -93,7 +93,13 @@ fn named<T: Copy>(list: &[(&[u8], T)], name: &[u8]) -> Option<T> {
 
 impl Index {
     pub fn open(file: &Path) -> Result<Self> {
-        Records::open(file).map(Self)
+        Records::open(file, true).map(Self)
+    }
+
+    /// The state of the last commit. It needs no lock, as no record is ever overwritten.
+    pub fn peek(file: &Path) -> Result<State> {
+        // The header may be read just as it is written.
+        Self(Records::open(file, false).or_else(|_| Records::open(file, false))?).state()
     }
 
     /// Prepares a new index, and puts it at `file` once `ready` has succeeded.

@@ -96,8 +96,8 @@ impl Header {
 }
 
 impl Records {
-    pub fn open(path: &Path) -> Result<Self> {
-        let file = File::options().read(true).write(true).open(path).map_err(unreadable)?;
+    pub fn open(path: &Path, may_write: bool) -> Result<Self> {
+        let file = File::options().read(true).write(may_write).open(path).map_err(unreadable)?;
         let mut start = [0; HEADER_BYTES];
         file.read_exact_at(&mut start, 0).map_err(unreadable)?;
         let header = Header::decode(&start)?;

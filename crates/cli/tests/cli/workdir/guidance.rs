@@ -74,7 +74,7 @@ fn either_id_of_a_large_change_stands_for_it() {
 fn a_land_names_its_new_files() {
     let (_cluster, ann, _) = story(&[("f", "a")]);
     let ran = ann.put("f", "b").put(".f.swp", "x").run(&["land", "-m", "M"]);
-    assert_eq!(ran.stderr, "hint: new in the repository: .f.swp\n");
+    assert_eq!(ran.stderr, "hint: new in the repository: .f.swp\nhint: modified: f\n");
 }
 
 #[test]

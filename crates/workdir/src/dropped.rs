@@ -1,0 +1,86 @@
+//! Remembers the lines of a dropped edit that are still among the local changes.
+//!
+//! The drop may be undone, and the edit kept after all. Its lines then arrive with a sync, and the merge must not take
+//! them for someone else's. Text alone cannot tell, as the user may have written the same for another reason. So each
+//! is recorded with the line above it, and counts only while that pair is in the file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_client::{Client, HeldEdits};
+use ogv_core::api::Target;
+use ogv_core::{EditId, FileId, Hash, RepoPath, Result, Wanted, split_lines};
+use serde::{Deserialize, Serialize};
+
+use crate::WorkingCopy;
+use crate::stage::Candidate;
+use crate::upload::is_large;
+
+/// What is left of dropped edits in one file.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Dropped {
+    edits: BTreeSet<EditId>,
+    /// The hashes of a line and the one below it, wherever the tree lacked that pair.
+    pairs: BTreeSet<[Hash; 2]>,
+}
+
+fn pairs(text: &[u8]) -> BTreeSet<[Hash; 2]> {
+    let lines = Vec::from_iter([&b""[..]].into_iter().chain(split_lines(text)).map(Hash::of));
+    lines.windows(2).map(|pair| [pair[0], pair[1]]).collect()
+}
+
+impl WorkingCopy {
+    fn local_pairs(&self, path: &RepoPath) -> Result<BTreeSet<[Hash; 2]>> {
+        let has_lines = self.tree.look(path)?.is_some_and(|local| !is_large(local.stamp.size));
+        Ok(pairs(&if has_lines { self.tree.read(path)? } else { None }.unwrap_or_default()))
+    }
+
+    /// The records, with those of the recalled edits that have been dropped. `open` are the ones that are still held,
+    /// and the copy is at the client's cut.
+    pub(crate) async fn with_dropped(
+        &self,
+        exact: &Client,
+        open: &HeldEdits,
+    ) -> Result<BTreeMap<FileId, Dropped>> {
+        let mut all = self.state.dropped.clone();
+        let decided = self.state.recalled.edits.iter().filter(|(file, edits)| open.get(file) != Some(edits));
+        let reads = decided.clone().map(|(file, _)| (Target::File(*file), Wanted::default())).collect();
+        for ((file, edits), view) in decided.zip(exact.read_all(reads).await?) {
+            let place =
+                self.state.apart.get(file).and_then(|it| it.place.as_ref()).unwrap_or(&view.last_entry.path);
+            if !view.in_tree || view.authors(&view.lines).any(|by| edits.contains(&by.edit)) {
+                continue;
+            }
+            let own = &self.local_pairs(place)? - &pairs(&view.lines.text);
+            if !own.is_empty() {
+                let record = all.entry(*file).or_default();
+                record.edits.extend(edits);
+                record.pairs = own;
+            }
+        }
+        Ok(all)
+    }
+
+    /// Tells each candidate which of its lines at the new cut are such ones.
+    pub(crate) async fn find_returned(
+        &self,
+        exact: &Client,
+        candidates: &mut BTreeMap<FileId, Candidate>,
+    ) -> Result<()> {
+        for (file, Dropped { edits, pairs }) in &self.state.dropped {
+            let Some(Candidate { here: Some((_, place)), entry: Some(_), decided, .. }) =
+                candidates.get_mut(file)
+            else {
+                continue;
+            };
+            let own =
+                BTreeSet::from_iter(self.local_pairs(place)?.intersection(pairs).map(|[_, line]| *line));
+            let view = exact.read(Target::File(*file), Wanted::default()).await?;
+            for (at, (line, by)) in split_lines(&view.lines.text).zip(view.authors(&view.lines)).enumerate() {
+                if edits.contains(&by.edit) && own.contains(&Hash::of(line)) {
+                    decided.get_or_insert_default().insert(at);
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -189,6 +189,11 @@ impl Client {
         {
             let mut log = self.log(Filter { author: Some(name), ..filter.clone() });
             while let Some(summary) = log.try_next().await? {
+                // An import's own steps, such as its visits to tags, have no author in Git, and are nobody's work.
+                let has = |label| summary.vouched.is_some() && summary.labels.contains_key(label);
+                if has("git.import") && !has("git.email") {
+                    continue;
+                }
                 // What an importer has vouched for is its author's work, and not the importer's.
                 if summary
                     .vouched

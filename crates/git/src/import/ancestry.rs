@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use gix::ObjectId;
-use ogv_core::{Body, Edit, Level, Piece, RepoPath, Result, split_lines};
+use ogv_core::{Body, Edit, Piece, RepoPath, Result, split_lines};
 use ogv_edit::{About, Sketch, likeliest_sources};
 use rpds::HashTrieMap;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -242,7 +242,7 @@ impl Importer<'_> {
             };
             let text = Text { bytes: self.git.blob(version.blob)?, blame };
             let is_blob = ogv_edit::is_blob(&text.bytes, text.bytes.len() as u64);
-            let Some(about) = about.filter(|about| about.level >= Level::CLAIMS && !is_blob) else {
+            let Some(about) = about.filter(|_| !is_blob) else {
                 self.tracing.set(&version, text.blame.with_new(|_| Some(Line::Lost)));
                 continue;
             };

@@ -82,7 +82,7 @@ impl Importer<'_> {
         let is_deleted = self.stretch.files[&id].start.view.entry.is_none();
         let text = if clashes || is_deleted && !found.taken.is_empty() {
             self.outbox.settle().await?;
-            if !past.has_had(&base, &theirs).await? {
+            if held.is_some_and(|it| it.has(TrackKind::Content)) || !past.has_had(&base, &theirs).await? {
                 if !found.missing().is_empty() {
                     let mut guesses = found.base.clone();
                     past.recall(&base, &mut guesses).await?;

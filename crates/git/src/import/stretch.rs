@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use ogv_core::api::Target;
-use ogv_core::{Edit, EditId, FileId, FileView, Level, RepoPath, Result, Wanted};
+use ogv_core::{Edit, EditId, FileId, FileView, RepoPath, Result, Wanted};
 use ogv_edit::{Draft, Sealed, predict};
 use rustc_hash::FxHashMap;
 
@@ -117,7 +117,6 @@ impl Importer<'_> {
         text: Text,
         from: Option<&Version>,
     ) -> Result<()> {
-        let text = self.signable(text, Some(id));
         let file = self.stretch.files.get_mut(&id).expect("it was touched");
         let view = &file.known.view;
         if has_text(view) && is_text(&text.bytes) {
@@ -135,26 +134,13 @@ impl Importer<'_> {
 
     /// Returns the new file's size.
     pub(super) fn create(&mut self, draft: &mut Draft, new: &Version) -> Result<usize> {
-        let traced = self.traced(new)?;
-        let (size, text) = (traced.bytes.len(), self.signable(traced, None));
+        let text = self.traced(new)?;
+        let size = text.bytes.len();
         draft.create(new.entry.clone(), text.bytes.clone())?;
         draft.credit(None, lines::credits(&text));
         self.report.note_content(&text.bytes);
         self.stretch.creating.insert(path_of(new), Drafted { text, from: Some(path_of(new)) });
         Ok(size)
-    }
-
-    /// The first format has no credit, so there a line from another file is written anew.
-    fn signable(&self, text: Text, file: Option<FileId>) -> Text {
-        if self.outbox.level >= Level::FORMAT_2 {
-            return text;
-        }
-        let is_foreign =
-            |line: &Line| matches!(line, Line::By(writer, _) if file.is_none() || writer.file != file);
-        let lines = Vec::from_iter(
-            text.blame.lines().into_iter().map(|line| if is_foreign(&line) { Line::Lost } else { line }),
-        );
-        Text { blame: Blame::of(&lines), ..text }
     }
 
     /// Brings the views up to what was signed, and returns the files that it creates.

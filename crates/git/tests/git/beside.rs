@@ -73,10 +73,7 @@ async fn deletes_moves_and_new_files_that_clash_are_conflicts() {
         Vec::from_iter(paths.iter().filter_map(|it| it.split(':').next())),
         ["added", "deleted", "edited", "here"]
     );
-    let mut own = tree(&[("added", "mine"), ("edited", "a b mine"), ("here", "e f")]);
-    // In the first format no delete can be made to wait.
-    own.retain(|path, _| path != "edited" || world.client.level() > ogv_core::Level::FORMAT_1);
-    assert_eq!(world.tree().await, own);
+    assert_eq!(world.tree().await, tree(&[("added", "mine"), ("edited", "a b mine"), ("here", "e f")]));
 }
 
 #[tokio::test]

@@ -49,6 +49,13 @@ pub struct Change {
     pub after: Option<Version>,
 }
 
+impl Change {
+    /// The file's new path, or else its old one.
+    pub(crate) fn path(&self) -> &RepoPath {
+        &self.after.as_ref().or(self.before.as_ref()).expect("one side is there").entry.path
+    }
+}
+
 /// A file whose path no ogv tree may hold.
 pub struct Refused {
     pub path: RepoPath,
@@ -135,6 +142,14 @@ impl Git {
         }
         let commit = self.repo.find_commit(id).explain(unreadable(id))?;
         Ok(commit.parent_ids().map(gix::Id::detach).collect())
+    }
+
+    /// The tip of each local or remote branch that can be read.
+    pub(crate) fn branches(&self) -> Result<Vec<ObjectId>> {
+        let failed = || "cannot list Git's branches; run `git fsck`".to_owned();
+        let all = self.repo.references().explain(failed)?;
+        let branches = all.local_branches().explain(failed)?.chain(all.remote_branches().explain(failed)?);
+        Ok(branches.flatten().filter_map(|branch| Some(branch.try_id()?.detach())).collect())
     }
 
     /// Each tag that leads to a commit, and each that is broken.

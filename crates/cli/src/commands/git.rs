@@ -128,6 +128,7 @@ async fn import(cx: &Context, git: &Git, revision: &str, tags: bool) -> Result<(
         "not_deleted": names(&done.not_deleted),
         "followed": names(&done.followed),
         "not_followed": names(&done.not_followed),
+        "squashed": names(&done.squashed),
         "submodules": names(&done.submodules),
         "refused": Vec::from_iter(refused),
         "shallow": done.shallow,
@@ -180,6 +181,7 @@ fn list_files(out: &mut Out, done: &Imported) -> Result<()> {
         ("Deleted in Git, and kept because ogv has other content there", &done.not_deleted),
         ("Moved with a directory that the other side has moved", &done.followed),
         ("Left in a directory that the other side has moved", &done.not_followed),
+        ("Had an export's changes, as after a squash, which were not made again", &done.squashed),
     ] {
         if !paths.is_empty() {
             writeln!(out, "{}:", out.palette.paint(style::BAD, title))?;
@@ -216,7 +218,7 @@ async fn keep_up(cx: &Context, to: Export<'_>, cut: &ReadArgs) -> Result<()> {
             continue;
         }
         match mirror.catch_up(&patient.at(seen.clone())).await {
-            Ok(done) if done.commits == 0 => trouble = None,
+            Ok(done) if done.commits == 0 && done.rejected.is_empty() => trouble = None,
             Ok(done) => trouble = print_exported(cx, branch, &done).map(|()| None)?,
             Err(error) if trouble.as_ref() == Some(&error) => {}
             Err(error) => warn(&format!("the branch is falling behind: {}", trouble.insert(error))),
@@ -228,12 +230,18 @@ fn print_exported(cx: &Context, branch: &str, done: &Exported) -> Result<()> {
     for path in &done.false_blobs {
         warn(&format!("{path:?} is left out, as its bytes lack the size and hash that its author gave"));
     }
+    for cause in done.rejected.values() {
+        warn(&format!("{}; the branch lacks its changes until that is put right", cause.message));
+    }
+    let rejected =
+        done.rejected.iter().map(|(path, why)| json!({"path": path.to_string(), "reason": why.message}));
     let value = json!({
         "commit": done.commit.to_string(),
         "branch": branch,
         "token": done.token.to_string(),
         "new": done.commits > 0,
         "commits": done.commits,
+        "rejected": Vec::from_iter(rejected),
         "false_blobs": Vec::from_iter(done.false_blobs.iter().map(ToString::to_string)),
     });
     cx.print(&value, |out| {

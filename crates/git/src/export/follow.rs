@@ -63,24 +63,31 @@ impl<'a> Mirror<'a> {
         let empty = Token { cluster: exact.token().cluster, ..Token::default() };
         writer.cut = writer.cut.take().or(branch.tip.is_none().then_some(empty));
         let mut imports = self.imports.take().filter(|known| known.held.is_none());
+        let mut credits = String::new();
         if let Some(since) = writer.cut.clone() {
             let steps = steps(exact, &branch, since.clone()).await?;
             if imports.is_none() {
                 imports = Some(Imports::find(&exact.at(since.clone()), &branch.git).await?);
             }
             let imports = imports.as_mut().expect("it was just found");
-            // A file that Git would reject may be put right by a later change.
-            match writer.commit_steps(exact, &steps, since, imports).await {
+            let authors = exact
+                .authors(Vec::from_iter(steps.iter().flat_map(|it| &it.ops).map(|op| op.author)))
+                .await?;
+            // A later import may have brought a commit of Git's that is in the way. The rest is then one commit.
+            match writer.commit_steps(exact, &steps, since, &authors, imports).await {
                 Err(error) if error.code != Code::Invalid => return Err(error),
                 _ => {}
             }
+            let rest = steps.iter().rev().take_while(|step| writer.cut.as_ref() != Some(&step.cut));
+            credits =
+                co_authors(&authors, rest.filter(|step| !step.is_import).flat_map(|step| &step.ops), "");
         }
         if writer.cut != Some(exact.token())
             || writer.tip.is_none()
             || imports.as_ref().is_some_and(|it| it.held.is_some())
         {
             let now = imports.insert(Imports::find(exact, &branch.git).await?);
-            writer.commit_whole(exact, now, |_, _| ()).await?;
+            writer.commit_whole(exact, now, &credits, |_, _| ()).await?;
         }
         self.imports = imports;
         writer.finish()
@@ -180,10 +187,9 @@ impl Writer<'_> {
         client: &Client,
         steps: &[Step],
         since: Token,
+        authors: &Authors,
         imports: &mut Imports,
     ) -> Result<()> {
-        let authors =
-            client.authors(Vec::from_iter(steps.iter().flat_map(|it| &it.ops).map(|op| op.author))).await?;
         let starts = [&since].into_iter().chain(steps.iter().map(|step| &step.cut));
         let fetch = async |(step, start): (&Step, &Token)| {
             let exact = client.at(step.cut.clone());
@@ -204,16 +210,10 @@ impl Writer<'_> {
                 *imports = Imports::find(exact, self.git()).await?;
             }
             if step.is_import || step.ops.is_empty() && !changed.is_empty() {
-                self.commit_whole(exact, imports, |_, _| ()).await?;
+                self.commit_whole(exact, imports, "", |_, _| ()).await?;
             } else if !changed.is_empty() {
-                self.commit_step(
-                    exact,
-                    &authors,
-                    imports,
-                    groups(&step.ops, changed, files.is_some()),
-                    files,
-                )
-                .await?;
+                self.commit_step(exact, authors, imports, groups(&step.ops, changed, files.is_some()), files)
+                    .await?;
             }
             self.cut = Some(step.cut.clone());
         }
@@ -269,22 +269,16 @@ impl Writer<'_> {
         group: &Group<'_>,
         before: ObjectId,
     ) -> Result<(gix::actor::Signature, String)> {
-        let name =
-            |op: &Summary| op.vouched.clone().unwrap_or_else(|| authors.get(op.author).grant.name.clone());
         let last = *group.ops.last().expect("a group has an operation");
         let writer =
             if last.kind == OpKind::Decision { self.main_writer(exact, group, before).await? } else { None };
-        let author = writer.unwrap_or_else(|| name(last));
+        let author = writer.unwrap_or_else(|| name(authors, last));
         let mut messages =
             Vec::from_iter(group.ops.iter().rev().map(|op| op.message.trim()).filter(|it| !it.is_empty()));
         messages.dedup();
         let mut message =
             if messages.is_empty() { self.message.trim_end().into() } else { messages.join("\n\n") } + "\n\n";
-        for other in
-            BTreeSet::from_iter(group.ops.iter().map(|op| name(op))).iter().filter(|it| **it != author)
-        {
-            message += &format!("Co-authored-by: {other} <{OWN_EMAIL}>\n");
-        }
+        message += &co_authors(authors, group.ops.iter().copied(), &author);
         message.extend(
             authors.get(last.author).sponsor.iter().map(|sponsor| format!("Ogv-Sponsor: {sponsor}\n")),
         );
@@ -315,6 +309,16 @@ impl Writer<'_> {
             other => other.and_then(|((_, vouched), _)| vouched),
         })
     }
+}
+
+fn name(authors: &Authors, op: &Summary) -> String {
+    op.vouched.clone().unwrap_or_else(|| authors.get(op.author).grant.name.clone())
+}
+
+/// A trailer for each author of these operations, but for the commit's own.
+fn co_authors<'s>(authors: &Authors, ops: impl Iterator<Item = &'s Summary>, author: &str) -> String {
+    let names = BTreeSet::from_iter(ops.map(|op| name(authors, op)).filter(|name| name != author));
+    names.iter().map(|name| format!("Co-authored-by: {name} <{OWN_EMAIL}>\n")).collect()
 }
 
 /// Shares a step's files among its operations. Those that touch one file, or trade paths, stay together.

@@ -9,6 +9,7 @@ mod parents;
 pub(crate) mod trailers;
 mod trees;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use futures::TryStreamExt;
@@ -16,7 +17,7 @@ use gix::ObjectId;
 use gix::actor::Signature;
 use ogv_client::Client;
 use ogv_core::api::Filter;
-use ogv_core::{Result, Token};
+use ogv_core::{Error, RepoPath, Result, Token};
 
 use self::branch::Branch;
 pub use self::follow::Mirror;
@@ -42,7 +43,9 @@ pub struct Exported {
     /// How many files were read from the cluster.
     pub files: usize,
     /// The files that some commit lacks, as their bytes are not what their authors said.
-    pub false_blobs: Vec<ogv_core::RepoPath>,
+    pub false_blobs: Vec<RepoPath>,
+    /// The files whose changes some commit of a mirror lacks, as Git would reject them, and why.
+    pub rejected: BTreeMap<RepoPath, Error>,
 }
 
 /// Exports the client's cut as one commit. `progress` is told how many files are written, of how many.
@@ -51,8 +54,12 @@ pub async fn export(client: &Client, to: &Export<'_>, progress: impl FnMut(u64, 
     let branch = Branch::open(to.repository, to.branch)?;
     let imports = Imports::find(client, &branch.git).await?;
     let mut writer = Writer::begin(client, &branch, to.message).await?;
-    writer.commit_whole(client, &imports, progress).await?;
-    writer.finish()
+    writer.commit_whole(client, &imports, "", progress).await?;
+    // Unlike a mirror, which everyone depends on, this has someone at hand to put the file right.
+    match writer.trees.rejected.pop_first() {
+        Some((_, cause)) => Err(cause),
+        None => writer.finish(),
+    }
 }
 
 /// Adds commits to a branch, and moves it at the end.
@@ -96,11 +103,12 @@ impl<'a> Writer<'a> {
         &self.branch.git
     }
 
-    /// Adds one commit for all that the client's cut has beyond the tip.
+    /// Adds one commit for all that the client's cut has beyond the tip. `credits` are trailers that name its authors.
     async fn commit_whole(
         &mut self,
         client: &Client,
         imports: &Imports,
+        credits: &str,
         progress: impl FnMut(u64, u64),
     ) -> Result<()> {
         let parents = imports.parents(self.branch, client.signer().repository, self.tip)?;
@@ -110,7 +118,8 @@ impl<'a> Writer<'a> {
         if parents != Vec::from_iter(self.tip) || parents.is_empty() || self.git().tree(self.tip)? != tree {
             let last = client.log(Filter::default()).try_next().await?;
             let last = String::from_iter(last.map(|op| format!("{LAST_OP}{}\n", op.id)));
-            let message = format!("{}\n\n{last}{}", self.message.trim_end(), trailers(client, tree, true));
+            let message =
+                format!("{}\n\n{credits}{last}{}", self.message.trim_end(), trailers(client, tree, true));
             self.commit(&self.exporter.clone(), &message, tree, parents)?;
         }
         self.cut = Some(client.token());
@@ -146,6 +155,7 @@ impl<'a> Writer<'a> {
             token,
             files: self.trees.files,
             false_blobs: self.trees.false_blobs.iter().cloned().collect(),
+            rejected: self.trees.rejected,
         })
     }
 }

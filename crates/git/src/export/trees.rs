@@ -11,7 +11,7 @@ use gix::objs::Kind;
 use gix::objs::tree::EntryKind;
 use ogv_client::{CheckedOut, Client};
 use ogv_core::api::{Changed, Content};
-use ogv_core::{Blob, Code, Entry, FileId, Mode, RepoPath, Result, Token, fail};
+use ogv_core::{Blob, Code, Entry, Error, FileId, Mode, RepoPath, Result, Token, fail};
 use rayon::prelude::*;
 
 use super::attributes::{self, Attributes, Rule};
@@ -32,6 +32,10 @@ pub struct Trees<'a> {
     pub files: usize,
     /// The files that it has left out, as their bytes are not what their authors said.
     pub false_blobs: BTreeSet<RepoPath>,
+    /// The files that Git would reject, and why. Each stays as the last tree has it.
+    pub rejected: BTreeMap<RepoPath, Error>,
+    /// The last tree that it has written.
+    last: Option<ObjectId>,
 }
 
 /// One tree that is being made from another.
@@ -61,7 +65,15 @@ pub fn arrivals(changed: &[Changed]) -> Vec<(FileId, Entry)> {
 
 impl<'a> Trees<'a> {
     pub fn new(git: &'a Git, tip: Option<ObjectId>) -> Self {
-        Self { git, tip, objects: Objects::of(&git.repo), files: 0, false_blobs: BTreeSet::new() }
+        Self {
+            git,
+            tip,
+            objects: Objects::of(&git.repo),
+            files: 0,
+            false_blobs: BTreeSet::new(),
+            rejected: BTreeMap::new(),
+            last: None,
+        }
     }
 
     /// The tree of the client's cut. Given an earlier cut with its tree, it reads only what has changed.
@@ -154,6 +166,7 @@ impl<'a> Trees<'a> {
             .into_iter()
             .chain([tree])
             .for_each(|id| self.objects.note(id));
+        self.last = Some(tree);
         Ok(tree)
     }
 
@@ -209,7 +222,7 @@ impl<'a> Trees<'a> {
             Some(file) => self.git.blob(file.blob).map(Some),
             None => Ok(making.attribute_files.get(path).cloned()),
         };
-        let mut texts = Vec::new();
+        let (mut texts, mut blobs) = (Vec::new(), Vec::new());
         for CheckedOut { entry, content, .. } in files {
             let rule = if entry.mode == Mode::Symlink {
                 Rule::default()
@@ -224,7 +237,7 @@ impl<'a> Trees<'a> {
                             making.removed.push(entry.path.clone());
                             self.false_blobs.insert(entry.path.clone());
                         }
-                        id => making.written.push((entry.clone(), id?)),
+                        id => blobs.push((entry, id)),
                     }
                 }
             }
@@ -232,11 +245,19 @@ impl<'a> Trees<'a> {
         let (shared, objects, imported) = (self.git.repo.clone().into_sync(), &self.objects, making.imported);
         let texts = texts.par_iter().with_min_len(texts.len().div_ceil(WRITERS)).map_init(
             || shared.to_thread_local(),
-            |repo, (entry, rule, text)| {
-                Ok(((*entry).clone(), write(objects, repo, imported, entry, rule, text)?))
-            },
+            |repo, (entry, rule, text)| (*entry, write(objects, repo, imported, entry, rule, text)),
         );
-        making.written.extend(texts.collect::<Result<Vec<_>>>()?);
+        blobs.par_extend(texts);
+        for (entry, blob) in blobs {
+            match blob {
+                Err(cause) if cause.code == Code::Invalid => {
+                    let last = self.last.map_or_else(|| self.git.tree(self.tip), Ok)?;
+                    making.written.extend(self.git.find(last, &entry.path)?.map(|old| (old.entry, old.blob)));
+                    self.rejected.insert(entry.path.clone(), cause);
+                }
+                blob => making.written.push((entry.clone(), blob?)),
+            }
+        }
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use gix::ObjectId;
 use ogv_core::api::Target;
-use ogv_core::{Code, FileView, OpId, Result, Token, Wanted, split_lines};
+use ogv_core::{Code, FileView, OpId, RepoPath, Result, Token, Wanted, split_lines};
 use ogv_edit::{Grain, diff_lines, is_binary, merge};
 
 use super::Importer;
@@ -78,10 +78,16 @@ impl Importer<'_> {
     }
 
     /// Brings the files that an export has changed into the stretch. Without its cut, they are found by the paths
-    /// that they had at its time.
-    pub(super) async fn absorb(&mut self, export: ObjectId, cut: Option<Token>) -> Result<()> {
+    /// that they had at its time. With `only`, Git has taken no more of it than those paths.
+    pub(super) async fn absorb(
+        &mut self,
+        export: ObjectId,
+        cut: Option<Token>,
+        only: Option<&BTreeSet<RepoPath>>,
+    ) -> Result<()> {
         let base = self.last.map(|last| self.git.merge_base(last, export)).transpose()?.flatten();
-        let changes = self.git.changes(self.git.tree(base)?, self.git.tree(Some(export))?)?.files;
+        let mut changes = self.git.changes(self.git.tree(base)?, self.git.tree(Some(export))?)?.files;
+        changes.retain(|change| only.is_none_or(|paths| paths.contains(change.path())));
         let changes = if cut.is_some() { changes } else { self.git.with_moves(changes)? };
         let paths = changes.iter().flat_map(|change| &change.after).map(path_of);
         let reads = paths.map(|path| (Target::Path(path), Wanted { lines: Some(0..0), ..Wanted::default() }));
@@ -121,15 +127,15 @@ impl Importer<'_> {
             };
             arrived.extend(file.map(|file| (file, new)));
         }
-        self.touch(BTreeSet::from_iter(left.iter().chain(&arrived).map(|(file, _)| *file))).await?;
+        let own = BTreeSet::from_iter(left.iter().chain(&arrived).map(|(file, _)| *file));
+        self.touch(own.clone()).await?;
         let earlier =
             self.stretch.files.values().flat_map(|file| &file.exported).filter(|it| !it.is_left_over);
         for earlier in BTreeSet::from_iter(earlier.map(|it| it.commit)) {
             if self.git.is_ancestor(earlier, export)? {
-                self.stretch
-                    .files
-                    .values_mut()
-                    .for_each(|file| file.exported.retain(|it| it.commit != earlier));
+                let covered =
+                    self.stretch.files.iter_mut().filter(|(id, _)| only.is_none() || own.contains(id));
+                covered.for_each(|(_, file)| file.exported.retain(|it| it.commit != earlier));
             }
         }
         for (id, old) in left {
@@ -170,7 +176,7 @@ impl Touched {
 }
 
 impl Exported {
-    fn merged_with(&self, git: &Git, imported: Snapshot, standing: &[u8]) -> Result<Snapshot> {
+    pub fn merged_with(&self, git: &Git, imported: Snapshot, standing: &[u8]) -> Result<Snapshot> {
         let (old, exported) = (git.snapshot(self.base.as_ref())?, git.snapshot(self.version.as_ref())?);
         let (Some(old), Some(imported), Some((entry, bytes))) = (old, imported, &exported) else {
             return Ok(exported);

@@ -21,6 +21,7 @@ mod regions;
 mod resume;
 mod rival;
 mod side;
+mod squashes;
 mod strays;
 mod stretch;
 mod tags;
@@ -38,6 +39,7 @@ use self::files::Files;
 use self::order::Step;
 use self::outbox::Outbox;
 use self::owners::Doubts;
+use self::squashes::Unmerged;
 use self::strays::Run;
 use self::stretch::Stretch;
 use self::tags::{Tags, TreeDigests};
@@ -76,6 +78,8 @@ pub struct Imported {
     pub followed: BTreeSet<RepoPath>,
     /// Such files that are still in the old directory, as when the new path is taken.
     pub not_followed: BTreeSet<RepoPath>,
+    /// Files in which a commit had an export's change, as after a squash. Only the rest came in.
+    pub squashed: BTreeSet<RepoPath>,
     pub submodules: BTreeSet<RepoPath>,
     /// Paths that no ogv tree may hold.
     pub refused: BTreeMap<RepoPath, Error>,
@@ -121,6 +125,7 @@ struct Importer<'a> {
     export: Option<Token>,
     /// The last export whose cut was needed, with all of that cut.
     export_cut: Option<(Token, Cut)>,
+    unmerged: Unmerged,
     files: Files,
     stretch: Stretch,
     ancestry: Ancestry,
@@ -169,6 +174,7 @@ pub async fn import(
     let visits = importer.visits(&tags, &steps).await?;
     if !steps.is_empty() {
         importer.take_over(left_over).await?;
+        importer.unmerged = Unmerged::find(git, client.signer().repository, importer.last)?;
     }
     if let Err(error) = importer.run(&steps, visits, &caller.grant.name, progress).await {
         // The next run must find what this one sent. If that failed too, the first error says enough.
@@ -225,6 +231,7 @@ impl<'a> Importer<'a> {
             passed: Vec::new(),
             export: None,
             export_cut: None,
+            unmerged: Unmerged::default(),
             files: Files::load(client, resumed.map(|last| last.token(client))).await?,
             stretch: Stretch::default(),
             ancestry,
@@ -284,13 +291,16 @@ impl<'a> Importer<'a> {
     async fn commit(&mut self, step: &Step, is_last: bool) -> Result<()> {
         let commit = self.git.commit(step.commit)?;
         let changes = self.git.changes(self.git.tree(commit.parents.first().copied())?, commit.tree)?;
-        let is_passed_over = self.note_export(&commit).await? && !is_last;
+        let is_export = self.note_export(&commit).await?;
         self.number += 1;
-        if is_passed_over {
+        if is_export && !is_last {
             self.pass_over(&commit, &changes.files).await?;
         } else {
             for (export, cut) in std::mem::take(&mut self.passed) {
-                self.absorb(export, cut).await?;
+                self.absorb(export, cut, None).await?;
+            }
+            if !is_export {
+                self.absorb_squashed(&commit, &changes.files).await?;
             }
             self.begin_tracing(&commit, &changes.files).await?;
             let [mut about, part] =

@@ -120,7 +120,7 @@ fn unique(versions: [&[&[u8]]; 3]) -> Vec<Unique> {
 }
 
 /// A `}` or a blank line never tells which line it is.
-fn is_telling(line: &[u8]) -> bool {
+pub(super) fn is_telling(line: &[u8]) -> bool {
     line.iter().any(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())
 }
 

@@ -1,0 +1,157 @@
+//! Commits that have an export's changes without descending from it, as after `git merge --squash`.
+//!
+//! Nothing need mark such a commit. So each of its files is compared with the exports that the Git repository has, and
+//! where it has all that one of those changes, it is measured from that export, as a merge would be.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gix::ObjectId;
+use ogv_core::{OpId, RepoPath, Result, Token, split_lines};
+use ogv_edit::{Grain, diff_lines, merge};
+
+use super::Importer;
+use super::blame::is_text;
+use super::combine::Snapshot;
+use super::exported::Exported;
+use super::order;
+use super::regions::is_telling;
+use crate::export::trailers::cut_of_export;
+use crate::source::{Change, Commit, Git, Version};
+
+/// How many of the newest commits of each branch are searched for exports.
+const COMMITS: usize = 10_000;
+/// How many of a file's newest exported versions a commit is compared with.
+const VERSIONS: usize = 256;
+
+/// The exports on any branch, that earlier imports have not met.
+#[derive(Default)]
+pub(super) struct Unmerged {
+    /// Each with its cut. Those of one branch are oldest first.
+    exports: Vec<(ObjectId, Token)>,
+    /// What they have made of each path, with their places among `exports`.
+    versions: BTreeMap<RepoPath, Vec<(usize, Option<Version>)>>,
+}
+
+impl Unmerged {
+    pub fn find(git: &Git, repository: OpId, imported: Option<ObjectId>) -> Result<Self> {
+        let mut seen = imported.map(|it| order::ancestors(git, it)).transpose()?.unwrap_or_default();
+        let mut all = Self::default();
+        for tip in git.branches()? {
+            let (mut next, mut found) = (Some(tip), Vec::new());
+            for _ in 0..COMMITS {
+                // Damage to a branch that is not imported stops nothing.
+                let Some(Ok(commit)) = next.filter(|&id| seen.insert(id)).map(|id| git.commit(id)) else {
+                    break;
+                };
+                next = commit.parents.first().copied();
+                found.extend(cut_of_export(&commit, repository, || Ok(false))?.map(|(cut, _)| (commit, cut)));
+            }
+            for (commit, cut) in found.into_iter().rev() {
+                for change in git.changes(git.tree(commit.parents.first().copied())?, commit.tree)?.files {
+                    all.versions
+                        .entry(change.path().clone())
+                        .or_default()
+                        .push((all.exports.len(), change.after));
+                }
+                all.exports.push((commit.id, cut));
+            }
+        }
+        Ok(all)
+    }
+
+    /// The newest export whose change to a file is within one that a child of `parent` makes. `bases` keeps what each
+    /// export has in common with that parent.
+    fn within(
+        &self,
+        git: &Git,
+        (parent, change): (ObjectId, &Change),
+        bases: &mut BTreeMap<usize, Option<ObjectId>>,
+    ) -> Result<Option<usize>> {
+        let Some(versions) = self.versions.get(change.path()) else { return Ok(None) };
+        let (before, after) = (git.snapshot(change.before.as_ref())?, git.snapshot(change.after.as_ref())?);
+        for (place, version) in versions.iter().rev().take(VERSIONS).cloned() {
+            let commit = self.exports[place].0;
+            let base =
+                bases.get(&place).map_or_else(|| git.merge_base(parent, commit), |known| Ok(*known))?;
+            bases.insert(place, base);
+            let old = git.find(git.tree(base)?, change.path())?;
+            if old == version {
+                continue;
+            }
+            let exported = Exported { commit, base: old, version, is_left_over: false };
+            let shared = exported.merged_with(git, before.clone(), &[])?;
+            if shared != before && is_on_the_way(&before, &shared, &after) {
+                let is_repeat = was_taken_before(git, (base, parent), change.path(), &exported)?;
+                return Ok((!is_repeat).then_some(place));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Whether Git has had an export's change to a file at some commit after `base`, up to `last`. To make it again, as after
+/// a revert, is then Git's own doing.
+fn was_taken_before(
+    git: &Git,
+    (base, last): (Option<ObjectId>, ObjectId),
+    path: &RepoPath,
+    exported: &Exported,
+) -> Result<bool> {
+    let (old, new) = (git.snapshot(exported.base.as_ref())?, git.snapshot(exported.version.as_ref())?);
+    let (mut next, mut later) = (Some(last), exported.base.clone());
+    while let Some(commit) = next.filter(|_| next != base) {
+        let version = git.find(git.tree(next)?, path)?;
+        if version != later {
+            if base.map_or(Ok(false), |base| git.is_ancestor(commit, base))? {
+                break;
+            } else if is_on_the_way(&old, &new, &git.snapshot(version.as_ref())?) {
+                return Ok(true);
+            }
+        }
+        (next, later) = (git.parents(commit)?.first().copied(), version);
+    }
+    Ok(false)
+}
+
+/// Whether the change from `first` to `last` has all of that from `first` to `middle`.
+fn is_on_the_way(first: &Snapshot, middle: &Snapshot, last: &Snapshot) -> bool {
+    let (Some((entry, between)), Some((end, new))) = (middle, last) else { return middle == last };
+    let old = first.as_ref().map_or(&[][..], |(_, bytes)| bytes);
+    let distance =
+        |from, to| diff_lines(from, to).iter().map(|it| it.before.len() + it.after.len()).sum::<usize>();
+    let has_mode = entry.mode == end.mode || first.as_ref().is_none_or(|(start, _)| start.mode == entry.mode);
+    // A commit may rewrite the very lines that the export removes, and owe it nothing.
+    let is_telling = || {
+        let lines = Vec::from_iter(split_lines(between));
+        diff_lines(old, between).into_iter().any(|it| lines[it.after].iter().any(|line| is_telling(line)))
+            || merge(old, between, new, Grain::Apart).is_some_and(|merged| merged == *new)
+    };
+    has_mode
+        && (between == new
+            || [old, between, new].into_iter().all(is_text)
+                && distance(old, between) + distance(between, new) <= distance(old, new)
+                && is_telling())
+}
+
+impl Importer<'_> {
+    /// Brings into the stretch the files in which a commit has an export's change. `changes` are from its first parent.
+    pub(super) async fn absorb_squashed(&mut self, commit: &Commit, changes: &[Change]) -> Result<()> {
+        let [parent] = commit.parents[..] else { return Ok(()) };
+        let (mut found, mut bases) = (BTreeMap::<usize, BTreeSet<RepoPath>>::new(), BTreeMap::new());
+        for change in changes {
+            if let Some(place) = self.unmerged.within(self.git, (parent, change), &mut bases)? {
+                found.entry(place).or_default().insert(change.path().clone());
+            }
+        }
+        for (place, paths) in found {
+            let (export, cut) = self.unmerged.exports[place].clone();
+            if let Some(cut) = self.cut_here(cut)
+                && !self.git.is_ancestor(commit.id, export)?
+            {
+                self.absorb(export, Some(cut), Some(&paths)).await?;
+                self.report.squashed.extend(paths);
+            }
+        }
+        Ok(())
+    }
+}

@@ -7,11 +7,10 @@ import tempfile
 
 import pytest
 
-from checks.bugs.scripts import FOLDER, VERSIONS, Script, is_script
+from checks.bugs.scripts import FOLDER, Script, is_script
 
 SECONDS = 600
 BUILDS = {"OGV": "target/repro/ogv", "PYTHON": sys.executable}
-BUILDS |= {name: f"target/repro/ogv-{version}" for version, name in VERSIONS.items()}
 IS_ROOT = os.getuid() == 0
 
 # Namespaces give each script ports and mounts of its own, and end whatever it leaves running.
@@ -45,10 +44,6 @@ class ScriptTest(pytest.Item):
             self.add_marker(pytest.mark.alone)
         if self.script.needs_root and not IS_ROOT:
             self.add_marker(pytest.mark.skip("left to CI: it needs root"))
-        for version in self.script.needs_versions:
-            if not os.path.exists(build(self.config, VERSIONS[version])):
-                why = f"it needs version {version}, which is built from Git's history"
-                self.add_marker(pytest.mark.skip(why))
 
     def runtest(self):
         builds = {name: build(self.config, name) for name in BUILDS}

@@ -6,12 +6,6 @@ from pathlib import Path
 
 FOLDER = Path(__file__).resolve().parent / "tests"
 
-# The older versions that a script can ask for, and the variable that names each one's binary.
-VERSIONS = {
-    version: f"OGV_{version.replace('.', '_')}"
-    for version, _commit in map(str.split, FOLDER.with_name("versions").read_text().splitlines())
-}
-
 # Each area's folder and title.
 AREAS = {
     "copies": "Working copies",
@@ -48,7 +42,6 @@ class Script:
     issue: Issue | None
     runs_alone: bool
     needs_root: bool
-    needs_versions: tuple[str, ...]
 
     @staticmethod
     def read(path: Path) -> "Script":
@@ -68,7 +61,6 @@ class Script:
             issue,
             runs_alone=bool(line("# Runs alone")),
             needs_root=bool(line("# Needs root")),
-            needs_versions=tuple(it for it in VERSIONS if line(f"# Needs version {it}.")),
         )
 
 

@@ -64,9 +64,9 @@ class Cluster:
                 raise GaveUp(f"{name} was removed, and goes on running")
             time.sleep(0.1)
 
-    def command(self, verb: str, *args: str, program: str = "") -> Any:
+    def command(self, verb: str, *args: str) -> Any:
         done = subprocess.run(
-            [program or self.ogv, "--json", "cluster", verb, str(self.directory), *args],
+            [self.ogv, "--json", "cluster", verb, str(self.directory), *args],
             env=ogv_environment(self.scratch),
             capture_output=True,
             text=True,
@@ -79,12 +79,12 @@ class Cluster:
     def status(self) -> list[Json]:
         return list(self.command("status")["nodes"])
 
-    def restart(self, program: str = "") -> None:
+    def restart(self) -> None:
         """Starts what was killed. Returns when every node is ready, which a pause or a cut delays."""
         for name, node in self.nodes.items():
             if name not in self._killed and not is_running(node["pid"]):
                 self.recorder.add("trouble", what=f"{name} stopped by itself: {last_lines(node['log'])}")
-        self._start("--timeout", str(int(self.patience)), program=program)
+        self._start("--timeout", str(int(self.patience)))
         self._killed.clear()
 
     def await_all(self, what: str, holds: Callable[[Json], bool]) -> None:
@@ -140,8 +140,8 @@ class Cluster:
         self.send(list(self.nodes), signal.SIGCONT)
         self.command("down")
 
-    def _start(self, *args: str, verb: str = "up", program: str = "") -> None:
-        for node in self.command(verb, *args, program=program)["nodes"]:
+    def _start(self, *args: str, verb: str = "up") -> None:
+        for node in self.command(verb, *args)["nodes"]:
             self.nodes.setdefault(node["name"], {}).update(node)
 
 

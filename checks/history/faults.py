@@ -5,7 +5,6 @@ import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 
 from .cluster import Cluster
 from .layouts import Layouts
@@ -25,7 +24,6 @@ class Faults:
         self.cluster, self.probe, self.rng = cluster, probe, random.Random(seed)
         self.layouts = Layouts(cluster, probe.project, self.rng)
         self._shelved = self._shelve()
-        self._upgraded: set[str] = set()
 
     @property
     def names(self) -> list[str]:
@@ -45,19 +43,12 @@ class Faults:
         began = self.cluster.recorder.now()
         self._hold(kind, began, KINDS[kind](self), hold_s)
 
-    def upgrade(self, name: str, program: str) -> None:
-        """Stops a node as its operator would, and starts another build on its disk."""
-        began = self.cluster.recorder.now()
-        self.cluster.kill([name], signal.SIGTERM)
-        self._upgraded.add(name)
-        self._hold("upgrade", began, self._without([name]), 0, program)
-
-    def _hold(self, kind: str, began: float, fault: Json, hold_s: float, program: str = "") -> None:
+    def _hold(self, kind: str, began: float, fault: Json, hold_s: float) -> None:
         """Then undoes the fault, and waits until every node is ready."""
         cluster, recorder = self.cluster, self.cluster.recorder
         start = recorder.now()
         with ThreadPoolExecutor(1) as pool:
-            restart: Callable[[], None] = partial(cluster.restart, program)
+            restart: Callable[[], None] = cluster.restart
             if fault.get("starts_at_once"):
                 restart = pool.submit(restart).result
             time.sleep(hold_s)
@@ -119,10 +110,7 @@ class Faults:
         time.sleep(CUT_TAKES_S)
         urls, writes = self._urls(names), self.cluster.placement == "regional"
         serving = {"urls": urls, "reads": True, "writes": writes}
-        # While an older node runs, upgraded ones pipe HTTP to it, and a simulated cut does not sever those pipes.
-        piping = self._upgraded if len(self._upgraded) < len(self.names) else set()
-        alone = self._urls([name for name in names if name not in piping])
-        return {"nodes": names, "no_majority": [] if writes else alone, "serving": serving}
+        return {"nodes": names, "no_majority": [] if writes else urls, "serving": serving}
 
     def long_cut(self) -> Json:
         """Lasts until the two sides have given each other up, so that their answers must say what they lack."""

@@ -2,11 +2,9 @@
 
 import itertools
 import math
-import operator
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from typing import Any
 
 from .access import TRY_AGAIN
 from .cuts import Cut, Subset
@@ -189,15 +187,6 @@ def stale(history: History, events: list[Json]) -> Found:
             yield violation(f"it lacks {op}, which was acknowledged before", event, acknowledgement)
 
 
-def agree(one: Any, other: Any) -> bool:
-    """Equal, but for fields that only one has, as a later build may add some."""
-    if isinstance(one, dict) and isinstance(other, dict):
-        return all(agree(one[name], other[name]) for name in one.keys() & other.keys())
-    if isinstance(one, list) and isinstance(other, list):
-        return len(one) == len(other) and all(map(agree, one, other))
-    return bool(one == other)
-
-
 def without_pending(answer: Json) -> Json:
     items = [item for item in answer["items"] if item["kind"] != "pending_change"]
     return {**answer, "items": items}
@@ -206,34 +195,23 @@ def without_pending(answer: Json) -> Json:
 def repeated_reads(history: History) -> Iterator[tuple[Json, Json]]:
     """Each answer, with an earlier one to the same question about the same cut."""
     first: dict[object, Json] = {}
-    upgrades = [fault["start"] for fault in history.events("fault") if fault["kind"] == "upgrade"]
     calls = history.calls("file", "sides", "list", "conflict", "conflicts", "log", "digest")
     # Exact reads come first, so that each of them is compared with another exact one.
     for event, cut in history.with_cuts(sorted(calls, key=lambda event: "at" not in event["query"])):
         question = frozenset(item for item in event["query"].items() if item[0] not in ("at", "after"))
-        # Version 0.1 orders a file's log otherwise. While it runs, either version may answer at an upgraded node.
-        if (
-            event["call"] == "log"
-            and upgrades
-            and upgrades[0] < event["end"]
-            and event["start"] < upgrades[-1]
-        ):
-            continue
-        is_old_log = event["call"] == "log" and bool(upgrades) and event["end"] <= upgrades[0]
-        other = first.setdefault((event["call"], question, frozenset(cut.items()), is_old_log), event)
+        other = first.setdefault((event["call"], question, frozenset(cut.items())), event)
         if other is not event:
             yield other, event
 
 
 def reads_repeat(history: History) -> Found:
     """The same question about the same cut has one answer, on any node at any time."""
-    is_same = agree if any(fault["kind"] == "upgrade" for fault in history.events("fault")) else operator.eq
     for other, event in repeated_reads(history):
         answers = [{**each["answer"], "token": ""} for each in (other, event)]
         if event["call"] == "conflicts" and "at" not in event["query"]:
             # A list that is not exact leaves out the changes that have been landing for under 2 s.
             answers = [without_pending(answer) for answer in answers]
-        if not is_same(*answers):
+        if answers[0] != answers[1]:
             yield violation(f"two answers to {event['call']} differ at one cut", other, event)
 
 

@@ -125,7 +125,7 @@ impl Features {
             fail!(
                 UnsupportedVersion,
                 "the operation needs feature level {needed}, and the repository is at level {}", self.level;
-                "ask an admin to raise the level"
+                "ask an admin to run `ogv cluster upgrade`"
             );
         }
         Ok(())

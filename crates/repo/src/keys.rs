@@ -91,12 +91,12 @@ impl Client {
 
     /// The operation of [`Client::grant_within`], for a caller that sends it itself.
     pub async fn sign_grant(&self, grant: Grant, limits: Limits, message: &str) -> Result<Outgoing> {
-        self.signer().sign(self.granting(grant, limits).await?, &self.about(message))
+        self.signer().sign(self.granting(grant, limits).await?, &self.about_keys(message))
     }
 
     /// The operation of [`Client::revoke`], likewise.
     pub fn sign_revocation(&self, key: PublicKey, message: &str) -> Result<Outgoing> {
-        self.signer().sign(Body::Revoke(key), &self.about(message))
+        self.signer().sign(Body::Revoke(key), &self.about_keys(message))
     }
 
     /// The name of the person whom `who` means.

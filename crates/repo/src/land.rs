@@ -43,14 +43,19 @@ pub(crate) enum Sent {
 }
 
 impl Client {
-    /// The time, `message`, this client's labels and the repository's level.
+    /// The time, `message` and this client's labels. A repository below this release's level refuses what has these.
     pub fn about(&self, message: &str) -> About {
         let (stamp, nonce) = match self.stamp {
             Some(stamp) => (stamp, Some(self.cluster().nonce())),
             None => (self.cluster().now(), None),
         };
-        let (labels, level) = ((*self.labels).clone(), self.level());
+        let (labels, level) = ((*self.labels).clone(), Level::SUPPORTED);
         About { stamp, nonce, message: message.into(), labels, level, ..About::default() }
+    }
+
+    /// Keys are granted and revoked at any level, since an upgrade or a rescue may need that first.
+    pub(crate) fn about_keys(&self, message: &str) -> About {
+        About { level: self.level(), ..self.about(message) }
     }
 
     /// Lands a [`Plan`] or a [`Draft`], and reads back its outcome. An empty message stands for the plan's own.
@@ -350,7 +355,7 @@ impl Client {
 
     pub(crate) async fn write(&self, body: Body) -> Result<Ack> {
         loop {
-            let outgoing = self.signer().sign(body.clone(), &self.about(""))?;
+            let outgoing = self.signer().sign(body.clone(), &self.about_keys(""))?;
             match self.submit(vec![outgoing.submission()]).await {
                 Err(refusal) if self.is_renewed(outgoing.signed.op.author, &refusal).await => {}
                 acks => return Ok(acks?[0]),

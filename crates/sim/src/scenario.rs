@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use ogv_client::{Client, Options};
 use ogv_core::api::Target;
 use ogv_core::{
-    Body, Cut, Entry, Features, FileId, Grant, Kind, Layout, Level, Mode, OpId, Operation, Pack, Raise,
+    Body, Cut, Entry, FileId, Grant, Kind, Layout, Level, Mode, OpId, Operation, Pack, Raise,
     SecretKey, Signed, Token, Wanted, WantedConflicts,
 };
 use ogv_edit::Draft;
@@ -39,6 +39,10 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
     found_at(world, level, nonce)?;
     world.add_machines()?;
     let admins = connect(world)?;
+    if cast == Cast::Users && level < Level::SUPPORTED {
+        let raising = world.spawn(0, raise_level(admins[0].clone()));
+        world.finish("raising the level", raising)?;
+    }
     let agents = hire(world, &admins, cast)?;
     let longest_rest = [60, 200, 500][world.rng.gen_range(0..3)];
     let untidy = match cast {
@@ -55,12 +59,6 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
     let rng = StdRng::seed_from_u64(world.layout().cluster.0);
     let looking = world.spawn(0, looking::keep_looking(admins[0].clone(), world.history.clone(), rng));
 
-    let is_raised = cast == Cast::Users && Features::of(&world.genesis).level() < Level::SUPPORTED;
-    let raising = is_raised.then(|| {
-        let delay = Duration::from_millis(world.rng.gen_range(0..5000));
-        world.spawn(0, raise_level(admins[0].clone(), delay))
-    });
-
     world.cut_off_without_a_copy()?;
     let mut nemesis = Nemesis::new(admins[0].clone());
     nemesis.pauses_clients = cast == Cast::Users;
@@ -75,7 +73,6 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
     world.history.lock().is_closing = true;
     working.into_iter().try_for_each(|agent| world.finish("an agent's work", agent))?;
     let looks = world.finish("asking for the latest", looking)?;
-    raising.map(|task| world.finish("raising the level", task)).transpose()?;
     nemesis.last_blow(world)?;
     world.converge()?;
     if idle > 0 {
@@ -85,9 +82,7 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
     audit(world, admins[0].clone(), cast, &looks)
 }
 
-/// While the users work, and with no regard for the faults.
-pub async fn raise_level(admin: Client, delay: Duration) -> Result<()> {
-    tokio::time::sleep(delay).await;
+pub async fn raise_level(admin: Client) -> Result<()> {
     let raise = Body::Level(Raise { level: Level::SUPPORTED, admits_format_1: true });
     let outgoing = admin.signer().sign(raise, &admin.about(""))?;
     // It is refused while some node is not known to support the level.

@@ -1,15 +1,11 @@
-# Needs version 0.1.
 # Input: a repository of 0.1 is backed up, upgraded and edited. A copy is restored from the old backup, and a new one is imported.
 # Without the fix: the import stops with the final error unsupported_version, "ask an admin to raise the level", though the bundle raises it.
 # Right: the import ends with the backup's digests.
 from oplab import *
 
-c = Cluster(*ONE, binary=OLD)
-c.fill({"a": "0\n"}, binary=OLD)
-c.upgrade_nodes()
+c = Cluster(*ONE, *restoring("older-clients-undo-is-no-redo"))
 cli("bundle", "export", "1.bundle", "--url", c.url())
-if not CONTROL:
-    cli("cluster", "upgrade", c.dir)
+cli("cluster", "upgrade", c.dir)
 c.fill({"b": "1\n"})
 cli("bundle", "export", "2.bundle", "--url", c.url())
 copy = Cluster(*ONE, "--restore", f"{ROOT}/1.bundle", name="copy")

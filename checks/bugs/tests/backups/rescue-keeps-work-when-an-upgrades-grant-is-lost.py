@@ -2,23 +2,16 @@
 # raise of the level. In later, sound packs a stale edit of Bob's is held, he lands new files, and Ada edits one. The admin runs `accept-loss --yes`.
 # Without the fix: the held edit and all that follows it are given up, and nothing says which packs could not be read.
 # Right: all of it is saved again, the stale edit is still held, and the damaged packs are listed. CONTROL=1 has the upgrade in a sound pack.
-# Needs version 0.1.
-import storelab
 from rescue import *
 
-storelab.OGV = OLD
-server.start()
-for name in ("ada", "bob"):
-    made = lambda: run("key", "new", f"{ROOT}/{name}.key", "--name", name, "--url", server.url, binary=OLD)
-    until(lambda: not made()[0], 60) or unset("no key was made")
-server.kill()
-storelab.OGV = OGV
+unpack("copy-of-0.1-that-left-a-file")
+server.env = os.environ | {"OGV_HOME": f"{ROOT}/stranger"}  # With an admin's key it would upgrade at once.
+serve("ada", "bob")
 upgrade = lambda: cli("cluster", "upgrade", server.dir)["granted"] or unset("no grant was made")
 
-server.start()
-who("ada").land(ogv.create("g", "old\n"), message="add")
 CONTROL and upgrade()
 log = log_of(lambda: (land_unrelated(), CONTROL or upgrade()))
+who("ada").land(ogv.create("g", "old\n"), message="add")
 work_after_a_held_edit()
 damage(log)
 for _ in range(2):
@@ -26,7 +19,7 @@ for _ in range(2):
     say(status, answer)
 repo = who("ada")
 now = repo.at(repo.latest())
-tree = {it.path: it.text for it in now.checkout()}
+tree = {it.path: it.text for it in now.checkout() if not it.path.endswith(".txt")}
 want = {"g": "ada, landed\n", "new0": "bob\nada\n", "new1": "bob\n", "new2": "bob\n"}
 is_listed = not status and not answer["given_up"] and len(answer.get("unreadable", [])) == 1
 verdict(tree == want and [it.path for it in now.conflicts()] == ["g"] and is_listed, tree, answer)

@@ -21,8 +21,8 @@ from pathlib import Path
 import ogv
 
 OGV = shutil.which(os.environ.get("OGV", "ogv"))
-OGV_0_1, OGV_0_2 = os.environ.get("OGV_0_1", "ogv-0.1"), os.environ.get("OGV_0_2", "ogv-0.2")
-OLD = OGV_0_1  # Its repositories are at level 0.
+# What earlier releases wrote. Their one key was made for them, and guards nothing.
+STORED = Path(__file__).parents[1] / "stored"
 CONTROL = os.environ.get("CONTROL") == "1"
 ROOT = Path(tempfile.mkdtemp(prefix="case-")).resolve()
 CHILDREN = []
@@ -154,6 +154,18 @@ def cluster_up(folder, *options, name="admin", **how):
         options += () if "--restore" in options or not name else ("--name", name)
     nodes = cli("cluster", "up", ROOT / folder, *options, **how)["nodes"]
     return behind_doors(nodes) if INSIDE else nodes
+
+
+def restoring(name):
+    """The options that start a cluster from a stored bundle, whose admin this script then is."""
+    (ROOT / "home").mkdir(0o700, exist_ok=True)
+    Path(shutil.copyfile(STORED / "admin.key", ROOT / "home/key.json")).chmod(0o600)
+    return "--restore", STORED / f"{name}.bundle"
+
+
+def unpack(name):
+    """Puts a stored `repo` for `ogv serve`, its admin's `home` and the working copy `work` in `ROOT`."""
+    subprocess.run(["tar", "-xzf", STORED / f"{name}.tar.gz"], cwd=ROOT, check=True)
 
 
 def cluster_plan(folder, hosts, *options, **how):

@@ -311,6 +311,7 @@ class Served:
 
     def __init__(self):
         self.dir, (self.port,) = f"{ROOT}/repo", free_ports(1)
+        self.env = None
 
     def start(self):
         with open(f"{ROOT}/serve.log", "a") as log:
@@ -322,6 +323,7 @@ class Served:
                 f"127.0.0.1:{self.port}",
                 "--name",
                 "admin",
+                env=self.env,
                 stdout=log,
                 stderr=log,
             )

@@ -53,7 +53,7 @@ impl Overrides {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let mut config = args.overrides.over(Config::load(&args.config)?);
     config.data = args.data.map_or(Ok(config.data), std::path::absolute)?;
-    match ogv_server::run_until_stopped(config, |server| announce(server, cx)).await? {}
+    match ogv_server::run_until_stopped(config, async |server| announce(server, cx)).await? {}
 }
 
 pub fn announce(server: &ogv_server::Server, cx: &Context) -> Result<()> {

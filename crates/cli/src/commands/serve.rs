@@ -1,10 +1,10 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use ogv_core::{Placement, fail};
+use ogv_core::{Level, Placement, fail};
 use ogv_server::{ClusterDir, Config, Host, SERVED, Server};
 
-use super::cluster::FirstRun;
+use super::cluster::{FirstRun, upgrade_served};
 use super::node::{Overrides, announce};
 use crate::context::Context;
 
@@ -42,6 +42,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         );
     };
     let config = args.overrides.over(Config::load(&cluster.folder(&node.name))?);
-    let ready = |server: &Server| ClusterDir::remember_address(server).and_then(|()| announce(server, cx));
+    let ready = async |server: &Server| {
+        ClusterDir::remember_address(server)?;
+        if server.node.news().level < Level::SUPPORTED.0.into() {
+            upgrade_served(&args.dir, cx).await;
+        }
+        announce(server, cx)
+    };
     match ogv_server::run_until_stopped(config, ready).await? {}
 }

@@ -26,29 +26,19 @@ const BOT: usize = 4;
 
 #[test]
 fn every_line_is_accounted_for() {
-    play(Level::SUPPORTED, 60);
-}
-
-/// Format 1 has no credit, so a line that gets a newline or goes to another file is a new one there.
-#[test]
-fn so_is_every_line_that_stays_as_it_is_at_level_0() {
-    play(Level::FORMAT_1, 30);
-}
-
-fn play(level: Level, cases: u64) {
     let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
     let seed = Hash::of(&number("OGV_SEED", 0).to_le_bytes()).0;
     let config = Config {
-        cases: number("OGV_CASES", cases) as u32,
+        cases: number("OGV_CASES", 60) as u32,
         failure_persistence: None,
         max_shrink_iters: 3000,
         ..Config::default()
     };
     let (steps, first_fault) = (AtomicUsize::new(0), OnceLock::new());
     let mut runner = TestRunner::new_with_rng(config, TestRng::from_seed(RngAlgorithm::ChaCha, &seed));
-    let outcome = runner.run(&history(40, level >= Level::CLAIMS), |(endings, history)| {
+    let outcome = runner.run(&history(40, true), |(endings, history)| {
         steps.fetch_add(history.len(), Relaxed);
-        let Err(why) = run_at(level, async |world| Play::through(world, endings, &history).await) else {
+        let Err(why) = run_at(Level::SUPPORTED, async |world| Play::through(world, endings, &history).await) else {
             return Ok(());
         };
         // Shrinking keeps to one kind of fault.

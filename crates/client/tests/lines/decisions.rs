@@ -188,7 +188,7 @@ fn keeping_all_takes_in_a_written_merge() {
 
 #[test]
 fn a_watcher_hears_of_a_held_move_delete_or_new_file() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
         let held = [to(&f, Wish::Move("lost".into())), to(&g, Wish::Delete), create("h", "b\n")];
         let held = futures::future::join_all(held.map(|change| world.plan('B', [change]))).await;
@@ -219,7 +219,7 @@ fn merging_the_contested_line_takes_the_held_edits_other_hunks() {
 
 #[test]
 fn a_stale_merged_file_is_refused_whatever_the_clocks_say() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         contest(&world).await;
         let conflict = world.only_conflict().await;
         world.clock.fetch_sub(300_000, Relaxed);
@@ -237,7 +237,7 @@ fn a_stale_merged_file_is_refused_whatever_the_clocks_say() {
 
 #[test]
 fn an_edit_follows_a_record_that_was_swapped_with_its_like_or_is_held() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let record =
             |name, public| format!("- name: {name}\n  port: 80\n  public: {public}\n  replicas: 2\n");
         let f = world.file("f", record("web", false) + &record("billing", false)).await;

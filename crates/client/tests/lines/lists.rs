@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use ogv_client::Choice;
 use ogv_core::api::Target;
-use ogv_core::{FileView, Level, Wanted, WantedConflicts};
+use ogv_core::{FileView, Wanted, WantedConflicts};
 
 use crate::story::*;
-use crate::world::{World, create, run_at};
+use crate::world::{World, create};
 
 #[test]
 fn a_signed_change_with_a_stale_entry_lands_whichever_entry_ranks_higher() {
@@ -78,26 +78,6 @@ fn an_edit_of_an_entry_that_a_node_has_kept_is_no_new_entry() {
         tokio::time::sleep(Duration::from_secs(3)).await;
         assert_eq!(world.writers("log").await.len(), 3, "{}", world.blame("log").await);
     })
-}
-
-#[test]
-fn at_level_0_the_client_keeps_both_entries_whichever_ranks_higher() {
-    for is_signed_first in [false, true] {
-        run_at(Level::FORMAT_1, async |world| {
-            let [log, _] = world.start_with([("log", "start"), (".ogvrules", "log=all")]).await;
-            let sign = async |who, entry| {
-                world.clock.fetch_add(5, Relaxed);
-                (who, world.by(who).sign(world.plan(who, [splice(&log, 1..1, entry)]).await, "").unwrap())
-            };
-            let mut signed = [sign('A', "a").await, sign('B', "b").await];
-            signed.rotate_left(is_signed_first.into());
-            for (who, parcel) in signed {
-                assert!(!world.by(who).deliver(&parcel).await.unwrap().held);
-            }
-            assert!(["start a@A b@B", "start b@B a@A"].contains(&&*world.blame("log").await));
-            assert!(world.open().await.is_empty());
-        })
-    }
 }
 
 /// B has read the rules just before they named these, so its change depends on its entries.

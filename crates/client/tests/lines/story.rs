@@ -14,11 +14,6 @@ pub fn run(story: impl AsyncFnOnce(World)) {
     run_at(Level::KNOWN, async |world| timeout(Duration::from_secs(60), story(world)).await.expect("it ends"))
 }
 
-/// For what must hold in a repository of the first release too.
-pub fn run_in_both_formats(story: impl AsyncFn(World)) {
-    [Level::FORMAT_1, Level::KNOWN].into_iter().for_each(|level| run_at(level, &story))
-}
-
 pub fn lines(words: &str) -> String {
     words.split_whitespace().map(|word| format!("{word}\n")).collect()
 }

@@ -8,7 +8,7 @@ use crate::world::create;
 
 #[test]
 fn undoing_the_undo_of_an_author_gives_the_same_lines_and_writers() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         world.start_with([("f", "import use 1 2 3")]).await;
         for (who, words) in
             [('A', "a1 use 1 2 a2 import 3"), ('B', "a1 b1 use 1 2 a2 import 3"), ('A', "b1 1 a3 import 3")]
@@ -78,7 +78,7 @@ fn a_decision_that_counts_on_lines_contends_with_the_undo_that_removes_them() {
 
 #[test]
 fn undoing_one_of_two_equal_appends_leaves_the_other() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f] = world.start_with([("f", "log")]).await;
         let mut both = Vec::new();
         for who in ['A', 'B'] {
@@ -95,7 +95,7 @@ fn undoing_one_of_two_equal_appends_leaves_the_other() {
 
 #[test]
 fn an_undo_lists_the_line_that_it_had_to_leave() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f] = world.start_with([("f", "top 1 2 end")]).await;
         let bot = world.land('A', [put(&f, "top import 1 2 'call' end")]).await;
         world.land('B', [splice(&world.read("f").await, 4..5, "\"call\"")]).await;
@@ -166,7 +166,7 @@ fn undoing_a_merge_that_lost_and_was_kept_says_what_stays() {
 #[test]
 fn a_line_that_a_decision_and_an_undo_both_brought_back_outlives_the_decision() {
     for undoes_the_decision in [false, true] {
-        run_in_both_formats(async |world| {
+        run(async |world| {
             let [f] = world.start_with([("f", "1 old 2")]).await;
             let remover = world.land('A', [put(&f, "1 2")]).await;
             let held = world.land('B', [put(&f, "1 b old 2")]).await;
@@ -287,7 +287,7 @@ fn two_undos_do_not_bring_a_line_back_to_two_places() {
 
 #[test]
 fn a_restored_file_stays_once_others_have_written_in_it() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
         world.undo(world.land('A', [to(&f, Wish::Delete)]).await.op).await;
         world.land('B', [put(&world.read("f").await, "1 b"), put(&g, "1 b")]).await;
@@ -326,7 +326,7 @@ fn undoing_an_undo_by_its_author_leaves_held_what_cannot_go_back_in() {
 
 #[test]
 fn an_undo_with_no_room_for_labels_is_known_to_later_ones() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f] = world.start_with([("f", "1 2")]).await;
         world.land('A', [put(&f, "1 a 2")]).await;
         let remover = world.land('B', [put(&world.read("f").await, "1 2 b")]).await;
@@ -348,7 +348,7 @@ fn an_undo_with_no_room_for_labels_is_known_to_later_ones() {
 
 #[test]
 fn a_file_that_an_undo_deletes_again_lacks_the_undone_lines() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f] = world.start_with([("f", "1 2 3")]).await;
         world.land('A', [put(&f, "1 a 3")]).await;
         let held = world.land('B', [put(&f, "1 b 3")]).await;
@@ -395,7 +395,7 @@ fn an_edit_is_undone_after_hundreds_of_undos_beside_it() {
 
 #[test]
 fn undoing_an_edit_drops_the_copy_that_was_held_again() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f] = world.start_with([("f", "1")]).await;
         world.land('A', [put(&f, "a")]).await;
         let held = world.land('B', [put(&f, "b")]).await;
@@ -409,7 +409,7 @@ fn undoing_an_edit_drops_the_copy_that_was_held_again() {
 
 #[test]
 fn a_line_returns_in_order_with_one_that_a_merge_has_put_back() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f] = world.start_with([("f", "0 1 2 3")]).await;
         let remover = world.land('A', [put(&f, "0 a 3")]).await;
         world.land('B', [put(&f, "0 b 1 2 3")]).await;
@@ -421,7 +421,7 @@ fn a_line_returns_in_order_with_one_that_a_merge_has_put_back() {
 
 #[test]
 fn a_file_that_two_undos_took_back_stays_gone_while_one_stands() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f] = world.start_with([("f", "1")]).await;
         let new = world.land('A', [create("g", "a\n")]).await;
         world.land('A', [put(&f, "1 a")]).await;
@@ -436,7 +436,7 @@ fn a_file_that_two_undos_took_back_stays_gone_while_one_stands() {
 
 #[test]
 fn a_delete_is_undone_after_undos_that_cancel_out() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
         let delete = world.land('A', [to(&g, Wish::Delete)]).await;
         world.undo(world.undo(delete.op).await.op).await;
@@ -479,7 +479,7 @@ fn an_undo_makes_no_link_of_a_line_that_another_wrote_in_between() {
 
 #[test]
 fn an_undo_that_found_its_file_deleted_is_finished_and_can_still_be_undone() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
         let edit = world.land('B', [put(&f, "1 b"), put(&g, "1 b")]).await;
         let delete = world.land('D', [to(&world.read("f").await, Wish::Delete)]).await;
@@ -510,7 +510,7 @@ fn a_second_undo_leaves_out_what_the_first_left_out() {
 
 #[test]
 fn a_line_returns_in_order_with_neighbours_that_a_merge_has_put_further_on() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f] = world.start_with([("f", "0 1 2 3 4")]).await;
         let remover = world.land('A', [put(&f, "0 1 3 4")]).await;
         world.land('A', [put(&world.read("f").await, "0 1 a 3 4")]).await;
@@ -593,7 +593,7 @@ fn nobody_can_have_a_file_at_another_path_listed_as_anothers() {
 
 #[test]
 fn a_late_undo_in_a_deleted_file_closes_no_conflict_that_another_has_opened_again() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f] = world.start_with([("f", "1 2 3")]).await;
         world.land('B', [to(&f, Wish::Delete)]).await;
         world.land('A', [put(&f, "1 2 3 a")]).await;
@@ -710,7 +710,7 @@ fn an_undo_stands_although_a_change_that_it_held_again_is_taken_back() {
 
 #[test]
 fn an_undo_stands_although_an_equal_edit_did_its_work() {
-    crate::world::run_at(Level::FORMAT_1, async |world| {
+    run(async |world| {
         let [f] = world.start_with([("f", "1")]).await;
         let edit = world.land('B', [put(&f, "1 b")]).await;
         let undo = Undo { op: Some(edit.op.to_string()), ..Undo::default() };
@@ -780,7 +780,7 @@ fn a_held_removal_and_its_undo_bring_back_no_line_that_is_undone() {
 
 #[test]
 fn an_undo_stands_although_a_delete_has_not_seen_it() {
-    crate::world::run_at(Level::FORMAT_1, async |world| {
+    run(async |world| {
         let [f] = world.start_with([("f", "1")]).await;
         world.land('B', [put(&f, "1 b")]).await;
         let delete = world.land('B', [to(&f, Wish::Delete)]).await;
@@ -852,7 +852,7 @@ fn lines_return_around_a_kept_block_as_its_writer_had_them() {
     for (held, expected) in
         [("1 b 3 4", "1 b@B 3 4"), ("1 2 b 3 4", "1 2 b@B 3 4"), ("1 b 2 3 4", "1 b@B 2 3 4")]
     {
-        run_in_both_formats(async |world| {
+        run(async |world| {
             let [f] = world.start_with([("f", "1 2 3 4")]).await;
             let rival = world.land('A', [put(&f, "1 a 4")]).await;
             world.land('B', [put(&f, held)]).await;
@@ -894,7 +894,7 @@ fn a_copy_that_was_dropped_for_the_decision_that_it_repeats_is_held_again() {
 #[test]
 fn a_line_that_two_edits_removed_returns_when_both_are_undone() {
     for (keeps_all, is_rival_first) in [(false, false), (false, true), (true, false), (true, true)] {
-        run_in_both_formats(async |world| {
+        run(async |world| {
             let [f] = world.start_with([("f", "1 2 3 4 5")]).await;
             let rival = world.land('A', [put(&f, "1 a 3 5")]).await.op;
             let kept = world.land('B', [put(&f, "1 2 3 5")]).await.op;
@@ -915,7 +915,7 @@ fn a_line_that_two_edits_removed_returns_when_both_are_undone() {
 #[test]
 fn a_removal_that_was_dropped_or_is_held_again_keeps_no_line_out() {
     for kept in [Some("A"), None, Some("B")] {
-        run_in_both_formats(async |world| {
+        run(async |world| {
             let [f] = world.start_with([("f", "1 2 3 4 5")]).await;
             let rival = world.land('A', [put(&f, "1 a 3 5")]).await.op;
             world.land('B', [put(&f, "1 2 3 5")]).await;
@@ -932,7 +932,7 @@ fn a_removal_that_was_dropped_or_is_held_again_keeps_no_line_out() {
 
 #[test]
 fn a_file_stays_while_its_delete_stands_undone() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f, g] = world.start_with([("f", "1 2"), ("g", "1")]).await;
         let delete = world.land('C', [put(&g, "c"), to(&f, Wish::Delete)]).await.op;
         world.land('B', [put(&f, "b 1 2")]).await;
@@ -948,7 +948,7 @@ fn a_file_stays_while_its_delete_stands_undone() {
 
 #[test]
 fn an_undone_line_stays_out_when_what_displaced_its_removal_is_undone() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f] = world.start_with([("f", "1 2 3 4 5")]).await;
         let edit = world.land('A', [put(&f, "1 a 2 3 5")]).await.op;
         let f = world.read("f").await;
@@ -965,7 +965,7 @@ fn an_undone_line_stays_out_when_what_displaced_its_removal_is_undone() {
 #[test]
 fn a_redo_that_crosses_the_undo_of_its_decision_is_held() {
     for keeps_all in [false, true] {
-        run_in_both_formats(async |world| {
+        run(async |world| {
             let [f] = world.start_with([("f", "1 2 3")]).await;
             world.land('A', [put(&f, "1 a 3")]).await;
             let kept = world.land('B', [put(&f, "1 b 3")]).await.op;
@@ -984,7 +984,7 @@ fn a_redo_that_crosses_the_undo_of_its_decision_is_held() {
 
 #[test]
 fn an_undo_is_redone_in_a_file_that_it_left_alone_although_a_later_clock_is_slow() {
-    run_in_both_formats(async |world| {
+    run(async |world| {
         let [f, g] = world.start_with([("f", "1"), ("g", "1 2")]).await;
         world.land('A', [put(&f, "a 1")]).await;
         world.land('A', [put(&g, "1 2 a")]).await;
@@ -1002,7 +1002,7 @@ fn an_undo_is_redone_in_a_file_that_it_left_alone_although_a_later_clock_is_slow
 fn an_undo_that_only_repeated_another_counts_in_the_files_that_it_left_alone() {
     // Their ids say which of the two is in the tree.
     for tick in 1..12 {
-        crate::world::run_at(Level::FORMAT_1, async |world| {
+        run(async |world| {
             let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
             let edit = world.land('A', [put(&f, "1 a")]).await.op;
             let first = world.undo(world.land('A', [put(&g, "1 a")]).await.op).await.op;
@@ -1022,7 +1022,7 @@ fn an_undo_that_only_repeated_another_counts_in_the_files_that_it_left_alone() {
 #[test]
 fn an_undo_that_only_repeated_a_drop_still_counts() {
     for tick in 1..12 {
-        crate::world::run_at(Level::FORMAT_1, async |world| {
+        run(async |world| {
             let [f] = world.start_with([("f", "1")]).await;
             let edit = world.land('A', [put(&f, "1 a")]).await.op;
             let (f, first) = (world.read("f").await, world.undo(edit).await.op);

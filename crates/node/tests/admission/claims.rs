@@ -26,7 +26,7 @@ async fn steps(client: &Client, claim: OpId) -> Vec<Step> {
 
 #[tokio::test(start_paused = true)]
 async fn only_its_driver_ends_a_claim_and_a_published_one_is_not_voided() {
-    let cluster = Cluster::at(Level::CLAIMS).await;
+    let cluster = Cluster::at(Level::SUPPORTED).await;
     let (author, other) = (cluster.agent("author").await, cluster.agent("other").await);
     let not_a_claim = cluster.file("f").await.file.0.op;
     let ack = land(&author, claim(Driver::Author, vec![creation("a"), creation("b")])).await.unwrap();
@@ -53,7 +53,7 @@ async fn only_its_driver_ends_a_claim_and_a_published_one_is_not_voided() {
 
 #[tokio::test(start_paused = true)]
 async fn a_claim_is_voided_once_within_seconds_of_its_drivers_last_word() {
-    let cluster = Cluster::at(Level::CLAIMS).await;
+    let cluster = Cluster::at(Level::SUPPORTED).await;
     let (author, file) = (cluster.agent("author").await, cluster.file("f").await);
     let id = land(&author, claim(Driver::Author, vec![rewrite(&file, "x"), creation("g")])).await.unwrap().op;
     for _ in 0..5 {
@@ -82,7 +82,7 @@ async fn a_claim_is_voided_once_within_seconds_of_its_drivers_last_word() {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_drives_a_posted_claim_whole_or_not_at_all_and_a_repeat_changes_nothing() {
-    let cluster = Cluster::at(Level::CLAIMS).await;
+    let cluster = Cluster::at(Level::SUPPORTED).await;
     let (program, f, g) = (cluster.agent("program").await, cluster.file("f").await, cluster.file("g").await);
     let post = async |region: &str, claim: &Signed| {
         let client = program.in_region(region).unwrap();

@@ -17,7 +17,7 @@ fn append(file: &FileView, line: &str) -> Body {
 
 #[tokio::test(start_paused = true)]
 async fn racing_entries_of_a_list_are_all_kept_and_those_of_other_files_wait() {
-    let cluster = Cluster::at(Level::CLAIMS).await;
+    let cluster = Cluster::at(Level::SUPPORTED).await;
     let (entry, content) =
         (Entry { path: ".ogvrules".into(), mode: Mode::File }, Some(Piece::Text("LIST=all\n".into())));
     land(&cluster.admin, Body::Edits(vec![Edit::Create { entry, content, terms: Terms::default() }]))

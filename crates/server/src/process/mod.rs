@@ -49,7 +49,7 @@ pub(crate) fn raise_file_limit() {
 /// There is no orderly shutdown to get wrong: every start is a recovery.
 pub async fn run_until_stopped(
     config: Config,
-    ready: impl FnOnce(&Server) -> Result<()>,
+    ready: impl AsyncFnOnce(&Server) -> Result<()>,
 ) -> Result<Infallible> {
     prepare_process();
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -67,7 +67,7 @@ pub async fn run_until_stopped(
         server.serving().await;
         tracing::info!("serving");
         // Its output may go to a full disk.
-        if let Err(cause) = ready(&server) {
+        if let Err(cause) = ready(&server).await {
             tracing::warn!(%cause, "cannot announce the node's address");
         }
         loop {

@@ -13,7 +13,7 @@ use crate::world::World;
 fn a_node_that_is_catching_up_tells_a_new_client_the_level_that_was_raised() {
     let (mut world, clients) =
         cluster(3, 3, Placement::Global, |world| found_at(world, Level::FORMAT_1, 0).unwrap());
-    world.wait(0, raise_level(clients[0].clone(), Default::default()));
+    world.wait(0, raise_level(clients[0].clone()));
     world.converge().unwrap();
 
     // Its view is committed and then damaged, so for a while it has none, and passes every call on.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use ogv_core::{Level, Placement};
+use ogv_core::Placement;
 use ogv_server::{ClusterDir, Founding, Host, Origin};
 
 use crate::context::Context;
@@ -49,7 +49,7 @@ impl FirstRun {
         let cluster =
             ClusterDir::found(dir, Founding { origin, key: cx.secret_key()?, placement, hosts, local })
                 .await?;
-        if bar.take().is_some() && Level::SUPPORTED >= Level::FORMAT_2 {
+        if bar.take().is_some() {
             output::hint(format!(
                 "once it runs, `ogv cluster upgrade {}` grants the new nodes their key",
                 dir.display()

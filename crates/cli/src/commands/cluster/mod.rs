@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 pub use found::FirstRun;
+pub use upgrade::upgrade_served;
 pub use local::PATIENCE;
 use ogv_client::{Client, Home};
 use ogv_core::{Layout, Placement};

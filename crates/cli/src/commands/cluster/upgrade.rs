@@ -1,18 +1,20 @@
 //! The last step of an upgrade, and of a restore: lets the repository use what its nodes now support.
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use ogv_client::Client;
 use ogv_core::api::{Health, NodeStatus};
 use ogv_core::{Body, Kind, Level, Raise, fail};
+use ogv_edit::About;
 use ogv_server::ClusterDir;
-use serde_json::json;
+use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
+use crate::output;
 
 /// Turn on the features that every node supports, and grant the nodes their key
 ///
@@ -25,17 +27,55 @@ pub struct Args {
     /// Go no higher than this feature level [default: the highest that this program supports]
     #[arg(long, value_name = "N")]
     level: Option<u8>,
-    /// Whether clients of the first release may still write [default: as it is]
+    /// Whether programs may still post operations of format 1 [default: as it is]
     #[arg(long, value_name = "BOOL")]
     old_clients: Option<bool>,
 }
 
-/// A node of the first release reports none of these figures, and is at level 0.
 fn figure(status: &NodeStatus, name: &str) -> Option<u8> {
     status.metrics.get(name).map(|&value| value as u8)
 }
 
+#[derive(Serialize)]
+struct Upgraded {
+    level: Level,
+    old_clients: bool,
+    raised: bool,
+    granted: bool,
+    #[serde(skip)]
+    before: Level,
+}
+
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let done = upgrade(args, cx).await?;
+    cx.print(&done, |out| {
+        let now = if done.level > done.before { "now " } else { "" };
+        writeln!(out, "The repository is {now}at feature level {}.", done.level)?;
+        if done.granted {
+            writeln!(out, "The nodes have been granted their key.")?;
+        }
+        if !done.old_clients {
+            writeln!(out, "Operations of format 1 are refused.")?;
+        }
+        Ok(())
+    })
+}
+
+/// For `ogv serve`, which has no other node to wait for.
+pub async fn upgrade_served(dir: &Path, cx: &Context) {
+    match upgrade(Args { dir: dir.into(), level: None, old_clients: None }, cx).await {
+        Ok(Upgraded { raised: false, .. }) => {}
+        Ok(Upgraded { before, level, .. }) => output::hint(format!(
+            "the repository is raised from feature level {before} to {level}, so earlier releases no longer open it"
+        )),
+        Err(cause) => output::hint(format!(
+            "the repository takes no changes until an admin runs `ogv cluster upgrade {}`: {cause}",
+            dir.display()
+        )),
+    }
+}
+
+async fn upgrade(args: Args, cx: &Context) -> Result<Upgraded> {
     let cluster = ClusterDir::open(&args.dir)?;
     cluster.check_running()?;
     let client = super::connect(Some(&args.dir), cx).await?;
@@ -50,7 +90,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if raise.level > Level::SUPPORTED.max(present) {
         fail!(UnsupportedVersion, "this program supports feature levels up to {}", Level::SUPPORTED; "upgrade it");
     } else if raise.level == Level::FORMAT_1 && !raise.admits_format_1 {
-        fail!(Invalid, "at level 0 every client writes as the first release did"; "give a higher --level");
+        fail!(Invalid, "level 0 has only format 1"; "give a higher --level");
     }
     let is_raised = (raise.level, raise.admits_format_1) != (present, admitted);
     if is_raised {
@@ -62,25 +102,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
                 fail!(UnsupportedVersion, "{name} does not support feature level {}", raise.level; "upgrade it first");
             }
         }
-        let outgoing = client.signer().sign(Body::Level(raise), &client.about(""))?;
+        let outgoing = client.signer().sign(Body::Level(raise), &About { level: raise.level, ..client.about("") })?;
         client.submit(vec![outgoing.submission()]).await?;
         await_level(&client, raise.level, cx.timeout.unwrap_or(super::PATIENCE)).await?;
     }
     let is_granted = raise.level >= Level::FORMAT_2 && grant_only(&client, &cluster).await?;
-    let value = json!({
-        "level": raise.level, "old_clients": raise.admits_format_1, "raised": is_raised, "granted": is_granted,
-    });
-    cx.print(&value, |out| {
-        let now = if raise.level > present { "now " } else { "" };
-        writeln!(out, "The repository is {now}at feature level {}.", raise.level)?;
-        if is_granted {
-            writeln!(out, "The nodes have been granted their key.")?;
-        }
-        if !raise.admits_format_1 {
-            writeln!(out, "Clients of the first release can read, and cannot write.")?;
-        }
-        Ok(())
-    })
+    Ok(Upgraded { level: raise.level, old_clients: raise.admits_format_1, raised: is_raised, granted: is_granted, before: present })
 }
 
 /// Until then, a node would refuse what the level allows.

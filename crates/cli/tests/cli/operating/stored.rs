@@ -31,7 +31,7 @@ fn a_data_directory_a_bundle_and_a_working_copy_of_version_1_open() {
     let digests: Value = serde_json::from_str(&ogv.read("digests.json")).unwrap();
     let mut node = Process::start(&ogv, &SERVE);
     let ogv = ogv.with("OGV_URL", node.url());
-    assert_eq!(ogv.json(&["verify"]), digests);
+    assert_eq!(ogv.json(&["verify", "--at", digests["token"].as_str().unwrap()]), digests);
     assert_eq!(without_token(ogv.json(&["replay", "backup.bundle"])), without_token(digests));
     assert_eq!(ogv.ok(&["cat", "notes", "--at", "start"]), "a\r\nb");
 

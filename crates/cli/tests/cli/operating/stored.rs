@@ -3,8 +3,9 @@
 //! Each has a served repository, its bundle, its digests, and a working copy with a held edit and a local one.
 //! The second is at level 4. It also has a limited key, a held change, a moved directory, an entry in a list, an undo,
 //! and a claim that lists what it read. The third was written by release 0.2.0, which was killed before it could send
-//! a land on top of a held change, and again before it could send an undo. Their keys and certificates were made for
-//! them, and guard nothing.
+//! a land on top of a held change, and again before it could send an undo. The fourth was written by 0.3.0, and has a
+//! pending claim, and a held change with a list entry and a new file in a directory that has since been moved.
+//! Their keys and certificates were made for them, and guard nothing.
 
 use std::process::Command;
 
@@ -94,6 +95,36 @@ fn what_version_2_had_signed_and_not_sent_lands_once() {
         ["UNO\n2\n3\n4\nFIVE\n", "B\n", "c\n", "local\n", "new\n"]
     );
     assert_eq!(ogv.json(&["log", "c"])["operations"].as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn what_release_0_3_left_pending_and_held_can_be_kept() {
+    let (_dir, ogv) = unpack("0.3");
+    let digests: Value = serde_json::from_str(&ogv.read("digests.json")).unwrap();
+    let mut node = Process::start(&ogv, &SERVE);
+    let ogv = ogv.with("OGV_URL", node.url());
+    assert_eq!(ogv.json(&["verify", "--at", digests["token"].as_str().unwrap()]), digests);
+    assert_eq!(without_token(ogv.json(&["replay", "backup.bundle"])), without_token(digests));
+
+    for op in ["8201b1c25733", "623b2fb75cb0"] {
+        let holds_it = |it: &&Value| it["kind"] == "held_change" && it.to_string().contains(op);
+        let conflict = loop {
+            if let Some(found) = ogv.json(&["conflicts"])["conflicts"].as_array().unwrap().iter().find(holds_it) {
+                break found["id"].as_str().unwrap().to_owned();
+            }
+            assert!(ogv.json(&["conflicts", "--at", ogv.json(&["digest"])["token"].as_str().unwrap()]).to_string().contains(op));
+        };
+        ogv.ok(&["conflicts", &conflict]);
+        ogv.ok(&["decide", &conflict, "--keep", op]);
+    }
+    let work = ogv.cd("work");
+    work.ok(&["sync"]);
+    assert_eq!(
+        ["settings", "other", "pending/a", "pending/b", "lib/one"].map(|path| work.read(path)),
+        ["retries = 3\n", "other\nlocal\n", "a\n", "b\n", "one\n"]
+    );
+    assert!(["first\nada\nheld\n", "first\nheld\nada\n"].contains(&&*work.read("CHANGES")));
+    assert_eq!(ogv.ok(&["find", "**/new"]).lines().count(), 1);
 }
 
 #[test]

@@ -89,7 +89,7 @@ impl Client {
             self.sent_for(request)?.iter().flat_map(|it| it.parcel.sealed.operations().cloned()),
         );
         let sealed = async {
-            let outgoing = self.signer().sign(body.await?, &self.about(""))?;
+            let outgoing = self.signer().sign(body.await?, &self.about_keys(""))?;
             signed.push(outgoing.signed.clone());
             Ok(Sealed { op: outgoing.signed.id, stages: vec![vec![outgoing]] })
         };

@@ -10,8 +10,8 @@ use futures::future::try_join_all;
 use ogv_client::{Client, Options};
 use ogv_core::api::Target;
 use ogv_core::{
-    Body, Cut, Entry, FileId, Grant, Kind, Layout, Level, Mode, OpId, Operation, Pack, Raise,
-    SecretKey, Signed, Token, Wanted, WantedConflicts,
+    Body, Cut, Entry, FileId, Grant, Kind, Layout, Level, Mode, OpId, Operation, Pack, Raise, SecretKey,
+    Signed, Token, Wanted, WantedConflicts,
 };
 use ogv_edit::Draft;
 use rand::rngs::StdRng;

@@ -38,7 +38,8 @@ fn every_line_is_accounted_for() {
     let mut runner = TestRunner::new_with_rng(config, TestRng::from_seed(RngAlgorithm::ChaCha, &seed));
     let outcome = runner.run(&history(40, true), |(endings, history)| {
         steps.fetch_add(history.len(), Relaxed);
-        let Err(why) = run_at(Level::SUPPORTED, async |world| Play::through(world, endings, &history).await) else {
+        let Err(why) = run_at(Level::SUPPORTED, async |world| Play::through(world, endings, &history).await)
+        else {
             return Ok(());
         };
         // Shrinking keeps to one kind of fault.

@@ -177,8 +177,7 @@ fn the_lines_and_their_order_depend_only_on_what_stands_undone() {
         (0..6usize).prop_map(Move::Undo),
     ];
     // Format 1 has no credit, so a line that gets a newline is a new one there.
-    let kinds =
-        prop::sample::select(&[(Level::KNOWN, true), (Level::KNOWN, false)][..]);
+    let kinds = prop::sample::select(&[(Level::KNOWN, true), (Level::KNOWN, false)][..]);
     let outcome =
         runner.run(&(kinds, prop::collection::vec(step, 1..16)), |((level, is_finished), moves)| {
             let mut history = History::default();

@@ -14,11 +14,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 pub use found::FirstRun;
-pub use upgrade::upgrade_served;
 pub use local::PATIENCE;
 use ogv_client::{Client, Home};
 use ogv_core::{Layout, Placement};
 use ogv_server::ClusterDir;
+pub use upgrade::upgrade_served;
 
 use crate::context::Context;
 use crate::output;

@@ -102,12 +102,19 @@ async fn upgrade(args: Args, cx: &Context) -> Result<Upgraded> {
                 fail!(UnsupportedVersion, "{name} does not support feature level {}", raise.level; "upgrade it first");
             }
         }
-        let outgoing = client.signer().sign(Body::Level(raise), &About { level: raise.level, ..client.about("") })?;
+        let outgoing =
+            client.signer().sign(Body::Level(raise), &About { level: raise.level, ..client.about("") })?;
         client.submit(vec![outgoing.submission()]).await?;
         await_level(&client, raise.level, cx.timeout.unwrap_or(super::PATIENCE)).await?;
     }
     let is_granted = raise.level >= Level::FORMAT_2 && grant_only(&client, &cluster).await?;
-    Ok(Upgraded { level: raise.level, old_clients: raise.admits_format_1, raised: is_raised, granted: is_granted, before: present })
+    Ok(Upgraded {
+        level: raise.level,
+        old_clients: raise.admits_format_1,
+        raised: is_raised,
+        granted: is_granted,
+        before: present,
+    })
 }
 
 /// Until then, a node would refuse what the level allows.

@@ -109,10 +109,16 @@ fn what_release_0_3_left_pending_and_held_can_be_kept() {
     for op in ["8201b1c25733", "623b2fb75cb0"] {
         let holds_it = |it: &&Value| it["kind"] == "held_change" && it.to_string().contains(op);
         let conflict = loop {
-            if let Some(found) = ogv.json(&["conflicts"])["conflicts"].as_array().unwrap().iter().find(holds_it) {
+            if let Some(found) =
+                ogv.json(&["conflicts"])["conflicts"].as_array().unwrap().iter().find(holds_it)
+            {
                 break found["id"].as_str().unwrap().to_owned();
             }
-            assert!(ogv.json(&["conflicts", "--at", ogv.json(&["digest"])["token"].as_str().unwrap()]).to_string().contains(op));
+            assert!(
+                ogv.json(&["conflicts", "--at", ogv.json(&["digest"])["token"].as_str().unwrap()])
+                    .to_string()
+                    .contains(op)
+            );
         };
         ogv.ok(&["conflicts", &conflict]);
         ogv.ok(&["decide", &conflict, "--keep", op]);

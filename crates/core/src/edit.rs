@@ -88,7 +88,7 @@ pub enum Manner {
     Plain,
     /// Its author knew that it is contested. It is never applied, so it displaces nothing. Not in a claim.
     Waits,
-    /// An insertion in a claim that the claim does not depend on. Once published, it is an ordinary edit.
+    /// In format 2, an insertion in a claim that is an ordinary edit once it is published.
     Loose,
     /// Adds whole lines to a list. Each hunk names one gap and does not spend it, so it contends with nothing.
     /// Only in format 3.

@@ -23,7 +23,7 @@ pub struct Grant {
 pub enum Kind {
     Person,
     Agent,
-    /// The cluster itself, which holds edits, drives claims and keeps the entries of lists.
+    /// The cluster itself, which holds edits and drives claims.
     Node,
 }
 
@@ -194,7 +194,7 @@ impl Operation {
     }
 }
 
-/// A node writes no line of its own: it holds edits, drives claims, and decides for lines that others wrote.
+/// A node writes no line of its own: it holds edits and drives claims.
 fn permits_node(op: &Operation) -> Result<()> {
     let decides = |edit: &Edit| {
         let credited = edit.terms().credits.iter().map(|credit| u64::from(credit.lines.count));
@@ -205,7 +205,8 @@ fn permits_node(op: &Operation) -> Result<()> {
     let may = match &op.body {
         Body::Hold(_) | Body::Step { .. } => true,
         Body::Claim(claim) => claim.first.is_some() && claim.driver == Driver::Node && claim.edits.is_empty(),
-        Body::Edits(edits) => edits.iter().all(decides),
+        // Nodes of earlier releases kept the entries of lists, and a backup brings those decisions.
+        Body::Edits(edits) => op.format < crate::Format::Three && edits.iter().all(decides),
         Body::Genesis { .. }
         | Body::Grant(_)
         | Body::Revoke(_)
@@ -220,7 +221,7 @@ fn permits_node(op: &Operation) -> Result<()> {
     if !may {
         fail!(
             Forbidden,
-            "a node's key may sign only a hold, a step of a claim, or a decision with no new lines"
+            "a node's key may sign no edits, but only holds and what drives a claim"
         );
     }
     Ok(())

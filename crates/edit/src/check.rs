@@ -106,13 +106,14 @@ impl Draft {
 }
 
 /// Tells whether all the gaps that an edit spends are in `now`, a view of a whole file.
-pub fn fitting(now: &FileView) -> impl Fn(&Edit) -> bool {
+fn fitting(now: &FileView) -> impl Fn(&Edit) -> bool {
     let live = BTreeMap::from_iter(
         now.gaps.iter().map(|run| ((now.source(run.edit).edit, run.start), run.start + run.count)),
     );
+    let is_blob = now.lines.blob.is_some();
     let is_live = move |span: &Span| {
         let run = live.range((span.edit, 0)..=(span.edit, span.start)).next_back();
         run.is_some_and(|(_, &end)| span.start + span.count <= end)
     };
-    move |edit| edit.hunks().iter().flat_map(|hunk| &hunk.spends).all(&is_live)
+    move |edit| edit.spends().all(&is_live) && !(edit.is_entry() && is_blob)
 }

@@ -11,7 +11,7 @@ use ogv_core::{
 use rustc_hash::FxHashSet;
 
 use crate::copies::Copied;
-use crate::insertion::Insertion;
+use crate::entries::Surroundings;
 use crate::line::LineId;
 use crate::replacement::{Replacement, window};
 use crate::undo::unseen_by_delete;
@@ -37,12 +37,9 @@ pub(crate) struct FileDraft {
     pub stays_since: Option<u64>,
     /// Another file waits for that path, and would have it if the new name had a later stamp.
     pub is_awaited: bool,
-    /// Its insertions need not apply for its claim to be published.
-    pub is_loose: bool,
-    /// It only adds to a list, and so can be made again. It may also end the last line, and then cannot be loose.
-    pub is_entry: bool,
-    /// If all that it does is to insert lines: where, so that it can be done again.
-    pub insertions: Vec<Insertion>,
+    pub surroundings: Surroundings,
+    /// The edit that gives a list's last line its newline. It is signed first, as an operation of its own.
+    pub ending: Option<Edit>,
     /// Its path, if the draft changes its lines.
     pub path: Option<RepoPath>,
     /// Whether the lines that a decision leaves could be the target of a link.
@@ -97,8 +94,7 @@ impl FileDraft {
             fail!(Invalid, "a file cannot be both deleted and changed; do one or the other");
         }
         self.path = Some(view.last_entry.path.clone());
-        self.insertions =
-            if self.edits.is_empty() { Insertion::all(view, &replacements) } else { Vec::new() };
+        self.surroundings = Surroundings::of(view, &replacements);
         let (mut hunks, mut makers) = (Vec::new(), BTreeSet::new());
         let (mut runs, mut first) = (&view.gaps[..], view.first_line);
         let (mut credits, mut lines) = (Vec::new(), 0);
@@ -134,7 +130,7 @@ impl FileDraft {
         let delete = Vec::from_iter(self.edits.extract_if(.., |edit| edit.is_on(TrackKind::Name)));
         self.replace(view, replacements, &[])?;
         self.edits.extend(delete);
-        (self.keeps_name, self.insertions) = Default::default();
+        self.keeps_name = None;
         Ok(())
     }
 

@@ -165,6 +165,7 @@ impl Draft {
             stages.extend(self.list_targets(signer, about.to_mut())?);
         }
         let about = &*about;
+        stages.extend(self.sign_endings(signer, about)?);
         stages.extend(self.reopen(signer, about, is_claimed)?);
         if is_claimed {
             stages.extend(self.sign_senior_names(signer, about)?);
@@ -241,11 +242,11 @@ impl Draft {
         self.seal_as(signer, about, Kind::Alone)
     }
 
-    fn seal_as(self, signer: &Signer, about: &About, kind: Kind) -> Result<Sealed> {
+    fn seal_as(mut self, signer: &Signer, about: &About, kind: Kind) -> Result<Sealed> {
         if self.is_empty() {
             fail!(Invalid, "there is nothing to land"; "change a file first");
         }
-        let mut stages = Vec::new();
+        let mut stages = Vec::from_iter(self.sign_endings(signer, about)?);
         let (parts, receipts) = self.parts(signer, about.level, kind == Kind::Claimed, &mut stages)?;
         sign_parts(signer, about, parts, kind, &receipts, &mut stages)?;
         let op = stages.iter().flatten().last().expect("the draft is not empty").signed.id;
@@ -392,24 +393,6 @@ impl Draft {
         }
     }
 
-    /// If all that it does to a file is to insert lines, its claim does not depend on that. Returns whether so.
-    pub fn loosen(&mut self, file: FileId) -> bool {
-        let is_entry = self.only_inserts(file);
-        let Some(file) = self.changed.get_mut(&file) else { return false };
-        (file.is_loose, file.is_entry) = (file.edits.iter().all(is_insertion), is_entry);
-        file.is_loose
-    }
-
-    /// Only its entries in lists, if it has any.
-    pub fn loose_part(&self) -> Option<Draft> {
-        let loose = self
-            .changed
-            .iter()
-            .filter(|(_, file)| file.is_loose || file.is_entry)
-            .map(|(id, file)| (*id, file.clone()));
-        Some(Draft { changed: loose.collect(), ..Draft::new() }).filter(|part| !part.is_empty())
-    }
-
     /// Signs the chunks of the blobs that were given as bytes, and names them in their edits.
     fn cut_chunks(&mut self, signer: &Signer) -> Result<Vec<Outgoing>> {
         let (mut signed, mut blobs) = (BTreeMap::new(), BTreeMap::new());
@@ -456,21 +439,12 @@ impl FileDraft {
     }
 
     fn fit_for_claim(&mut self) {
-        let manner = if self.is_loose { Manner::Loose } else { Manner::Plain };
-        self.edits.iter_mut().for_each(|edit| edit.terms_mut().manner = manner);
-        if self.entry().is_none() && !self.is_loose {
+        let others = self.edits.iter_mut().filter(|edit| !(edit.is_entry() && edit.can_be_entry()));
+        others.for_each(|edit| edit.terms_mut().manner = Manner::Plain);
+        if self.entry().is_none() {
             self.edits.extend(self.keeps_name.take());
         }
     }
-}
-
-fn is_insertion(edit: &Edit) -> bool {
-    let inserts =
-        |hunk: &Hunk| matches!(hunk.spends[..], [ogv_core::Span { count: 1, .. }]) && !hunk.lines.is_empty();
-    !edit.hunks().is_empty()
-        && edit.settles().is_empty()
-        && edit.keeps().is_empty()
-        && edit.hunks().iter().all(inserts)
 }
 
 /// Adds each part to the first stage after what it builds on. Gives all their edits.

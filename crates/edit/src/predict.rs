@@ -123,7 +123,7 @@ fn splice(view: &mut FileView, own: SourceIx, edit: &Edit) {
     for (hunk, at) in hunks.iter().zip(places(view, hunks).expect("the hunks fit their own view")) {
         gaps.extend(&old_gaps[next_gap..at.start]);
         lines.extend(&old_lines[next_line..at.start]);
-        (next_gap, next_line) = (at.end + 1, at.end);
+        (next_gap, next_line) = (at.end + usize::from(!edit.is_entry()), at.end);
 
         let kept = lines.len();
         for piece in &hunk.lines {
@@ -139,7 +139,7 @@ fn splice(view: &mut FileView, own: SourceIx, edit: &Edit) {
             lines_made += piece.line_count();
         }
         let count = (lines.len() - kept) as u32 + 1;
-        gaps.extend(items(&[Span { edit: own, start: gaps_made, count }]));
+        gaps.extend(items(&[Span { edit: own, start: gaps_made, count: count - u32::from(edit.is_entry()) }]));
         gaps_made += count;
     }
     gaps.extend(&old_gaps[next_gap..]);

@@ -342,7 +342,8 @@ fn again(view: &FileView, draft: &mut FileDraft, dropped: &Dropped, edit: &Edit)
             terms: begin(TrackKind::Name),
         }),
         Edit::Content { hunks, .. } => {
-            let (hunks, terms) = (copied(id, hunks), begin(TrackKind::Content));
+            let manner = if edit.is_entry() { Manner::Entry } else { Manner::Plain };
+            let (hunks, terms) = (copied(id, hunks), Terms { manner, ..begin(TrackKind::Content) });
             (!hunks.is_empty()).then_some(Edit::Content { file, hunks, settles, keeps, terms })
         }
     }

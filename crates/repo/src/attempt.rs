@@ -54,7 +54,7 @@ impl<'a> Attempts<'a> {
 
     /// If so, that may still fail once the file has been read.
     pub fn can_remake(&self, file: FileId) -> bool {
-        self.plan.is_some_and(|plan| plan.remake.is_some() || plan.draft.only_inserts(file))
+        self.plan.is_some_and(|plan| plan.remake.is_some() && plan.draft.changes(file))
     }
 
     pub fn is_wide(&self) -> bool {
@@ -117,7 +117,6 @@ impl<'a> Attempts<'a> {
         draft.claiming.first = Some(age);
         draft.claiming.listed = self.listed.values().flatten().map(|edit| edit.id).collect();
         draft.claiming.moves.clone_from(&claim.moves);
-        client.loosen(&mut draft);
         // As a child of the last attempt, it differs from that even if it lists the same.
         let last = self.added.last().map_or(first.id, |(op, _)| *op);
         let after = vec![ogv_core::api::Ack { op: last, receipt: Default::default() }];

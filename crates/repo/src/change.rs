@@ -139,6 +139,7 @@ impl Client {
         {
             fail!(Invalid, "the file {path:?} exists"; "read it to change it, or choose another path");
         }
+        self.know_rules(&plan).await?;
         Ok(plan)
     }
 

@@ -3,31 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ogv_core::api::{Hindrance, Target};
-use ogv_core::{Edit, EditId, FileId, FileView, Level, Manner, RepoPath, Result, Wanted};
-use ogv_edit::{Draft, Why, fitting, is_binary, predict};
+use ogv_core::api::{Target};
+use ogv_core::{Edit, EditId, FileId, FileView, Level, RepoPath, Result, Wanted};
+use ogv_edit::{Draft, Why, predict};
 
 use crate::change::apply_wishes;
 use crate::{Client, Landed, Outcome, Plan, Standing, Wish};
-
-/// The lines that are read to make an append again.
-const TAIL: u32 = 8;
-/// The lines that are read to tell whether a list has become binary.
-const HEAD: u32 = 64;
-
-impl Plan {
-    /// Whether a stale file's edit might be made again.
-    pub(crate) fn can_be_remade(&self) -> bool {
-        self.remake.is_some()
-            || self.draft.claiming.read.is_some()
-            || self.draft.files().any(|file| self.draft.only_inserts(file))
-    }
-}
-
-/// The entries in lists among a claim's edits, which it does not depend on.
-pub(crate) fn loose_edits<'a>(edits: impl Iterator<Item = &'a Edit>) -> Vec<Edit> {
-    edits.filter(|edit| edit.terms().manner == Manner::Loose).cloned().collect()
-}
 
 impl Client {
     /// What landing the plan would do now. Nothing is saved.
@@ -43,17 +24,13 @@ impl Client {
         {
             return Ok((self.unsaved(changed).await?, Some(plan)));
         }
+        self.know_rules(&plan).await?;
+        self.enter_lists(&mut plan)?;
         let mut files = self.check(&plan.draft).await?;
         let stale = Vec::from_iter(files.iter().filter(|file| file.is_held()).map(|file| file.view.file));
         if !stale.is_empty() {
             if plan.decides.is_empty() {
-                // With no claim, an entry that is built on a held edit waits with that.
-                let is_claimed = plan.draft.is_claimed(self.level());
-                let waits = |edit: &&Edit| !edit.hunks().is_empty() && !edit.keeps().is_empty();
-                let edits = plan.draft.edits().filter(waits).map(|edit| edit.file(EditId::default()));
-                let tied = BTreeSet::from_iter(edits.filter(|_| !is_claimed));
-                let free = Vec::from_iter(stale.iter().copied().filter(|file| !tied.contains(file)));
-                self.remake(&mut plan, &free).await?;
+                self.remake(&mut plan, &stale).await?;
             } else if !self.decide_again(&mut plan).await? {
                 return Ok((self.too_late(&plan, &stale).await?, None));
             }
@@ -112,19 +89,21 @@ impl Client {
         Ok(hindered.collect())
     }
 
+    /// Whether a stale file's edit might be made again.
+    pub(crate) fn can_remake(&self, plan: &Plan) -> bool {
+        plan.remake.is_some() || plan.draft.claiming.read.is_some() || self.may_miss_a_rule(plan)
+    }
+
     /// Makes the edits of some files again, from those as they are now. Returns whether it could for all.
     pub(crate) async fn remake(&self, plan: &mut Plan, stale: &[FileId]) -> Result<bool> {
         let (client, mut reads) = (self.live(), Vec::new());
-        let rules = client.rules().await?;
-        for &file in stale {
-            let is_listed = plan.draft.path_of(file).is_some_and(|path| rules.keeps_all(path));
+        let listed = client.enter_new_lists(plan).await?;
+        for &file in stale.iter().filter(|file| !listed.contains(file)) {
             // A new file cannot be made again.
-            if !plan.draft.changes(file) || plan.remake.is_none() && !is_listed {
+            if !plan.draft.changes(file) || plan.remake.is_none() {
                 return Ok(false);
             }
-            let end = plan.draft.appends_at(file).filter(|_| is_listed);
-            let lines = end.map(|end| end.saturating_sub(TAIL)..u32::MAX);
-            reads.push((Target::File(file), Wanted { lines, ..Wanted::default() }));
+            reads.push((Target::File(file), Wanted::default()));
         }
         let mut is_whole = true;
         for now in client.read_all(reads).await? {
@@ -148,9 +127,6 @@ impl Client {
     ) -> Result<bool> {
         if !now.in_tree {
             return Ok(false);
-        }
-        if plan.draft.only_inserts(now.file) && self.rules().await?.keeps_all(&now.last_entry.path) {
-            return Ok(plan.draft.insert_again(&now, again));
         }
         let Some(remake) = &plan.remake else { return Ok(false) };
         let Some(mut wishes) = remake(now.clone()).await? else { return Ok(false) };
@@ -186,39 +162,6 @@ impl Client {
             plan.draft.claiming.always = self.live().moved(paths, seen).await?.iter().any(Option::is_some);
         }
         Ok(())
-    }
-
-    /// Lets a claim land whatever becomes of its entries in lists, as far as this session has read the rules.
-    pub(crate) fn loosen(&self, draft: &mut Draft) {
-        if let Some(rules) = self.session.rules.last() {
-            let is_listed = |file: &FileId| draft.path_of(*file).is_some_and(|path| rules.keeps_all(path));
-            Vec::from_iter(draft.files().filter(is_listed))
-                .into_iter()
-                .for_each(|file| _ = draft.loosen(file));
-        }
-    }
-
-    /// The files in which a loose edit would be held and no node would keep it, as they are lists no longer.
-    pub(crate) async fn former_lists(&self, loose: &[Edit]) -> Result<Vec<(FileId, Hindrance)>> {
-        let file_of = |edit: &Edit| edit.file(EditId::default());
-        let files = BTreeSet::from_iter(loose.iter().map(file_of));
-        if files.is_empty() {
-            return Ok(Vec::new());
-        }
-        let start = |file| (Target::File(file), Wanted { lines: Some(0..HEAD), ..Wanted::default() });
-        let (rules, mut former) = (self.rules().await?, Vec::new());
-        for view in self.read_all(files.into_iter().map(start).collect()).await? {
-            let Some(entry) = &view.entry else {
-                former.push((view.file, Hindrance::Deleted));
-                continue;
-            };
-            if view.lines.blob.is_some() || is_binary(&view.lines.text) || !rules.keeps_all(&entry.path) {
-                let whole = self.read(Target::File(view.file), Wanted::default()).await?;
-                let fits = loose.iter().filter(|edit| file_of(edit) == view.file).all(fitting(&whole));
-                former.extend((!fits).then_some((view.file, Hindrance::Stale)));
-            }
-        }
-        Ok(former)
     }
 
     /// Each existing file of a draft as it is now, and whether its edits would be held.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use ogv_core::api::{Ack, Call, IfStale, Reply, Saved, Saving, Submission};
-use ogv_core::{Body, EditId, FileId, Grant, Hash, Level, OpId, Placement, PublicKey, Receipt, Result};
+use ogv_core::{Body, EditId, FileId, Grant, Hash, Level, OpId, PublicKey, Receipt, Result};
 use ogv_edit::{About, Draft, Outgoing, Sealed};
 use rustc_hash::FxHashMap;
 
@@ -84,19 +84,14 @@ impl Client {
             self.live().without_retries().call(Call::Authors { grants: Vec::new() }).await.ok();
         }
         self.claim_if_moved(&mut plan).await?;
-        // A stale entry in a list is made again, but nothing can be at a heal. There it must not hold its change up.
-        if self.cluster().layout().layout.placement == Placement::Regional
-            && plan.draft.is_claimed(self.level())
-            && plan.draft.files().any(|file| plan.draft.only_inserts(file))
-        {
-            Box::pin(self.rules()).await?;
-        }
         loop {
+            self.know_rules(&plan).await?;
+            self.enter_lists(&mut plan)?;
             // A wide claim is made again by later attempts, which need not send its other files.
             let is_wide = plan.draft.files().nth(64).is_some() || !plan.staged.is_empty();
             let is_claimed = plan.draft.is_claimed(self.level());
             let may_refuse =
-                plan.is_routine || !plan.decides.is_empty() || tries < TRIES && plan.can_be_remade();
+                plan.is_routine || !plan.decides.is_empty() || tries < TRIES && self.can_remake(&plan);
             let refuses = may_refuse && plan.draft.tolerant.is_empty() && !(is_wide && is_claimed);
             let kept =
                 (refuses || is_claimed && may_refuse || !plan.decides.is_empty()).then(|| plan.clone());
@@ -115,12 +110,6 @@ impl Client {
                 continue;
             }
             let stale = match sent? {
-                // At level 0 nothing is claimed, so it has not read the rules.
-                Sent::Landed(landed)
-                    if (notes.entries.is_some() || self.level() == Level::FORMAT_1) && !notes.is_decision =>
-                {
-                    return Ok(self.once_listed(*landed, notes).await);
-                }
                 Sent::Landed(landed) => return self.decide_the_rest(*landed, kept, message).await,
                 Sent::Stale(files) => files,
             };
@@ -132,12 +121,7 @@ impl Client {
                 }
             } else if plan.is_routine || plan.draft.claiming.read.is_some() {
                 return self.unsaved(&stale).await;
-            } else if self.remake(&mut plan, &stale).await? {
-                // A node keeps an entry that is held, so a second refusal could only delay it.
-                if plan.remake.is_none() && !is_claimed {
-                    tries = TRIES;
-                }
-            } else {
+            } else if !self.remake(&mut plan, &stale).await? {
                 tries = TRIES;
             }
             if plan.is_empty() {
@@ -155,6 +139,7 @@ impl Client {
         if !plan.is_undo && !plan.is_routine && plan.decides.is_empty() {
             crate::secrets::refuse_keys_in(&plan.draft)?;
         }
+        self.enter_lists(&mut plan)?;
         let Plan {
             mut draft,
             summary,
@@ -185,7 +170,6 @@ impl Client {
         draft.claiming.listed.extend(staged.iter().flat_map(edits));
         draft.claiming.each_file |= each_file && staged.iter().all(|part| !part.is_claimed);
         draft.claiming.by_node = self.session.is_proxy;
-        self.loosen(&mut draft);
         // The node that saves it has no other way to learn which moves of directories its author has seen.
         if let Some(seen) = seen.as_ref().filter(|_| self.session.is_proxy && about.level >= Level::CLAIMS) {
             about.rests_on.join(&seen.packs);
@@ -204,7 +188,6 @@ impl Client {
             windows,
             staged,
             sweeps,
-            entries: draft.loose_part(),
             moves,
             says_again: Default::default(),
         };
@@ -252,10 +235,8 @@ impl Client {
 
     fn deliver_with<'a>(&'a self, sealed: &'a Sealed, notes: &'a Notes) -> BoxFuture<'a, Result<Landed>> {
         Box::pin(async move {
-            let entries = notes.entries.clone().map(Plan::from);
-            let manner = Manner { plan: entries.as_ref(), ..Manner::default() };
-            match self.noting_renewal(sealed, self.send_change(sealed, notes, manner)).await? {
-                Sent::Landed(landed) => Ok(self.once_listed(*landed, notes).await),
+            match self.noting_renewal(sealed, self.send_change(sealed, notes, Manner::default())).await? {
+                Sent::Landed(landed) => Ok(*landed),
                 Sent::Stale(files) => self.unsaved(&files).await,
             }
         })

@@ -148,12 +148,7 @@ impl Client {
 
     /// Waits until no open conflict names a saved change, and gives its outcome then.
     pub async fn wait_for(&self, op: OpId) -> Result<Landed> {
-        self.wait_with(op, &Notes::default()).await
-    }
-
-    /// The same, with all that the change's author asked to be told.
-    pub(crate) async fn wait_with(&self, op: OpId, notes: &Notes) -> Result<Landed> {
-        let client = self.live();
+        let (client, notes) = (self.live(), &Notes::default());
         let change = client.change_of(op).await?;
         let read_back = ReadBack::new(change.id, &change.operations, notes);
         let (mut news, mut pause) = (None, SECOND_LOOK);

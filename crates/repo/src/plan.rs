@@ -102,9 +102,6 @@ pub(crate) struct Notes {
     pub windows: BTreeMap<FileId, Range<u32>>,
     pub staged: Vec<Staged>,
     pub sweeps: Vec<(FileId, Bytes)>,
-    /// Its entries in lists, which the process that signed it can make again if they are stale.
-    #[serde(skip)]
-    pub entries: Option<Draft>,
     /// The directories that it moves with no claim, which its sender records afterwards. A label has them too.
     #[serde(skip)]
     pub moves: Vec<ogv_core::DirectoryMove>,

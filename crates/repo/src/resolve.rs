@@ -9,18 +9,17 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use globset::{GlobBuilder, GlobSet};
 use ogv_core::api::{ConflictFilter, Notices, Subject, Target};
 use ogv_core::{
-    Code, ConflictKind, Contender, EditId, Error, Fate, FileId, FileView, OpId, Placement, RepoPath, Result,
+    Code, ConflictKind, Contender, EditId, Error, Fate, FileId, FileView, RepoPath, Result,
     TrackKind,
 };
 use ogv_core::{SourceIx, Wanted, WantedConflicts, fail};
 use ogv_edit::{
     Decision, Draft, Grain, Routine, Versions, is_routine_attempt, is_written_merge, lines_needed,
-    removes_lines,
-};
+    };
 use ogv_transport::PARALLEL;
 
 use crate::decide::{merge_with, sides_to_merge};
-use crate::{Client, Landed, Outcome, Plan, Stream};
+use crate::{Client, Landed, Plan, Stream};
 
 /// Marks a bot's operations, which any bot may drop once they have lost.
 const LABEL: (&str, &str) = ("resolved-by", "ogv");
@@ -151,7 +150,7 @@ impl Resolver {
                 matching().any(|it| matches!(it, Remedy::Once)).then_some(Means::Routine(Routine::Once));
             let (client, means) = (self.client.clone(), Vec::from_iter(once.into_iter().chain(first)));
             (!means.is_empty())
-                .then(|| async move { (file, path, client.resolve_file(file, &means, false).await) }.boxed())
+                .then(|| async move { (file, path, client.resolve_file(file, &means).await) }.boxed())
         };
         let (jobs, mut round) = (
             Vec::from_iter(files.into_iter().filter_map(job)),
@@ -172,31 +171,17 @@ impl Resolver {
 }
 
 impl Client {
-    /// If `.ogvrules` names the file, keeps all the insertions that are held in it. Gives `None` if there were none.
-    /// Otherwise there may be more, so call it again.
-    pub async fn decide_by_rules(&self, file: FileId, path: &RepoPath) -> Result<Option<Landed>> {
-        if !self.rules().await?.keeps_all(path) {
-            return Ok(None);
-        }
-        self.as_bot().resolve_file(file, &[Means::Routine(Routine::Insertions)], true).await
-    }
-
     fn as_bot(&self) -> Client {
         let mut labels = (*self.labels).clone();
         labels.insert(LABEL.0.into(), LABEL.1.into());
         self.live().with_labels(labels)
     }
 
-    async fn resolve_file(&self, file: FileId, means: &[Means], is_list: bool) -> Result<Option<Landed>> {
+    async fn resolve_file(&self, file: FileId, means: &[Means]) -> Result<Option<Landed>> {
         let view = self.read_contested(file, means.iter().any(|it| matches!(it, Means::Tool(_)))).await?;
         let mut draft = Draft::new();
         draft.give_up_all(&view, self.lost_by_bots(&view).await?);
-        let keeps_insertions = means.iter().any(|it| matches!(it, Means::Routine(Routine::Insertions)));
-        let held = self.entries_of_held_changes(&view).await?;
-        let mut spared = held.clone();
-        if keeps_insertions {
-            spared.extend(self.removers_of_held_lines(&view).await?);
-        }
+        let spared = self.entries_of_held_changes(&view).await?;
         // One that cannot be merged stays open, and one that touches another's lines waits a round.
         let mut tasks = Vec::new();
         means.iter().for_each(|means| tasks.extend(view.conflicts.iter().map(|conflict| (means, conflict))));
@@ -218,11 +203,6 @@ impl Client {
                     }
                 }
                 Means::Tool(_) => {}
-            }
-        }
-        for conflict in view.conflicts.iter().filter(|_| is_list) {
-            if draft.is_empty() {
-                _ = draft.keep_entries_beside(&view, conflict, &held, &spared);
             }
         }
         if draft.is_empty() {
@@ -252,45 +232,19 @@ impl Client {
         }
     }
 
-    /// The loose edits of changes that are not published, or that a node is about to void for a split. To keep one
-    /// would put part of its change in the tree.
+    /// The loose edits of changes of format 2 that are not published. To keep one would put part of its change in the tree.
     async fn entries_of_held_changes(&self, view: &FileView) -> Result<BTreeSet<SourceIx>> {
-        let is_regional = self.cluster().layout().layout.placement == Placement::Regional;
-        let conflicts = view.conflicts.iter().filter(|it| is_regional || it.kind.track().is_none());
+        let conflicts = view.conflicts.iter().filter(|it| it.kind.track().is_none());
         let waiting =
             Vec::from_iter(conflicts.flat_map(|it| &it.contenders).filter(|it| !it.in_tree && !it.claimed));
         let op_of = |each: &Contender| view.source(each.source).edit.op;
         let mut held = BTreeSet::new();
         for (op, signed) in self.by_id(waiting.iter().map(|each| op_of(each)).collect()).await? {
-            if signed.op.is_claimed()
-                && (self.published_claims([op].into()).await?.is_empty()
-                    || is_regional && Box::pin(self.is_split(op)).await?)
-            {
+            if signed.op.is_claimed() && self.published_claims([op].into()).await?.is_empty() {
                 held.insert(op);
             }
         }
         Ok(waiting.into_iter().filter(|each| held.contains(&op_of(each))).map(|each| each.source).collect())
-    }
-
-    /// Whether a claimed edit of the change that `op` is part of waits in a conflict.
-    async fn is_split(&self, op: OpId) -> Result<bool> {
-        Ok(self.outcome_then(op).await?.files.iter().any(|Outcome { view, .. }| {
-            let waiting = view.conflicts.iter().flat_map(|it| &it.contenders);
-            let mut waiting = waiting.filter(|it| it.claimed && !it.in_tree);
-            waiting.any(|it| view.fates.iter().any(|(own, _)| *own == view.source(it.source).edit))
-        }))
-    }
-
-    /// Held edits that replace or delete lines of another held edit. Only their operations tell them from insertions.
-    async fn removers_of_held_lines(&self, view: &FileView) -> Result<BTreeSet<SourceIx>> {
-        let all = view.conflicts.iter().flat_map(|it| it.contenders.iter().chain(&it.behind));
-        let built = all.filter(|each| !each.in_tree && each.settles.is_empty() && !each.builds_on.is_empty());
-        let mut built = Vec::from_iter(built.map(|each| (each, view.source(each.source).edit)));
-        let operations = self.by_id(BTreeSet::from_iter(built.iter().map(|(_, edit)| edit.op))).await?;
-        built.retain(|(each, edit)| {
-            removes_lines(view, each, &operations[&edit.op].op.edits()[edit.index as usize])
-        });
-        Ok(built.into_iter().map(|(each, _)| each.source).collect())
     }
 
     /// Held decisions that a rule would not drop by itself, and that hold nothing but a bot's own work.

@@ -1,26 +1,25 @@
-//! `.ogvrules`: the lists in which every insertion is kept, with no bot.
+//! `.ogvrules`: the lists, in which an insertion is an entry and contends with nothing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::Target;
-use ogv_core::{Code, Error, Level, RepoPath, Result, Wanted};
+use ogv_core::{Code, EditId, Error, FileId, RepoPath, Result, Wanted};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use crate::plan::Notes;
-use crate::report::{Conflict, Suggested};
-use crate::{Client, Landed, Left, Remedy, Rule};
+use crate::{Client, Landed, Left, Plan, Remedy, Rule};
 
 /// The tracked file, at the root.
 pub const RULES_PATH: &str = ".ogvrules";
 /// Every node compiles the rules, so it takes no more than so many, from so many bytes at the file's start.
 const RULES: usize = 1000;
 const RULES_BYTES: usize = 64 << 10;
-/// How long a client goes by the rules that it has read.
+/// How long a client goes by the rules that it has read, unless an insertion turns out to be stale.
+const KNOWN: Duration = Duration::from_secs(60);
+/// The same for a stale one, and for one that is signed for another to send.
 const FRESH: Duration = Duration::from_secs(2);
-/// How long an author waits for a node to keep a held entry.
-const KEEPING: Duration = Duration::from_secs(2);
 
 /// The paths in which insertions at one place are all kept.
 #[derive(Clone, Default)]
@@ -48,6 +47,12 @@ impl Rules {
             let rule = match line.rsplit_once('=').map(|(glob, remedy)| (glob.trim(), remedy.trim())) {
                 _ if line.contains('\0') => Err("it is not in UTF-8".into()),
                 _ if line.is_empty() || line.starts_with('#') => continue,
+                Some((glob, "all")) if glob.ends_with('/') => {
+                    Err(format!("no file's path ends in `/`; write `{glob}**=all`"))
+                }
+                Some((glob, "all")) if glob.contains("//") || glob.split('/').any(|it| matches!(it, "." | "..")) => {
+                    Err("no file's path has `.`, `..` or nothing between two slashes".into())
+                }
                 Some((glob, "all")) if !glob.is_empty() => {
                     Rule::new(glob, Remedy::All).map_err(|cause| cause.message)
                 }
@@ -72,22 +77,63 @@ impl Rules {
 pub(crate) struct KnownRules(Mutex<Option<(Instant, Arc<Rules>)>>);
 
 impl KnownRules {
-    /// However old.
-    pub fn last(&self) -> Option<Arc<Rules>> {
-        self.0.lock().as_ref().map(|(_, rules)| rules.clone())
+    fn within(&self, age: Duration) -> Option<Arc<Rules>> {
+        self.0.lock().as_ref().filter(|(read, _)| read.elapsed() < age).map(|(_, rules)| rules.clone())
+    }
+
+    fn set(&self, rules: Rules) -> Arc<Rules> {
+        self.0.lock().insert((Instant::now(), Arc::new(rules))).1.clone()
+    }
+}
+
+impl Plan {
+    /// An undo or a bot puts lines back where they were, and has to hear if that has changed.
+    fn follows_rules(&self) -> bool {
+        !self.is_undo && !self.is_routine
     }
 }
 
 impl Client {
     /// The repository's rules, as they were at most two seconds ago.
     pub async fn rules(&self) -> Result<Arc<Rules>> {
-        let known = self.session.rules.0.lock().clone();
-        if let Some((_, rules)) = known.filter(|(read, _)| read.elapsed() < FRESH) {
-            return Ok(rules);
+        match self.session.rules.within(FRESH) {
+            Some(rules) => Ok(rules),
+            None => Ok(self.session.rules.set(Box::pin(self.live().read_rules()).await?.0)),
         }
-        let rules = Arc::new(self.live().read_rules().await?.0);
-        *self.session.rules.0.lock() = Some((Instant::now(), rules.clone()));
-        Ok(rules)
+    }
+
+    /// Reads the rules, if the plan depends on them and this session has not done so lately.
+    pub(crate) async fn know_rules(&self, plan: &Plan) -> Result<()> {
+        match self.session.rules.within(KNOWN) {
+            Some(_) => Ok(()),
+            None => self.know_fresh_rules(plan).await,
+        }
+    }
+
+    pub(crate) async fn know_fresh_rules(&self, plan: &Plan) -> Result<()> {
+        if plan.follows_rules() && plan.draft.depends_on_rules() {
+            self.rules().await?;
+        }
+        Ok(())
+    }
+
+    /// Makes entries of a plan's insertions in lists, by the rules that this session read last.
+    pub(crate) fn enter_lists(&self, plan: &mut Plan) -> Result<()> {
+        let rules = self.session.rules.within(Duration::MAX).filter(|_| plan.follows_rules());
+        rules.map_or(Ok(()), |rules| plan.draft.enter_lists(|path| rules.keeps_all(path)))
+    }
+
+    /// Whether the plan has an insertion of which a rule that this session has not read yet would make an entry.
+    pub(crate) fn may_miss_a_rule(&self, plan: &Plan) -> bool {
+        plan.follows_rules() && self.session.rules.within(FRESH).is_none() && !unlisted(plan).is_empty()
+    }
+
+    /// Reads the rules again, and gives the files in which that has made entries.
+    pub(crate) async fn enter_new_lists(&self, plan: &mut Plan) -> Result<BTreeSet<FileId>> {
+        let before = unlisted(plan);
+        self.know_fresh_rules(plan).await?;
+        self.enter_lists(plan)?;
+        Ok(&before - &unlisted(plan))
     }
 
     async fn read_rules(&self) -> Result<(Rules, Vec<Left>)> {
@@ -101,41 +147,22 @@ impl Client {
         }
     }
 
-    /// If all that is held of a change is entries in lists, a node is about to keep them. Waits for that, so
-    /// that the author is not asked to decide. At level 0 nodes cannot sign, so it keeps them itself, and any that the
-    /// change has displaced.
-    pub(crate) async fn once_listed(&self, landed: Landed, notes: &Notes) -> Landed {
-        let only_adds = |it: &Conflict| it.suggested == Suggested::All && it.kind.track().is_some();
-        let is_left_to_clients = self.level() < Level::FORMAT_2;
-        if !landed.held && !is_left_to_clients || landed.met.is_empty() || !landed.met.iter().all(only_adds) {
-            return landed;
-        }
-        let kept = async {
-            let rules = self.rules().await.ok()?;
-            landed.met.iter().all(|it| rules.keeps_all(&it.path)).then_some(())?;
-            let keeping = async {
-                for view in landed.files.iter().map(|it| &it.view).filter(|_| is_left_to_clients) {
-                    while self.decide_by_rules(view.file, &view.last_entry.path).await?.is_some() {}
-                }
-                self.wait_with(landed.op, notes).await
-            };
-            timeout(KEEPING, keeping).await.ok()?.ok()
-        };
-        match Box::pin(kept).await {
-            Some(kept) => Landed { left: landed.left, ..kept },
-            None => landed,
-        }
-    }
-
     /// Tells whoever has changed the rules of each line that has no effect. Nobody else would notice.
     pub(crate) async fn check_rules(&self, landed: &mut Landed) {
         let is_rules = |path: &RepoPath| path.as_bytes() == RULES_PATH.as_bytes();
         if landed.files.iter().any(|file| is_rules(&file.path) && !file.is_held())
-            && let Ok((_, faults)) = Box::pin(self.read_rules()).await
+            && let Ok((rules, faults)) = Box::pin(self.read_rules()).await
         {
+            self.session.rules.set(rules);
             landed.left.extend(faults);
         }
     }
+}
+
+/// The files that a plan only adds to, and not by an entry.
+fn unlisted(plan: &Plan) -> BTreeSet<FileId> {
+    let plain = plan.draft.edits().filter(|edit| !edit.hunks().is_empty() && !edit.is_entry());
+    plain.map(|edit| edit.file(EditId::default())).filter(|&file| plan.draft.only_inserts(file)).collect()
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Planning and signing for a caller whose reads, or whose sending, are apart in time from the call.
 
-use ogv_core::{FileId, Result, Token};
+use ogv_core::{Result, Token};
 
 use crate::{Change, Client, Parcel, Plan};
 
@@ -12,7 +12,7 @@ impl Client {
         seen.filter(|_| !moves_one).map_or_else(|| self.clone(), |seen| self.at(seen)).plan(changes).await
     }
 
-    /// As [`Client::sign`], having read the repository's rules, so that an entry in a list cannot hold the whole change.
+    /// As [`Client::sign`], having read the repository's rules, so that an insertion in a list is an entry.
     pub async fn sign_under_rules(&self, mut plan: Plan, message: &str) -> Result<Parcel> {
         plan.claim_if_lone();
         // A directory may move before this is sent. A claim is then held, and anything else follows it afterwards.
@@ -27,18 +27,7 @@ impl Client {
             plan.draft.claiming.always |= is_edit && !plan.each_file;
         }
         Box::pin(self.keep_paths(&mut plan.draft)).await?;
-        if plan.draft.edits().nth(1).is_some() {
-            let rules = Box::pin(self.rules()).await?;
-            // Once its caller has signed this, nobody can make a stale entry again. So that is done now.
-            if self.session.is_proxy && plan.decides.is_empty() && !plan.is_undo {
-                let draft = &plan.draft;
-                let is_entry = |&file: &FileId| {
-                    draft.only_inserts(file) && draft.path_of(file).is_some_and(|path| rules.keeps_all(path))
-                };
-                let entries = Vec::from_iter(draft.files().filter(is_entry));
-                Box::pin(self.remake(&mut plan, &entries)).await?;
-            }
-        }
+        self.know_fresh_rules(&plan).await?;
         let moves = plan.draft.claiming.moves.clone();
         let parcel = self.sign(plan, message)?;
         self.session.claims.signed_moves(parcel.op(), moves);

@@ -134,6 +134,8 @@ impl Client {
     /// Saves what a land has so far outside the tree, so that it need not be held in memory.
     pub async fn stage_succession(&self, land: &mut Succession) -> Result<()> {
         if !land.plan.draft.is_empty() {
+            self.know_rules(&land.plan).await?;
+            self.enter_lists(&mut land.plan)?;
             let mut rest = Draft::new();
             rest.claiming.clone_from(&land.plan.draft.claiming);
             let mut draft = std::mem::replace(&mut land.plan.draft, rest);
@@ -168,11 +170,7 @@ impl Client {
     async fn get_ready(&self, plan: &mut Plan) -> Result<()> {
         self.claim_if_moved(plan).await?;
         self.keep_paths(&mut plan.draft).await?;
-        if plan.draft.is_claimed(self.level()) && plan.draft.files().any(|file| plan.draft.only_inserts(file))
-        {
-            self.rules().await?;
-        }
-        Ok(())
+        self.know_fresh_rules(plan).await
     }
 
     /// The operations of the change that `op` belongs to, and their files.

@@ -7,4 +7,4 @@ is_held() { ogv land --json -m Bob "$@" | python3 -c 'import json, sys; print(js
 printf '\nbob' >> open.list; open="$(is_held --dry-run) $(is_held)"
 sed -i s/l3/bob/ held.list; need ogv land -m Bob; said Held
 echo more >> held.list; held="$(is_held --dry-run) $(is_held)"
-expect "$open, $held" "False False, True True"
+expect "$open, $held, $(tree open.list), $(tree held.list)" "False False, False False, a b ada bob, l1 l2 ada more"

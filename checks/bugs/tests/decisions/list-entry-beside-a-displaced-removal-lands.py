@@ -1,4 +1,3 @@
-# Known issue: If a `regional` heal displaces the removal of a line from an `.ogvrules` list, an entry that was added beside it waits in that conflict too. Decide the conflict. [broken promise]
 """Input: regional placement, `*.list=all`, and a cut. Bob (west) rewrites the last entry, with another file. Ada (east) removes it, and Cy then appends an entry.
 Happens: at the heal Ada's removal is displaced, and Cy's plain insertion is held with it, for good.
 Right: a node keeps Cy's entry. CONTROL=1: Ada removes nothing."""

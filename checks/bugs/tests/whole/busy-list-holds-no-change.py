@@ -1,4 +1,3 @@
-# Known issue: If more than about ten changes a second each edit a file and add to one `.ogvrules` list, some end held for the list alone. Keep them with `--all`, or land the entry apart. [broken promise, race]
 """Input: three regions, default placement, no fault, `CHANGELOG=all`. For 30 s each of 30 agents lands, about every second, a change to a file of its own
 with an entry at the end of the list. Nothing but the list is shared.
 Happens: some changes take 10 s, and end held whole, for good, for the list alone.

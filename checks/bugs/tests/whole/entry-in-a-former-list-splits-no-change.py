@@ -1,7 +1,7 @@
-"""Input: `.ogvrules` names a list. Ada deletes it, archives it under another name with a heading, or makes it binary. Bob has not seen that, and lands
+"""Input: `.ogvrules` names a list. Ada deletes it, archives it under another name with a heading, or puts a binary file in its place. Bob has not seen that, and lands
 an entry at its top with an edit of `code`: from a working copy, from Python, signed beforehand, and over HTTP.
 Without the fix: the edit of `code` is in the tree, and only the entry waits, for good.
-Right: his change is held whole, and a drop leaves none of it. If the list has only moved, it lands whole. CONTROL=1: no rule."""
+Right: his change is held whole, and a drop leaves none of it. If the list has only moved, with a heading or not, it lands whole. CONTROL=1: no rule."""
 
 from single import *
 
@@ -22,7 +22,7 @@ for via in "copy", "python", "stored", "http":
         release = {
             "delete": [old.delete()],
             "archive": [old.move(f"{top}/OLD"), old.write("# 1.0\n" + old.text)],
-            "binary": [old.write(b"a\n\0b")],
+            "binary": [old.delete(), ogv.create(old.path, b"a\n\0b")],
             "move": [old.move(f"{top}/OLD")],
         }
         repo.land(*release[way], message="Release")
@@ -40,7 +40,7 @@ for via in "copy", "python", "stored", "http":
         his = lambda: [file.path for file in repo.checkout(top) if "bob" in file.text]
         landed, conflicts = his(), list(repo.conflicts(top))
         kinds = [conflict.kind for conflict in conflicts]
-        if (len(landed), kinds) != ((2, []) if way == "move" else (0, ["held_change"])):
+        if (len(landed), kinds) != ((2, []) if way == "move" or way == "archive" and not CONTROL else (0, ["held_change"])):
             wrong[top] = landed, kinds
         elif conflicts:
             repo.decide(conflicts[0], drop=True)

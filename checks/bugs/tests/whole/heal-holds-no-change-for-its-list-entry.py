@@ -1,4 +1,3 @@
-# Known issue: If agents race on an `.ogvrules` list during a `regional` cut, the heal can hold changes although only their entries meet, with that side's later entries. Conflicts name them. Keep them with `--all`, the earliest first. [broken promise, race]
 # Input: regional placement, `*.list=all`, and a cut. On each side four agents append to lists, four times to each of six, half of the time with a new file of their own.
 # Nobody removes or replaces anything, and nothing but the list is shared. The cut heals.
 # Happens: changes that had landed are held for good, for the list alone. Right: all entries and files are in the tree. CONTROL=1: no cut.

@@ -1,4 +1,3 @@
-# Known issue: If two held changes have list entries, one built on the other, keeping the later lands the earlier one's entry too, and a drop of the earlier leaves it. Decide the earlier change first. [wrong answer]
 # Ada signs two changes, each with an entry in a list, the second entry beside the first. Each also edits a file of its own, stale, so both are held whole.
 # The second is kept, and the first dropped. The list must have only the second's entry. CONTROL=1: the second entry is signed on the plain list.
 from single import *

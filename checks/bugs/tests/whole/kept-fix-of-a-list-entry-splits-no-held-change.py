@@ -1,4 +1,3 @@
-# Known issue: Keeping a held fix of a list entry that was built on a held change's entry lands that change's entry too, and `--all` also keeps the entry that was fixed. Decide the held change first. [wrong answer]
 # One node, CHANGELOG=all. Ada signs three changes ahead: `one` (stale x + entry), `two` (y + entry), and `fix`, which replaces two's entry. The conflict that has `fix` gets `--all`.
 # Right: `one` is all in or all out, and the replaced entry is gone. CONTROL=1: `one` is kept first.
 from clusterlab import *

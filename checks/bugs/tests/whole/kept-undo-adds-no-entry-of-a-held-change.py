@@ -1,4 +1,3 @@
-# Known issue: If a `regional` heal holds an undo because it removes a list entry beside a held change's entry, `--all` on the undo leaves both entries in the list. Delete them by hand. [wrong answer, race]
 # Regional cut, CHANGELOG=all. Ada (east) lands one (x + entry), two (z + entry) and undoes two. Bob (west) has changed x, so the heal holds `one`, and her undo with it.
 # `--all` on the undo must not put the entry of `one`, which is still held, in the list. CONTROL=1: the entry of `two` is at the top, not beside the other.
 from clusterlab import *

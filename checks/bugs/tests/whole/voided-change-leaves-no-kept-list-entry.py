@@ -1,4 +1,3 @@
-# Known issue: In a `regional` cut, if a node has kept the stale list entry of a change to several files, and the heal then holds that change, the entry stays in the list. Keep the change, or remove the entry by hand. [wrong answer]
 """Input: regional placement, `CHANGELOG=all`. Ada (east) reads the list, and then adds another entry. In a cut, Bob (west) changes `x` and `y`. Ada signs a change to `x`
 with an entry, stores it, and sends it. It lands, and its entry is stale.
 Happens: a node keeps the entry, by a copy. The heal voids her change, and the copy stays in the list.

@@ -26,6 +26,15 @@ const BOT: usize = 4;
 
 #[test]
 fn every_line_is_accounted_for() {
+    play(false);
+}
+
+#[test]
+fn so_is_every_line_of_lists() {
+    play(true);
+}
+
+fn play(are_lists: bool) {
     let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
     let seed = Hash::of(&number("OGV_SEED", 0).to_le_bytes()).0;
     let config = Config {
@@ -38,7 +47,7 @@ fn every_line_is_accounted_for() {
     let mut runner = TestRunner::new_with_rng(config, TestRng::from_seed(RngAlgorithm::ChaCha, &seed));
     let outcome = runner.run(&history(40, true), |(endings, history)| {
         steps.fetch_add(history.len(), Relaxed);
-        let Err(why) = run_at(Level::SUPPORTED, async |world| Play::through(world, endings, &history).await)
+        let Err(why) = run_at(Level::SUPPORTED, async |world| Play::through(world, are_lists, endings, &history).await)
         else {
             return Ok(());
         };
@@ -60,6 +69,8 @@ struct Play {
     states: Vec<Arc<State>>,
     ending: &'static str,
     knows_ending: bool,
+    /// `.ogvrules` names every file, so none can become a link.
+    are_lists: bool,
     words: usize,
     /// The last change, to be made again.
     last: Option<(Vec<Change>, Record)>,
@@ -71,7 +82,11 @@ struct Play {
 }
 
 impl Play {
-    async fn through(world: World, endings: u8, history: &[Step]) -> Verdict {
+    async fn through(world: World, are_lists: bool, endings: u8, history: &[Step]) -> Verdict {
+        if are_lists {
+            let rules = world.admin.plan(vec![create(".ogvrules", "*=all\n")]).await;
+            world.admin.land(rules.unwrap(), "").await.unwrap();
+        }
         let (model, states, last, before_last, story) = Default::default();
         let ending = if endings & 1 == 0 { "\n" } else { "\r\n" };
         let mut play = Self {
@@ -80,6 +95,7 @@ impl Play {
             states,
             ending,
             knows_ending: true,
+            are_lists,
             words: 0,
             last,
             seen: 0,
@@ -257,6 +273,7 @@ impl Play {
                     new.clear();
                     changes.push(to(Wish::Delete));
                 }
+                Deed::Link if self.are_lists => continue,
                 _ if is_link || matches!(deed, Deed::Link) => {
                     new = self.fresh(1);
                     let links = matches!(deed, Deed::Link);

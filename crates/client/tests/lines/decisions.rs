@@ -513,10 +513,12 @@ fn in_a_listed_file_every_insertion_lands_with_no_bot() {
         let [log, f, _] = world.start_with([("log", "start"), ("f", "1"), (".ogvrules", "log=all")]).await;
         for (who, word) in [('A', "a"), ('B', "b")] {
             assert!(!world.land(who, [splice(&log, 1..1, word)]).await.held);
+            world.clock.fetch_add(5, std::sync::atomic::Ordering::Relaxed);
         }
         assert!(!world.land('C', [splice(&log, 1..1, "c"), put(&f, "2")]).await.held);
-        assert!(world.land('D', [put(&log, "other d")]).await.held);
-        assert_eq!(world.blame("log").await, "start a@A b@B c@C");
+        assert!(!world.land('D', [put(&log, "d")]).await.held);
+        assert!(world.land('E', [put(&log, "e")]).await.held);
+        assert_eq!(world.blame("log").await, "d@D a@A b@B c@C");
     })
 }
 

@@ -6,11 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ogv_client::Choice;
-use ogv_core::api::Target;
-use ogv_core::{FileView, Wanted, WantedConflicts};
+use ogv_core::FileView;
 
 use crate::story::*;
-use crate::world::{World, create};
+use crate::world::{World, create, write};
 
 #[test]
 fn a_signed_change_with_a_stale_entry_lands_whichever_entry_ranks_higher() {
@@ -31,52 +30,110 @@ fn a_signed_change_with_a_stale_entry_lands_whichever_entry_ranks_higher() {
 }
 
 #[test]
-fn a_rule_counts_for_a_conflict_that_opens_just_after_it_has_landed() {
+fn a_stale_insertion_becomes_an_entry_by_a_rule_that_its_author_had_not_read() {
     run(async |world| {
-        let [log, f] = world.start_with([("log", "start"), ("f", "1")]).await;
-        world.land('A', [put(&f, "2")]).await;
-        assert!(world.land('B', [put(&f, "3")]).await.held);
-        tokio::time::sleep(Duration::from_millis(200)).await;
-        world.land('A', [create(".ogvrules", "log=all")]).await;
-        world.land('A', [splice(&log, 1..1, "a")]).await;
-        let parcel = world.by('C').sign(world.plan('C', [splice(&log, 1..1, "c")]).await, "").unwrap();
-        world.by('C').deliver(&parcel).await.unwrap();
-        tokio::time::timeout(Duration::from_secs(10), world.by('C').wait_for(parcel.op()))
-            .await
-            .unwrap()
-            .unwrap();
-        assert_eq!(world.writers("log").await.len(), 3);
+        let [log, _] = lists_unknown_to_b(&world).await;
+        world.land('A', [splice(&log, 0..1, "heading")]).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert!(!world.land('B', [splice(&log, 1..1, "b")]).await.held);
+        assert_eq!(world.blame("log").await, "heading@A b@B");
     })
 }
 
 #[test]
-fn an_entry_that_a_node_had_to_keep_is_read_back_with_its_lines() {
+fn an_edit_that_is_signed_ahead_changes_its_own_entry_and_no_other() {
     run(async |world| {
         let [log, _] = world.start_with([("log", "start"), (".ogvrules", "log=all")]).await;
         world.land('A', [splice(&log, 1..1, "a")]).await;
-        let mut plan = world.plan('B', [splice(&log, 1..1, "b")]).await;
-        plan.reads_lines = true;
-        let parcel = world.by('B').sign_under_rules(plan, "").await.unwrap();
-        let landed = world.by('B').deliver(&parcel).await.unwrap();
-        assert!(!landed.held, "{landed:?}");
-        assert_eq!(ogv_core::split_lines(&landed.files[0].view.lines.text).count(), 3);
-    })
-}
-
-#[test]
-fn an_edit_of_an_entry_that_a_node_has_kept_is_no_new_entry() {
-    run(async |world| {
-        let [log, _] = world.start_with([("log", "start"), (".ogvrules", "log=all")]).await;
-        world.land('A', [splice(&log, 1..1, "a")]).await;
+        world.clock.fetch_add(5, Relaxed);
         let entry = world.by('B').sign(world.plan('B', [splice(&log, 1..1, "b")]).await, "").unwrap();
         let with_entry = entry.applied_to(&log).unwrap().into();
         let edit =
             world.by('B').sign(world.plan('B', [splice(&with_entry, 1..2, "edited")]).await, "").unwrap();
-        world.by('B').deliver(&entry).await.unwrap();
-        world.by('B').wait_for(entry.op()).await.unwrap();
-        assert!(world.by('B').deliver(&edit).await.unwrap().held);
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        assert_eq!(world.writers("log").await.len(), 3, "{}", world.blame("log").await);
+        world.clock.fetch_add(5, Relaxed);
+        world.land('C', [splice(&log, 1..1, "c")]).await;
+        for parcel in [entry, edit] {
+            assert!(!world.by('B').deliver(&parcel).await.unwrap().held);
+        }
+        assert_eq!(world.blame("log").await, "start a@A edited@B c@C");
+    })
+}
+
+#[test]
+fn entries_give_a_list_the_newlines_that_it_lacks() {
+    run(async |world| {
+        let [f, _] = world.start_with([("f", "1"), (".ogvrules", "log=all")]).await;
+        world.land('D', [create("log", "one\r\ntwo")]).await;
+        let log = world.read("log").await;
+        for (who, text, with) in [('A', "a", None), ('B', "b\r\n", Some(put(&f, "2"))), ('C', "c", None)] {
+            world.clock.fetch_add(5, Relaxed);
+            let entry = write(&log, format!("one\r\ntwo\r\n{text}"));
+            let plan = world.by(who).plan([entry].into_iter().chain(with).collect()).await.unwrap();
+            let landed = world.by(who).land(plan, "").await.unwrap();
+            assert!(!landed.held && landed.conflicts.is_empty(), "{landed:?}");
+        }
+        assert_eq!(world.read("log").await.lines.text, "one\r\ntwo\r\na\r\nb\r\nc\r\n");
+        assert_eq!((world.writers("log").await, world.open().await.len()), (vec!["D", "D", "A", "B", "C"], 0));
+    })
+}
+
+#[test]
+fn keeping_a_rewrite_of_a_list_spares_the_entries_within_it() {
+    run(async |world| {
+        let [log, _] = world.start_with([("log", "1 2 3"), (".ogvrules", "log=all")]).await;
+        world.land('A', [splice(&log, 0..3, "a")]).await;
+        world.clock.fetch_add(5, Relaxed);
+        world.land('E', [splice(&world.read("log").await, 0..0, "e")]).await;
+        assert!(!world.land('C', [splice(&log, 2..2, "c")]).await.held);
+        assert!(world.land('B', [splice(&log, 0..2, "b")]).await.held);
+        world.decide('D', keep("B")).await;
+        assert_eq!(world.blame("log").await, "b@B e@E c@C 3");
+    })
+}
+
+#[test]
+fn keeping_a_removal_from_a_list_spares_the_entries_after_it() {
+    run(async |world| {
+        let [log, _] = world.start_with([("log", "1 2"), (".ogvrules", "log=all")]).await;
+        world.land('A', [splice(&log, 1..2, "a")]).await;
+        world.land('C', [splice(&log, 2..2, "c")]).await;
+        assert!(world.land('B', [put(&log, "1")]).await.held);
+        world.decide('D', keep("B")).await;
+        assert_eq!(world.blame("log").await, "1 c@C");
+    })
+}
+
+#[test]
+fn an_entry_is_undone_alone_and_comes_back_at_its_place() {
+    run(async |world| {
+        let [log, _] = world.start_with([("log", "start"), (".ogvrules", "log=all")]).await;
+        let mut ops = Vec::new();
+        for (who, line) in [('A', "a"), ('B', "b")] {
+            world.clock.fetch_add(5, Relaxed);
+            ops.push(world.land(who, [splice(&log, 1..1, line)]).await.op);
+        }
+        let undo = world.undo(ops[1]).await.op;
+        world.clock.fetch_add(5, Relaxed);
+        world.land('C', [splice(&log, 1..1, "c")]).await;
+        assert_eq!(world.blame("log").await, "start a@A c@C");
+        world.undo(undo).await;
+        assert_eq!(world.blame("log").await, "start a@A b@B c@C");
+    })
+}
+
+#[test]
+fn no_blob_covers_an_entry() {
+    run(async |world| {
+        let binary = || vec![0; 1 << 20];
+        let [log, other, rules] = world.start_with([("log", "1"), ("other", "1"), (".ogvrules", "log=all other=all")]).await;
+        let refusal = world.by('A').land(world.plan('A', [write(&log, binary())]).await, "").await.unwrap_err();
+        assert!(refusal.message.contains("is a list"), "{refusal}");
+        world.land('B', [splice(&log, 0..0, "b")]).await;
+        let late = world.by('B').sign(world.plan('B', [splice(&other, 0..0, "b")]).await, "").unwrap();
+        world.land('A', [put(&rules, "#")]).await;
+        assert!(world.land('A', [write(&log, binary())]).await.held);
+        assert!(!world.land('A', [write(&other, binary())]).await.held);
+        assert!(world.by('B').deliver(&late).await.unwrap().held);
     })
 }
 
@@ -105,38 +162,4 @@ fn a_change_that_is_decided_between_two_attempts_is_not_made_again() {
             assert_eq!((&*world.blame("log").await, world.open().await.len()), (entries, 0));
         })
     }
-}
-
-#[test]
-fn an_entry_is_there_once_if_two_attempts_at_its_change_are_both_kept() {
-    run(async |world| {
-        let [log, other] = lists_unknown_to_b(&world).await;
-        let plan = world.plan('B', [splice(&log, 1..1, "b"), splice(&other, 1..1, "b")]).await;
-        let (before, mut landing) = (world.now().await, pin!(world.by('B').land(plan, "")));
-        while world.now().await == before {
-            assert!(futures::poll!(&mut landing).is_pending());
-        }
-        tokio::time::sleep(Duration::from_secs(4)).await;
-        world.land('A', [splice(&log, 1..1, "a"), splice(&other, 1..1, "a")]).await;
-        let first =
-            world.by('D').plan_decision(&world.only_conflict().await.seen, Choice::All).await.unwrap();
-        let first = world.by('D').sign(first, "").unwrap();
-        let outline = Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() };
-        // It stops for good once it has saved an attempt that makes the entries again.
-        while world.by('A').read(Target::File(log.file), outline.clone()).await.unwrap().conflicts[0].waiting
-            < 2
-        {
-            assert!(futures::poll!(&mut landing).is_pending());
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-        tokio::time::sleep(Duration::from_secs(4)).await;
-        assert!(!world.by('D').deliver(&first).await.unwrap().held);
-        world.decide('D', Choice::All).await;
-        assert_eq!(
-            world.writers("log").await.iter().filter(|it| **it == "B").count(),
-            1,
-            "{}",
-            world.tree().await
-        );
-    })
 }

@@ -141,10 +141,12 @@ impl State {
         let contested = BTreeSet::from_iter(open.iter().flat_map(|it| &it.files).map(|view| view.file));
         let reads = contested.into_iter().map(|file| (api::Target::File(file), sided())).collect();
         let offered = reader.read_all(reads).await.unwrap().iter().flat_map(offered).collect();
+        let mut files = world.files(&reader).await;
+        files.retain(|view| view.last_entry.path != ".ogvrules".into());
         Self {
             token,
             offered,
-            files: world.files(&reader).await,
+            files,
             conflicts: world.conflicts(&reader).await,
             deleted,
         }

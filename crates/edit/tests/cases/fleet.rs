@@ -230,7 +230,7 @@ fn resolved(view: &FileView) -> Draft {
     let mut draft = Draft::new();
     for conflict in &view.conflicts {
         // One that touches another's lines waits for the next round.
-        draft.resolve(view, conflict, Routine::Insertions).ok();
+        draft.resolve(view, conflict, Routine::All).ok();
     }
     let lost =
         view.conflicts.iter().flat_map(|it| &it.contenders).filter(|each| each.proposal == Proposal::Drop);

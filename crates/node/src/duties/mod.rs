@@ -1,11 +1,9 @@
-//! The work that a node signs itself, with the same code as any client: it drives and voids claims, and keeps the
-//! entries of lists.
+//! The work that a node signs itself, with the same code as any client: it drives and voids claims.
 
 mod claims;
 mod grants;
 mod history;
 mod late;
-mod lists;
 mod splits;
 mod tuning;
 
@@ -41,7 +39,6 @@ pub struct Duties {
     /// Those that someone has waited for since the pending claims were last looked at.
     awaited: Mutex<BTreeSet<OpId>>,
     saved: late::Saved,
-    lists: lists::Lists,
     splits: splits::Splits,
 }
 
@@ -68,14 +65,12 @@ impl Duties {
             clients,
             query,
             saved: Default::default(),
-            lists: Default::default(),
             splits: Default::default(),
             driven: Mutex::default(),
             awaited: Mutex::default(),
         });
         tokio::spawn(duties.clone().keep_voiding());
         tokio::spawn(duties.clone().keep_grants());
-        tokio::spawn(duties.clone().keep_lists());
         tokio::spawn(duties.clone().keep_holding_late_edits());
         if duties.peers.topology().layout().placement == Placement::Regional {
             tokio::spawn(duties.clone().keep_changes_whole());

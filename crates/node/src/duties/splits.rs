@@ -11,7 +11,7 @@ use ogv_core::{
     Age, Body, Code, Conflict, ConflictKind, Contender, Cut, Edit, EditId, FileId, FileView, OpId, Position,
     Result,
 };
-use ogv_core::{Placement, Shard, Signed, Step, Token, Wanted, WantedConflicts, fail};
+use ogv_core::{Shard, Signed, Step, Token, Wanted, WantedConflicts, fail};
 use ogv_repo::{Client, Outcome, Published};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -29,12 +29,6 @@ pub struct Splits {
     met: Mutex<BTreeSet<usize>>,
     /// The packs that each group had here when it was last among those.
     met_packs: Mutex<Cut>,
-}
-
-impl Splits {
-    pub fn suspect(&self, file: FileId) {
-        self.suspects.lock().insert(file);
-    }
 }
 
 /// A claim that is published and not voided.
@@ -111,38 +105,6 @@ impl Duties {
                 sweeps = sweeps.max(1);
             }
         }
-    }
-
-    /// Whether a claim that may yet be voided for a split has an entry waiting in this list. To keep the entry is to
-    /// copy it, and the copy would stay.
-    pub(super) async fn has_entry_in_doubt(&self, client: &Client, file: FileId) -> Result<bool> {
-        let topology = self.peers.topology();
-        let layout = topology.layout();
-        let unmet = Vec::from_iter((0..layout.groups.len()).filter(|group| {
-            !topology.is_near(layout.groups[*group].seats[0]) && !self.splits.met.lock().contains(group)
-        }));
-        if layout.placement == Placement::Global || unmet.is_empty() {
-            return Ok(false);
-        }
-        let view = client.read(Target::File(file), outline()).await?;
-        let is_unmet = |it: &Contender| {
-            let pack = view.source(it.source).receipt.position;
-            layout.group_of(pack.stream).is_some_and(|it| unmet.contains(&it))
-                && !self.splits.met_packs.lock().contains(pack)
-        };
-        // At a heal, changes that are built on a voided one are voided in turn.
-        let unheard = self.feeds.unheard_for(CUT_OFF);
-        let is_healing = unmet.iter().any(|group| !unheard.contains(group));
-        let conflicts = view.conflicts.iter().filter(|it| match it.kind {
-            ConflictKind::HeldChange => is_healing,
-            kind => kind.track().is_some() && it.contenders.iter().any(is_unmet),
-        });
-        for waiting in Vec::from_iter(conflicts.flat_map(|it| &it.contenders).filter(|it| !it.in_tree)) {
-            if client.set(view.source(waiting.source).edit.op).await?.is_some() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// A `Void` is for good, and a change may seem to lose while only part of its side's work has come.

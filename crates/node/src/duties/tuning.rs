@@ -12,10 +12,6 @@ pub const REGION_TURN: Duration = Duration::from_millis(400);
 pub const ROUND: Duration = Duration::from_millis(250);
 /// Claims that are voided at once.
 pub const VOIDS: usize = 64;
-/// How long the node waits for a conflict before it looks whether its shards have changed.
-pub const LISTEN: Duration = Duration::from_secs(2);
-/// After so many failures, a list's conflicts stay open until another opens.
-pub const LIST_FAILURES: usize = 8;
 /// A node that has had no word of some group for this long may have been on one side of a cut.
 pub const CUT_OFF: Duration = Duration::from_secs(3);
 /// After that it looks at every conflict so many times, this far apart, as other views may still be catching up.

@@ -1,4 +1,4 @@
-//! Lists under `.ogvrules`.
+//! The entries of lists.
 
 use std::time::Duration;
 
@@ -7,28 +7,23 @@ use ogv_core::*;
 
 use crate::cluster::*;
 
-fn append(file: &FileView, line: &str) -> Body {
+fn append(file: &FileView, line: &str, manner: Manner) -> Body {
     let Edit::Content { file, mut hunks, settles, keeps, terms } = rewrite(file, line) else {
         unreachable!()
     };
     hunks[0].spends = vec![Span { edit: file, start: 3, count: 1 }];
-    Body::Edits(vec![Edit::Content { file, hunks, settles, keeps, terms }])
+    Body::Edits(vec![Edit::Content { file, hunks, settles, keeps, terms: Terms { manner, ..terms } }])
 }
 
 #[tokio::test(start_paused = true)]
-async fn racing_entries_of_a_list_are_all_kept_and_those_of_other_files_wait() {
-    let cluster = Cluster::at(Level::SUPPORTED).await;
-    let (entry, content) =
-        (Entry { path: ".ogvrules".into(), mode: Mode::File }, Some(Piece::Text("LIST=all\n".into())));
-    land(&cluster.admin, Body::Edits(vec![Edit::Create { entry, content, terms: Terms::default() }]))
-        .await
-        .unwrap();
+async fn racing_entries_all_land_and_racing_insertions_wait() {
+    let cluster = Cluster::at(Level::FORMAT_3).await;
     let files = [cluster.file("LIST").await, cluster.file("other").await];
     join_all((0..6).map(async |number| {
         let name = format!("agent {number}");
         let agent = cluster.agent(&name).await.in_region(&format!("r{}", number % 3)).unwrap();
-        for file in &files {
-            land(&agent, append(file, &name)).await.unwrap();
+        for (file, manner) in files.iter().zip([Manner::Entry, Manner::Plain]) {
+            land(&agent, append(file, &name, manner)).await.unwrap();
         }
     }))
     .await;

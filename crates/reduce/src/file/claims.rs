@@ -125,18 +125,9 @@ impl Track {
 }
 
 impl Reader<'_> {
-    /// The edits that a pending claim lists, but for the loose ones.
-    fn claimed_by(&mut self, claim: OpId) -> Result<Vec<Ref>> {
-        let mut edits = Vec::new();
-        for edit in self.track.listed_by(claim) {
-            edits.extend(self.record(edit)?.is_claimed().then_some(edit));
-        }
-        Ok(edits)
-    }
-
     fn has_hunks(&mut self, claim: OpId) -> Result<bool> {
         let mut has_hunks = false;
-        for edit in self.claimed_by(claim)? {
+        for edit in self.track.listed_by(claim) {
             has_hunks |= !self.record(edit)?.shape.hunks.is_empty();
         }
         Ok(has_hunks)
@@ -145,7 +136,7 @@ impl Reader<'_> {
     /// The paths that its name edits give or keep, with `None` for a delete.
     fn names_claimed(&mut self, claim: OpId) -> Result<Vec<Option<RepoPath>>> {
         let mut paths = Vec::new();
-        for edit in self.claimed_by(claim)? {
+        for edit in self.track.listed_by(claim) {
             for each in self.record(edit)?.shape.keeps.iter().copied().chain([edit]) {
                 let name = &self.record(each)?.shape.name;
                 paths.extend(name.as_ref().map(|name| name.live_entry().map(|entry| entry.path.clone())));
@@ -159,7 +150,7 @@ impl Reader<'_> {
     }
 
     fn reach(&mut self, claim: OpId) -> Result<Reach> {
-        let (mut reach, mut todo) = (Reach::default(), self.claimed_by(claim)?);
+        let (mut reach, mut todo) = (Reach::default(), Vec::from_iter(self.track.listed_by(claim)));
         while let Some(edit) = todo.pop() {
             let record = self.record(edit)?;
             if record.applied() {
@@ -218,7 +209,7 @@ impl Reader<'_> {
     /// of the tree, so there is no need to find out which by taking back all that has been built there since.
     fn meets_firm(&mut self, claim: OpId) -> Result<bool> {
         let (mut todo, mut seen) = (Vec::new(), Set::default());
-        for edit in self.claimed_by(claim)? {
+        for edit in self.track.listed_by(claim) {
             let record = self.record(edit)?;
             if !record.applied() {
                 self.spenders(record.shape.slots(edit), &mut todo)?;
@@ -268,12 +259,11 @@ impl Reader<'_> {
         work.mark_all(&Patch::step(claim, Step::Publish, listed), 1)?;
         work.finish()?;
         let unapplied = work.notes.take().unwrap_or_default().unapplied;
-        for edit in self.claimed_by(claim)?.into_iter().chain(unapplied) {
+        for edit in self.track.listed_by(claim).chain(unapplied) {
             let (before, after) = (self.record(edit)?, work.load(edit)?);
-            let must_apply =
-                before.applied() || self.track.pending.contains_key(&(claim, edit)) && before.is_claimed();
-            if must_apply && !after.applied() {
-                obstacle = obstacle.max(Some(if before.is_claimed() {
+            let is_listed = self.track.pending.contains_key(&(claim, edit));
+            if (before.applied() || is_listed) && !after.applied() {
+                obstacle = obstacle.max(Some(if before.is_claimed() || is_listed {
                     Obstacle::Stale
                 } else {
                     Obstacle::Displaces

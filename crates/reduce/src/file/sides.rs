@@ -3,7 +3,9 @@
 //! Its hunks, after any held ones under them, are put into the [base](super::base) of those stretches. The lines
 //! that the result shares with the file as it is divide the sides.
 
-use alloc::{collections::BTreeSet, vec, vec::Vec};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{vec, vec::Vec};
+use core::cell::LazyCell;
 use core::ops::Range;
 
 use ogv_core::{Proposal, Result, Side, Span};
@@ -139,11 +141,11 @@ impl Reader<'_> {
             new.clear();
             shape.lay_out(hunk.gaps(each), &mut new);
             let spends = if each == CREATE { &[NO_FILE] } else { shape.spends_of(hunk) };
-            let put_in = |reader: &mut Self, runs: &mut Runs| match is_woven {
-                true => reader.weave_into(runs, each, index),
+            let put_in = |reader: &mut Self, runs: &mut Runs, budget: &mut Budget| match is_woven {
+                true => reader.weave_into(runs, each, index, budget),
                 false => Ok(runs.replace(spends, &new).is_some()),
             };
-            if !budget.spend(new.len(), 0) || !put_in(self, &mut side)? {
+            if !budget.spend(new.len(), 0) || !put_in(self, &mut side, budget)? {
                 return Ok(None);
             }
             // What has been decided is no part of this contest, and nor is a decision that only repeats the one in the tree.
@@ -156,7 +158,7 @@ impl Reader<'_> {
                 || spends.iter().any(|span| open.contains(&span.edit))
             {
                 open.insert(each);
-            } else if !put_in(self, &mut base)? {
+            } else if !put_in(self, &mut base, budget)? {
                 return Ok(None);
             }
         }
@@ -181,6 +183,11 @@ fn divide(base: &Runs, side: &Runs, edit: Ref, shape: &Shape) -> Vec<Stretch> {
     let starting = |line| Stretch { at: line..line, base: Vec::new(), lines: Vec::new(), own: Vec::new() };
     let (mut stretches, mut stretch, mut length) = (Vec::new(), starting(0), 0);
     let mut base = base.iter().copied().peekable();
+    let spent = LazyCell::new(|| BTreeMap::from_iter(shape.spends.iter().map(|it| ((it.edit, it.start), it.count))));
+    let is_spent = |gaps: Span<Ref>| {
+        let nearest = spent.range((gaps.edit, 0)..(gaps.edit, gaps.start + gaps.count)).next_back();
+        nearest.is_some_and(|(&(_, start), count)| gaps.start < start + count)
+    };
     for run in side.iter() {
         let shared = run.at != NONE;
         if run.maker == edit {
@@ -211,6 +218,10 @@ fn divide(base: &Runs, side: &Runs, edit: Ref, shape: &Shape) -> Vec<Stretch> {
             };
             if from < to {
                 stretch.base.push(old.slice(from, to - from).lines());
+                // Entries may stand between the lines that a hunk removes and the gap that it leaves.
+                if stretch.own.is_empty() && is_spent(old.slice(from, to - from).gaps()) {
+                    stretch.own.push(length..length);
+                }
             }
             if to < old.count {
                 break;

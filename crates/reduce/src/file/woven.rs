@@ -1,7 +1,7 @@
 //! Other versions of a file that has entries, made by taking hunks back and carrying others out.
 //!
 //! [`base`](super::base) cannot find its stretches there, since a gap no longer tells which line is before it. An entry
-//! that none of those hunks removes stays in every version, so it parts two sides and no decision takes it away.
+//! that none of those hunks removes stays in every version, so no decision takes it away.
 
 use alloc::{collections::BTreeSet, sync::Arc, vec, vec::Vec};
 
@@ -23,6 +23,7 @@ const RUNS_FOR_A_STEP: usize = 16;
 struct Version<'a, 'r> {
     reader: &'a mut Reader<'r>,
     runs: &'a mut Runs,
+    budget: &'a mut Budget,
 }
 
 impl Lookup for Version<'_, '_> {
@@ -39,6 +40,22 @@ impl Weave for Version<'_, '_> {
     fn replace(&mut self, old: &[Span<Ref>], new: Vec<Run>) -> Result<()> {
         self.runs.replace(old, &new).expect("the gaps stand in a row");
         Ok(())
+    }
+
+    /// The entries among them lose their numbers, so that they do not part one hunk into several sides.
+    fn note_lines(&mut self, gaps: impl Iterator<Item = Span<Ref>>) {
+        let ends = gaps.flat_map(|it| [it.start, it.start + it.count - 1].map(|gap| self.runs.position(it.edit, gap)));
+        let (mut at, last) = ends.flatten().fold((u64::MAX, 0), |(first, last), at| (first.min(at), last.max(at)));
+        while at <= last && self.budget.spend(1, 0) {
+            let run = self.runs.rest_from(at);
+            let run = run.slice(0, (last + 1 - at).min(run.count.into()) as u32);
+            at += u64::from(run.count);
+            if run.at != NONE {
+                let next = self.runs.rest_from(at).slice(0, 1);
+                let new = [Run { at: NONE, ..run }, next];
+                self.runs.replace(&[run.gaps(), next.gaps()], &new).expect("the gaps stand in a row");
+            }
+        }
     }
 }
 
@@ -73,16 +90,17 @@ impl Reader<'_> {
             return Ok(None);
         }
         for &(edit, index) in going.iter().rev() {
-            let fits = Version { reader: self, runs: &mut runs }.weave(edit, index as usize, false)?;
+            let fits = Version { reader: self, runs: &mut runs, budget }.weave(edit, index as usize, false)?;
             assert!(fits, "all that was built on it has been taken back");
         }
-        Ok(Some(runs))
+        Ok(budget.spend(0, 0).then_some(runs))
     }
 
-    /// Carries out a hunk in such a version. `false` if its gaps are not there.
-    pub(super) fn weave_into(&mut self, runs: &mut Runs, edit: Ref, index: u32) -> Result<bool> {
+    /// Carries out a hunk in such a version. `false` if its gaps are not there, or the budget is spent.
+    pub(super) fn weave_into(&mut self, runs: &mut Runs, edit: Ref, index: u32, budget: &mut Budget) -> Result<bool> {
         if edit != CREATE {
-            return Version { reader: self, runs }.weave(edit, index as usize, true);
+            let fits = Version { reader: self, runs, budget }.weave(edit, index as usize, true)?;
+            return Ok(fits && budget.spend(STEPS_FOR_A_HUNK, 0));
         }
         let (shape, mut new) = (&self.record(CREATE)?.shape, Vec::new());
         shape.lay_out(shape.hunks[0].gaps(CREATE), &mut new);

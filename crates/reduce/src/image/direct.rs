@@ -58,10 +58,6 @@ impl Pending {
     fn is_listed_by(&self, claim: OpId) -> bool {
         self.age.is_some_and(|age| age.first == claim)
     }
-
-    fn is_loose(&self) -> bool {
-        self.patch.edits[0].1.terms().manner == Manner::Loose
-    }
 }
 
 impl Image {
@@ -386,7 +382,7 @@ impl Image {
         self.deepest.as_ref().map(|deepest| &deepest.source)
     }
 
-    /// Whether a pending claim has hunks here that are not loose, if its edits would simply apply and it has no rival
+    /// Whether a pending claim has hunks here, if its edits would simply apply and it has no rival
     /// on this track.
     pub(crate) fn simply_takes(&self, claim: OpId) -> Option<bool> {
         let listed = || self.pending.iter().filter(|pending| pending.age.is_some());
@@ -406,7 +402,7 @@ impl Image {
             let is_few = own.spends().count() * other.spends().count() <= MOST_SEARCHING;
             other.id() == own.id() || is_few && !other.spends().any(meets)
         };
-        listed().all(|it| is_apart(it) && self.places_of_pending(it).is_some()).then(|| !own.is_loose())
+        listed().all(|it| is_apart(it) && self.places_of_pending(it).is_some()).then_some(true)
     }
 
     pub(crate) fn has_claims(&self) -> bool {

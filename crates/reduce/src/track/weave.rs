@@ -36,6 +36,9 @@ pub(crate) trait Weave: Lookup + Sized {
     /// As [`Runs::replace`]. The gaps stand in a row.
     fn replace(&mut self, old: &[Span<Ref>], new: Vec<Run>) -> Result<()>;
 
+    /// Hears of a hunk's old lines and its new ones, by the gaps before them, while both are there.
+    fn note_lines(&mut self, _gaps: impl Iterator<Item = Span<Ref>>) {}
+
     /// Carries out a hunk, or takes it back. `false` if a gap that must go is not there.
     fn weave(&mut self, edit: Ref, hunk: usize, is_coming: bool) -> Result<bool> {
         let shape = &self.record(edit)?.shape;
@@ -49,9 +52,10 @@ pub(crate) trait Weave: Lookup + Sized {
             Some(Span { start: span.start + span.count, count: 1, ..*span })
         });
         // The new lines go in first, while the line that they hang on is still there.
-        for gaps in new.into_iter().filter(|gaps| gaps.count > 0) {
+        for &gaps in new.iter().filter(|gaps| gaps.count > 0) {
             put_in(self, gaps)?;
         }
+        self.note_lines(old.iter().copied().chain(new).filter(|gaps| gaps.count > 0));
         for gaps in old {
             if !take_out(self, gaps)? {
                 return Ok(false);

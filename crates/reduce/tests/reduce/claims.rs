@@ -15,12 +15,9 @@ fn edit_of(world: &World, id: EditId) -> Option<&Edit> {
     world.log.iter().find(|signed| signed.id == id.op)?.op.edits().get(id.index as usize)
 }
 
-/// The edits that a claim lists in each file that exists, but for the loose ones.
+/// The edits that a claim lists in each file that exists.
 fn claimed(world: &World, claim: &Signed) -> BTreeMap<FileId, Vec<Member>> {
     let mut listed = claim.listed(|op| world.log.iter().find(|signed| signed.id == op));
-    listed
-        .values_mut()
-        .for_each(|edits| edits.retain(|it| edit_of(world, it.1).unwrap().terms().manner != Manner::Loose));
     listed.retain(|file, _| world.files().contains(file));
     listed
 }
@@ -83,7 +80,7 @@ fn a_claim_meets_no_obstacle_just_if_publishing_it_would_keep_the_promise() {
 #[test]
 fn two_claims_are_rivals_just_as_the_rule_defines_it() {
     let mut pairs = [0, 0];
-    for world in seeds(320).map(World::new).filter(|world| world.level == Level::CLAIMS) {
+    for world in seeds(320).map(World::new).filter(|world| world.level >= Level::CLAIMS) {
         let repository = in_order(&world);
         let read = |file| repository.read(&Target::File(file), &everything(&world.log)).unwrap();
         // A malformed edit has no slots or needs, and finding those is not what this test is about.
@@ -117,7 +114,7 @@ fn are_rivals(world: &World, a: &BTreeMap<FileId, Vec<Member>>, b: &BTreeMap<Fil
         let (mut todo, mut seen, mut slots) = (on_track.concat(), BTreeSet::new(), Vec::new());
         while let Some(id) = todo.pop().filter(|_| on_track.iter().all(|edits| !edits.is_empty())) {
             if seen.insert(id) {
-                let spans = edit(id).hunks().iter().flat_map(|hunk| &hunk.spends);
+                let spans = edit(id).spends();
                 let mut gaps = Vec::from_iter(
                     spans.flat_map(|it| (it.start..it.start + it.count).map(|gap| (it.edit, Some(gap)))),
                 );
@@ -125,6 +122,7 @@ fn are_rivals(world: &World, a: &BTreeMap<FileId, Vec<Member>>, b: &BTreeMap<Fil
                     gaps.push((change.spends, Some(0)));
                 }
                 todo.extend(gaps.iter().map(|(maker, _)| maker).chain(edit(id).keeps()));
+                todo.extend(edit(id).is_entry().then_some(file.0));
                 slots.extend(
                     gaps.into_iter()
                         .chain(edit(id).settles().iter().chain([&id]).map(|&right| (right, None))),

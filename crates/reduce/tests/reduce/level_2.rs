@@ -96,7 +96,7 @@ fn parts_build_on_each_other_and_show_nowhere_until_a_claim_lists_them() {
 }
 
 #[test]
-fn a_loose_insertion_makes_no_rivals_and_is_an_ordinary_edit_once_published() {
+fn a_loose_insertion_is_tried_like_the_rest_and_is_an_ordinary_edit_once_published() {
     let base = Set::new();
     let [a, b] = [(1, "f"), (2, "g")].map(|(stamp, path)| {
         base.claim(
@@ -104,8 +104,8 @@ fn a_loose_insertion_makes_no_rivals_and_is_an_ordinary_edit_once_published() {
             [base.write(path, &[0], "new"), with_manner(base.insert("h", 0, path), Manner::Loose)],
         )
     });
-    assert_eq!(published(&base, &a).and([&b]).verdict(&b), Verdict::default());
-    assert_eq!(base.and([&a, &b]).verdict(&a), Verdict::default());
+    assert_eq!(gravest(&published(&base, &a).and([&b]), &b), Some(Obstacle::Stale));
+    assert_eq!(base.and([&a, &b]).verdict(&a).rivals.len(), 1);
     let both = published(&published(&base, &a), &b);
     assert_eq!(
         (first_lines(&both), both.conflicts()),

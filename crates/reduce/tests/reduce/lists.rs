@@ -61,7 +61,7 @@ fn an_entry_applies_without_its_neighbour_and_keeps_its_place_when_that_comes() 
 }
 
 #[test]
-fn no_side_of_a_conflict_takes_in_an_entry_within_its_stretch() {
+fn an_entry_within_a_contested_stretch_is_in_every_version_of_it() {
     let base = Set::new();
     let [won, lost] = [(10, "won\n"), (20, "lost\n")]
         .map(|(stamp, line)| sign(stamp, splice(&base.read("f"), 1..3, vec![text(line)])));
@@ -70,7 +70,7 @@ fn no_side_of_a_conflict_takes_in_an_entry_within_its_stretch() {
     let view = set.read("f");
     let Proposal::Hunks(sides) = &view.conflicts[0].contenders[1].proposal else { panic!("it has hunks") };
     let sides = Vec::from_iter(sides.iter().map(|it| (it.at.clone(), &it.base.text[..], &it.lines.text[..])));
-    assert_eq!(sides, [(1..2, &b"f1\n"[..], &b"lost\n"[..]), (3..3, b"f2\n", b"")]);
+    assert_eq!(sides, [(1..3, &b"f1\nentry\nf2\n"[..], &b"lost\nentry\n"[..])]);
 }
 
 #[test]

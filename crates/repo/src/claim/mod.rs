@@ -13,7 +13,7 @@ use std::time::Duration;
 use lease::Lease;
 use ogv_core::api::{Ack, Answer, Call, Hindrance, Query, Reply, Saving, Verdict};
 use ogv_core::{
-    Age, Body, Code, DirectoryMove, Edit, EditId, FileId, OpId, Placement, Position, RepoPath, Result,
+    Age, Body, Code, DirectoryMove, FileId, OpId, Placement, Position, RepoPath, Result,
     Signed, Step, Token, fail,
 };
 use ogv_edit::{About, Outgoing, Sealed};
@@ -21,7 +21,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::attempt::{Attempts, is_stale, listing_again};
-use crate::check::loose_edits;
 use crate::land::{Sent, with_receipts};
 use crate::outcome::ReadBack;
 use crate::plan::Notes;
@@ -137,8 +136,6 @@ struct Driver<'a> {
     contending: Option<BTreeSet<FileId>>,
     /// What its last look found in the directories that it moves, and no attempt of its own can take along.
     left_behind: Vec<(FileId, RepoPath)>,
-    /// The first attempt's entries in lists, which its trial passes over.
-    loose: Vec<Edit>,
     /// It leaves no conflict if it cannot land.
     withdraws: bool,
     /// `None` for a node, which cannot make another's edits again.
@@ -190,21 +187,11 @@ impl Client {
             placed: None,
             contending: Some(BTreeSet::new()),
             left_behind: Vec::new(),
-            loose: loose_edits(claim.op.edits().iter()),
             withdraws: body.read.is_some(),
             attempts: None,
             sent: Instant::now(),
         };
         let driving = async {
-            for listings in body.lists.chunks(8) {
-                let parts = client.by_id(listings.iter().map(|it| it.op).collect()).await?;
-                for listing in listings {
-                    let edits = parts.get(&listing.op).into_iter().flat_map(|part| part.op.edits());
-                    driver
-                        .loose
-                        .extend(loose_edits(edits.skip(listing.start as usize).take(listing.count as usize)));
-                }
-            }
             driver.run(driver.look(Vec::new()).await?, None).await
         };
         Ok(lease.keep(&client, driving).await?.step)
@@ -239,7 +226,6 @@ impl Client {
             placed: Some(Placed::by(sealed)),
             contending: contending(sealed, notes),
             left_behind: Vec::new(),
-            loose: loose_edits(sealed.operations().flat_map(|signed| signed.op.edits())),
             withdraws: notes.is_decision || body.read.is_some(),
             attempts: Some(Attempts::new(sealed, notes, plan)),
             sent: Instant::now(),
@@ -430,7 +416,6 @@ impl Driver<'_> {
         let deadline = Instant::now().checked_add(self.client.timeout());
         for number in 1.. {
             verdict = self.wait_for_rivals(verdict, deadline).await?;
-            let former_lists = Box::pin(self.former_lists(&verdict)).await?;
             // With an older rival pending, the younger have not been waited for, so this verdict must stand.
             if self.is_overtaken()
                 && verdict.rivals.iter().all(|(age, _)| *age > self.age)
@@ -446,7 +431,6 @@ impl Driver<'_> {
                 verdict.rivals.iter().filter(|(age, _)| *age < self.age).map(|(_, claim)| *claim),
             );
             let mut obstacles = std::mem::take(&mut verdict.obstacles);
-            obstacles.extend(former_lists.into_iter().filter(|_| !is_published));
             let allowed = obstacles.extract_if(.., |(file, hindrance)| self.allows(*file, hindrance));
             let behind =
                 |(file, it)| if let Hindrance::LeftBehind(path) = it { Some((file, path)) } else { None };
@@ -525,18 +509,6 @@ impl Driver<'_> {
             };
         }
         unreachable!("the attempts are counted")
-    }
-
-    /// The files in which an entry would wait for good, with the rest of the change in the tree.
-    async fn former_lists(&mut self, verdict: &Verdict) -> Result<Vec<(FileId, Hindrance)>> {
-        if verdict.steps.iter().any(|(step, _)| *step != Step::Renew) {
-            return Ok(Vec::new());
-        }
-        // One that has been made again was made for the file as it had become.
-        if let Some(attempts) = &self.attempts {
-            self.loose.retain(|edit| attempts.read_at(edit.file(EditId::default())).is_none());
-        }
-        self.client.former_lists(&self.loose).await
     }
 
     /// Whether to try the claim once more on a newer cut. Younger rivals that this finds are not waited for: they

@@ -123,7 +123,9 @@ impl Operation {
         let inserts = crate::Hunk::has_one_gap;
         match edit.terms().manner {
             Manner::Waits if self.is_claimed() => fail!(Malformed, "an edit in a claim cannot wait"),
-            Manner::Loose if self.format >= Format::Three => fail!(NotCanonical, "format 3 has no loose edits"; "make it an entry"),
+            Manner::Loose if self.format >= Format::Three => {
+                fail!(NotCanonical, "format 3 has no loose edits"; "make it an entry")
+            }
             Manner::Loose
                 if !self.is_claimed() || edit.hunks().is_empty() || !edit.hunks().iter().all(inserts) =>
             {

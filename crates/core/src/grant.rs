@@ -219,10 +219,7 @@ fn permits_node(op: &Operation) -> Result<()> {
         | Body::LimitedGrant(..) => false,
     };
     if !may {
-        fail!(
-            Forbidden,
-            "a node's key may sign no edits, but only holds and what drives a claim"
-        );
+        fail!(Forbidden, "a node's key may sign no edits, but only holds and what drives a claim");
     }
     Ok(())
 }

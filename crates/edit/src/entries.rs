@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use ogv_core::{
-    Body, Credit, Edit, EditId, FileId, FileView, Hunk, Manner, Mode, Piece, RepoPath, Result, Signed, Source,
-    Span, Terms, TrackKind, fail,
+    Body, Credit, Edit, EditId, FileId, FileView, Hunk, Manner, Mode, Piece, RepoPath, Result, Signed,
+    Source, Span, Terms, TrackKind, fail,
 };
 
 use crate::hunks::FileDraft;
@@ -33,13 +33,16 @@ impl Surroundings {
         let was_text = view.lines.blob.is_none() && !is_binary(old) && view.last_entry.mode != Mode::Symlink;
         let is_text = |piece: &Piece| matches!(piece, Piece::Text(text) if !is_binary(text));
         let ends_last_line = |Replacement { at, pieces, credits }: &Replacement| {
-            let keeps_its_writer = matches!(credits[..], [Credit { first: 0, lines: Span { count: 1, .. }, .. }]);
+            let keeps_its_writer =
+                matches!(credits[..], [Credit { first: 0, lines: Span { count: 1, .. }, .. }]);
             let is_last_line = at.len() == 1 && at.end == view.total_lines && !old.ends_with(b"\n");
             is_last_line && keeps_its_writer && pieces.len() == 2 && pieces[0].line_count() == 1
         };
         let inserts = |it: &Replacement| it.at.is_empty() && !it.pieces.is_empty() && it.credits.is_empty();
         let (mut runs, mut first, mut above) = (&view.gaps[..], view.first_line, BTreeSet::new());
-        for at in replacements.iter().map(|it| &it.at).filter(|at| at.is_empty() && at.start > view.first_line) {
+        for at in
+            replacements.iter().map(|it| &it.at).filter(|at| at.is_empty() && at.start > view.first_line)
+        {
             while first + runs[0].count < at.start {
                 (first, runs) = (first + runs[0].count, &runs[1..]);
             }
@@ -52,7 +55,9 @@ impl Surroundings {
                 && replacements.iter().all(|it| inserts(it) || ends_last_line(it))
                 && pieces().all(is_text),
             ends_last_line: replacements.last().is_some_and(ends_last_line),
-            ends_text: was_text && is_whole && !pieces().all(|it| is_text(it) || matches!(it, Piece::Copy(_))),
+            ends_text: was_text
+                && is_whole
+                && !pieces().all(|it| is_text(it) || matches!(it, Piece::Copy(_))),
             newline: memchr::memrchr(b'\n', old).and_then(|at| ending(&old[..=at])).unwrap_or(b"\n"),
         }
     }
@@ -103,7 +108,8 @@ impl Draft {
             let about = About { message: "End the last line of a list".into(), ..about.clone() };
             let outgoing = signer.sign_with(Body::Edits(vec![ending]), &about, &[], &file.receipts)?;
             let gap = Span { edit: EditId { op: outgoing.signed.id, index: 0 }, start: 1, count: 1 };
-            if let Some(Edit::Content { hunks, .. }) = file.edits.iter_mut().find(|it| !it.hunks().is_empty()) {
+            if let Some(Edit::Content { hunks, .. }) = file.edits.iter_mut().find(|it| !it.hunks().is_empty())
+            {
                 hunks.last_mut().expect("it has hunks").spends = vec![gap];
             }
             signed.push(outgoing);
@@ -133,7 +139,8 @@ impl FileDraft {
     }
 
     fn enter_list(&mut self, may_end_line: bool) {
-        let above = Vec::from_iter(std::mem::take(&mut self.surroundings.above).iter().map(|it| self.note(it)));
+        let above =
+            Vec::from_iter(std::mem::take(&mut self.surroundings.above).iter().map(|it| self.note(it)));
         let Surroundings { only_inserts, ends_last_line, newline, .. } = self.surroundings;
         let Some(edit) = self.own_edit().map(|index| &mut self.edits[index]) else { return };
         // The parts of a larger edit build on each other.
@@ -148,7 +155,8 @@ impl FileDraft {
             let credits = terms.credits.drain(..).map(|it| Credit { first: 0, ..it }).collect();
             let mut terms = Terms { after: deepest, credits, ..Terms::default() };
             terms.manner = Manner::Yields;
-            self.ending = Some(Edit::Content { file: *file, hunks, settles: Vec::new(), keeps: Vec::new(), terms });
+            self.ending =
+                Some(Edit::Content { file: *file, hunks, settles: Vec::new(), keeps: Vec::new(), terms });
             let end = last.spends.last().expect("it spends two gaps");
             last.spends = vec![Span { start: end.start + end.count - 1, count: 1, ..*end }];
         }

@@ -139,7 +139,11 @@ fn splice(view: &mut FileView, own: SourceIx, edit: &Edit) {
             lines_made += piece.line_count();
         }
         let count = (lines.len() - kept) as u32 + 1;
-        gaps.extend(items(&[Span { edit: own, start: gaps_made, count: count - u32::from(edit.is_entry()) }]));
+        gaps.extend(items(&[Span {
+            edit: own,
+            start: gaps_made,
+            count: count - u32::from(edit.is_entry()),
+        }]));
         gaps_made += count;
     }
     gaps.extend(&old_gaps[next_gap..]);

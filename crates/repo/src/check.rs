@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ogv_core::api::{Target};
+use ogv_core::api::Target;
 use ogv_core::{Edit, EditId, FileId, FileView, Level, RepoPath, Result, Wanted};
 use ogv_edit::{Draft, Why, predict};
 

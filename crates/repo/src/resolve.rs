@@ -9,13 +9,12 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use globset::{GlobBuilder, GlobSet};
 use ogv_core::api::{ConflictFilter, Notices, Subject, Target};
 use ogv_core::{
-    Code, ConflictKind, Contender, EditId, Error, Fate, FileId, FileView, RepoPath, Result,
-    TrackKind,
+    Code, ConflictKind, Contender, EditId, Error, Fate, FileId, FileView, RepoPath, Result, TrackKind,
 };
 use ogv_core::{SourceIx, Wanted, WantedConflicts, fail};
 use ogv_edit::{
     Decision, Draft, Grain, Routine, Versions, is_routine_attempt, is_written_merge, lines_needed,
-    };
+};
 use ogv_transport::PARALLEL;
 
 use crate::decide::{merge_with, sides_to_merge};

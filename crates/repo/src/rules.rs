@@ -50,7 +50,9 @@ impl Rules {
                 Some((glob, "all")) if glob.ends_with('/') => {
                     Err(format!("no file's path ends in `/`; write `{glob}**=all`"))
                 }
-                Some((glob, "all")) if glob.contains("//") || glob.split('/').any(|it| matches!(it, "." | "..")) => {
+                Some((glob, "all"))
+                    if glob.contains("//") || glob.split('/').any(|it| matches!(it, "." | "..")) =>
+                {
                     Err("no file's path has `.`, `..` or nothing between two slashes".into())
                 }
                 Some((glob, "all")) if !glob.is_empty() => {

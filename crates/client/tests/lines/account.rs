@@ -47,7 +47,8 @@ fn play(are_lists: bool) {
     let mut runner = TestRunner::new_with_rng(config, TestRng::from_seed(RngAlgorithm::ChaCha, &seed));
     let outcome = runner.run(&history(40, true), |(endings, history)| {
         steps.fetch_add(history.len(), Relaxed);
-        let Err(why) = run_at(Level::SUPPORTED, async |world| Play::through(world, are_lists, endings, &history).await)
+        let Err(why) =
+            run_at(Level::SUPPORTED, async |world| Play::through(world, are_lists, endings, &history).await)
         else {
             return Ok(());
         };
@@ -623,8 +624,20 @@ impl Play {
         let orders = std::mem::replace(&mut self.model.orders, orders);
         self.model.check_undo(&before, &after)?;
         self.model.orders = orders;
+        // The newline that an entry gives a list's last line is an operation of its own.
+        let is_restored = |earlier: &State| {
+            let (mut was, is) = (earlier.tree(&left), after.tree(&left));
+            for (old, new) in was.iter_mut().zip(&is).filter(|_| self.are_lists) {
+                old.1 = if matches!(new.1.strip_prefix(&old.1[..]), Some(b"\n" | b"\r\n")) {
+                    new.1
+                } else {
+                    old.1
+                };
+            }
+            was == is
+        };
         require!(
-            earlier.is_none_or(|(_, it)| it.tree(&left) == after.tree(&left)
+            earlier.is_none_or(|(_, it)| is_restored(&it)
                 || it.conflicts.iter().any(|it| it.kind == ConflictKind::PathTaken)),
             "undoing the last change did not restore the tree"
         );

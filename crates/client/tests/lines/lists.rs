@@ -73,7 +73,10 @@ fn entries_give_a_list_the_newlines_that_it_lacks() {
             assert!(!landed.held && landed.conflicts.is_empty(), "{landed:?}");
         }
         assert_eq!(world.read("log").await.lines.text, "one\r\ntwo\r\na\r\nb\r\nc\r\n");
-        assert_eq!((world.writers("log").await, world.open().await.len()), (vec!["D", "D", "A", "B", "C"], 0));
+        assert_eq!(
+            (world.writers("log").await, world.open().await.len()),
+            (vec!["D", "D", "A", "B", "C"], 0)
+        );
     })
 }
 
@@ -125,8 +128,10 @@ fn an_entry_is_undone_alone_and_comes_back_at_its_place() {
 fn no_blob_covers_an_entry() {
     run(async |world| {
         let binary = || vec![0; 1 << 20];
-        let [log, other, rules] = world.start_with([("log", "1"), ("other", "1"), (".ogvrules", "log=all other=all")]).await;
-        let refusal = world.by('A').land(world.plan('A', [write(&log, binary())]).await, "").await.unwrap_err();
+        let [log, other, rules] =
+            world.start_with([("log", "1"), ("other", "1"), (".ogvrules", "log=all other=all")]).await;
+        let refusal =
+            world.by('A').land(world.plan('A', [write(&log, binary())]).await, "").await.unwrap_err();
         assert!(refusal.message.contains("is a list"), "{refusal}");
         world.land('B', [splice(&log, 0..0, "b")]).await;
         let late = world.by('B').sign(world.plan('B', [splice(&other, 0..0, "b")]).await, "").unwrap();

@@ -143,13 +143,7 @@ impl State {
         let offered = reader.read_all(reads).await.unwrap().iter().flat_map(offered).collect();
         let mut files = world.files(&reader).await;
         files.retain(|view| view.last_entry.path != ".ogvrules".into());
-        Self {
-            token,
-            offered,
-            files,
-            conflicts: world.conflicts(&reader).await,
-            deleted,
-        }
+        Self { token, offered, files, conflicts: world.conflicts(&reader).await, deleted }
     }
 
     pub fn in_tree(&self) -> Words {

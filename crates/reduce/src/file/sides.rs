@@ -183,7 +183,8 @@ fn divide(base: &Runs, side: &Runs, edit: Ref, shape: &Shape) -> Vec<Stretch> {
     let starting = |line| Stretch { at: line..line, base: Vec::new(), lines: Vec::new(), own: Vec::new() };
     let (mut stretches, mut stretch, mut length) = (Vec::new(), starting(0), 0);
     let mut base = base.iter().copied().peekable();
-    let spent = LazyCell::new(|| BTreeMap::from_iter(shape.spends.iter().map(|it| ((it.edit, it.start), it.count))));
+    let spent =
+        LazyCell::new(|| BTreeMap::from_iter(shape.spends.iter().map(|it| ((it.edit, it.start), it.count))));
     let is_spent = |gaps: Span<Ref>| {
         let nearest = spent.range((gaps.edit, 0)..(gaps.edit, gaps.start + gaps.count)).next_back();
         nearest.is_some_and(|(&(_, start), count)| gaps.start < start + count)

@@ -31,6 +31,8 @@ type LineId = (EditId, u32);
 #[derive(Clone, Copy)]
 struct Ghost {
     line: Line,
+    /// The line whose place it has among entries: itself, or the one that a hunk last put it below.
+    near: Line,
     id: LineId,
     by: Ref,
     is_replaced: bool,
@@ -239,18 +241,34 @@ impl Reader<'_> {
     }
 
     /// An entry does not spend its gap, so the lines that are gone from there are still found below it. This gives the
-    /// place of such a line, above the entries that stand after it.
-    fn above_entries(&mut self, mut at: u64, gone: Line) -> Result<u64> {
-        while self.track.is_woven() && at > 0 && gone.ending == Ending::Whole {
+    /// place of such a line, above the lines that stand after it.
+    fn above_entries(&mut self, mut at: u64, ghost: &Ghost) -> Result<u64> {
+        while self.track.is_woven() && at > 0 && !ghost.sticks {
             let run = self.track.runs.rest_from(at - 1);
             let line =
                 self.record(run.maker)?.shape.line_after(run.maker, run.gap).expect("a gap follows it");
-            if !self.record(line.maker)?.shape.is_entry() || stands_before(self, line, gone)? {
+            if !stands_before(self, ghost.near, line)? {
                 break;
             }
             at -= 1;
         }
         Ok(at)
+    }
+
+    /// The same among lines that are gone: how many at the end of `earlier` it stands before.
+    fn passes<'g>(
+        &mut self,
+        ghost: &Ghost,
+        earlier: impl DoubleEndedIterator<Item = &'g Ghost>,
+    ) -> Result<usize> {
+        let mut count = 0;
+        for other in earlier.rev() {
+            if !self.track.is_woven() || ghost.sticks || !stands_before(self, ghost.near, other.near)? {
+                break;
+            }
+            count += 1;
+        }
+        Ok(count)
     }
 
     pub fn identify(&mut self, Line { origin: (edit, number), .. }: Line) -> Result<LineId> {
@@ -323,7 +341,7 @@ impl Follower {
         let hunk = &record.shape.hunks[index as usize];
         let (removed, last) = (reader.removed_by(&record, hunk)?, hunk.lines as usize);
         // Each with the new gap that it goes to, unless a line comes back.
-        let (mut moved, count) = (Vec::new(), removed.len());
+        let (mut moved, count) = (Vec::<(usize, Ghost)>::new(), removed.len());
         let spent = record.shape.spends_of(hunk).iter();
         for (at, gap) in
             spent.flat_map(|it| (it.start..it.start + it.count).map(|gap| (it.edit, gap))).enumerate()
@@ -333,17 +351,23 @@ impl Follower {
                 _ if count == last => at,
                 _ => usize::from(at == count) * last,
             };
+            let mut floor = 0;
             for ghost in self.ghosts.remove(&gap).into_iter().flatten() {
                 let sticks = if at == count {
                     ghost.sticks
                 } else {
                     last > 0 && (ghost.sticks || at > 0 && count != last)
                 };
-                moved.push((place(&ghost), Ghost { sticks, ..ghost }));
+                let index = moved.len() - reader.passes(&ghost, moved[floor..].iter().map(|(_, it)| it))?;
+                let place = moved.get(index).map_or(place(&ghost), |(place, _)| *place);
+                self.moves += moved.len() - index;
+                moved.insert(index, (place, Ghost { sticks, ..ghost }));
+                floor = index + 1;
             }
             if let Some(&line) = removed.get(at) {
                 let ghost = Ghost {
                     line,
+                    near: line,
                     id: reader.identify(line)?,
                     by: edit,
                     is_replaced: last > 0,
@@ -373,10 +397,12 @@ impl Follower {
                 beside.contains(&true) || *at < ANCHORS || at + ANCHORS >= group.len()
             };
             let gap = (edit, hunk.first_gap + group[0].0 as u32);
+            let above = record.shape.line_before(edit, gap.1).filter(|_| gap.1 > hunk.first_gap);
+            let placed = |ghost: Ghost| Ghost { near: above.unwrap_or(ghost.near), ..ghost };
             self.ghosts
                 .entry(gap)
                 .or_default()
-                .extend((0..group.len()).filter(is_kept).map(|at| group[at].1));
+                .extend((0..group.len()).filter(is_kept).map(|at| placed(group[at].1)));
             if is_followed.contains(&true) {
                 self.visit_spender(reader, gap)?;
             }
@@ -465,11 +491,16 @@ impl Follower {
             ghosts.retain(|ghost| self.followed.contains(&ghost.id));
             let mut places = Vec::with_capacity(ghosts.len());
             for ghost in ghosts.iter().rev() {
-                at = if ghost.sticks { at } else { reader.above_entries(at, ghost.line)? };
+                at = reader.above_entries(at, ghost)?;
                 places.push(at);
             }
+            let mut last = None;
             for (ghost, at) in ghosts.into_iter().zip(places.into_iter().rev()) {
-                placed.entry(at).or_default().push(ghost);
+                let there = placed.entry(at).or_default();
+                let floor = last.filter(|(place, _)| *place == at).map_or(0, |(_, index)| index + 1);
+                let index = there.len() - reader.passes(&ghost, there[floor..].iter())?;
+                there.insert(index, ghost);
+                last = Some((at, index));
             }
         }
         for (at, ghosts) in placed {

@@ -44,8 +44,10 @@ impl Weave for Version<'_, '_> {
 
     /// The entries among them lose their numbers, so that they do not part one hunk into several sides.
     fn note_lines(&mut self, gaps: impl Iterator<Item = Span<Ref>>) {
-        let ends = gaps.flat_map(|it| [it.start, it.start + it.count - 1].map(|gap| self.runs.position(it.edit, gap)));
-        let (mut at, last) = ends.flatten().fold((u64::MAX, 0), |(first, last), at| (first.min(at), last.max(at)));
+        let ends = gaps
+            .flat_map(|it| [it.start, it.start + it.count - 1].map(|gap| self.runs.position(it.edit, gap)));
+        let (mut at, last) =
+            ends.flatten().fold((u64::MAX, 0), |(first, last), at| (first.min(at), last.max(at)));
         while at <= last && self.budget.spend(1, 0) {
             let run = self.runs.rest_from(at);
             let run = run.slice(0, (last + 1 - at).min(run.count.into()) as u32);
@@ -90,14 +92,21 @@ impl Reader<'_> {
             return Ok(None);
         }
         for &(edit, index) in going.iter().rev() {
-            let fits = Version { reader: self, runs: &mut runs, budget }.weave(edit, index as usize, false)?;
+            let fits =
+                Version { reader: self, runs: &mut runs, budget }.weave(edit, index as usize, false)?;
             assert!(fits, "all that was built on it has been taken back");
         }
         Ok(budget.spend(0, 0).then_some(runs))
     }
 
     /// Carries out a hunk in such a version. `false` if its gaps are not there, or the budget is spent.
-    pub(super) fn weave_into(&mut self, runs: &mut Runs, edit: Ref, index: u32, budget: &mut Budget) -> Result<bool> {
+    pub(super) fn weave_into(
+        &mut self,
+        runs: &mut Runs,
+        edit: Ref,
+        index: u32,
+        budget: &mut Budget,
+    ) -> Result<bool> {
         if edit != CREATE {
             let fits = Version { reader: self, runs, budget }.weave(edit, index as usize, true)?;
             return Ok(fits && budget.spend(STEPS_FOR_A_HUNK, 0));

@@ -13,8 +13,8 @@ use std::time::Duration;
 use lease::Lease;
 use ogv_core::api::{Ack, Answer, Call, Hindrance, Query, Reply, Saving, Verdict};
 use ogv_core::{
-    Age, Body, Code, DirectoryMove, FileId, OpId, Placement, Position, RepoPath, Result,
-    Signed, Step, Token, fail,
+    Age, Body, Code, DirectoryMove, FileId, OpId, Placement, Position, RepoPath, Result, Signed, Step, Token,
+    fail,
 };
 use ogv_edit::{About, Outgoing, Sealed};
 use parking_lot::Mutex;
@@ -191,9 +191,7 @@ impl Client {
             attempts: None,
             sent: Instant::now(),
         };
-        let driving = async {
-            driver.run(driver.look(Vec::new()).await?, None).await
-        };
+        let driving = async { driver.run(driver.look(Vec::new()).await?, None).await };
         Ok(lease.keep(&client, driving).await?.step)
     }
 

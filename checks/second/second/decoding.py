@@ -165,7 +165,7 @@ class _OperationReader(Reader):
             return Terms()
         head, after, credits = self.number(), tuple(self.each(self.ref)), tuple(self.each(self.credit))
         has_passes = self.format >= 3 and head >= PASSES
-        manner = Reader(varint(head - PASSES * has_passes)).choice(5 if self.format >= 3 else 3)
+        manner = Reader(varint(head - PASSES * has_passes)).choice(6 if self.format >= 3 else 3)
         passes = self.each(lambda: int.from_bytes(self.take(8), "little")) if has_passes else []
         return Terms(manner, credits, after, frozenset(passes))
 

@@ -8,7 +8,7 @@ from itertools import groupby
 
 from blake3 import blake3
 
-from .operations import Age, Blob, Change, Create, EditId, FormatError, Operation
+from .operations import DEFERS, Age, Blob, Change, Create, EditId, FormatError, Operation
 from .outcome import Outcome
 from .standing import Standings
 from .track import Edit, Track
@@ -69,9 +69,14 @@ class File:
                     self.open_conflict(kind, under.edit, under.number, in_tree, waiting)
         firm = (name.edits[id] for id in name.applied if name.edits[id].standing.is_firm)
         self.is_firm = naming is not None and any(edit is naming or naming.id in edit.keeps for edit in firm)
+        self.waits = naming is not None and (
+            (naming.manner == DEFERS or (naming.id == id and naming.standing.is_on_hold))
+            and not any(naming.id in name.edits[applied].keeps for applied in name.applied)
+        )
+        self.is_firm &= not self.waits
         if naming and not naming.entry:
-            unseen = {id for id in content.makers() - naming.seen if short_id(id) not in naming.seen_short}
-            if unseen:
+            seen = {id for id in content.edits if id in naming.seen or short_id(id) in naming.seen_short}
+            if unseen := content.makers() - (content.with_needs(seen) if naming.format >= 3 else seen):
                 self.open_conflict(DELETED_AND_EDITED, naming.id, 0, {naming.id}, unseen)
         if self.is_note:
             self.conflicts.clear()
@@ -129,8 +134,12 @@ def reduce_files(ops: dict[bytes, Operation]) -> list[File]:
 class Paths:
     """The best claim on each path that some files claim."""
 
-    def __init__(self, namings: Iterable[Edit]) -> None:
-        worst_first = sorted(namings, key=lambda naming: (naming.stamp, naming.id), reverse=True)
+    def __init__(self, namings: Iterable[Edit], are_firm: bool) -> None:
+        def rank(naming: Edit) -> tuple[bool, int, int, EditId]:
+            by_seconds = naming.format >= 3 and not are_firm
+            return by_seconds, -(naming.stamp // 1000) if by_seconds else 0, naming.stamp, naming.id
+
+        worst_first = sorted(namings, key=rank, reverse=True)
         self.best = {naming.entry.path: naming for naming in worst_first if naming.entry}
         self.ascending = sorted(self.best)
 
@@ -146,7 +155,9 @@ class Paths:
 
 def heed_notes(files: list[File], ops: dict[bytes, Operation]) -> list[File]:
     """Returns the files that contend for paths, and opens a conflict in each that waits behind a note."""
-    named = [(file, file.naming, file.naming.entry.path) for file in files if file.naming and file.naming.entry]
+    named = [
+        (file, file.naming, file.naming.entry.path) for file in files if file.naming and file.naming.entry
+    ]
     notes = sorted((it for it in named if it[0].is_note), key=lambda it: (it[1].stamp, it[0].id))
     contending = []
     for file, naming, path in (it for it in named if not it[0].is_note):
@@ -165,7 +176,8 @@ def heed_notes(files: list[File], ops: dict[bytes, Operation]) -> list[File]:
 def award_paths(files: list[File]) -> list[tuple[bytes, int, File]]:
     """Returns the tree, and opens a conflict in each file that has a rival."""
     firm, others = (
-        Paths(it.naming for it in files if it.naming and it.is_firm == side) for side in (True, False)
+        Paths((it.naming for it in files if it.naming and it.is_firm == side and not it.waits), side)
+        for side in (True, False)
     )
     tree = []
     for file in files:
@@ -173,11 +185,14 @@ def award_paths(files: list[File]) -> list[tuple[bytes, int, File]]:
             path, mode = file.naming.entry
             winner = (
                 (None if file.is_firm else firm.above(path))
+                or (others.above(path) if file.waits else None)
                 or firm.below_or_at(path)
                 or others.below_or_at(path)
             )
             if winner and winner is not file.naming:
                 file.open_conflict(PATH_TAKEN, file.naming.id, 0, {winner.id}, {file.naming.id})
+            elif file.waits:
+                file.open_conflict(PATH_TAKEN, file.naming.id, 0, set(), {file.naming.id})
             else:
                 tree.append((u32(len(path)) + path, mode, file))
     return tree

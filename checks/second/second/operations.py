@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-PLAIN, WAITS, LOOSE, ENTRY, YIELDS = range(5)
+PLAIN, WAITS, LOOSE, ENTRY, YIELDS, DEFERS = range(6)
 NOTE, PASSES = 3, 64
 PUBLISH, VOID, WITHDRAW, RENEW = range(4)
 

@@ -20,20 +20,22 @@ class Outcome:
         self.applied: set[EditId] = set()
         self.spender: dict[Slot, EditId] = {}
 
-        def rank(edit: Edit) -> tuple[bool, bool, int, bool, int, EditId]:
+        def rank(edit: Edit) -> tuple[bool, bool, int, bool, int, int, EditId]:
             goes_first = bool(edit.settles) and (edit.format == 1 or track.is_name)
             return (
                 edit.id != track.file,
                 not edit.standing.is_claimed,
                 -edit.depth,
                 not goes_first,
+                -(edit.stamp // 1000) if edit.format >= 3 else 0,
                 edit.stamp,
                 edit.id,
             )
 
         well_formed = (edit for edit in self.edits.values() if not edit.is_malformed)
         for edit in sorted(well_formed, key=rank):
-            self._try(edit.id)
+            if edit.id == track.file or not edit.standing.is_on_hold:
+                self._try(edit.id)
         made = (slot for id in self.applied for slot in self.edits[id].made())
         self.live = {slot for slot in made if slot not in self.spender}
         blobs = {gap for gap in self.live if (line := self._after(gap)) and isinstance(line.value, Blob)}
@@ -58,6 +60,13 @@ class Outcome:
             todo += self.edits[id].needs
         self.applied |= taken
         self.spender |= spends
+
+    def with_needs(self, ids: set[EditId]) -> set[EditId]:
+        found = set(ids)
+        for edit in reversed(self.edits.values()):
+            if edit.id in found:
+                found |= edit.needs
+        return found
 
     def makers(self) -> set[EditId]:
         return {slot.edit for slot in self.live}

@@ -11,6 +11,7 @@ class Standing(NamedTuple):
     is_claimed: bool = False
     is_withdrawn: bool = False
     change: Age | None = None
+    is_on_hold: bool = False
 
     @property
     def is_firm(self) -> bool:
@@ -27,7 +28,8 @@ class Standings:
     """What the holds, claims and steps of a set say."""
 
     def __init__(self, ops: dict[bytes, Operation]) -> None:
-        self.held = {held for op in ops.values() for held in op.holds}
+        self.barred = {held for op in ops.values() for held in op.holds if op.format == 2}
+        self.on_hold = {held for op in ops.values() for held in op.holds if op.format >= 3}
         steps: dict[bytes, set[int]] = defaultdict(set)
         for claim, step in (op.step for op in ops.values() if op.step):
             steps[claim] |= {step} - {RENEW}
@@ -52,9 +54,11 @@ class Standings:
             is_withdrawn = all(attempt.is_withdrawn for attempt in attempts)
             change = min(attempt.age for attempt in attempts) if is_barred and not is_withdrawn else None
             return Standing(is_barred, edit.terms.manner != LOOSE, is_withdrawn, change)
-        if isinstance(edit, Create):
-            waits = edit.terms.manner == WAITS or any(
-                Held(id, track, id) in self.held for track in (False, True)
-            )
-            return Standing(waits, change=Age(op.stamp, op.id) if waits else None)
-        return Standing(edit.terms.manner == WAITS or Held(edit.file, edit.is_name, id) in self.held)
+        names = (
+            {Held(id, track, id) for track in (False, True)}
+            if isinstance(edit, Create)
+            else {Held(edit.file, edit.is_name, id)}
+        )
+        waits = edit.terms.manner == WAITS or not names.isdisjoint(self.barred)
+        change = Age(op.stamp, op.id) if waits and isinstance(edit, Create) else None
+        return Standing(waits, change=change, is_on_hold=not names.isdisjoint(self.on_hold))

@@ -140,7 +140,14 @@ impl Operation {
             Manner::Entry if !edit.can_be_entry() => {
                 fail!(Malformed, "only an edit that does nothing but insert whole lines can be an entry")
             }
-            Manner::Plain | Manner::Waits | Manner::Loose | Manner::Entry | Manner::Yields => Ok(()),
+            Manner::Defers
+                if self.format < Format::Three
+                    || edit.entry().is_none()
+                    || matches!(edit, Edit::Create { .. }) =>
+            {
+                fail!(Malformed, "only a name edit of format 3 that gives a path can defer")
+            }
+            _ => Ok(()),
         }
     }
 

@@ -96,6 +96,9 @@ pub enum Manner {
     /// It matters so little that it opens no conflict if it is held. It gives a list's last line its newline, which
     /// several may do at once. Only in format 3, and not in a claim.
     Yields,
+    /// A name that waits for its path, as that of a held new file does. An undo gives it, to open that conflict again.
+    /// Only in format 3.
+    Defers,
 }
 
 impl Manner {

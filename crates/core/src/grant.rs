@@ -194,7 +194,7 @@ impl Operation {
     }
 }
 
-/// A node writes no line of its own: it holds edits and drives claims.
+/// A node writes no line of its own: it holds or keeps edits, and drives claims.
 fn permits_node(op: &Operation) -> Result<()> {
     let decides = |edit: &Edit| {
         let credited = edit.terms().credits.iter().map(|credit| u64::from(credit.lines.count));
@@ -202,11 +202,17 @@ fn permits_node(op: &Operation) -> Result<()> {
         matches!(edit, Edit::Content { settles, terms, .. } if !settles.is_empty() && terms.manner == Manner::Plain)
             && written.map(|piece| u64::from(piece.line_count())).sum::<u64>() == credited.sum()
     };
+    let only_keeps = |edit: &Edit| {
+        matches!(edit, Edit::Content { .. } | Edit::Name { change: None, .. })
+            && edit.hunks().is_empty()
+            && edit.settles().is_empty()
+    };
     let may = match &op.body {
         Body::Hold(_) | Body::Step { .. } => true,
         Body::Claim(claim) => claim.first.is_some() && claim.driver == Driver::Node && claim.edits.is_empty(),
+        Body::Edits(edits) if op.format >= crate::Format::Three => edits.iter().all(only_keeps),
         // Nodes of earlier releases kept the entries of lists, and a backup brings those decisions.
-        Body::Edits(edits) => op.format < crate::Format::Three && edits.iter().all(decides),
+        Body::Edits(edits) => edits.iter().all(decides),
         Body::Genesis { .. }
         | Body::Grant(_)
         | Body::Revoke(_)

@@ -28,6 +28,8 @@ pub struct Named {
     /// For a delete, the last that the file had.
     pub entry: Entry,
     pub deletes: bool,
+    /// With this name the file waits for its path.
+    pub waits: bool,
     /// For a delete, the makers of the live gaps that it had not seen.
     pub unseen: Vec<SourceIx>,
 }

@@ -66,6 +66,9 @@ impl Draft {
         let is_rival = |other: &&FileView| {
             other.file != view.file && conflict.contenders.iter().any(|each| each.file == other.file)
         };
+        if conflict.contenders.iter().all(|each| each.file == view.file) {
+            return self.decide_free_path(view, conflict, decision);
+        }
         let Some(rival) = case.others.iter().find(is_rival) else {
             fail!(Invalid, "deciding who has a path needs the other file too"; "read it first");
         };
@@ -90,6 +93,17 @@ impl Draft {
         self.tolerant.insert(kept.file);
         let entry = self.file(kept).entry().unwrap_or(&kept.entry).clone();
         self.file(kept).name(kept, entry, &[])
+    }
+
+    /// Decides on a new file that was held for a path which has become free since.
+    fn decide_free_path(&mut self, view: &FileView, conflict: &Conflict, decision: &Decision) -> Result<()> {
+        match (decision, only_file(view, decision)?) {
+            (Decision::Drop, _) => return self.rename_by(view, None, &[]),
+            (Decision::Keep(edit), _) => _ = find_contender(view, &conflict.contenders, *edit)?,
+            (_, Some(merged)) => self.merge_into(view, merged, &[], None)?,
+            _ => {}
+        }
+        self.file(view).name(view, view.entry.clone(), &[])
     }
 
     /// Brings the `lines` of another file, which wants `entry`, into the one that has that path.

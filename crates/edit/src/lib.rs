@@ -49,6 +49,7 @@ mod targets;
 mod undo;
 mod version;
 mod voids;
+mod waiting_name;
 mod witnesses;
 
 pub use account::{Account, Left, Loss};

@@ -440,6 +440,7 @@ impl FileDraft {
 
     fn fit_for_claim(&mut self) {
         let others = self.edits.iter_mut().filter(|edit| !(edit.is_entry() && edit.can_be_entry()));
+        let others = others.filter(|edit| edit.terms().manner != Manner::Defers);
         others.for_each(|edit| edit.terms_mut().manner = Manner::Plain);
         if self.entry().is_none() {
             self.edits.extend(self.keeps_name.take());

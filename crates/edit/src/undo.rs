@@ -343,9 +343,8 @@ impl Draft {
                         took_lines = false;
                     }
                 }
-                if Some(&entry) != view.entry.as_ref() {
-                    self.file(view).name(view, Some(entry), &[])?;
-                }
+                let undone = undo.void_names();
+                self.name_as_before(view, entry, |named| undone.contains(&named.source))?;
             }
             None => {
                 let (unseen, echoes) =

@@ -122,7 +122,9 @@ impl Node {
         tokio::spawn(keep_comparing_clocks(clock.clone(), peers.clone(), vitals.clone()));
         let auditor =
             Arc::new(Auditor { peers: peers.clone(), views: views.clone(), vitals: vitals.clone() });
+        let agreement = Agreement::start(membership.clone(), fork().r#gen());
         let status = Arc::new(Status {
+            agreement: agreement.clone(),
             peers: peers.clone(),
             store: store.clone(),
             views: views.clone(),
@@ -132,7 +134,6 @@ impl Node {
             clock: clock.clone(),
             gauges,
         });
-        let agreement = Agreement::start(membership.clone(), fork().r#gen());
         let balancer = Arc::new(Balancer::new(status.clone(), tuning.cores));
         tokio::spawn(balancer.clone().run(agreement.clone(), node_key(&secret), tuning.absence));
         let service = Arc::new(Service {

@@ -46,6 +46,11 @@ fn first_turn(stamp: u64) -> u64 {
     stamp.min(1 << 63)
 }
 
+/// Of equally deep rivals, the one from the later second wins: had the earlier been saved, the later would have been held.
+fn ranked_second(format: Format, stamp: u64) -> u64 {
+    if format >= Format::Three { stamp / 1000 } else { 0 }
+}
+
 fn source_of(patch: &Patch, index: u32, receipt: Receipt) -> Source {
     let (edit, vouched) = (EditId { op: patch.op, index }, patch.vouched.clone());
     Source { edit, author: patch.author, vouched, stamp: patch.stamp, receipt }

@@ -1,8 +1,9 @@
 //! Which file gets a path that several claim.
 
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
-use ogv_core::{Entry, FileId, Note, RepoPath, Result, ShortId, Source};
+use ogv_core::{Entry, FileId, Format, Note, RepoPath, Result, ShortId, Source};
 use serde::{Deserialize, Serialize};
 
 /// What a file's name track came to, unless the file is deleted or its `Create` is not applied.
@@ -12,8 +13,11 @@ pub struct PathClaim {
     pub entry: Entry,
     /// The maker of the live name slot.
     pub source: Source,
+    pub format: Format,
     /// That edit is firm, or an applied firm edit keeps it.
     pub firm: bool,
+    /// That edit defers or is a `Create` on hold, and no applied edit keeps it. Such a claim is not firm, and wins no path.
+    pub waits: bool,
     /// The grant that signed that edit. An undo's copy has another author in `source`.
     pub signer: ogv_core::OpId,
     /// The notes that the edit passes. Ascending.
@@ -35,9 +39,12 @@ impl PathClaim {
     }
 }
 
-/// The best of the claims on one path. It is firm if any of them is.
+/// The best of the claims on one path. It is firm if any of them is, and never waits.
 pub fn best(same_path: &[PathClaim]) -> Option<&PathClaim> {
-    same_path.iter().min_by_key(|claim| (!claim.firm, claim.source.stamp, claim.source.edit))
+    same_path.iter().filter(|claim| !claim.waits).min_by_key(|PathClaim { source, format, firm, .. }| {
+        let second = (!firm && *format >= Format::Three).then_some(Reverse(source.stamp / 1000));
+        (!firm, second, source.stamp, source.edit)
+    })
 }
 
 /// Every file's claim, by path. Notes, and the files that wait behind them, contend for no path.
@@ -61,6 +68,7 @@ pub trait Paths {
     fn first_beneath(&self, directory: &RepoPath, must_be_firm: bool) -> Result<Option<PathClaim>>;
 
     /// The better claim that keeps `own` out of the tree. `own` must be among the claims.
+    /// One that waits for a path which is free is its own rival.
     fn rival(&self, own: &PathClaim) -> Result<Option<PathClaim>> {
         let (path, note) = (&own.entry.path, self.note_before(own)?);
         if note.is_some() || own.entry.is_note() {
@@ -71,12 +79,17 @@ pub trait Paths {
                 return Ok(Some(winner));
             }
         }
+        for above in path.directories().filter(|_| own.waits) {
+            if let Some(winner) = self.best_on(&above)? {
+                return Ok(Some(winner));
+            }
+        }
         let same_path = self.best_on(path)?;
         let winner = match self.first_beneath(path, false)? {
             None => same_path,
             Some(beneath) if beneath.firm => Some(beneath),
             beneath => self.first_beneath(path, true)?.or(same_path.filter(|claim| claim.firm)).or(beneath),
         };
-        Ok(winner.filter(|winner| winner.file != own.file))
+        Ok(winner.filter(|winner| winner.file != own.file).or_else(|| own.waits.then(|| own.clone())))
     }
 }

@@ -280,7 +280,7 @@ impl Client {
                 views.iter().filter(|view| settler(view).is_some()).flat_map(|view| undos.ops_in(view.file));
             let takers = views
                 .iter()
-                .flat_map(|view| taker(view, &chosen).into_iter().chain(movers(view)))
+                .flat_map(|view| taker(view, &chosen).into_iter().chain(movers(view)).chain(placers(view)))
                 .chain(reopeners);
             let takers = BTreeSet::from_iter(
                 takers.filter(|&it| !chosen.ops.contains_key(&it) && decisions.insert(it)),
@@ -292,6 +292,7 @@ impl Client {
                 };
                 let places = |edit: &&Edit| match edit {
                     Edit::Create { .. } => credits(edit),
+                    Edit::Name { change: Some(it), .. } if chosen.ops.contains_key(&it.spends.op) => true,
                     _ => edit.settles().iter().any(|it| chosen.ops.contains_key(&it.op)),
                 };
                 let paths = Vec::from_iter(
@@ -466,6 +467,13 @@ fn taker(view: &FileView, chosen: &Chosen) -> Option<OpId> {
 fn movers(view: &FileView) -> impl Iterator<Item = OpId> {
     let names = view.trace.iter().flat_map(|trace| &trace.names).map(|it| view.source(it.source).edit);
     names.filter(|name| view.fates.iter().any(|(_, fate)| *fate == Fate::Settled(*name))).map(|name| name.op)
+}
+
+/// The operations that gave a file the path for which it had waited.
+fn placers(view: &FileView) -> impl Iterator<Item = OpId> {
+    let pairs = view.trace.iter().flat_map(|trace| trace.names.windows(2));
+    let placed = pairs.filter(|it| it[0].waits && !it[1].deletes && it[0].entry == it[1].entry);
+    placed.map(|it| view.source(it[1].source).edit.op)
 }
 
 /// The operation that settled the creation of a file, if that is among the chosen ones.

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{Edit, EditId, OpId, Patch, Result, ShardSet, Step, TrackKind};
+use ogv_core::{Edit, EditId, OpId, Patch, Result, Role, ShardSet, Step, TrackKind};
 use rustc_hash::FxHashMap;
 
 use crate::View;
@@ -199,6 +199,9 @@ impl<'a> Batch<'a> {
             if edits().any(|edit| matches!(edit, Edit::Name { .. }) && !keeps(edit)) {
                 self.touched(ix).file.has_renames = true;
             }
+            if matches!(head.role, Role::Hold(_)) && head.marked(track).any(|edit| edit == file.0) {
+                self.hold_new_file(ix)?;
+            }
         }
         let compressed = compressed.unwrap_or_else(|| storage.compressor.compress_sent(&edits));
         let patch = Incoming { head, sent: edits, compressed };
@@ -217,6 +220,20 @@ impl<'a> Batch<'a> {
                 edits: claimed.into_iter().map(|index| (None, index)).collect(),
                 effect,
             });
+        }
+        Ok(())
+    }
+
+    /// A new file on hold is out of the tree even if no other has ever claimed its path, until an edit names or keeps it.
+    fn hold_new_file(&mut self, ix: FileIx) -> Result<()> {
+        let (View { chains, namespace, .. }, file) = (self.view, &mut self.touched(ix).file);
+        file.has_renames = true;
+        let id = file.track(ix, TrackKind::Name);
+        let mut decoder = chains.decoder(id);
+        for link in chains.links_between(id, 0, file.names.tail, None)? {
+            if let [(_, Edit::Create { entry, .. })] = &decoder.patch(&link)?.edits[..] {
+                return namespace.paths.contest(&entry.path);
+            }
         }
         Ok(())
     }

@@ -30,7 +30,7 @@ pub struct File {
     pub renamed: Tick,
     /// What its name track has come to since then.
     pub place: Place,
-    /// Whether a name edit other than its `Create` may change its path or mode.
+    /// Whether a name edit other than its `Create` or a hold may change its path or mode.
     pub has_renames: bool,
     /// About how much its patches hold, which bounds its size.
     pub logged_bytes: u32,

@@ -33,6 +33,7 @@ mod content;
 mod digest;
 mod files;
 mod history;
+mod holds;
 mod moving;
 mod namespace;
 mod operations;

@@ -1,4 +1,3 @@
-# Known issue: A seat shows `ready` a moment before it can vote on a layout. If another dies just then, `cluster replace` fails for want of a majority. Give it `--force`. [broken promise, race]
 # Input: two of three seats start, and later the third. It is killed as soon as all are ready, and is to be replaced.
 # Right: that needs no force. CONTROL=1 kills it some seconds later.
 from storelab import *

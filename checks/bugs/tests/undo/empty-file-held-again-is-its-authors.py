@@ -1,4 +1,3 @@
-# Known issue: An empty new file that an undo holds again is listed as the undoer's, and its author is not told. Tell them. [wrong answer]
 # Input: A and B create one path, and B's file is empty. It is dropped, and C undoes that. CONTROL=1: B's file has a line.
 # Wrong: the held side is C's. Right: it is B's.
 from story import *

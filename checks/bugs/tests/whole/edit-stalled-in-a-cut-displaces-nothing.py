@@ -1,4 +1,3 @@
-# Known issue: An edit that stalls in a cut, a freeze or a crash displaces a later one for a moment when it is saved, until a node holds it. Read the file again. [wrong answer, race]
 """Input: default (global) placement. North is cut off. An HTTP program posts an edit to its node there, and is told
 that it is not confirmed. Ten seconds later, Ada lands an edit of the same line in east. Ten seconds after that the
 cut heals.

@@ -1,4 +1,3 @@
-# Known issue: With `regional` placement, if a file is edited and then deleted in a cut, and that edit loses at the heal, the older edit that it had replaced is listed as unseen by the delete. Nothing is lost. Decide the conflict as usual. [wrong answer]
 """Input: regional placement. Ada writes a line. In a cut, Bob replaces it and another line, and deletes the file. Cy edits that other line, and wins it at the heal.
 Wrong: Ada's edit, which Bob had seen, is in a conflict with his delete. Right: only Cy's is. With CONTROL=1, Cy edits a third line.
 """

@@ -1,4 +1,3 @@
-# Known issue: With `global` placement, if the network splits so that each part has most of one replica group, a stale edit can be told that it has landed, and is held at the heal. Watch with `--mine`. [wrong answer, race]
 # Runs alone: six nodes behind proxies do not start in time on a busy machine.
 """Input: default (global) placement, six nodes. east-2 and west-2, which are most of one replica group, are cut off from the other four.
 Ada lands edits in the larger part. Five seconds later Bob sends stale edits of the same lines to east-2. The network heals.

@@ -375,6 +375,7 @@ fn an_overruled_drop_shows_the_lines_that_it_chose() {
         world.clock.fetch_sub(400, Relaxed);
         assert!(!world.race(world.by('B'), earlier).await.unwrap().held);
         let late = world.by('D').plan_decision(&world.only_conflict().await.seen, keep("B")).await.unwrap();
+        world.clock.fetch_add(1000, Relaxed);
         assert!(!world.race(world.by('C'), deeper).await.unwrap().held);
         world.decide('E', Choice::Drop).await;
         assert!(world.race(world.by('D'), late).await.unwrap().held);

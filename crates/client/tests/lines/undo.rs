@@ -576,6 +576,54 @@ fn a_new_file_is_its_authors_however_often_it_is_held_again() {
 }
 
 #[test]
+fn a_held_new_file_keeps_its_id_through_a_decision_its_undo_and_its_redo() {
+    for is_freed in [false, true] {
+        for choice in [keep("B"), Choice::Drop, Choice::All, Choice::File("m\n".into())] {
+            run(async move |world| {
+                let late = world.plan('B', [create("new", "b\n")]).await;
+                world.land('A', [create("new", "a\n")]).await;
+                let file = world.by('B').land(late, "").await.unwrap().files[0].view.file;
+                if is_freed {
+                    world.land('A', [to(&world.read("new").await, Wish::Delete)]).await;
+                }
+                let before = world.tree().await;
+                assert_eq!(before, if is_freed { "" } else { "new: a@A" });
+                let expected = match (&choice, is_freed) {
+                    (Choice::Drop, _) => &before,
+                    (Choice::File(_), _) => "new: m@C",
+                    (Choice::All, false) => "new: a@A b@B",
+                    _ => "new: b@B",
+                };
+                let mut last = world.decide('C', choice.clone()).await.op;
+                for _ in 0..2 {
+                    assert_eq!((&*world.tree().await, world.open().await.len()), (expected, 0));
+                    last = world.undo(last).await.op;
+                    let conflict = world.only_conflict().await;
+                    assert_eq!((&world.tree().await, conflict.file), (&before, file));
+                    assert_eq!(
+                        (&*held_text(&conflict), &*conflict.contenders.last().unwrap().credit.author),
+                        ("b\n", "B")
+                    );
+                    last = world.undo(last).await.op;
+                }
+            })
+        }
+    }
+}
+
+#[test]
+fn undoing_a_kept_new_file_brings_back_the_one_that_gave_way_to_it() {
+    run(async |world| {
+        let late = world.plan('B', [create("new", "b\n")]).await;
+        world.land('A', [create("new", "a\n")]).await;
+        let held = world.by('B').land(late, "").await.unwrap();
+        world.decide('C', keep("B")).await;
+        world.undo(held.op).await;
+        assert_eq!((&*world.tree().await, world.open().await.len()), ("new: a@A", 0));
+    })
+}
+
+#[test]
 fn nobody_can_have_a_file_at_another_path_listed_as_anothers() {
     run(async |world| {
         world.land('B', [create("notes", "b\n")]).await;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -28,7 +29,7 @@ pub struct Agreement {
     pledge: Mutex<Pledge>,
     /// Whether this process has heard the pledge of every other seat of its group. Until then it casts no vote, as
     /// its disk may be old or new.
-    is_recovered: Mutex<bool>,
+    is_recovered: AtomicBool,
     /// The last ballot that this node has made or lost to. Held through an attempt.
     last_ballot: Mutex<u64>,
 }
@@ -156,6 +157,12 @@ impl Agreement {
         Some(taken.into_values().map(|vote| vote.pledge).collect())
     }
 
+    /// Whether this node has a seat, and could not vote now if another seat of its group died.
+    pub fn is_recovering(&self) -> bool {
+        !self.is_recovered.load(SeqCst)
+            && self.membership.layout().layout.seat_of(self.membership.peers.me).is_some()
+    }
+
     /// Answers another node's motion.
     pub async fn vote(&self, motion: Motion) -> Result<Vote> {
         self.recover().await?;
@@ -182,7 +189,7 @@ impl Agreement {
     }
 
     async fn recover(&self) -> Result<()> {
-        if *self.is_recovered.lock().await {
+        if self.is_recovered.load(SeqCst) {
             return Ok(());
         }
         let (peers, own) = (&self.membership.peers, self.membership.layout());
@@ -196,7 +203,7 @@ impl Agreement {
             }
             self.change_pledge(|pledge| pledge.merge(vote.pledge)).await?;
         }
-        *self.is_recovered.lock().await = true;
+        self.is_recovered.store(true, SeqCst);
         Ok(())
     }
 }

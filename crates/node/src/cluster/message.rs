@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use ogv_core::api::Request;
 use ogv_core::{
-    Code, Cut, Error, FileId, Held, OpId, Position, PublicKey, RepoPath, Result, ShardSet, SignedLayout,
-    StreamId, Token, codec, limits,
+    Code, Cut, Error, FileId, OpId, Position, PublicKey, RepoPath, Result, ShardSet, SignedLayout, StreamId,
+    Token, codec, limits,
 };
 use ogv_view::Sought;
 use serde::{Deserialize, Serialize};
@@ -76,8 +76,6 @@ pub enum PeerCall {
     Publishing(OpId),
     /// The same for a `Void` of each of these.
     Voiding(Vec<OpId>),
-    /// The same for a `Hold` of these edits.
-    Holding(Vec<Held>),
     /// How long each other seat of its group has not called it. It fails if its own packs are not being saved.
     Silences,
     /// Whether this pack of the node's own has been saved for so long.

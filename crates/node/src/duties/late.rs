@@ -1,7 +1,8 @@
-//! Holds an edit or a change that was saved long after its check, and so has displaced work that landed in between.
+//! Holds an edit that was saved long after its check, and so has displaced work that landed in between.
 //!
 //! Its pack was sealed just before a cut, a freeze or a crash. No node can take a sealed pack back, as another may have
 //! it. But the nodes that worked on meanwhile know that they had the other edit while this one was not saved yet.
+//! The ranking spares most such work by itself. A `Hold` can stall too, and take out a copy of its edit that has landed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -10,10 +11,10 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::Target;
 use ogv_core::{
-    Body, Code, Conflict, ConflictKind, Contender, Cut, EditId, Fate, FileId, FileView, Held, Level, OpId,
+    Body, Code, Conflict, ConflictKind, Contender, Cut, Edit, Fate, FileId, FileView, Held, Level, OpId,
     Position,
 };
-use ogv_core::{RepoPath, Result, Shard, Signed, Step, StreamId, Token, TrackKind, Wanted, WantedConflicts};
+use ogv_core::{RepoPath, Result, Shard, StreamId, Terms, Token, TrackKind, Wanted, WantedConflicts};
 use ogv_repo::Client;
 use ogv_view::Snapshot;
 use parking_lot::Mutex;
@@ -21,7 +22,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::PeerCall;
 use crate::duties::Duties;
-use crate::duties::splits::{Firm, firm_claims};
 use crate::duties::tuning::{GLANCE, LATELY, MENDED_AT_ONCE, MOMENTS, ROUND, SAVED_KEPT, STOOD};
 use crate::views::LiveView;
 
@@ -53,6 +53,10 @@ struct Late {
     earlier: Vec<(Instant, Arc<Cut>)>,
 }
 
+/// The files in which a late edit has been held, each with when that was last done. An edit that was checked just before
+/// may be built on it, and bring it back.
+type Mended = Vec<(FileId, Arc<Late>, Instant)>;
+
 impl Duties {
     pub(super) async fn keep_holding_late_edits(self: Arc<Self>) {
         let past = Past::default();
@@ -65,10 +69,12 @@ impl Duties {
         };
         let holding = async {
             let (mut seen, mut streams) = (Arc::<Token>::default(), BTreeSet::new());
+            let mut mended = Mended::new();
             loop {
                 sleep(GLANCE).await;
                 let Ok(live) = self.views.any() else { continue };
-                match self.hold_late(&live, &past, &seen, &mut streams).await {
+                mended.retain(|(.., at)| at.elapsed() < LATELY);
+                match self.hold_late(&live, &past, &seen, &mut streams, &mut mended).await {
                     Ok(now) => seen = now,
                     Err(error) => tracing::debug!(%error, "cannot tell yet whether an edit was saved late"),
                 }
@@ -138,6 +144,7 @@ impl Duties {
         past: &Past,
         seen: &Arc<Token>,
         streams: &mut BTreeSet<StreamId>,
+        mended: &mut Mended,
     ) -> Result<Arc<Token>> {
         let now = live.view.now()?;
         // A view that has been opened anew may lack what was seen.
@@ -146,6 +153,12 @@ impl Duties {
         else {
             return Ok(now.token);
         };
+        for (file, late, at) in mended.iter_mut() {
+            let has_changed = !live.watch(live.view.operations_between(*file, &seen, &now))?.is_empty();
+            if has_changed && self.restore(live, *file, late).await? {
+                *at = Instant::now();
+            }
+        }
         for Position { stream, .. } in Vec::from_iter(now.cut.beyond(&seen.cut).iter()) {
             let first = Position { stream, number: seen.cut.get(stream) + 1 };
             let group = self.peers.topology().layout().group_of(stream);
@@ -165,21 +178,25 @@ impl Duties {
                 .slowly(move |view| view.changed(&since, &RepoPath::default(), None, usize::MAX - 1, &until));
             let files = changed.await?.items.into_iter().map(|it| it.file);
             let own = files.filter(|&file| live.shards.contains(Shard::of_file(file)));
-            stream::iter(Vec::from_iter(own.map(|file| self.restore(live, file, &late))))
-                .buffer_unordered(MENDED_AT_ONCE)
-                .try_collect::<()>()
-                .await?;
+            let late = Arc::new(late);
+            let mend = async |file| -> Result<_> {
+                self.keep_copies(live, file, &late).await?;
+                Ok(self.restore(live, file, &late).await?.then(|| (file, late.clone(), Instant::now())))
+            };
+            let each = stream::iter(Vec::from_iter(own.map(mend))).buffer_unordered(MENDED_AT_ONCE);
+            mended.extend(each.try_collect::<Vec<_>>().await?.into_iter().flatten());
         }
         Ok(now.token)
     }
 
     /// Puts back what `late` has displaced in a file. To hold one edit may let in another that is as late.
-    async fn restore(&self, live: &LiveView, file: FileId, late: &Late) -> Result<()> {
+    /// Says whether it has held any.
+    async fn restore(&self, live: &LiveView, file: FileId, late: &Late) -> Result<bool> {
         let (client, mut done) = (self.client(live, OpId::default()), BTreeSet::new());
         if late.is_old {
             let last = live.watch(live.view.history(&Target::File(file), u64::MAX, 1, &live.view.now()?))?;
             if !last.iter().any(|&(.., pack)| late.has(pack)) {
-                return Ok(());
+                return Ok(false);
             }
         }
         loop {
@@ -187,30 +204,25 @@ impl Duties {
             let wanted =
                 Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
             let view = client.at(Token::clone(&now.token)).read(Target::File(file), wanted).await?;
-            let is_list =
-                !view.conflicts.is_empty() && client.rules().await?.keeps_all(&view.last_entry.path);
             let before = client.at(Token::clone(&late.without));
-            let (mut held, mut has_voided) = (BTreeSet::new(), false);
-            for (winner, lost_at) in intruders(&before, &view, is_list, late).await? {
+            let (mut held, mut late_edits) = (BTreeSet::new(), BTreeSet::new());
+            for (winner, lost_at) in intruders(&before, &view, late).await? {
                 let (&Contender { file, track, .. }, source) = (winner, view.source(winner.source));
-                if winner.claimed {
-                    has_voided |= self.void_late(live, &client, source.edit.op, lost_at, late).await?;
                 // Another copy of it may have been saved in time.
-                } else if fates(&before, file, [source.edit.op])
-                    .await?
-                    .is_none_or(|then| then.fates.is_empty())
+                if fates(&before, file, [source.edit.op]).await?.is_none_or(|then| then.fates.is_empty())
                     && !self.was_in_time(source.receipt.position, lost_at, late).await
                 {
-                    held.insert(Held { file, track, edit: source.edit });
+                    late_edits.insert(Held { file, track, edit: source.edit });
                 }
             }
-            if has_voided {
-                continue;
+            for edit in late_edits {
+                let now = now.clone();
+                held.extend(live.slowly(move |view| view.to_hold(edit, &now)).await?);
             }
             // A `Hold` does nothing to a claim's loose edit.
             held.retain(|it| done.insert(*it));
             if held.is_empty() {
-                return Ok(());
+                return Ok(!done.is_empty());
             }
             let ops = Vec::from_iter(BTreeSet::from_iter(held.iter().map(|it| it.edit.op)));
             let (hold, _) = self.signer.sign(live, Body::Hold(Vec::from_iter(held)), &ops).await?;
@@ -219,29 +231,31 @@ impl Duties {
         }
     }
 
-    /// Voids each claim of the edits of `op` whose `Publish` has stalled, and was tried without the pack `lost_at`. As a
-    /// rule such a claim is voided for being idle, but that takes word of every group.
-    async fn void_late(
-        &self,
-        live: &LiveView,
-        client: &Client,
-        op: OpId,
-        lost_at: Position,
-        late: &Late,
-    ) -> Result<bool> {
-        let mut has_voided = false;
-        for Firm { claim, published_at, tried_on, .. } in firm_claims(live, client, [op].into()).await? {
-            if !late.has(published_at) || tried_on.contains(lost_at) {
-                continue;
-            }
-            if !self.was_in_time(published_at, lost_at, late).await {
-                let (void, _) = self.signer.sign(live, Body::Step { claim, step: Step::Void }, &[]).await?;
-                self.signer.vitals.voided_claims.add(1);
-                self.signer.save(live, void, Cut::clone(&live.view.cut())).await?;
-                has_voided = true;
+    /// Puts back each edit that had stood until a `Hold` in `late` named it. An edit that keeps it does that.
+    async fn keep_copies(&self, live: &LiveView, file: FileId, late: &Late) -> Result<()> {
+        let mut held = live.watch(live.view.held_since(file, &live.view.at(&late.without)?))?;
+        held.retain(|(it, pack)| late.has(*pack) && (it.track == TrackKind::Name || it.edit != file.0));
+        let stood = Token { cluster: late.without.cluster, packs: Cut::clone(&late.stood) };
+        for (Held { track, edit, .. }, _) in held {
+            let (client, now) = (self.client(live, OpId::default()), live.view.now()?);
+            let fate_at = async |token: &Token| -> Result<_> {
+                let view = fates(&client.at(token.clone()), file, [edit.op]).await?;
+                Ok(view.and_then(|view| view.fates.into_iter().find(|it| it.0 == edit)).map(|it| it.1))
+            };
+            if fate_at(&stood).await? == Some(Fate::Applied)
+                && fate_at(&late.without).await? == Some(Fate::Applied)
+                && matches!(fate_at(&now.token).await?, Some(Fate::Open(_)))
+            {
+                let (file, settles, keeps, terms) = (file.0, Vec::new(), vec![edit], Terms::default());
+                let keep = match track {
+                    TrackKind::Content => Edit::Content { file, hunks: Vec::new(), settles, keeps, terms },
+                    TrackKind::Name => Edit::Name { file, change: None, settles, keeps, terms },
+                };
+                let (keep, _) = self.signer.sign(live, Body::Edits(vec![keep]), &[]).await?;
+                self.signer.save(live, keep, Cut::clone(&now.cut)).await?;
             }
         }
-        Ok(has_voided)
+        Ok(())
     }
 }
 
@@ -283,12 +297,11 @@ fn late(
     }))
 }
 
-/// The edits in the tree that are claimed or of `late`, each with the pack of one that had stood in its place. `before`
+/// The edits in the tree that are of `late` and not claimed, each with the pack of one that had stood in its place. `before`
 /// reads without `late`.
 async fn intruders<'a>(
     before: &Client,
     view: &'a FileView,
-    is_list: bool,
     late: &Late,
 ) -> Result<Vec<(&'a Contender, Position)>> {
     let mut found = Vec::new();
@@ -299,19 +312,13 @@ async fn intruders<'a>(
             let contenders = conflict.contenders.iter().filter(move |it| it.in_tree == in_tree);
             contenders.map(|it| (it, view.source(it.source)))
         };
-        let winners =
-            Vec::from_iter(side(true).filter(|(it, source)| it.claimed || late.has(source.receipt.position)));
+        let winners = Vec::from_iter(
+            side(true).filter(|(it, source)| !it.claimed && late.has(source.receipt.position)),
+        );
         let losers = side(false).filter(|(_, source)| late.stood.contains(source.receipt.position));
         let packs = BTreeMap::from_iter(losers.map(|(_, source)| (source.edit, source.receipt.position)));
         let losers = BTreeSet::from_iter(packs.keys().copied());
         if winners.is_empty() || losers.is_empty() {
-            continue;
-        }
-        // Every entry of a list is kept anyway, by a decision that builds on the late edit.
-        if is_list
-            && conflict.kind.track() == Some(TrackKind::Content)
-            && only_insert(before, &losers).await?
-        {
             continue;
         }
         let Some(then) = fates(before, view.file, losers.iter().map(|edit| edit.op)).await? else { continue };
@@ -324,16 +331,6 @@ async fn intruders<'a>(
         }
     }
     Ok(found)
-}
-
-async fn only_insert(client: &Client, edits: &BTreeSet<EditId>) -> Result<bool> {
-    let ops = client.operations(&Vec::from_iter(BTreeSet::from_iter(edits.iter().map(|it| it.op)))).await?;
-    let own = ops.iter().flat_map(|(Signed { id, op, .. }, _)| {
-        (0..).zip(op.edits()).filter(|&(index, _)| edits.contains(&EditId { op: *id, index }))
-    });
-    Ok(own
-        .flat_map(|(_, edit)| edit.hunks())
-        .all(|hunk| hunk.spends.iter().map(|it| it.count).sum::<u32>() == 1))
 }
 
 async fn fates(

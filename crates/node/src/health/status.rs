@@ -10,7 +10,7 @@ use ogv_core::{Cut, Level};
 use ogv_store::Store;
 
 use crate::clock::Clock;
-use crate::cluster::{PeerCall, Peers};
+use crate::cluster::{Agreement, PeerCall, Peers};
 use crate::feed::Feeds;
 use crate::health::clocks::CLOCK_SECONDS;
 use crate::scheduler::Scheduler;
@@ -26,6 +26,7 @@ const ASKED: usize = 128;
 
 pub struct Status {
     pub peers: Arc<Peers>,
+    pub agreement: Arc<Agreement>,
     pub store: Arc<Store>,
     pub views: Arc<Views>,
     pub feeds: Arc<Feeds>,
@@ -51,6 +52,7 @@ impl Status {
             (.., Health::Ready) if !loss_alarms.is_empty() || self.store.is_copying_back() => {
                 Health::Recovering
             }
+            (.., Health::Ready) if self.agreement.is_recovering() => Health::Recovering,
             (.., of_store) => of_store,
         };
         let mut alarms = self.store.alarms();

@@ -380,10 +380,13 @@ impl Admission {
     }
 
     async fn enter(&self, batch: &Batch<'_>, mut candidate: Candidate, ends_pack: bool) -> Result<Saved> {
-        let Candidate { signed, parents, key, .. } = &mut candidate;
+        let Candidate { signed, parents, key, finding, .. } = &mut candidate;
         if !parents.missing.is_empty() {
             let are_expected = parents.missing.iter().all(|id| batch.ops.contains_key(id));
+            let vetted_with = parents.needs.clone();
             Box::pin(self.finder.await_parents(batch.live, signed, parents, are_expected)).await;
+            // A parent that another node has saved may have a `Hold` there.
+            finding.take_if(|it| matches!(it, Finding::Compared) && parents.needs != vetted_with);
         }
         if !parents.missing.is_empty() {
             Box::pin(self.finder.check_none_lost(batch.live, signed, parents)).await?;
@@ -392,7 +395,7 @@ impl Admission {
                 false => bad_signature(signed.id),
             });
         }
-        let finding = match candidate.finding.take() {
+        let mut finding = match candidate.finding.take() {
             Some(finding) => finding,
             None => Box::pin(self.vet(batch, &[&candidate])).await.remove(0)?,
         };
@@ -403,8 +406,11 @@ impl Admission {
             // The first admin has signed the nodes' grant, which would be refused afterwards.
             Box::pin(self.checker.signer.save_spare_grant(batch.live)).await?;
         }
+        if !earlier.is_empty() {
+            finding = finding.with_stale(self.packer.held.dependents_in(&signed), batch.if_stale);
+        }
         let riders = match finding {
-            Finding::Current => Vec::new(),
+            Finding::Current | Finding::Compared => Vec::new(),
             Finding::Stale(files) => return Ok(Saved::Stale(files)),
             Finding::Held(holds) => {
                 let (riders, granted_at) =

@@ -4,6 +4,7 @@ mod admit;
 mod copies;
 mod earlier;
 mod endings;
+mod holding;
 mod keys;
 mod node_keys;
 mod packer;

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::cluster::{Pace, Peers};
 use crate::feed::{Entrant, Feeds, Handed, LinkId, label_of};
+use crate::ingest::holding::InHand;
 use crate::ingest::throttle::Throttle;
 use crate::vitals::Vitals;
 use crate::work::{INLINE_BYTES, sized};
@@ -60,6 +61,7 @@ pub struct Packer {
     large: Semaphore,
     throttle: Throttle,
     known: Mutex<Known>,
+    pub(super) held: InHand,
     store: Arc<Store>,
     peers: Arc<Peers>,
     feeds: Arc<Feeds>,
@@ -89,8 +91,9 @@ impl Packer {
     ) -> Arc<Self> {
         let (queue, queued) = mpsc::channel(QUEUE);
         let large = Semaphore::new(LARGE_BYTES);
-        let (throttle, known) = Default::default();
-        let packer = Arc::new(Self { queue, large, throttle, known, store, peers, feeds, pace, vitals });
+        let (throttle, known, held) = Default::default();
+        let packer =
+            Arc::new(Self { queue, large, throttle, known, held, store, peers, feeds, pace, vitals });
         tokio::spawn(packer.clone().pack(queued, handed, random));
         packer
     }
@@ -235,6 +238,7 @@ impl Packer {
 
     /// Under one lock, so that a child which finds its parent here is queued behind it.
     fn announce<T>(&self, entrant: Entrant, queue: impl FnOnce(Entrant) -> T) -> T {
+        self.held.note(&entrant.riders);
         let mut known = self.known.lock();
         if !entrant.is_staged {
             known.ops.entry(entrant.op).or_default();
@@ -349,6 +353,9 @@ impl Packer {
         self.vitals.packs.add(1);
         let known = &mut *self.known.lock();
         for (entrant, origin) in fresh {
+            if let Origin::Handed(..) = origin {
+                self.held.note(&entrant.riders);
+            }
             if !entrant.is_staged {
                 known.ops.insert(entrant.op, Some(position));
                 known.sealed.push_back(entrant.op);

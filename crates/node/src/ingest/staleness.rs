@@ -1,17 +1,15 @@
 //! The node's check: an edit of lines or names that someone else has changed must not displace their work.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use ogv_core::api::{Hindrance, IfStale};
-use ogv_core::{Body, Cut, Edit, FileId, Held, Level, Manner, NodeId, OpId, Placement, Position};
-use ogv_core::{Result, Shard, Signed, Step, fail};
+use ogv_core::{Body, Cut, Edit, FileId, Held, Level, Manner, OpId, Position};
+use ogv_core::{Result, Signed, Step, fail};
 use ogv_view::Checked;
 
-use crate::cluster::PeerCall;
 use crate::feed::{Feeds, Wait};
+use crate::ingest::holding::{needs_of, spread};
 use crate::ingest::rights::{Context, fetch};
 use crate::ingest::signer::Signer;
 use crate::query::Query;
@@ -19,17 +17,36 @@ use crate::views::LiveView;
 
 /// The most edits that one `Hold` names.
 const HELD_EDITS: usize = 16_384;
-/// How long a view is waited for that is told of a `Hold`.
-const TELLING: Duration = Duration::from_millis(400);
 
 /// What becomes of an operation.
 #[derive(Clone)]
 pub enum Finding {
+    /// It is saved as it is.
     Current,
+    /// It meets nothing in the view, which may lack its parents that are still in hand.
+    Compared,
     /// It is not saved.
     Stale(Vec<FileId>),
     /// It is saved, with a `Hold` for these edits.
     Held(Vec<Held>),
+}
+
+impl Finding {
+    /// The same, if these edits are stale too.
+    pub fn with_stale(self, mut stale: Vec<Held>, if_stale: IfStale) -> Finding {
+        match self {
+            Finding::Compared if !stale.is_empty() => {}
+            Finding::Held(held) => stale.extend(held),
+            settled => return settled,
+        }
+        stale.sort_unstable();
+        stale.dedup();
+        if if_stale == IfStale::Refuse {
+            stale.dedup_by_key(|held| held.file);
+            return Finding::Stale(stale.iter().map(|held| held.file).collect());
+        }
+        Finding::Held(stale)
+    }
 }
 
 pub struct Checker {
@@ -71,14 +88,9 @@ impl Checker {
             Err(error) => places.into_iter().for_each(|place| findings[place] = Err(error.clone())),
             Ok(all) => {
                 for (place, stale) in places.into_iter().zip(all) {
-                    findings[place] = stale.map(|stale| match if_stale {
-                        _ if stale.is_empty() || !acts(ops[place]) => Finding::Current,
-                        IfStale::Refuse => {
-                            let mut files = Vec::from_iter(stale.iter().map(|held| held.file));
-                            files.dedup();
-                            Finding::Stale(files)
-                        }
-                        _ => Finding::Held(stale),
+                    findings[place] = stale.map(|stale| match stale.filter(|_| acts(ops[place])) {
+                        None => Finding::Current,
+                        Some(stale) => Finding::Compared.with_stale(stale, if_stale),
                     });
                 }
             }
@@ -107,21 +119,27 @@ impl Checker {
         Ok(if changed.is_empty() { Finding::Current } else { Finding::Stale(changed) })
     }
 
-    /// Ascending, for each of `ops`. A `Publish` has those of its staged parts.
-    async fn stale_edits(&self, ops: &[&Signed], context: Context<'_>) -> Result<Vec<Result<Vec<Held>>>> {
+    /// For each of `ops`, unless it is saved already. A `Publish` has those of its staged parts.
+    async fn stale_edits(
+        &self,
+        ops: &[&Signed],
+        context: Context<'_>,
+    ) -> Result<Vec<Result<Option<Vec<Held>>>>> {
         let mut cut = context.token.packs.clone();
         cut.join(&*self.feeds.news().await?);
         let mut all = Vec::with_capacity(ops.len());
         for (signed, checked) in ops.iter().zip(self.query.check(ops, &cut).await?) {
             all.push(match (&signed.op.body, checked.is_saved) {
-                (Body::Publish(parts), false) => Box::pin(self.stale_parts(parts, &cut, context)).await,
-                _ => stale_of(signed, checked),
+                (_, true) => Ok(None),
+                (Body::Publish(parts), _) => Box::pin(self.stale_parts(parts, &cut, context)).await.map(Some),
+                _ => stale_of(signed, checked).map(Some),
             });
         }
         Ok(all)
     }
 
     async fn stale_parts(&self, parts: &[OpId], cut: &Cut, context: Context<'_>) -> Result<Vec<Held>> {
+        let (is_part, mut needs) = (|op| parts.binary_search(&op).is_ok(), Vec::new());
         let (beside, mut stored): (Vec<_>, Vec<_>) =
             parts.iter().partition(|id| context.beside.contains_key(id));
         let (mut parts, mut stale) =
@@ -134,10 +152,10 @@ impl Checker {
             let checked = self.query.check(&Vec::from_iter(parts.iter().map(Arc::as_ref)), cut).await?;
             for (part, checked) in parts.drain(..).zip(checked) {
                 stale.extend(stale_of(&part, checked)?);
+                needs.extend(needs_of(&part).filter(|(needed, _)| is_part(needed.op)));
             }
         }
-        stale.sort_unstable();
-        Ok(stale)
+        Ok(spread(stale, needs))
     }
 
     /// The operations that make `edits` wait, which follow `op` in its pack, and where their grant is stored.
@@ -147,7 +165,6 @@ impl Checker {
         op: OpId,
         edits: Vec<Held>,
     ) -> Result<(Vec<Bytes>, Position)> {
-        self.announce_holds(&edits).await?;
         let (mut holds, mut granted_at) = (Vec::new(), Position::default());
         for edits in edits.chunks(HELD_EDITS) {
             let hold;
@@ -156,41 +173,14 @@ impl Checker {
         }
         Ok((holds, granted_at))
     }
-
-    /// The `Hold` may be saved late, and would bar a copy that had landed meanwhile. So the views that would check that
-    /// copy are told to find it stale too. If some do not answer, this node must at least be able to save at once.
-    async fn announce_holds(&self, edits: &[Held]) -> Result<()> {
-        let (peers, topology) = (&self.query.peers, self.query.peers.topology());
-        let is_regional = topology.layout().placement == Placement::Regional;
-        let tell = async |node: NodeId| {
-            let shards = topology.layout().node(node).shards;
-            let own =
-                Vec::from_iter(edits.iter().copied().filter(|it| shards.contains(Shard::of_file(it.file))));
-            own.is_empty()
-                || !peers.has_stopped(node)
-                    && peers.call_within::<()>(TELLING, node, &PeerCall::Holding(own)).await.is_ok()
-        };
-        let nodes = topology.layout().members().filter(|&node| !is_regional || topology.is_near(node));
-        if join_all(Vec::from_iter(nodes.map(tell))).await.contains(&false) {
-            self.feeds.ask_seats().await?;
-        }
-        Ok(())
-    }
 }
 
-/// An operation that is saved already is never held.
 fn stale_of(signed: &Signed, checked: Checked) -> Result<Vec<Held>> {
-    if checked.is_saved {
-        return Ok(Vec::new());
-    }
     if checked.settles_claimed && !signed.op.is_claimed() {
         fail!(UnsupportedVersion, "the operation decides part of a whole change, which only a claim may do"; "upgrade the client");
     }
     let waits = |held: &Held| {
         signed.op.edits().get(held.edit.index as usize).is_some_and(|it| it.terms().manner == Manner::Waits)
     };
-    let mut stale = Vec::from_iter(checked.stale.into_iter().filter(|held| !waits(held)));
-    stale.sort_unstable();
-    stale.dedup();
-    Ok(stale)
+    Ok(checked.stale.into_iter().filter(|held| !waits(held)).collect())
 }

@@ -58,7 +58,7 @@ impl Query {
         };
         let (places, checkings): (Vec<usize>, Vec<Checking>) = live.watch(checkings)?.into_iter().unzip();
         let answers = if checkings.iter().all(|checking| live.view.serves(checking.file)) {
-            vec![(Vec::from_iter(0..places.len()), self.check_on(&live, checkings).await?)]
+            vec![(Vec::from_iter(0..places.len()), compare(&live, checkings).await?)]
         } else {
             let token = Token { cluster: self.peers.topology().layout().cluster, packs: cut.clone() };
             let (shards, delay) =
@@ -79,15 +79,7 @@ impl Query {
     pub(super) async fn check_here(&self, checkings: Vec<Checking>, cut: &Cut) -> Result<Vec<Checked>> {
         let live = self.views.covering(checkings.iter().map(|it| Shard::of_file(it.file)).collect())?;
         live.reach(cut).await?;
-        self.check_on(&live, checkings).await
-    }
-
-    /// An edit is also stale if a node has meant to hold another copy of it.
-    async fn check_on(&self, live: &LiveView, checkings: Vec<Checking>) -> Result<Vec<Checked>> {
-        let held = Vec::from_iter(checkings.iter().map(|it| self.peers.intents.holds(it.file, it.op)));
-        let mut all = compare(live, checkings).await?;
-        all.iter_mut().zip(held).for_each(|(checked, held)| checked.stale.extend(held));
-        Ok(all)
+        compare(&live, checkings).await
     }
 
     /// What is known of a staged part, a part or a claim, exactly at `token`.

@@ -81,10 +81,6 @@ impl Service {
             PeerCall::Voiding(claims) => reply(Ok(self.peers.intents.note_voids(claims))),
             PeerCall::Taking(op, expired) => reply(Ok(self.peers.intents.note_taking(op, expired))),
             PeerCall::Refusing(ops) => reply(Ok(self.peers.intents.note_refusals(ops))),
-            PeerCall::Holding(edits) => {
-                self.peers.intents.note_holds(&edits);
-                reply(Ok(()))
-            }
             PeerCall::Silences => reply(self.store.silences()),
             PeerCall::GetLayout => reply(Ok(self.membership.layout())),
             PeerCall::PutLayout(layout) => reply(self.membership.adopt(*layout).await),

@@ -85,3 +85,29 @@ async fn a_stale_edit_of_a_staged_part_waits_whether_or_not_its_publish_comes_wi
         assert_eq!((cluster.text("f").await, holds), ("a\nhotfix\nc\n".into(), 1.0));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn edits_that_are_built_on_a_stale_one_wait_with_it_however_they_are_sent() {
+    for (regions, is_one_call) in [(["r0"; 3], true), (["r0"; 3], false), (["r0", "r1", "r2"], false)] {
+        let cluster = Cluster::at(Level::FORMAT_3).await;
+        let (file, late) = (cluster.file("f").await, cluster.agent("late").await);
+        let mut chain = Vec::<Signed>::new();
+        for depth in 1..=3 {
+            let mut edit = rewrite(&file, "stale");
+            if let (Edit::Content { hunks, .. }, Some(last)) = (&mut edit, chain.last()) {
+                hunks[0].spends = vec![Span { edit: EditId { op: last.id, index: 0 }, start: 0, count: 2 }];
+            }
+            let op = Operation { stamp: 1000 * depth, ..operation(&late, Body::Edits(vec![edit])) };
+            chain.push(op.sign(late.key()).unwrap());
+        }
+        land(&cluster.admin, Body::Edits(vec![rewrite(&file, "hotfix")])).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        if is_one_call {
+            late.submit(chain.iter().flat_map(|it| saving(it).ops).collect()).await.unwrap();
+        } else {
+            let sending = async |(signed, region)| send(&late.in_region(region).unwrap(), signed).await;
+            futures::future::try_join_all(chain.iter().zip(regions).map(sending)).await.unwrap();
+        }
+        assert_eq!(cluster.text("f").await, "a\nhotfix\nc\n", "{regions:?} {is_one_call}");
+    }
+}

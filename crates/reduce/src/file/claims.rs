@@ -23,7 +23,7 @@ pub enum Obstacle {
     Unseen,
     /// It changes a file that is deleted.
     Deleted,
-    /// One of its edits would not apply, or would push out a firm edit.
+    /// One of its edits would not apply, needs an edit that is on hold, or would push out a firm edit.
     Stale,
 }
 
@@ -254,6 +254,10 @@ impl Reader<'_> {
             listed.push((self.kind(), self.header(edit)?.source.edit));
         }
         let (mut track, mut obstacle) = (self.track.clone(), None);
+        // It would bring in an edit that waits for a decision.
+        for edit in self.reach(claim)?.coming {
+            obstacle = obstacle.or(self.record(edit)?.is_skipped().then_some(Obstacle::Stale));
+        }
         let mut work = Work::new(&mut track, self.archive);
         work.notes = Some(Notes::default());
         work.mark_all(&Patch::step(claim, Step::Publish, listed), 1)?;

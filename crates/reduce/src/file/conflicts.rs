@@ -8,6 +8,7 @@ use ogv_core::{Age, ConflictId, ConflictKind, EditId, OpId, Result, Span, TrackK
 
 use super::Reading;
 use super::reader::Reader;
+use crate::PathClaim;
 use crate::track::ledger::{Open, Place};
 use crate::track::record::{Ref, Standing, right_of};
 use crate::track::{Lookup, Tag, conflict_id};
@@ -42,13 +43,8 @@ impl<'a> Reading<'a> {
         let naming = (TrackKind::Name, self.named_by);
         let (kind, tag, in_tree, waiting) = match self.naming.shape.name.as_deref() {
             Some(name) if name.deletes && !name.entry.is_note() => {
-                let makers = self.content.track.runs.iter().map(|run| run.maker);
-                let mut unseen = Vec::new();
-                for maker in self.content.sorted(makers)? {
-                    if !name.has_seen(self.content.header(maker)?.source.edit) {
-                        unseen.push((TrackKind::Content, maker));
-                    }
-                }
+                let unseen = self.content.unseen_by(&self.naming)?;
+                let unseen = Vec::from_iter(unseen.into_iter().map(|maker| (TrackKind::Content, maker)));
                 (ConflictKind::DeletedAndEdited, Tag::DeletedAndEdited, vec![naming], unseen)
             }
             _ if self.rival.is_some() => (ConflictKind::PathTaken, Tag::PathTaken, Vec::new(), vec![naming]),
@@ -194,9 +190,14 @@ impl<'a> Reading<'a> {
         Ok(self.reader(track).header(edit)?.source.edit)
     }
 
+    /// The other file that has the path, if the conflict is over that.
+    pub fn winner_of(&self, found: &Found) -> Option<&'a PathClaim> {
+        self.rival.filter(|rival| found.kind == ConflictKind::PathTaken && rival.file != self.file)
+    }
+
     /// The contenders that are in the tree, and those that are not.
     pub fn ids(&mut self, found: &Found) -> Result<[Vec<EditId>; 2]> {
-        let winner = self.rival.filter(|_| found.kind == ConflictKind::PathTaken);
+        let winner = self.winner_of(found);
         let mut ids = [winner.iter().map(|claim| claim.source.edit).collect(), Vec::new()];
         for (ids, members) in ids.iter_mut().zip([&found.in_tree, &found.waiting]) {
             for &member in members {

@@ -6,8 +6,7 @@ use core::cmp::Reverse;
 use core::ops::{ControlFlow, Range};
 
 use ogv_core::{
-    Cause, Change, Conflict, ConflictKind, Contender, Excerpt, OpId, Proposal, Result, TrackKind,
-    WantedConflicts,
+    Cause, Change, Conflict, Contender, Excerpt, OpId, Proposal, Result, TrackKind, WantedConflicts,
 };
 
 use super::Reading;
@@ -89,7 +88,7 @@ impl Reading<'_> {
 
     pub fn outline(&mut self, found: &Found, behind: &[Member], sources: &mut Sources) -> Result<Conflict> {
         let mut contenders = Vec::new();
-        if let Some(claim) = self.rival.filter(|_| found.kind == ConflictKind::PathTaken) {
+        if let Some(claim) = self.winner_of(found) {
             contenders.push(Contender {
                 source: sources.push(claim.source.clone()),
                 file: claim.file,

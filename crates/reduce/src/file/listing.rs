@@ -139,6 +139,22 @@ impl Track {
         rivals.into_iter().map(|rival| Ok(reader.header(rival)?.source.clone())).collect()
     }
 
+    /// The applied edits that need this one, directly or not. `None` if any of them is firm.
+    pub fn ordinary_dependents(&self, edit: EditId, archive: &dyn Archive) -> Result<Option<Vec<EditId>>> {
+        let (mut reader, mut todo) =
+            (Reader::new(self, archive), Vec::from_iter(self.records.find(edit, archive)?));
+        let (mut found, mut seen) = (Vec::new(), Set::default());
+        while let Some(each) = todo.pop() {
+            let record = reader.record(each)?;
+            if record.is_claimed() {
+                return Ok(None);
+            }
+            found.extend(Some(record.id()).filter(|&id| id != edit));
+            todo.extend(record.dependents().filter(|&dependent| seen.insert(dependent)));
+        }
+        Ok(Some(found))
+    }
+
     /// Whether the track has this edit, and only a claim may settle it.
     pub fn is_claimed(&self, edit: EditId, archive: &dyn Archive) -> Result<bool> {
         let record =

@@ -10,6 +10,7 @@ mod imaged;
 mod leaves;
 mod listing;
 pub(crate) mod reader;
+mod seen;
 mod settling;
 mod sides;
 mod trace;

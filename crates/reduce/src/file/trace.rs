@@ -80,12 +80,18 @@ impl Reading<'_> {
             let name = record.shape.name.as_deref().expect("it made a name slot");
             let mut unseen = Vec::new();
             if name.deletes {
-                for maker in self.content.unseen(|id| name.has_seen(id), &own)? {
+                for maker in self.content.unseen(&record, &own)? {
                     unseen.push(sources.of(&mut self.content, maker)?);
                 }
             }
             let source = sources.of(&mut self.names, at)?;
-            trace.names.push(Named { source, entry: name.entry.clone(), deletes: name.deletes, unseen });
+            trace.names.push(Named {
+                source,
+                entry: name.entry.clone(),
+                deletes: name.deletes,
+                waits: record.waits_for_its_path(),
+                unseen,
+            });
             match record.shape.spends.first() {
                 Some(slot) if at >= first_name => at = slot.edit,
                 _ => break,
@@ -280,7 +286,8 @@ impl Reader<'_> {
     }
 
     /// The makers of live gaps that a delete has not seen. One of `own` counts only for what it is built on.
-    fn unseen(&mut self, has_seen: impl Fn(EditId) -> bool, own: &Set<Ref>) -> Result<Vec<Ref>> {
+    fn unseen(&mut self, delete: &Record, own: &Set<Ref>) -> Result<Vec<Ref>> {
+        let has_seen = |edit| delete.shape.name.as_ref().is_some_and(|name| name.has_seen(edit));
         let mut hiding = Map::default();
         for &edit in &BTreeSet::from_iter(own.iter().copied()) {
             let mut hides = false;
@@ -290,12 +297,8 @@ impl Reader<'_> {
             }
             hiding.insert(edit, hides);
         }
-        let mut unseen = Vec::new();
-        for maker in self.sorted(Vec::from_iter(self.track.runs.iter().map(|run| run.maker)))? {
-            if !has_seen(self.header(maker)?.source.edit) && hiding.get(&maker).is_none_or(|hides| *hides) {
-                unseen.push(maker);
-            }
-        }
+        let mut unseen = self.unseen_by(delete)?;
+        unseen.retain(|maker| hiding.get(maker).is_none_or(|hides| *hides));
         Ok(unseen)
     }
 }

@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use ogv_core::{Age, EditId, Manner, OpId, Patch, Role, Step, TrackKind};
+use ogv_core::{Age, EditId, Format, Manner, OpId, Patch, Role, Step, TrackKind};
 
 use super::edits::Node;
 use crate::{Map, Set};
@@ -13,7 +13,9 @@ pub struct Marks {
     listings: Map<EditId, Vec<(OpId, Age)>>,
     /// A step reaches every edit that its claim lists, so which claim has which is enough.
     steps: Set<(OpId, u8)>,
-    held: Set<EditId>,
+    /// By a `Hold` of format 2.
+    barred: Set<EditId>,
+    on_hold: Set<EditId>,
 }
 
 impl Marks {
@@ -28,7 +30,8 @@ impl Marks {
                 }
             }
             Role::Step(step, _) => self.steps.extend(patch.touches(track).then_some((patch.op, step as u8))),
-            Role::Hold(_) => self.held.extend(patch.marked(track)),
+            Role::Hold(_) if patch.format >= Format::Three => self.on_hold.extend(patch.marked(track)),
+            Role::Hold(_) => self.barred.extend(patch.marked(track)),
         }
     }
 
@@ -46,8 +49,12 @@ impl Marks {
         };
         match node.in_claim {
             true => !self.claims(node).any(is_published),
-            false => node.manner == Manner::Waits || self.held.contains(&node.id),
+            false => node.manner == Manner::Waits || self.barred.contains(&node.id),
         }
+    }
+
+    pub fn is_on_hold(&self, node: &Node) -> bool {
+        !node.in_claim && self.on_hold.contains(&node.id)
     }
 
     pub fn is_withdrawn(&self, node: &Node) -> bool {

@@ -10,9 +10,11 @@ mod rule;
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use ogv_core::{
-    Body, Edit, EditId, FileId, Hash, Leaves, Mode, OpId, Patch, RepoPath, Signed, Step, Sums, TrackKind,
+    Body, Edit, EditId, FileId, Format, Hash, Leaves, Mode, OpId, Patch, RepoPath, Signed, Step, Sums,
+    TrackKind,
 };
 
 use crate::{Map, PathClaim};
@@ -88,23 +90,31 @@ impl History {
             let (entry, firm) = (edit.entry()?.clone(), names.is_kept_firm(maker));
             let (passes, leads_to) =
                 (edit.terms().passes.clone(), names.edits.note.clone().map(|(_, to)| to));
+            let (format, waits) = (names.edits.node(maker).format, names.waits(maker));
             Some(PathClaim {
                 file,
                 entry,
                 source: source.clone(),
-                firm,
+                format,
+                firm: firm && !waits,
+                waits,
                 signer: source.author,
                 passes,
                 leads_to,
             })
         });
-        if let Some((_, (delete, Edit::Name { change: Some(change), .. }))) =
+        if let Some((maker, (delete, Edit::Name { change: Some(change), .. }))) =
             naming.filter(|_| claim.is_none())
         {
-            let makers =
-                BTreeSet::from_iter(content.makers_of_live_gaps().map(|maker| content.edits.node(maker).id));
-            let mut waiting = &makers - &change.seen.iter().copied().collect();
-            waiting.retain(|maker| change.seen_short.binary_search(&maker.short_id()).is_err());
+            let long = BTreeSet::from_iter(&change.seen);
+            let is_named =
+                |id: &EditId| long.contains(id) || change.seen_short.binary_search(&id.short_id()).is_ok();
+            let mut seen = Vec::from_iter(content.edits.all.iter().map(|node| is_named(&node.id)));
+            if names.edits.node(maker).format >= Format::Three {
+                seen = content.with_needs(seen);
+            }
+            let unseen = content.makers_of_live_gaps().filter(|&maker| !seen[maker as usize]);
+            let waiting = BTreeSet::from_iter(unseen.map(|maker| content.edits.node(maker).id));
             if !waiting.is_empty() {
                 let in_tree = [delete.edit].into();
                 conflicts.insert(conflict_id(2, file, delete.edit, 0), Contenders { in_tree, waiting });
@@ -195,10 +205,16 @@ impl Replay {
         self.claim.clone()
     }
 
-    /// Given every file's claim: for each file that is kept out of the tree, the claim that beats it.
+    /// Given every file's claim: for each file that is kept out of the tree, the claim that beats it. That is its
+    /// own, if it waits for a path which is free.
     pub fn rivals(claims: impl IntoIterator<Item = PathClaim>) -> BTreeMap<FileId, PathClaim> {
-        let (mut claims, behind_notes) = part_by_notes(claims);
-        claims.sort_by_cached_key(|it| (!it.firm, it.entry.path.clone(), it.source.stamp, it.source.edit));
+        let (claims, behind_notes) = part_by_notes(claims);
+        let (waiting, mut claims): (Vec<PathClaim>, Vec<_>) = claims.into_iter().partition(|it| it.waits);
+        claims.sort_by_cached_key(|it| {
+            let by_seconds = !it.firm && it.format >= Format::Three;
+            let second = if by_seconds { it.source.stamp / 1000 } else { 0 };
+            (!it.firm, it.entry.path.clone(), by_seconds, Reverse(second), it.source.stamp, it.source.edit)
+        });
         let (firm, others) = claims.split_at(claims.partition_point(|claim| claim.firm));
         fn first_from<'a>(among: &'a [PathClaim], path: &[u8]) -> Option<&'a PathClaim> {
             among.get(among.partition_point(|claim| claim.entry.path.as_bytes() < path))
@@ -211,11 +227,13 @@ impl Replay {
             let beneath =
                 |among| first_from(among, &directory).filter(|it| it.entry.path.0.starts_with(&directory));
             let above = path.directories().filter(|_| !own.firm).find_map(|above| on(firm, &above));
+            let above = above.or(path.directories().filter(|_| own.waits).find_map(|it| on(others, &it)));
             let winner =
                 above.or(beneath(firm)).or(on(firm, path)).or(beneath(others)).or(on(others, path))?;
             (winner.file != own.file).then(|| (own.file, winner.clone()))
         };
-        claims.iter().filter_map(beats).chain(behind_notes).collect()
+        let waiting = waiting.iter().map(|own| beats(own).unwrap_or_else(|| (own.file, own.clone())));
+        claims.iter().filter_map(beats).chain(waiting).chain(behind_notes).collect()
     }
 
     /// `rival` is this file's entry in [`rivals`](Self::rivals).
@@ -236,8 +254,8 @@ impl Replay {
                 leaves.attribution = Some(hash_of(&[b"ogv1 at:", &length, path, &Vec::from_iter(authors)]));
             }
             (Some(PathClaim { source, .. }), Some(winner)) => {
-                let contenders =
-                    Contenders { in_tree: [winner.source.edit].into(), waiting: [source.edit].into() };
+                let in_tree = BTreeSet::from_iter((winner.file != self.file).then_some(winner.source.edit));
+                let contenders = Contenders { in_tree, waiting: [source.edit].into() };
                 conflicts.insert(conflict_id(3, self.file, source.edit, 0), contenders);
             }
             (None, _) => {}

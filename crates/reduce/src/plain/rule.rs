@@ -47,10 +47,12 @@ impl Outcome {
     pub fn new(edits: Edits, marks: Marks) -> Self {
         let mut ranking =
             Vec::from_iter((0..edits.all.len() as Ix).filter(|&edit| edits.node(edit).well_formed));
+        ranking.retain(|&edit| edit == 0 || !marks.is_on_hold(edits.node(edit)));
         ranking.sort_unstable_by_key(|&edit| {
             let (node, decides) = (edits.node(edit), !edits.settles(edit).is_empty());
             let goes_first = decides && (node.format == Format::One || edits.track == TrackKind::Name);
-            (Reverse((edit == 0, node.is_claimed(), node.depth, goes_first)), node.stamp, &node.id)
+            let second = if node.format >= Format::Three { node.stamp / 1000 } else { 0 };
+            (Reverse((edit == 0, node.is_claimed(), node.depth, goes_first, second)), node.stamp, &node.id)
         });
         let (gap_spenders, right_spenders) = (BTreeMap::new(), vec![None; edits.all.len()]);
         let mut shut_out = Vec::from_iter(edits.all.iter().map(|node| marks.is_barred(node)));
@@ -185,6 +187,24 @@ impl Outcome {
         let mut firm = (0..self.edits.all.len() as Ix)
             .filter(|&it| self.edits.node(it).is_claimed() && self.is_applied(it));
         firm.any(|firm| firm == edit || self.edits.keeps(firm).contains(&edit))
+    }
+
+    /// Whether this applied edit defers or is a `Create` on hold, and no applied edit keeps it.
+    pub fn waits(&self, edit: Ix) -> bool {
+        let mut applied = (0..self.edits.all.len() as Ix).filter(|&it| self.is_applied(it));
+        let node = self.edits.node(edit);
+        (node.manner == Manner::Defers || edit == 0 && self.marks.is_on_hold(node))
+            && !applied.any(|it| self.edits.keeps(it).contains(&edit))
+    }
+
+    /// For each edit, whether it is one of `chosen`, or one of those needs it, directly or not.
+    pub fn with_needs(&self, mut chosen: Vec<bool>) -> Vec<bool> {
+        for edit in (0..chosen.len()).rev() {
+            if chosen[edit] {
+                self.edits.needs(edit as Ix).for_each(|need| chosen[need as usize] = true);
+            }
+        }
+        chosen
     }
 
     /// The open conflicts, by the place under which each is filed.

@@ -58,6 +58,7 @@ impl Forming<'_, '_> {
                 self.shape.name = Some(Box::new(Name {
                     entry: entry.clone(),
                     deletes: false,
+                    defers: false,
                     seen: Vec::new(),
                     seen_short: Vec::new(),
                     passes: edit.terms().passes.clone(),
@@ -81,7 +82,7 @@ impl Forming<'_, '_> {
                 (settles, keeps)
             }
             Edit::Name { change, settles, keeps, .. } => {
-                change.iter().try_for_each(|change| self.rename(change, &edit.terms().passes))?;
+                change.iter().try_for_each(|change| self.rename(change, edit.terms()))?;
                 (settles, keeps)
             }
         };
@@ -113,7 +114,8 @@ impl Forming<'_, '_> {
         Ok(())
     }
 
-    fn rename(&mut self, change: &Rename, passes: &[ogv_core::ShortId]) -> Result<(), Stop> {
+    fn rename(&mut self, change: &Rename, terms: &ogv_core::Terms) -> Result<(), Stop> {
+        let (passes, defers) = (&terms.passes, terms.manner == ogv_core::Manner::Defers);
         self.spends(&[Span { edit: change.spends, start: 0, count: 1 }])?;
         let earlier = self.work.load(self.shape.spends[0].edit)?;
         let earlier = earlier.shape.name.as_ref().ok_or(Stop::Malformed)?;
@@ -124,6 +126,7 @@ impl Forming<'_, '_> {
         self.shape.name = Some(Box::new(Name {
             entry,
             deletes: change.entry.is_none(),
+            defers,
             seen,
             seen_short: change.seen_short.clone(),
             passes: passes.to_vec(),

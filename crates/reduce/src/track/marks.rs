@@ -2,7 +2,7 @@
 
 use alloc::collections::BTreeMap;
 
-use ogv_core::{Age, EditId, OpId, Patch, Result, Role, Step};
+use ogv_core::{Age, EditId, Format, OpId, Patch, Result, Role, Step};
 use serde::{Deserialize, Serialize};
 
 use super::record::{CREATE, Record, Ref, Standing};
@@ -11,6 +11,8 @@ use super::work::Work;
 /// All are counts, so that a rewind can take one back although it came twice.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Marks {
+    /// The holds of format 2, which bar it, and the later ones, which do not.
+    bars: u32,
     holds: u32,
     /// By claim. `None` is the edit's own operation.
     attempts: BTreeMap<Option<OpId>, Attempt>,
@@ -68,8 +70,24 @@ impl Record {
     pub fn is_barred(&self) -> bool {
         match self.header.class.is_in_claim() {
             true => self.count(State::Published) == 0,
-            false => self.header.class.waits() || self.marks.as_ref().is_some_and(|marks| marks.holds > 0),
+            false => self.header.class.waits() || self.marks.as_ref().is_some_and(|marks| marks.bars > 0),
         }
+    }
+
+    /// Whether a `Hold` of format 3 names it.
+    fn is_on_hold(&self) -> bool {
+        self.marks.as_ref().is_some_and(|marks| marks.holds > 0)
+    }
+
+    /// Of an edit that names a file: whether the file stays out of the tree with that name.
+    pub fn waits_for_its_path(&self) -> bool {
+        let defers = self.shape.name.as_ref().is_some_and(|name| name.defers);
+        (defers || self.is_on_hold() && !self.is_skipped()) && self.kept_by.is_empty()
+    }
+
+    /// Whether it applies only if an applied edit needs it.
+    pub fn is_skipped(&self) -> bool {
+        self.is_on_hold() && self.header.siblings.start != CREATE
     }
 
     /// Whether it is in a part or a claim, and every claim that lists it, if any, is withdrawn.
@@ -107,7 +125,7 @@ impl Record {
         let (marks, count) =
             (self.marks.get_or_insert_default(), |it: &mut u32| *it = it.saturating_add_signed(by));
         if matches!(patch.role, Role::Hold(_)) || !is_in_claim {
-            count(&mut marks.holds);
+            count(if patch.format >= Format::Three { &mut marks.holds } else { &mut marks.bars });
             return None;
         }
         let attempt = marks.attempts.entry((patch.op != own).then_some(patch.op)).or_default();
@@ -148,6 +166,9 @@ impl Work<'_> {
         if self.load(edit)?.header.class.is_in_claim() != matches!(patch.role, Role::Hold(_)) {
             self.mark(edit, patch, by)?;
             self.reconsider(edit)?;
+            if matches!(patch.role, Role::Hold(_)) && patch.format >= Format::Three {
+                self.reconsider_turn(edit)?;
+            }
         }
         Ok(())
     }
@@ -160,6 +181,21 @@ impl Work<'_> {
         };
         self.touched.insert(edit);
         Ok(())
+    }
+
+    /// A skipped edit is nobody's witness, and needs none. One that gets its turn back does.
+    fn reconsider_turn(&mut self, edit: Ref) -> Result<()> {
+        let record = self.load(edit)?;
+        let (standing, is_skipped) = (record.standing, record.is_skipped());
+        drop(record);
+        match (standing, is_skipped) {
+            (Standing::Applied, true) => {
+                self.unneeded.insert(edit);
+                self.release(edit)
+            }
+            (Standing::Skipped | Standing::Behind(_), false) => self.admit(edit),
+            _ => Ok(()),
+        }
     }
 
     /// Takes an edit out of the running if it has just been barred, and puts it in if it no longer is.

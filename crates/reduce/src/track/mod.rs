@@ -240,12 +240,15 @@ impl Track {
         let name = record.shape.name.as_ref()?;
         let (entry, passes, leads_to) =
             (name.live_entry()?.clone(), name.passes.clone(), name.leads_to.clone());
-        let firm = record.is_claimed() || record.firm_keepers > 0;
+        let waits = record.waits_for_its_path();
+        let firm = !waits && (record.is_claimed() || record.firm_keepers > 0);
         Some(PathClaim {
             file: self.records.file,
             entry,
             source: record.header.source.clone(),
+            format: record.header.format,
             firm,
+            waits,
             signer: name.signer,
             passes,
             leads_to,

@@ -2,6 +2,7 @@
 //!
 //! The applied set is the definition's exactly when every held edit that could apply at all has a witness:
 //! a stronger applied edit that cannot stand with it, or a barred edit that it needs. An edit either finds one, or displaces its rivals.
+//! A skipped edit has no turn, so it needs no witness and cannot be one. It is applied only while an applied edit needs it.
 
 use alloc::collections::BinaryHeap;
 use alloc::{vec, vec::Vec};
@@ -27,6 +28,10 @@ struct Attempt {
 impl Work<'_> {
     pub fn place(&mut self, edit: Ref, rank: Rank) -> Result<()> {
         if self.load(edit)?.standing != Standing::Unplaced {
+            return Ok(());
+        }
+        if self.load(edit)?.is_skipped() {
+            self.change(edit)?.standing = Standing::Skipped;
             return Ok(());
         }
         let mut attempt = Attempt { rank, coming: vec![edit], going: Vec::new(), seen: Set::default() };
@@ -76,7 +81,7 @@ impl Work<'_> {
         let mut frontier = BinaryHeap::from([(self.load(rival)?.header.rank(), rival)]);
         let (mut best, mut spare) = (None, None);
         while let Some((rank, each)) = frontier.pop() {
-            if rank > attempt.rank {
+            if rank > attempt.rank && !self.load(each)?.is_skipped() {
                 best = best.max(Some((rank, each)));
                 spare.get_or_insert((attempt.coming.len() + attempt.going.len()).saturating_sub(SHORT));
             }
@@ -163,6 +168,19 @@ impl Work<'_> {
             self.unapply(each)?;
             self.hold(each, witness)?;
             self.release(each)?;
+        }
+        Ok(())
+    }
+
+    /// Takes out the skipped edits that nothing in the tree needs. They held no edit, so none comes in for them.
+    pub fn take_out_unneeded(&mut self) -> Result<()> {
+        while let Some(edit) = self.unneeded.pop_last() {
+            let record = self.load(edit)?;
+            if record.applied() && record.is_skipped() && record.dependents().next().is_none() {
+                drop(record);
+                self.unapply(edit)?;
+                self.change(edit)?.standing = Standing::Skipped;
+            }
         }
         Ok(())
     }

@@ -26,9 +26,16 @@ pub fn right_of(edit: Ref) -> Span<Ref> {
 
 /// The greater is the stronger. The `Create` comes first, and then the claimed edits, which take part only while firm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Rank(bool, bool, Depth);
+pub struct Rank {
+    creates: bool,
+    is_claimed: bool,
+    depth: u32,
+    goes_first: bool,
+    second: u64,
+    age: Reverse<(u64, EditId)>,
+}
 
-/// The greater is the deeper: the order of edits that are ranked in one class.
+/// The greater is the deeper. Of equally deep edits it is the earliest, which most authors have seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Depth(u32, bool, Reverse<(u64, EditId)>);
 
@@ -81,6 +88,7 @@ impl Class {
 pub struct Header {
     pub source: Source,
     pub depth: u32,
+    pub format: Format,
     pub class: Class,
     /// It is a decision that goes before other edits of its depth.
     pub goes_first: bool,
@@ -95,7 +103,14 @@ pub struct Header {
 
 impl Header {
     pub fn rank(&self) -> Rank {
-        Rank(self.siblings.start == CREATE, self.class == Class::Claimed, self.deepness())
+        Rank {
+            creates: self.siblings.start == CREATE,
+            is_claimed: self.class == Class::Claimed,
+            depth: self.depth,
+            goes_first: self.goes_first,
+            second: crate::ranked_second(self.format, self.source.stamp),
+            age: Reverse((self.source.stamp, self.source.edit)),
+        }
     }
 
     pub fn deepness(&self) -> Depth {
@@ -152,6 +167,8 @@ pub enum Standing {
     Behind(Ref),
     /// It waits, or it is claimed and not published.
     Barred,
+    /// It has no turn of its own, and no applied edit needs it. Such an edit may also be `Behind` any rival.
+    Skipped,
     /// Only while a patch is being added.
     Unplaced,
     /// With all that it needs, it spends a slot twice. Not every such edit is found out.
@@ -198,6 +215,7 @@ pub struct Name {
     /// The entry that it sets, or for a delete the last one before it.
     pub entry: Entry,
     pub deletes: bool,
+    pub defers: bool,
     /// Ascending.
     pub seen: Vec<EditId>,
     /// Ascending.

@@ -21,6 +21,8 @@ pub struct Work<'a> {
     pub unplaced: BinaryHeap<(Rank, Ref)>,
     /// The edits that may have opened, closed, or moved to another conflict.
     pub touched: BTreeSet<Ref>,
+    /// The skipped edits in the tree that may have lost the last edit which needed them.
+    pub unneeded: BTreeSet<Ref>,
     /// What has changed, if anyone has asked.
     pub notes: Option<Notes>,
     /// Some live lines are not in the pool.
@@ -65,8 +67,8 @@ impl Weave for Work<'_> {
 
 impl<'a> Work<'a> {
     pub fn new(track: &'a mut Track, archive: &'a dyn Archive) -> Self {
-        let (unplaced, touched, scratch) = Default::default();
-        Self { track, archive, unplaced, touched, notes: None, lacks_text: false, scratch }
+        let (unplaced, touched, unneeded, scratch) = Default::default();
+        Self { track, archive, unplaced, touched, unneeded, notes: None, lacks_text: false, scratch }
     }
 
     pub fn load(&mut self, edit: Ref) -> Result<Arc<Record>> {
@@ -132,6 +134,7 @@ impl<'a> Work<'a> {
             let header = Header {
                 source,
                 depth,
+                format: patch.format,
                 class,
                 goes_first: decides && (class == Class::Old || kind == TrackKind::Name),
                 siblings: siblings.clone(),
@@ -165,6 +168,14 @@ impl<'a> Work<'a> {
         // The original of a new file is another file, which only admission can compare it with.
         if let Some(credit) = edit.held_again() {
             return Ok(Some(credit.source()));
+        }
+        if let (Some(name), Some(&first)) =
+            (copy.name.as_ref().filter(|it| it.defers), edit.terms().after.last())
+        {
+            let first = self.track.records.find(first, self.archive)?.map(|it| self.load(it)).transpose()?;
+            let is_alike =
+                |it: &Arc<Record>| it.shape.name.as_ref().and_then(|it| it.live_entry()) == name.live_entry();
+            return Ok(first.filter(is_alike).map(|it| it.header.source.clone()));
         }
         let [_, .., named] = edit.terms().after[..] else { return Ok(None) };
         let Some(original) = self.track.records.find(named, self.archive)? else { return Ok(None) };
@@ -200,7 +211,7 @@ impl<'a> Work<'a> {
 
     /// Lets a well-formed edit take part, which is not in the tree and not barred.
     pub fn admit(&mut self, edit: Ref) -> Result<()> {
-        if self.is_uncontested(edit)? {
+        if !self.load(edit)?.is_skipped() && self.is_uncontested(edit)? {
             return self.apply(edit);
         }
         let record = self.change(edit)?;
@@ -224,6 +235,7 @@ impl<'a> Work<'a> {
         while let Some((rank, edit)) = self.unplaced.pop() {
             self.place(edit, rank)?;
         }
+        self.take_out_unneeded()?;
         self.cover()?;
         if self.lacks_text {
             let mut runs = core::mem::take(&mut self.track.runs);
@@ -332,6 +344,11 @@ impl<'a> Work<'a> {
             let Record { kept_by, firm_keepers, .. } = self.change(kept)?;
             kept_by.swap_remove(kept_by.iter().rposition(|&by| by == edit).expect("it was applied"));
             *firm_keepers -= u32::from(record.is_claimed());
+        }
+        for need in shape.needs() {
+            if self.load(need)?.is_skipped() {
+                self.unneeded.insert(need);
+            }
         }
         self.touched.insert(edit);
         self.notes.iter_mut().for_each(|notes| _ = notes.unapplied.insert(edit));

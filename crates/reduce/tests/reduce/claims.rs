@@ -29,7 +29,7 @@ fn pending<'a>(world: &'a World, repository: &'a Repository) -> impl Iterator<It
 #[test]
 fn a_claim_meets_no_obstacle_just_if_publishing_it_would_keep_the_promise() {
     let mut seen = BTreeSet::new();
-    for world in seeds(120).map(World::new).filter(|world| world.level == Level::CLAIMS) {
+    for world in seeds(120).map(World::new).filter(|world| world.level >= Level::CLAIMS) {
         let now = in_order(&world);
         let before = views(&now, &world);
         for claim in pending(&world, &now) {

@@ -5,6 +5,7 @@ mod claims;
 mod cost;
 #[path = "../../../../checks/second/export.rs"]
 mod export;
+mod holds;
 mod images;
 mod level_1;
 mod level_2;

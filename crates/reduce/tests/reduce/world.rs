@@ -115,7 +115,7 @@ impl World {
                 (0..world.replicas.len()).for_each(|there| world.learn(here, there));
             }
             world.act(here);
-            if world.trouble(new / 20.0) {
+            if world.trouble(new / if level == Level::FORMAT_3 { 4.0 } else { 20.0 }) {
                 world.hold(here);
             }
             while world.trouble(claims) {
@@ -163,9 +163,13 @@ impl World {
         self.add(here, signed)
     }
 
+    /// Where there is format 3, some authors still sign format 2.
+    fn new_level(&mut self) -> Level {
+        if self.level == Level::FORMAT_3 && self.rng.gen_bool(0.15) { Level::CLAIMS } else { self.level }
+    }
+
     fn land(&mut self, here: usize, mut edits: Vec<Edit>, others: Vec<OpId>) {
-        let level = if self.rng.gen_bool(self.new) { self.level } else { Level::FORMAT_1 };
-        let level = if level == Level::FORMAT_3 && self.rng.gen_bool(0.1) { Level::CLAIMS } else { level };
+        let level = if self.rng.gen_bool(self.new) { self.new_level() } else { Level::FORMAT_1 };
         let is_claimed = level >= Level::CLAIMS && self.rng.gen_bool(self.claims);
         edits.iter_mut().for_each(|edit| self.set_terms(edit, level, is_claimed));
         if is_claimed {
@@ -215,7 +219,9 @@ impl World {
             });
             first += count + self.rng.gen_range(0..2);
         }
-        if let Edit::Name { change: Some(change), .. } = edit {
+        if let Edit::Name { change: Some(change), terms, .. } = edit {
+            let defers = level == Level::FORMAT_3 && change.entry.is_some() && self.rng.gen_bool(0.15);
+            terms.manner = if defers { Manner::Defers } else { terms.manner };
             let is_short = level != Level::FORMAT_1 && self.rng.gen_bool(0.5);
             let seen = change.seen.extract_if(.., |_| is_short).map(|edit| edit.short_id());
             change.seen_short = Vec::from_iter(std::collections::BTreeSet::from_iter(seen));
@@ -283,7 +289,9 @@ impl World {
         let Some(signed) = self.recent(here, |signed| !signed.op.edits().is_empty()) else { return };
         let (id, edit) = (EditId { op: signed.id, index: 0 }, &signed.op.edits()[0]);
         let track = if edit.is_on(TrackKind::Name) { TrackKind::Name } else { TrackKind::Content };
-        self.add_new(here, Body::Hold(vec![Held { file: edit.file(id), track, edit: id }]));
+        let hold = Body::Hold(vec![Held { file: edit.file(id), track, edit: id }]);
+        let hold = sign_at(self.new_level(), self.stamp(), hold, &[]);
+        self.add(here, hold);
     }
 
     /// An edit that another author has made, of which this one knows all the parents.

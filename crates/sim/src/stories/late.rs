@@ -135,47 +135,6 @@ fn a_late_edit_gives_way_while_another_region_is_down() {
     assert_eq!(world.text(0, &other, "f"), "landed\n");
 }
 
-/// A node seals a `Publish` while its group is out of reach, so nobody can void the claim. If the group `has_saved` it,
-/// the change was the first to land.
-#[test]
-fn a_publish_that_is_saved_late_gives_way_to_an_edit_that_has_landed_meanwhile() {
-    for (paths, has_saved, stays) in
-        [(&["f"], false, false), (&["new"], false, false), (&["other"], false, true), (&["f"], true, true)]
-    {
-        let (mut world, clients) = start(6, 3, Placement::Global);
-        let edit = world.sign(0, &clients[0], paths, "landed");
-        let claim = world.sign(0, &clients[0], &["f", "g", "new"], "late");
-        // The other group serves the edit's file.
-        let shard = edit.sealed.edits().map(|(id, edit)| Shard::of_file(edit.file(id))).next().unwrap();
-        let mut groups = Vec::from_iter(world.layout().groups.iter().map(|it| it.seats.clone()));
-        groups.sort_by_key(|seats| seats.iter().any(|&it| world.layout().node(it).shards.contains(shard)));
-        let [seats, others] = groups.try_into().unwrap();
-        let (other, driver) = (clients[1].on_node(others[1]), clients[0].on_node(seats[0]));
-        let (sender, ops) = (driver.clone(), claim.sealed.submissions().concat());
-        let acks = world.wait(0, async move { Ok(sender.submit(ops).await?) });
-        world.run_for(200);
-        seats.iter().for_each(|&seat| others.iter().for_each(|&node| world.separate(seat, node)));
-        seats[1..].iter().for_each(|&mate| world.process(mate).unwrap().is_paused = !has_saved);
-        let driver = driver.without_retries();
-        world.wait(0, async move {
-            let (about, claim) = (About { after: acks, ..driver.about("") }, claim.op());
-            let publish = driver.signer().sign(Body::Step { claim, step: Step::Publish }, &about)?;
-            let answer = driver.submit(vec![publish.submission()]).await;
-            assert_eq!(answer.is_ok(), has_saved, "{answer:?}");
-            Ok(())
-        });
-        world.run_for(4000);
-        let (sender, ops) = (other.clone(), edit.sealed.submissions().concat());
-        world.wait(1, async move { Ok(sender.submit(ops).await?) });
-        world.run_for(4000);
-        world.come_back();
-        let texts = ["g", paths[0]].map(|path| world.text(1, &other, path));
-        let expected =
-            [if stays { "late\n" } else { "text\n" }, if has_saved { "late\n" } else { "landed\n" }];
-        assert_eq!(texts, expected, "{paths:?} {has_saved}");
-    }
-}
-
 /// Each part has a whole replica group, and writes on. The later edit is stale, and may have been signed first.
 #[test]
 fn the_first_to_land_stays_when_both_parts_of_a_split_network_have_written() {

@@ -109,7 +109,7 @@ impl Namespace {
         Ok(self.named(ix, snapshot)?.claim.as_ref().map(|claim| claim.entry.clone()))
     }
 
-    /// The mode of a file that has claimed `path` at some time, if it claims that at `snapshot`.
+    /// The mode of a file that has claimed `path` at some time, if it claims that at `snapshot` and does not wait.
     fn claiming(&self, path: &[u8], (ix, serial): Claimant, snapshot: &Snapshot) -> Result<Option<Mode>> {
         let file = self.files.get(ix);
         let is_current = file.renamed <= snapshot.lower;
@@ -118,7 +118,7 @@ impl Namespace {
             Place::Nowhere if is_current => return Ok(None),
             _ => {}
         }
-        let entry = self.entry(ix, snapshot)?;
+        let entry = self.claim(ix, snapshot)?.filter(|claim| !claim.waits).map(|claim| claim.entry);
         if is_current {
             let place = match &entry {
                 None => Place::Nowhere,

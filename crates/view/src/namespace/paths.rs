@@ -35,8 +35,8 @@ pub struct Paths {
     sites: RwLock<Sites>,
 }
 
-/// The paths that two files have claimed, or that one has claimed and another has had as a directory. Only the files
-/// at or beneath those can have a rival, at any cut.
+/// The paths that two files have claimed, or that one has claimed and another has had as a directory, or at which a new
+/// file has been held. Only the files at or beneath those can have a rival, at any cut.
 #[derive(Default)]
 struct Clashes {
     paths: BTreeMap<RepoPath, Clash>,
@@ -127,14 +127,7 @@ impl Paths {
             self.rows.put(Key::Directory(&directory.0), &());
             clashing.extend(self.is_claimed(&directory)?.then_some(directory));
         }
-        for path in clashing {
-            if !self.clashes.read().paths.contains_key(&path) {
-                self.within(&path, usize::MAX)?
-                    .into_iter()
-                    .flatten()
-                    .for_each(|other| self.add_clash(&path, other));
-            }
-        }
+        clashing.iter().try_for_each(|path| self.contest(path))?;
         let clashes = self.clashes.read();
         let around = Vec::from_iter(
             path.directories().chain([path.clone()]).filter(|it| clashes.paths.contains_key(it)),
@@ -142,6 +135,14 @@ impl Paths {
         drop(clashes);
         around.iter().for_each(|path| self.add_clash(path, ix));
         Ok(serial)
+    }
+
+    /// Notes that the files at or beneath `path` may have rivals.
+    pub fn contest(&self, path: &RepoPath) -> Result<()> {
+        if !self.clashes.read().paths.contains_key(path) {
+            self.within(path, usize::MAX)?.into_iter().flatten().for_each(|ix| self.add_clash(path, ix));
+        }
+        Ok(())
     }
 
     fn add_clash(&self, path: &RepoPath, ix: FileIx) {

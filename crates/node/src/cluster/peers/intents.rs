@@ -1,19 +1,19 @@
 //! What nodes have said that they are about to seal.
 //!
-//! A sealed pack may be saved much later, when its node is back from a crash or a cut. A `Void` or a `Hold` in it would
+//! A sealed pack may be saved much later, when its node is back from a crash or a cut. A `Void` in it would
 //! then take out of the tree what had landed meanwhile. So its node first tells those whom any other would ask.
 //! So does one that refuses an expired key's operation for good, of which another may be sent a copy later.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ogv_core::{FileId, Held, OpId};
+use ogv_core::OpId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// A `Publish` that is not saved in this time has stalled, and its claim may be voided.
 const PUBLISHING: Duration = Duration::from_secs(2);
-/// So many claims are remembered, so many refusals, and so many files with edits that are to be held.
+/// So many claims are remembered, and so many refusals.
 const REMEMBERED: usize = 1 << 16;
 
 #[derive(Default)]
@@ -21,7 +21,6 @@ pub struct Intents {
     claims: Mutex<Latest<OpId, Ending>>,
     /// Operations whose grant has expired. To refuse one is to void it, and to take it is to publish it.
     expired: Mutex<Latest<OpId, Ending>>,
-    holds: Mutex<Latest<(FileId, OpId), Vec<Held>>>,
 }
 
 #[derive(Default)]
@@ -96,17 +95,5 @@ impl Intents {
     /// Gives those of them that some node may be taking.
     pub fn note_refusals(&self, refused: Vec<OpId>) -> Vec<OpId> {
         self.expired.lock().void(refused)
-    }
-
-    /// `held` are ascending.
-    pub fn note_holds(&self, held: &[Held]) {
-        let mut holds = self.holds.lock();
-        for same in held.chunk_by(|a, b| (a.file, a.edit.op) == (b.file, b.edit.op)) {
-            same.clone_into(holds.entry((same[0].file, same[0].edit.op)));
-        }
-    }
-
-    pub fn holds(&self, file: FileId, op: OpId) -> Vec<Held> {
-        self.holds.lock().values.get(&(file, op)).cloned().unwrap_or_default()
     }
 }

@@ -1,11 +1,11 @@
 //! Asks enough other nodes that their answers bind the cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::NodeStatus;
-use ogv_core::{Group, Placement, Result, fail};
+use ogv_core::{Group, Layout, NodeId, Placement, Result, fail};
 use ogv_net::hedged;
 use serde::de::DeserializeOwned;
 
@@ -57,40 +57,60 @@ impl Peers {
         hedged(0..groups.len().min(TRIED), HEDGE, |index| self.ask_most(groups[index], call)).await
     }
 
-    /// With `global` placement only one side of a cut may write, although each may have most seats of some group. It is
-    /// the side with most regions or, of two halves, the one with most seats of the first group that takes writes.
+    /// With `global` placement only one part of a split network may write, although each may have most seats of some group.
     pub async fn check_side(&self) -> Result<()> {
         let topology = self.topology();
         let layout = topology.layout();
         if layout.placement == Placement::Regional {
             return Ok(());
         }
-        let first = layout.groups.iter().find(|group| !group.retired).expect("a layout has one");
-        let mut seats = Vec::from_iter(first.seats.iter().map(|&seat| &layout.node(seat).region));
-        seats.sort_unstable();
-        let (regions, casting) = (layout.regions(), seats[seats.len() / 2]);
-        let reach = async |index: usize| {
-            let mut hubs = layout.hubs(&regions[index]);
-            hubs.extend(layout.leaves(&regions[index], &hubs));
-            hubs.sort_by_cached_key(|&node| (node != self.me, self.has_stopped(node)));
-            hubs.truncate(TRIED);
-            let ask = |node| self.call_within::<NodeStatus>(PATIENCE, node, &PeerCall::Status);
-            hedged(hubs, HEDGE, ask).await.map(|_| &regions[index])
+        let seats = layout.groups.iter().filter(|group| !group.retired).flat_map(|group| group.seats.clone());
+        let reach = async |seat| {
+            self.call_within::<NodeStatus>(PATIENCE, seat, &PeerCall::Status).await.map(|_| seat)
         };
-        let (mut asked, mut reached) =
-            (FuturesUnordered::from_iter((0..regions.len()).map(reach)), BTreeSet::new());
-        let writes = |reached: &BTreeSet<&String>| {
-            let seated = seats.iter().filter(|&region| reached.contains(region)).count();
-            (2 * reached.len(), 2 * seated, reached.contains(casting)) > (regions.len(), seats.len(), false)
-        };
-        while !writes(&reached) {
+        let (mut asked, mut reached) = (FuturesUnordered::from_iter(seats.map(reach)), BTreeSet::new());
+        while !is_writing_side(layout, &reached) {
             match asked.next().await {
-                Some(region) => reached.extend(region.ok()),
+                Some(seat) => reached.extend(seat.ok()),
                 None => {
-                    fail!(NoMajority, "this node is cut off from the regions that go on writing"; "try a node in region {casting}")
+                    fail!(NoMajority, "this node is cut off from most of the seats"; "try another region")
                 }
             }
         }
         Ok(())
+    }
+}
+
+/// Whether `reached` has most of the seats that take writes. Each region's seats weigh the same together, so that a large
+/// region is no more needed than a small one. Of two halves, it is the one with most of the first group.
+fn is_writing_side(layout: &Layout, reached: &BTreeSet<NodeId>) -> bool {
+    let open = || layout.groups.iter().filter(|group| !group.retired);
+    let mut regions = BTreeMap::<&str, (u128, u128)>::new();
+    for seat in open().flat_map(|group| &group.seats) {
+        let (here, all) = regions.entry(&layout.node(*seat).region).or_default();
+        (*here, *all) = (*here + u128::from(reached.contains(seat)), *all + 1);
+    }
+    let of_a_region: u128 = BTreeSet::from_iter(regions.values().map(|(_, all)| *all)).into_iter().product();
+    let weight: u128 = regions.values().map(|(here, all)| of_a_region / all * here).sum();
+    let first = &open().next().expect("a layout has one").seats;
+    let of_first = first.iter().filter(|seat| reached.contains(seat)).count();
+    (2 * weight, 2 * of_first, reached.contains(&first[0]))
+        > (of_a_region * regions.len() as u128, first.len(), false)
+}
+
+#[test]
+fn however_the_seats_are_split_just_one_part_writes_and_no_region_of_three_is_needed() {
+    for regions in ["ew", "ewn", "ewewew", "ewnewn", "ewnewnewn"] {
+        let nodes = regions
+            .chars()
+            .enumerate()
+            .map(|(node, region)| (node.to_string(), region.into(), node.to_string()));
+        let layout = Layout::plan(ogv_core::ClusterId(1), Default::default(), Placement::Global, nodes);
+        let writes =
+            |has: &dyn Fn(&NodeId) -> bool| is_writing_side(&layout, &layout.ids().filter(has).collect());
+        for part in 0..1 << regions.len() {
+            assert_ne!(writes(&|id| part >> id.0 & 1 == 1), writes(&|id| part >> id.0 & 1 == 0));
+        }
+        assert_eq!(writes(&|&id| layout.node(id).region != "e"), regions.contains('n'));
     }
 }

@@ -1,0 +1,37 @@
+//! What a node must know of a file's holds, to put back work that a stalled pack has taken out of the tree.
+
+use ogv_core::api::Target;
+use ogv_core::{FileId, Held, Position, Result, Role, TrackKind};
+
+use crate::{Snapshot, View};
+
+impl View {
+    /// What a `Hold` must name to take an applied edit out: that, and all that is built on it. It is nothing if a change
+    /// has landed on top, as no hold takes that back.
+    pub fn to_hold(&self, held: Held, now: &Snapshot) -> Result<Vec<Held>> {
+        if held.edit == held.file.0 {
+            return Ok(vec![held]);
+        }
+        let seen = self.contents.visit(self.namespace.find(&Target::File(held.file), now)?, now)?;
+        let (track, archive) = seen.track(held.track);
+        let Some(dependents) = track.ordinary_dependents(held.edit, archive)? else { return Ok(Vec::new()) };
+        Ok(dependents.into_iter().map(|edit| Held { edit, ..held }).chain([held]).collect())
+    }
+
+    /// The edits of a file that the holds beyond `since` name, each with the pack of its `Hold`.
+    pub fn held_since(&self, file: FileId, since: &Snapshot) -> Result<Vec<(Held, Position)>> {
+        let ix = self.namespace.find(&Target::File(file), since)?;
+        let (stored, mut found) = (self.files.get(ix), Vec::new());
+        for track in TrackKind::BOTH {
+            let mut decoder = self.chains.decoder(stored.track(ix, track));
+            for link in self.chains.links_after(stored.track(ix, track), *stored.chain(track), since.lower) {
+                let link = link?;
+                let (patch, pack) = (decoder.head(&link)?.0, link.pack.position);
+                if matches!(patch.role, Role::Hold(_)) && !since.cut.contains(pack) {
+                    found.extend(patch.marked(track).map(|edit| (Held { file, track, edit }, pack)));
+                }
+            }
+        }
+        Ok(found)
+    }
+}

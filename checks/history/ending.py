@@ -7,7 +7,6 @@ from collections import defaultdict
 from typing import Any
 
 from ..second.second.decoding import decode
-from ..second.second.operations import Change
 from .access import Api, GaveUp, Shell
 from .formats import SIGNATURE_BYTES, bundle_packs, parents_of
 from .load import Load
@@ -26,6 +25,8 @@ class Ending:
         self.run, self.target, self.root = run, run.target, run.project.root
         self.api = Api(self.target, "auditor", self.target.key)
         self.shell = Shell(self.target, "auditor", self.target.key)
+        self.changes: dict[bytes, bytes] = {}
+        """The change that each attempt is at."""
 
     def record(self) -> None:
         """Goes on after a stage fails, since the later ones may show why."""
@@ -114,14 +115,15 @@ class Ending:
             # Other users' operations need only be told apart, to be counted.
             return {"op": hashlib.sha256(encoded[:-SIGNATURE_BYTES]).hexdigest()[:20]}
         op = decode(encoded)
-        described: Json = {"op": op.id.hex(), "is_claim": bool(op.claim)}
-        hunks = (hunk for edit in op.edits if isinstance(edit, Change) for hunk in edit.hunks)
-        if spent := {span.edit.op.hex() for hunk in hunks for span in hunk.spends}:
-            described["builds_on"] = sorted(spent)
+        described: Json = {"op": op.id.hex(), "is_claim": bool(op.claim) or op.is_change}
         if op.step:
-            described["sequel"] = STEPS[op.step[1]], [op.step[0].hex()]
+            described["sequel"] = STEPS[op.step[1]], [self.changes.get(op.step[0], op.step[0]).hex()]
+            described["ends"] = op.step[0].hex()
+        elif op.refuses:
+            described["sequel"] = "refuse", [op.refuses.hex()]
         elif op.claim and op.claim.first:
             described["sequel"] = "attempt", [op.claim.first.first.hex()]
+            self.changes[op.id] = op.claim.first.first
         elif op.holds:
             described["sequel"] = "hold", [held.edit.op.hex() for held in op.holds]
         if is_ours:

@@ -75,22 +75,9 @@ class History:
         for operation in (each for each in self.operations if "sequel" in each):
             kind, followed = operation["sequel"]
             files[operation["op"]] = {file for op in followed for file in files.get(op, ())}
-            for file in files[operation["op"]] if kind != "renew" else ():
+            for file in files[operation["op"]] if kind not in ("renew", "refuse") else ():
                 found[file][operation["op"]] = kind, followed[0]
         return {file: (list(ops.values()), Subset(self.cuts, list(ops))) for file, ops in found.items()}
-
-    @cached_property
-    def voided_late(self) -> set[str]:
-        """The changes with a claim that was both published and voided, and all that is built on those."""
-        sequels = [(op["op"], *op["sequel"]) for op in self.operations if "sequel" in op]
-        steps = {(followed[0], kind) for _, kind, followed in sequels}
-        first = {op: followed[0] for op, kind, followed in sequels if kind == "attempt"}
-        crossed = (op for op, step in steps if step in ("void", "withdraw") and (op, "publish") in steps)
-        found = {first.get(op, op) for op in crossed}
-        for op in self.operations:  # A bundle has parents first.
-            if found.intersection(first.get(parent, parent) for parent in op.get("builds_on", ())):
-                found.add(first.get(op["op"], op["op"]))
-        return found
 
     @cached_property
     def _times_apart(self) -> list[Json]:

@@ -84,7 +84,9 @@ def uncontested_edits_apply(history: History) -> Found:
     for reading in distinct(history):
         file, changes = reading.file, history.visible(reading.file, reading.cut)
         only, base = expected.get((file, history.mask(file, reading.cut)), ({}, {}))
-        its_own = [("publish", only["op"])] if only.get("op") in history.claims else []
+        its_own = (
+            [("attempt", only["op"]), ("publish", only["op"])] if only.get("op") in history.claims else []
+        )
         is_alone = only and history.sequels_between(file, base, reading.cut) == its_own
         if is_alone and "".join(reading.lines) != only["files"][file]["text"]:
             yield violation(
@@ -207,7 +209,7 @@ def has_changed(history: History, file: str, since: Cut, cut: Cut) -> bool:
     new = (change for change in history.visible(file, cut) if not history.cuts.holds(since, change["op"]))
     both = since | {stream: max(number, since.get(stream, 0)) for stream, number in cut.items()}
     kinds = {kind for kind, _ in history.sequels_between(file, since, both)}
-    return kinds == {"publish"} or any(change["op"] not in history.claims for change in new)
+    return kinds - {"attempt"} == {"publish"} or any(change["op"] not in history.claims for change in new)
 
 
 def later_attempts(history: History, changes: set[str], cut: Cut) -> set[str]:

@@ -224,45 +224,19 @@ def halves(history: History) -> Iterator[tuple[Json, Json]]:
     return ((act, scene) for act, scene, found in whole_changes(history) if len(found) > 1)
 
 
-def splits(history: History) -> Iterator[tuple[Json, Json]]:
-    """Each change that is first seen in part, unless a heal or a late void has split it and it is about to be held."""
+def changes_land_whole(history: History) -> Found:
     reported = set[str]()
     for act, scene in halves(history):
-        is_apart = history.wrote_apart(act["start"], scene["end"])
-        waiting, shown = in_conflicts(scene)
-        is_waiting = not scene["final"] and (act["mark"] in waiting or missing(history, act, scene) <= shown)
-        if act["mark"] not in reported and not (
-            is_waiting and (is_apart or act.get("op") in history.voided_late)
-        ):
+        if act["mark"] not in reported:
             reported.add(act["mark"])
-            yield act, scene
-
-
-def missing(history: History, act: Json, scene: Json) -> set[str]:
-    return {line for line in written(act) - in_tree(scene) if not account(history).may_be_gone(line, scene)}
-
-
-def is_kept_across_a_void(history: History, act: Json, scene: Json) -> bool:
-    """Whether a late void has held a change, and a decision on a later one has put all that is there of it in the tree."""
-    kinds = {mark: each["kind"] for mark, each in account(history).acts.items()}
-    contenders = (each for conflict in scene["conflicts"] for each in conflict["contenders"])
-    deciders = (it for it in contenders if it["in_tree"] and kinds.get(it["mark"]) in ("decide", "undo"))
-    placed = {line for each in deciders for line in each["lines"]}
-    is_held = act.get("op") in history.voided_late and act["mark"] in in_conflicts(scene)[0]
-    return is_held and written(act) & in_tree(scene) <= placed
-
-
-def changes_land_whole(history: History) -> Found:
-    for act, scene in splits(history):
-        if not is_kept_across_a_void(history, act, scene):
             yield violation("one cut has part of a change to several files", act, scene)
 
 
-def decisions_split_no_voided_change(history: History) -> Found:
-    """The splits that `changes_land_whole` leaves out."""
-    for act, scene in splits(history):
-        if is_kept_across_a_void(history, act, scene):
-            yield violation("a decision has left part of a voided change in the tree", act, scene)
+def no_change_is_taken_back(history: History) -> Found:
+    steps = {(op["ends"], op["sequel"][0]) for op in history.operations if "ends" in op}
+    for claim, step in sorted(steps):
+        if step in ("void", "withdraw") and (claim, "publish") in steps:
+            yield violation(f"the claim {claim} is both published and voided")
 
 
 def seen_in_the_tree(history: History) -> Iterator[tuple[Json, Json, Json]]:
@@ -271,7 +245,7 @@ def seen_in_the_tree(history: History) -> Iterator[tuple[Json, Json, Json]]:
     for scene in filter(lambda scene: scene["complete"], history.events("scene")):
         scenes[scene["era"]].append((scene, in_tree(scene), in_conflicts(scene)[0]))
     for act in account(history).acts.values():
-        if act.get("applied") and act["kind"] in ("edit", "append") and act["op"] not in history.voided_late:
+        if act.get("applied") and act["kind"] in ("edit", "append"):
             had: list[Json] = []
             for scene, tree, waiting in scenes[act["era"]]:
                 last = next((it for it in reversed(had) if it["end"] < scene["start"]), None)

@@ -69,9 +69,7 @@ def errors_are_retryable(history: History) -> Found:
             continue
         error, query = event["answer"]["error"], event["query"]
         may_lag = error["code"] == "not_found" and "after" not in query and "at" not in query
-        # Agents build only on the tree, so only a late void can put one held change under another.
-        is_not_its_turn = "another held change to several files" in error["message"] and history.voided_late
-        if not ((error["retryable"] and event["status"] in (429, 503)) or may_lag or is_not_its_turn):
+        if not ((error["retryable"] and event["status"] in (429, 503)) or may_lag):
             yield violation(f"a sound request got {error['code']}: {error['message']}", event)
 
 

@@ -59,7 +59,7 @@ CHECKS: dict[Check, Cases] = {
     lines.undoing_an_undo_restores: events("undoing"),
     lines.equal_edits_are_counted: events("act", lambda act: act["kind"] == "increment" and act["saved"]),
     lines.changes_land_whole: lines.whole_changes,
-    lines.decisions_split_no_voided_change: lambda history: history.voided_late,
+    lines.no_change_is_taken_back: lambda history: history.claims,
     lines.landed_edits_stay: lines.had_to_stay,
     lines.stalled_edits_displace_nothing: lines.had_to_stay,
 }
@@ -99,7 +99,6 @@ def coverage(history: History) -> Json:
         "decisions over HTTP": dict(Counter(it["kind"] for it in history.events("decision"))),
         "refusals": dict(Counter(refusal["code"] for refusal in history.events("refusal"))),
         "changes seen in part": len({act["mark"] for act, _ in lines.halves(history)}),
-        "changes voided late": len(history.voided_late),
         "longest admission delay": max((node["toll_seconds"] for node in nodes), default=0),
         "audits": max((node["audits_total"] for node in nodes), default=0),
         "nodes fed by a hub": len({node["name"] for node in nodes if node["relayed_slices_total"]}),

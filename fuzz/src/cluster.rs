@@ -35,13 +35,7 @@ pub fn sign(stamp: u64, body: Body, others: &[OpId]) -> Result<Signed> {
 
 /// Says that they have just been checked, as any key may, so that the node holds none of them.
 pub fn unchecked(ops: Vec<Submission>) -> Call {
-    Call::Save(Saving {
-        ops,
-        checked_ms_ago: Some(0),
-        if_stale: IfStale::Hold,
-        pack_ends: Vec::new(),
-        drive: false,
-    })
+    Call::Save(Saving { ops, checked_ms_ago: Some(0), if_stale: IfStale::Hold, ..Saving::default() })
 }
 
 /// A request in the admin's name, with this for its proof.

@@ -293,7 +293,11 @@ impl Script<'_> {
         let reading = |it: &mut Self| Ok(Basis { cut: it.token()?.packs, paths: it.some(Self::path)? });
         Ok(Claim {
             first: self.list(Self::claimed)?.pop().and_then(|earlier| earlier.age()),
-            driver: if self.below(8)? == 0 { Driver::Node } else { Driver::Author },
+            driver: match self.below(8)? {
+                0 => Driver::Node,
+                1..4 => Driver::Change(Default::default()),
+                _ => Driver::Author,
+            },
             edits: self.some(Self::edit)?,
             lists: self.list(listing)?,
             moves: self.list(moving)?,
@@ -388,7 +392,7 @@ impl Script<'_> {
                     Call::Cut,
                 ])?
                 .clone(),
-            10..12 => Call::Query(Query::Trial { claim: self.claimed()?.id, after: Vec::new(), seen: None }),
+            10..12 => Call::Query(Query::Set(self.claimed()?.id)),
             12 => Call::Query(Query::Conflicts { filter: ConflictFilter::default(), after: None, limit }),
             kind => {
                 use WantedConflicts::*;

@@ -471,19 +471,12 @@ def a_decision_brings_part_of_a_change_to_a_taken_path(history, events):
     history.events("scene")[-1]["conflicts"].append({"kind": "path_taken", "text": [], "contenders": [side]})
 
 
-@lie("decisions_split_no_voided_change")
-def a_decision_takes_part_of_a_voided_change(history, events):
-    edit = act(history, "edit")
-    history.events("pack")[-1]["ops"].append({"op": "void", "sequel": ["void", [edit["op"]]]})
-    one_file_of_a_change_is_held(history, events)
-    events.append(edit | {"mark": "keep", "kind": "decide", "how": "all", "adds": [], "removes": []})
-    placed = {
-        "mark": "keep",
-        "in_tree": True,
-        "lines": [it for each in edit["adds"] for it in each],
-        "around": [],
-    }
-    history.events("scene")[-1]["conflicts"][-1]["contenders"].append(placed)
+@lie("no_change_is_taken_back")
+def a_published_attempt_is_voided(history, events):
+    publish = next(op for op in history.operations if op.get("sequel", [""])[0] == "publish")
+    history.events("pack")[-1]["ops"].append(
+        publish | {"op": "void", "sequel": ["void", publish["sequel"][1]]}
+    )
 
 
 @lie("landed_edits_stay")
@@ -508,9 +501,8 @@ def an_edit_that_has_stalled_pushes_out_an_old_one(history, events):
 
 
 def beside_other_exceptions(history):
-    """The placement is regional, though nothing is cut off, and some other claim is both published and voided."""
+    """The placement is regional, though nothing is cut off."""
     history.events("survey")[0]["placement"] = "regional"
-    history.events("pack")[-1]["ops"] += [{"op": it, "sequel": [it, ["other"]]} for it in ("publish", "void")]
 
 
 @lie("landed_edits_stay")

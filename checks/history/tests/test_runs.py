@@ -5,13 +5,13 @@ import pytest
 from ..ending import Ending
 from ..faults import KINDS, Faults
 from ..model import History
-from ..promises_of_lines import decisions_split_no_voided_change, stalled_edits_displace_nothing
+from ..promises_of_lines import stalled_edits_displace_nothing
 from ..promises_of_sets import owed_freshness
 from ..record import load
 from ..report import coverage, report, violations
 from ..runs import Shape, clients_only, local_cluster
 
-KNOWN_ISSUES = [stalled_edits_displace_nothing, decisions_split_no_voided_change]
+KNOWN_ISSUES = [stalled_edits_displace_nothing]
 
 
 def broken(history):

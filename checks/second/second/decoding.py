@@ -188,15 +188,27 @@ class _OperationReader(Reader):
     def skip_grant(self) -> None:
         _key, _name, _kind_admin_and_vouch = self.id(), self.string(), self.take(3)
 
+    def is_change(self) -> bool:
+        """Reads a claim's driver."""
+        driver = self.choice(2 if self.format == 2 else 4)
+        if driver == 2:
+            _withdraws, _pathless = self.take(1), self.each(self.edit_id)
+            _deletes = self.each(lambda: (self.edit_id(), self.each(lambda: self.take(8))))
+        if driver == 3:
+            _change, _author, _withdraws_and_cluster = self.id(), self.id(), self.take(9)
+            _driver_and_witnesses, _nonce = [self.number() for _ in range(3)], self.number()
+        return driver == 2
+
     def claim(self, op: Operation) -> None:
-        first, _driver = self.option(lambda: Age(self.number(), self.id())), self.choice(2)
+        first, op.is_change = self.option(lambda: Age(self.number(), self.id())), self.is_change()
         op.edits, op.is_claimable = self.each(self.edit), True
-        op.claim = Claim(first, self.each(lambda: Span(self.edit_id(), 0, self.number())))
+        claim = Claim(first, self.each(lambda: Span(self.edit_id(), 0, self.number())))
+        op.claim = None if op.is_change else claim
         _moves = self.each(lambda: (self.string(), self.string()))
         _read = self.option(lambda: (self.cut(), self.each(self.string)))
 
     def body(self, op: Operation) -> None:
-        match body := self.choice(8 if self.format == 1 else 14):
+        match body := self.choice({1: 8, 2: 14, 3: 15}[self.format]):
             case 0:
                 policy, _nonce = self.number(), self.number()
                 if policy != 1:
@@ -223,6 +235,8 @@ class _OperationReader(Reader):
                 self.claim(op)
             case 12:
                 op.step = self.id(), self.choice(4)
+            case 14:
+                op.refuses, _seat = self.id(), self.number()
             case _:
                 self.skip_grant()
                 _limits = self.option(lambda: self.each(self.string)), self.option(self.number), self.take(1)

@@ -109,6 +109,9 @@ class Operation:
     is_claimable: bool = False
     """Whether it is a `Part` or a `Claim`."""
     claim: Claim | None = None
+    is_change: bool = False
+    """Whether it is a claim that lists nothing by itself, and so has no `claim`."""
+    refuses: bytes | None = None
     step: tuple[bytes, int] | None = None
 
 

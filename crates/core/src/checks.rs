@@ -95,6 +95,7 @@ impl Operation {
             | Body::Hold(_)
             | Body::Part(_)
             | Body::Step { .. }
+            | Body::Refuse { .. }
             | Body::LimitedGrant(..) => Ok(()),
         }
     }
@@ -252,6 +253,10 @@ fn check_claim(claim: &Claim) -> Result<()> {
             NotCanonical,
             "the stretches of edits that a claim lists must ascend, and not be empty or touch"
         );
+    }
+    if matches!(claim.driver, crate::Driver::Attempt(_)) && (claim.first.is_none() || !claim.edits.is_empty())
+    {
+        fail!(Malformed, "an attempt has the age of its change, and no edits of its own");
     }
     if claim.edits.is_empty() && claim.lists.is_empty() {
         fail!(Malformed, "a claim must list an edit");

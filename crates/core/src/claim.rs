@@ -3,15 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Body, Cut, Edit, EditId, FileId, OpId, Operation, Purpose, RepoPath, Result, SecretKey, Seed, Signed,
-    TrackKind, Unsigned,
-};
+use crate::{ClusterId, Cut, Edit, EditId, FileId, NodeId, OpId, Operation, RepoPath, Signed, TrackKind};
 
-/// On a `Renew`, its value is the signature of a spare `Withdraw`. On that `Withdraw`, it is `true`.
-pub const SPARE_LABEL: &str = "ogv.spare";
-
-/// One attempt to land a change. Its edits are saved outside the tree until a [`Step::Publish`] puts them all in.
+/// A change, or one attempt to land it. Its edits are saved outside the tree until a [`Step::Publish`] puts them all in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim<R = EditId, T = Bytes> {
     /// The change's first attempt, which is a parent. `None` if this is it.
@@ -52,12 +46,99 @@ pub struct Age {
     pub first: OpId,
 }
 
-/// Who looks for a claim's rivals, and publishes it or tries again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What a claim is, and so who ends it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Driver {
+    /// It stays pending until its author takes a step. A `Publish` of theirs asks a node to make an attempt.
     Author,
-    /// For a program that signs once and posts.
+    /// It stays pending until a node has made an attempt, which that does at once.
     Node,
+    /// Only in format 3. It lists nothing by itself, and is saved together with a node's attempt at it.
+    Change(Allowance),
+    /// Only in format 3.
+    Attempt(Attempt),
+}
+
+/// A [`Driver`] without its details.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClaimKind {
+    Author,
+    Node,
+    Change,
+    Attempt,
+}
+
+impl Driver {
+    pub fn kind(&self) -> ClaimKind {
+        match self {
+            Driver::Author => ClaimKind::Author,
+            Driver::Node => ClaimKind::Node,
+            Driver::Change(_) => ClaimKind::Change,
+            Driver::Attempt(_) => ClaimKind::Attempt,
+        }
+    }
+}
+
+/// What the author of a change has agreed to. Reduction does not read this.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    /// If it cannot land, it leaves no conflict.
+    pub withdraws: bool,
+    /// The files that it may leave waiting for their paths.
+    pub pathless: Vec<FileId>,
+    /// The files that it deletes so as to open a conflict, each with the short ids of the edits that its author knew there.
+    pub deletes: Vec<(FileId, Vec<crate::ShortId>)>,
+}
+
+/// One try by one node to land a change. Its claim lists the change's edits, and all that the change lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// A parent.
+    pub change: OpId,
+    /// That of the change.
+    pub author: OpId,
+    /// It ends with a `Withdraw` where another would with a `Void`.
+    pub withdraws: bool,
+    pub cluster: ClusterId,
+    pub driver: NodeId,
+    /// Either may publish it, and only both together or its driver may void it. They are one seat if there is no other.
+    pub witnesses: [NodeId; 2],
+    /// Tells it from its driver's other attempts.
+    pub nonce: u64,
+}
+
+impl Attempt {
+    /// The step that ends it without landing it.
+    pub fn failure(&self) -> Step {
+        if self.withdraws { Step::Withdraw } else { Step::Void }
+    }
+
+    /// Its claim, given its change.
+    pub fn claim(self, change: &Signed) -> Claim {
+        let claim = change.op.claim().expect("a change is a claim");
+        let own = Listing { op: change.id, start: 0, count: claim.edits.len() as u32 };
+        let mut lists = Vec::from_iter(claim.lists.iter().copied().chain([own]).filter(|it| it.count > 0));
+        lists.sort_unstable_by_key(|it| (it.op, it.start));
+        let (first, read) = (change.age(), claim.read.clone());
+        Claim {
+            first,
+            driver: Driver::Attempt(self),
+            lists,
+            read,
+            moves: claim.moves.clone(),
+            ..Claim::new(Vec::new())
+        }
+    }
+}
+
+impl Operation {
+    pub fn claim_kind(&self) -> Option<ClaimKind> {
+        Some(self.claim()?.driver.kind())
+    }
+
+    pub fn attempt(&self) -> Option<&Attempt> {
+        if let Driver::Attempt(attempt) = &self.claim()?.driver { Some(attempt) } else { None }
+    }
 }
 
 /// Consecutive edits of a `Part` or a `Claim`, which is a parent.
@@ -103,39 +184,10 @@ pub enum Step {
     Publish,
     /// Keeps its edits out of the tree, and leaves them in a conflict.
     Void,
-    /// A `Void` by the claim's own author, which leaves no conflict unless the claim has a `Publish`.
+    /// A `Void` that leaves no conflict, unless the claim has a `Publish`.
     Withdraw,
-    /// Says that its driver is still at work. It changes no file.
+    /// Says that the author of a claim who is to end it is still at work. It changes no file.
     Renew,
-}
-
-impl Operation {
-    /// Signs a `Renew` that carries a spare `Withdraw` of its claim. Only the author may sign that step, and may be gone
-    /// when it is due.
-    pub fn sign_with_spare(mut self, key: &SecretKey) -> Result<Signed> {
-        if let Some(spare) = self.spare() {
-            let signature = key.sign(Purpose::Operation, &spare.id.0);
-            self.labels.insert(SPARE_LABEL.into(), hex::encode(signature.as_bytes()));
-        }
-        self.sign(key)
-    }
-
-    /// The `Withdraw` that this `Renew` carries. Its signature has not been checked.
-    pub fn signed_spare(&self) -> Option<Signed> {
-        let mut bytes = self.spare()?.bytes;
-        bytes.extend(hex::decode(self.labels.get(SPARE_LABEL)?).ok()?);
-        Signed::decode(bytes.into()).ok()
-    }
-
-    /// It has no text to hide, so its seed is fixed.
-    fn spare(&self) -> Option<Unsigned> {
-        let Body::Step { claim, step: Step::Renew } = self.body else { return None };
-        let labels = [(SPARE_LABEL.into(), "true".into())].into();
-        let body = Body::Step { claim, step: Step::Withdraw };
-        Operation { body, labels, message: String::new(), nonce: None, ..self.clone() }
-            .unsigned(Seed([0; 16]))
-            .ok()
-    }
 }
 
 /// An unclaimed edit that a node found to be contested when it came. It waits, as if its author had said so.
@@ -148,7 +200,7 @@ pub struct Held {
     pub edit: EditId,
 }
 
-/// Stands for a claim together with the grant that drives it. It is the id of no operation.
+/// What the receipt of a claim named in earlier releases. It is the id of no operation.
 pub fn as_driven_by(claim: OpId, author: OpId) -> OpId {
     OpId(blake3::keyed_hash(&author.0, &claim.0).into())
 }

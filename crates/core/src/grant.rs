@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Body, Driver, Edit, Error, Manner, OpId, Operation, PublicKey, RepoPath, Result, Step, error, fail,
+    Body, ClaimKind, Edit, Error, Manner, OpId, Operation, PublicKey, RepoPath, Result, Step, error, fail,
 };
 
 /// Binds a key to a name.
@@ -97,6 +97,8 @@ impl Grant {
             Body::Level(_) if self.admin => Ok(()),
             Body::Level(_) => fail!(Forbidden, "only an admin may change the feature level"),
             Body::Hold(_) => fail!(Forbidden, "only a node may hold an edit"),
+            Body::Refuse { .. } => fail!(Forbidden, "only a node may refuse an attempt"),
+            Body::Claim(_) if op.attempt().is_some() => fail!(Forbidden, "only a node may make an attempt"),
             // Whose keys these are is for admission to say.
             Body::Revoke(_) => Ok(()),
             Body::Tag(_) if limits.write.is_some() => {
@@ -151,8 +153,9 @@ impl Grant {
         let Some(driver) = claim.driver else {
             fail!(Malformed, "the operation that a step names must be a claim");
         };
-        let drives = if driver == Driver::Node { is_node } else { is_author };
+        let drives = if driver == ClaimKind::Author { is_author } else { is_node };
         let (may, who) = match step {
+            Step::Publish if driver == ClaimKind::Change => (false, "an attempt at it"),
             Step::Publish | Step::Renew => (drives, "its driver"),
             Step::Withdraw => (drives || is_author, "its author or driver"),
             Step::Void => (is_author || is_node || self.admin, "its author, a node or an admin"),
@@ -169,8 +172,7 @@ impl Grant {
         if !earlier.is_claimed {
             fail!(Malformed, "a claim may list only the edits of parts and claims");
         }
-        // A part does not say who drives it.
-        if own != earlier.author && !(self.kind == Kind::Node && earlier.driver != Some(Driver::Author)) {
+        if own != earlier.author && self.kind != Kind::Node {
             fail!(Forbidden, "{:?} may not claim the edits of another key", self.name);
         }
         Ok(())
@@ -184,12 +186,12 @@ pub struct Claimant {
     /// It is a part or a claim.
     pub is_claimed: bool,
     /// `None` unless it is a claim.
-    pub driver: Option<Driver>,
+    pub driver: Option<ClaimKind>,
 }
 
 impl Operation {
     pub fn claimant(&self) -> Claimant {
-        let driver = self.claim().map(|claim| claim.driver);
+        let driver = self.claim_kind();
         Claimant { author: self.author, is_claimed: self.is_claimed(), driver }
     }
 }
@@ -208,8 +210,12 @@ fn permits_node(op: &Operation) -> Result<()> {
             && edit.settles().is_empty()
     };
     let may = match &op.body {
-        Body::Hold(_) | Body::Step { .. } => true,
-        Body::Claim(claim) => claim.first.is_some() && claim.driver == Driver::Node && claim.edits.is_empty(),
+        Body::Hold(_) | Body::Step { .. } | Body::Refuse { .. } => true,
+        Body::Claim(claim) => {
+            claim.first.is_some()
+                && matches!(claim.driver.kind(), ClaimKind::Node | ClaimKind::Attempt)
+                && claim.edits.is_empty()
+        }
         Body::Edits(edits) if op.format >= crate::Format::Three => edits.iter().all(only_keeps),
         // Nodes of earlier releases kept the entries of lists, and a backup brings those decisions.
         Body::Edits(edits) => edits.iter().all(decides),

@@ -248,6 +248,18 @@ impl Layout {
         self.seat_of(node).is_some_and(|group| !self.groups[group].retired)
     }
 
+    /// With `regional` placement, the region that saves every claim and step: the first that takes writes.
+    pub fn home(&self) -> Option<&str> {
+        let first =
+            self.groups.iter().find(|group| !group.retired && self.placement == Placement::Regional)?;
+        Some(&self.node(first.seats[0]).region)
+    }
+
+    /// Whether claims may be saved in this node's region.
+    pub fn is_at_home(&self, node: NodeId) -> bool {
+        self.home().is_none_or(|home| self.node(node).region == home)
+    }
+
     /// The nodes that feed the others of `region`: its seats that take writes, or failing those, all that keep packs.
     pub fn hubs(&self, region: &str) -> Vec<NodeId> {
         let near = |ids: BTreeSet<NodeId>| {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, Edit, Kind, OpId, Operation, Result, Signed, Terms, fail};
+use crate::{Body, Driver, Edit, Kind, OpId, Operation, Result, Signed, Terms, fail};
 
 /// The version of an operation's encoding, which is also its first byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -141,6 +141,10 @@ impl Body {
             Body::Grant(_) | Body::Revoke(_) | Body::Tag(_) | Body::Chunk(_) => Level::FORMAT_1,
             Body::Edits(_) | Body::Staged(_) | Body::Publish(_) => Level::FORMAT_1,
             Body::Level(_) | Body::Hold(_) => Level::FORMAT_2,
+            Body::Refuse { .. } => Level::FORMAT_3,
+            Body::Claim(claim) if matches!(claim.driver, Driver::Change(_) | Driver::Attempt(_)) => {
+                Level::FORMAT_3
+            }
             Body::Claim(claim) if claim.read.is_some() => Level::READ_CLAIMS,
             Body::Part(_) | Body::Claim(_) | Body::Step { .. } => Level::CLAIMS,
             Body::LimitedGrant(..) => Level::LIMITED_KEYS,

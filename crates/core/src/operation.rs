@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::edit::{Form, each};
 use crate::{
-    Claim, Cut, Edit, EditId, FileId, Format, Grant, Hash, Held, Kind, Level, Limits, OpId, PublicKey, Raise,
-    Result, Step,
+    Claim, Cut, Edit, EditId, FileId, Format, Grant, Hash, Held, Kind, Level, Limits, NodeId, OpId,
+    PublicKey, Raise, Result, Step,
 };
 
 /// The version of the rule of reduction that a genesis names. Levels add to the rule without changing it.
@@ -73,6 +73,11 @@ pub enum Body<R = EditId, T = Bytes> {
         step: Step,
     },
     LimitedGrant(Grant, Limits),
+    /// A witness's word that it has not published this attempt, which is a parent, and never will.
+    Refuse {
+        attempt: OpId,
+        seat: NodeId,
+    },
 }
 
 /// Names the operations in some packs. A backup keeps packs as they are, so a tag outlives its cluster.
@@ -99,6 +104,7 @@ impl<R, T> Body<R, T> {
             | Body::Level(_)
             | Body::Hold(_)
             | Body::Step { .. }
+            | Body::Refuse { .. }
             | Body::LimitedGrant(..) => &[],
         }
     }
@@ -109,9 +115,17 @@ impl<R, T> Body<R, T> {
             Body::Publish(parts) => parts.clone(),
             Body::Hold(held) => held.iter().map(|it| it.edit.op).collect(),
             Body::Claim(claim) => {
-                claim.lists.iter().map(|it| it.op).chain(claim.first.map(|age| age.first)).collect()
+                let change =
+                    if let crate::Driver::Attempt(it) = claim.driver { Some(it.change) } else { None };
+                claim
+                    .lists
+                    .iter()
+                    .map(|it| it.op)
+                    .chain(claim.first.map(|age| age.first))
+                    .chain(change)
+                    .collect()
             }
-            Body::Step { claim, .. } => vec![*claim],
+            Body::Step { claim, .. } | Body::Refuse { attempt: claim, .. } => vec![*claim],
             Body::Genesis { .. }
             | Body::Grant(_)
             | Body::Revoke(_)
@@ -143,13 +157,14 @@ impl<R, T> Body<R, T> {
             Body::Part(list) => Body::Part(edits(list)?),
             Body::Claim(claim) => Body::Claim(Box::new(Claim {
                 first: claim.first,
-                driver: claim.driver,
+                driver: claim.driver.clone(),
                 edits: edits(&claim.edits)?,
                 lists: claim.lists.clone(),
                 moves: claim.moves.clone(),
                 read: claim.read.clone(),
             })),
             &Body::Step { claim, step } => Body::Step { claim, step },
+            &Body::Refuse { attempt, seat } => Body::Refuse { attempt, seat },
             Body::LimitedGrant(grant, limits) => Body::LimitedGrant(grant.clone(), limits.clone()),
         })
     }
@@ -227,7 +242,9 @@ impl Operation {
                 };
                 format!("{verb} the change {}", claim.short())
             }
-            Body::Edits(_) | Body::Staged(_) | Body::Publish(_) | Body::Part(_) | Body::Claim(_) => {
+            Body::Refuse { attempt, .. } => format!("Gives up the attempt {}", attempt.short()),
+            Body::Claim(_) => format!("Tries to land the change {}", self.attempt()?.change.short()),
+            Body::Edits(_) | Body::Staged(_) | Body::Publish(_) | Body::Part(_) => {
                 return None;
             }
         })

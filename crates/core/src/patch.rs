@@ -53,6 +53,7 @@ impl Signed {
         let role = match &self.op.body {
             Body::Hold(held) => return self.holds(held),
             Body::Part(_) => Role::Part,
+            Body::Claim(claim) if claim.driver.kind() == crate::ClaimKind::Change => Role::Part,
             Body::Claim(claim) => Role::Claim(claim.age(self.op.stamp, self.id)),
             _ => Role::Edits,
         };
@@ -96,7 +97,7 @@ impl Signed {
         find: impl Fn(OpId) -> Option<&'a Signed>,
     ) -> BTreeMap<FileId, Vec<(TrackKind, EditId)>> {
         let mut listed = BTreeMap::<_, Vec<_>>::new();
-        let Some(claim) = self.op.claim() else { return listed };
+        let Some(claim) = self.op.claim().filter(|it| it.driver.kind() != crate::ClaimKind::Change) else { return listed };
         let mut list = |signed: &Signed, start: u32, count: usize| {
             for (index, edit) in
                 (start..=u32::MAX).zip(signed.op.edits().iter().skip(start as usize).take(count))

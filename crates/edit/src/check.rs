@@ -94,7 +94,8 @@ impl Draft {
             }
             Edit::Name { change: Some(rename), .. } if rename.entry.is_none() => {
                 let is_seen = |run: &Span<_>| rename.seen.binary_search(&now.source(run.edit).edit).is_ok();
-                (!now.gaps.iter().all(is_seen) && !self.tolerant.contains(&now.file)).then_some(Why::Edited)
+                (!now.gaps.iter().all(|run| is_seen(run) || file.known.contains(&now.source(run.edit).edit)))
+                    .then_some(Why::Edited)
             }
             _ if edit.hunks().is_empty() => None,
             _ if now.entry.is_none() && file.entry().is_none() && edit.settles().is_empty() => {

@@ -35,7 +35,7 @@ pub struct Draft {
     pub targets: Targets,
     /// Of an undo, the conflicts that it opens again, by the ids that they had.
     pub reopens: BTreeSet<ConflictId>,
-    /// Files that may end up in a conflict over their path or their deletion, because the draft means them to.
+    /// Files that may end up in a conflict over their path, because the draft means them to.
     pub tolerant: BTreeSet<FileId>,
     /// Of a decision, the key of each grant that has written in its files.
     pub keys: BTreeMap<OpId, PublicKey>,
@@ -321,7 +321,9 @@ impl Draft {
     pub(crate) fn file(&mut self, view: &FileView) -> &mut FileDraft {
         // It has lost its path already.
         self.tolerant.extend((view.entry.is_some() && !view.in_tree).then_some(view.file));
-        self.changed.entry(view.file).or_default()
+        let file = self.changed.entry(view.file).or_default();
+        file.path_before = view.entry.as_ref().map(|entry| entry.path.clone());
+        file
     }
 
     pub(crate) fn set_entry(&mut self, view: &FileView, entry: Option<Entry>) -> Result<()> {

@@ -40,6 +40,10 @@ pub(crate) struct FileDraft {
     pub surroundings: Surroundings,
     /// The edit that gives a list's last line its newline. It is signed first, as an operation of its own.
     pub ending: Option<Edit>,
+    /// The path that it claims as it was read, unless it is deleted.
+    pub path_before: Option<RepoPath>,
+    /// If it is deleted so as to open a conflict, the edits that the draft knows there. It may take out no other.
+    pub known: BTreeSet<EditId>,
     /// Its path, if the draft changes its lines.
     pub path: Option<RepoPath>,
     /// Whether the lines that a decision leaves could be the target of a link.
@@ -254,6 +258,7 @@ impl FileDraft {
         let unseen = BTreeSet::from_iter(makers.iter().map(|&maker| view.source(maker).edit));
         for edit in &mut self.edits {
             if let Edit::Name { change: Some(rename), .. } = edit {
+                self.known.extend(rename.seen.iter().chain(&unseen).filter(|_| !unseen.is_empty()));
                 rename.seen.retain(|maker| !unseen.contains(maker));
             }
         }

@@ -6,6 +6,7 @@
 mod account;
 mod agreed;
 mod ahead;
+mod allowance;
 mod anchors;
 mod beside;
 mod blend;
@@ -29,6 +30,7 @@ mod markers;
 mod merge;
 mod moves;
 mod order;
+mod parting;
 mod parts;
 mod pool;
 pub mod predict;

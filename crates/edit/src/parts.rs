@@ -25,12 +25,16 @@ const FORMAT_1_FILES: usize = 16;
 /// Whether and how a draft is claimed.
 #[derive(Clone, Debug, Default)]
 pub struct Claiming {
-    /// Each file applies or waits alone, so there is no claim unless one cannot be avoided.
+    /// Each file applies or waits alone, so there is no claim but for its moves and deletes, unless one cannot be avoided.
     pub each_file: bool,
     /// It is claimed even if it only makes one new file.
     pub always: bool,
-    /// A node is to drive the claim.
-    pub by_node: bool,
+    /// It is a decision, which leaves no conflict if it cannot land. Nor does a change with a condition.
+    pub withdraws: bool,
+    /// It is held if it cannot land, even if it has a condition.
+    pub holds: bool,
+    /// It is signed in order to be held, and its author will void it.
+    pub is_held: bool,
     /// The change's first attempt, unless this is it.
     pub first: Option<Age>,
     /// Edits of the change that are saved already: those of its parts, and of earlier attempts.
@@ -105,6 +109,11 @@ enum Kind {
 impl Draft {
     /// Whether [`Draft::seal`] makes a claim: for a change to several files or to a name, and for a decision on one.
     pub fn is_claimed(&self, level: Level) -> bool {
+        level >= Level::FORMAT_3 && self.only_renames() || self.claims_every_file(level)
+    }
+
+    /// Whether it would do so with any other file in the draft too.
+    pub fn claims_every_file(&self, level: Level) -> bool {
         let Claiming { each_file, always, first, listed, read, .. } = &self.claiming;
         let mut changed = self.changed.values().filter(|file| !file.edits.is_empty());
         let is_wide = || changed.clone().count() + self.created.len() > 1 || !listed.is_empty();
@@ -159,7 +168,10 @@ impl Draft {
         if self.is_empty() && self.claiming.listed.is_empty() {
             fail!(Invalid, "there is nothing to land"; "change a file first");
         }
-        let is_claimed = self.is_claimed(about.level);
+        if self.is_parted(about.level) {
+            return self.seal_parted(signer, about);
+        }
+        let (is_claimed, allowance) = (self.is_claimed(about.level), self.allowance());
         let (mut about, mut stages) = (self.marked(about, is_claimed), Vec::new());
         if !self.targets.is_empty() {
             stages.extend(self.list_targets(signer, about.to_mut())?);
@@ -170,7 +182,12 @@ impl Draft {
         if is_claimed {
             stages.extend(self.sign_senior_names(signer, about)?);
         }
-        let Claiming { by_node, first, mut listed, moves, read, .. } = std::mem::take(&mut self.claiming);
+        let driver = if self.claiming.is_held || about.level < Level::FORMAT_3 {
+            Driver::Author
+        } else {
+            Driver::Change(allowance)
+        };
+        let Claiming { first, mut listed, moves, read, .. } = std::mem::take(&mut self.claiming);
         if let Some(first) = self.take_edits_of_deleted(about.level) {
             // Nothing can build on a staged part.
             let first = first.seal_as(signer, about, if is_claimed { Kind::Claimed } else { Kind::Alone })?;
@@ -193,7 +210,6 @@ impl Draft {
         listed.extend(sign_parts(signer, about, parts, kind, &receipts, &mut stages)?);
         let body = match own {
             _ if is_claimed => {
-                let driver = if by_node { Driver::Node } else { Driver::Author };
                 let (edits, lists) = (own.unwrap_or_default(), Listing::covering(listed));
                 Body::Claim(Box::new(Claim { first, driver, edits, lists, moves, read }))
             }
@@ -229,6 +245,9 @@ impl Draft {
     /// in [`Claiming::listed`] of the last.
     pub fn seal_parts(self, signer: &Signer, about: &About) -> Result<Sealed> {
         let is_claimed = about.level >= Level::CLAIMS && !self.claiming.each_file;
+        if !is_claimed && about.level >= Level::FORMAT_3 && self.changed.values().any(FileDraft::renames) {
+            fail!(Invalid, "a move or a delete cannot be staged to land alone"; "put it in the last part of the change");
+        }
         self.seal_as(signer, about, if is_claimed { Kind::Claimed } else { Kind::Staged })
     }
 
@@ -280,7 +299,9 @@ impl Draft {
                 continue;
             }
             let originals = edits.iter().map(original).collect();
-            let sealed = self.reopening(edits).seal(signer, about)?;
+            let mut held = self.reopening(edits);
+            held.claiming.is_held = true;
+            let sealed = held.seal(signer, about)?;
             copies.extend(copies_in(&sealed, originals));
             let void = signer.sign(Body::Step { claim: sealed.op, step: Step::Void }, about)?;
             stages.extend(sealed.stages.into_iter().chain([vec![void]]));

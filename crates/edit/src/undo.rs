@@ -372,7 +372,6 @@ impl Draft {
                     self.file(view).name(view, None, &[])?;
                     self.file(view).unsee(view, &unseen);
                     self.file(view).reopens_delete = view.entry.is_none() && unseen.len() > others.len();
-                    self.tolerant.extend((!unseen.is_empty()).then_some(view.file));
                     let closed = delete.filter(|_| !unseen.is_empty()).map(|it| view.source(it.source).edit);
                     self.reopens
                         .extend(closed.map(|it| conflict_id(view.file, Tag::DeletedAndEdited, it, 0)));

@@ -5,7 +5,7 @@ use axum::body::Bytes;
 use axum::response::{IntoResponse, Response};
 use ogv_client::is_record_of_moves;
 use ogv_core::api::{self, Saving, Submission};
-use ogv_core::{Result, Signed, codec, error};
+use ogv_core::{Result, Signed, codec};
 use ogv_edit::Outgoing;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -93,20 +93,27 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
         |sent: &Submission| Signed::decode(sent.op.clone()).is_ok_and(|it| is_record_of_moves(&it));
     let last = ops.iter().filter(|_| batch.outcome).rfind(|it| ops.len() == 1 || !is_record(it));
     let last = last.map(|last| last.op.clone());
-    // The caller has signed once and for all, so the node sees a change to several files through.
-    let results =
-        client.live().save(Saving { drive: true, ..ops.into() }).await.into_iter().map(
-            |saved| match saved? {
-                api::Saved::Acked(ack) => Ok(ack.op),
-                api::Saved::Stale(_) => Err(error!(Invalid, "its files have changed"; "draft it again")),
-            },
-        );
-    let results = Vec::from_iter(results);
+    let saving = Saving { driving: Some(api::Driving::default()), ..ops.into() };
+    let saved = client.live().save(saving).await;
+    // A change whose condition has failed is not saved, and its outcome says so.
+    let changed = saved
+        .iter()
+        .find_map(|it| if let Ok(api::Saved::Stale(files)) = it { Some(files.clone()) } else { None });
+    let id = |(saved, sent): (Result<api::Saved>, &Envelope)| match saved? {
+        api::Saved::Stale(_) if batch.outcome => Ok(Signed::decode(sent.submission()?.op)?.id),
+        saved => Ok(saved.acked()?.op),
+    };
+    let results: Vec<Result<_>> = saved.into_iter().zip(&batch.operations).map(id).collect();
     let error = results.iter().find_map(|result| result.as_ref().err()).cloned();
     let outcome = match last.filter(|_| error.is_none()) {
         Some(last) => {
             let last = Signed::decode(last)?;
-            let outcome = async { client.with_condition(client.outcome_of(&last).await?).await };
+            let outcome = async {
+                match &changed {
+                    Some(files) => client.unsaved(files).await,
+                    None => client.with_condition(client.outcome_of(&last).await?).await,
+                }
+            };
             Box::pin(outcome).await.ok().map(Outcome::from)
         }
         None => None,

@@ -16,7 +16,7 @@ use crate::cluster::{Agreement, Membership, Pace, Peers, Topology};
 use crate::duties::Duties;
 use crate::feed::Feeds;
 use crate::health::{Auditor, Balancer, Gauges, Status, keep_comparing_clocks};
-use crate::ingest::{Admission, Keys, NodeKeys, Packer, Signer, node_key};
+use crate::ingest::{Admission, Claims, Keys, NodeKeys, Packer, Signer, node_key};
 use crate::query::Query;
 use crate::rpc::{Service, TicketKey};
 use crate::scheduler::Scheduler;
@@ -108,10 +108,17 @@ impl Node {
             vitals: vitals.clone(),
         });
         let keys = Arc::new(Keys::new(feeds.clone(), clock.clone(), signer.keys.clone()));
-        let admission =
-            Admission::new(signer.clone(), keys.clone(), query.clone(), feeds.clone(), scheduler.clone());
+        let claims = Claims::new(signer.clone(), keys.clone(), query.clone(), feeds.clone());
+        let admission = Admission::new(
+            signer.clone(),
+            keys.clone(),
+            query.clone(),
+            feeds.clone(),
+            scheduler.clone(),
+            claims.clone(),
+        );
         let duties = Duties::start(
-            signer,
+            (signer, claims.clone()),
             query.clone(),
             feeds.clone(),
             scheduler.clone(),
@@ -153,6 +160,7 @@ impl Node {
             status,
             tickets: TicketKey(blake3::derive_key("ogv 2 tickets", &secret)),
             clock,
+            claims,
             duties,
             vitals: vitals.clone(),
             level_of_peers: Default::default(),

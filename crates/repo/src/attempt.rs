@@ -1,21 +1,14 @@
-//! The attempts at one claimed change. Each lists the edits of the last, but replaces and settles the stale ones.
+//! Making a claimed change again. Each new claim lists the edits of the last, but replaces and settles the stale ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::api::{Hindrance, Target};
-use ogv_core::{
-    Age, Body, Claim, Edit, EditId, Fate, FileId, FileView, Listing, OpId, RepoPath, Result, Signed,
-    TrackKind, Wanted,
-};
+use ogv_core::{Edit, EditId, Fate, FileId, FileView, OpId, RepoPath, Result, Signed, TrackKind, Wanted};
 use ogv_edit::{About, Draft, Left, Sealed};
-use tokio::time::Instant;
 
 use crate::plan::Notes;
 use crate::{Client, Plan};
-
-/// A change to more files than this takes so long to try that one of them has nearly always changed meanwhile.
-const WIDE: usize = 64;
 
 pub(crate) struct Attempts<'a> {
     first: &'a Sealed,
@@ -23,8 +16,6 @@ pub(crate) struct Attempts<'a> {
     plan: Option<&'a Plan>,
     /// What the latest attempt lists, by file. It is worked out only for a second attempt.
     listed: BTreeMap<FileId, Vec<Listed>>,
-    /// When each file that was made again was read.
-    read: BTreeMap<FileId, Instant>,
     /// The operations of the later attempts, with the file of each edit.
     pub added: Vec<(OpId, FileId)>,
     pub left: Vec<Left>,
@@ -38,34 +29,26 @@ struct Listed {
 }
 
 /// Whether the file has changed under the claim's edits, so that only new ones could land.
-pub(crate) fn is_stale(hindrance: &Hindrance) -> bool {
+fn is_stale(hindrance: &Hindrance) -> bool {
     matches!(hindrance, Hindrance::Stale | Hindrance::Displaces | Hindrance::Unseen)
 }
 
 impl<'a> Attempts<'a> {
     pub fn new(first: &'a Sealed, notes: &'a Notes, plan: Option<&'a Plan>) -> Self {
-        let (listed, read, added, left) = Default::default();
-        Self { first, notes, plan, listed, read, added, left }
+        let (listed, added, left) = Default::default();
+        Self { first, notes, plan, listed, added, left }
     }
 
-    pub fn read_at(&self, file: FileId) -> Option<Instant> {
-        self.read.get(&file).copied()
-    }
-
-    /// If so, that may still fail once the file has been read.
-    pub fn can_remake(&self, file: FileId) -> bool {
-        self.plan.is_some_and(|plan| plan.remake.is_some() && plan.draft.changes(file))
-    }
-
-    pub fn is_wide(&self) -> bool {
-        self.listed.len() > WIDE
+    /// Whether it has a way to make some file again, or may have to take one along.
+    pub fn are_possible(&self) -> bool {
+        let moves = |edit: &Edit| matches!(edit, Edit::Name { .. }) && edit.entry().is_some();
+        self.plan.is_some_and(|plan| plan.remake.is_some()) || self.first.edits().any(|(_, edit)| moves(edit))
     }
 
     /// The next attempt, or `None` if an obstacle cannot be got round.
     pub async fn next(
         &mut self,
         client: &Client,
-        age: Age,
         obstacles: &[(FileId, Hindrance)],
     ) -> Result<Option<Sealed>> {
         let can_be_met =
@@ -83,7 +66,7 @@ impl<'a> Attempts<'a> {
             Wanted { fates: Vec::from_iter(BTreeSet::from_iter(edits.map(|it| it.op))), ..Wanted::default() }
         };
         let reads = Vec::from_iter(obstacles.iter().map(|(file, _)| (Target::File(*file), wanted(file))));
-        let (began, mut draft, mut left) = (Instant::now(), Draft::new(), Vec::new());
+        let (mut draft, mut left) = (Draft::new(), Vec::new());
         for (view, (file, hindrance)) in client.read_all(reads).await?.into_iter().zip(obstacles) {
             // Someone has kept or dropped the change while it was held, so no attempt could land now.
             if view.fates.iter().any(|(_, fate)| matches!(fate, Fate::Settled(_))) {
@@ -111,10 +94,9 @@ impl<'a> Attempts<'a> {
                     stale.flat_map(|edit| edit.settles.into_iter().chain([edit.id])).collect(),
                 );
             }
-            self.read.insert(*file, began);
         }
         let claim = first.op.claim().expect("it is one");
-        draft.claiming.first = Some(age);
+        draft.claiming.first = first.age();
         draft.claiming.listed = self.listed.values().flatten().map(|edit| edit.id).collect();
         draft.claiming.moves.clone_from(&claim.moves);
         // As a child of the last attempt, it differs from that even if it lists the same.
@@ -155,21 +137,6 @@ impl<'a> Attempts<'a> {
             self.listed.entry(edit.file(id)).or_default().push(Listed { id, track, settles });
         }
     }
-}
-
-/// The attempt that a node may make at a claim which it drives: one with the same edits.
-pub(crate) fn listing_again(client: &Client, first: &Signed) -> Result<Sealed> {
-    let claim = first.op.claim().expect("it is one");
-    let own = Listing { op: first.id, start: 0, count: claim.edits.len() as u32 };
-    let mut lists = Vec::from_iter(claim.lists.iter().copied().chain([own]).filter(|it| it.count > 0));
-    lists.sort_unstable_by_key(|it| (it.op, it.start));
-    let (age, moves) = (Some(claim.age(first.op.stamp, first.id)), claim.moves.clone());
-    let again = Claim { first: age, driver: claim.driver, lists, moves, ..Claim::new(Vec::new()) };
-    let after = vec![ogv_core::api::Ack { op: first.id, receipt: Default::default() }];
-    let (labels, nonce) = (first.op.labels.clone(), Some(client.cluster().nonce()));
-    let about = About { labels, nonce, after, ..client.about(&first.op.message) };
-    let outgoing = client.signer().sign(Body::Claim(again.into()), &about)?;
-    Ok(Sealed { op: outgoing.signed.id, stages: vec![vec![outgoing]] })
 }
 
 /// Moves a file that came into a directory while the claim was moving that.

@@ -179,7 +179,7 @@ impl Client {
     }
 
     /// The result of a change that left nothing behind, because these files had changed.
-    pub(crate) async fn unsaved(&self, stale: &[FileId]) -> Result<Landed> {
+    pub async fn unsaved(&self, stale: &[FileId]) -> Result<Landed> {
         let no_lines = Wanted { lines: Some(0..0), ..Wanted::default() };
         let reads = stale.iter().map(|&file| (Target::File(file), no_lines.clone()));
         let views = self.live().read_each(reads.collect()).await?;

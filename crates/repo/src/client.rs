@@ -13,7 +13,6 @@ use ogv_net::Network;
 use parking_lot::Mutex;
 
 use crate::Options;
-use crate::claim::Claims;
 use crate::land::Previous;
 use crate::outbox::Outbox;
 use crate::renewal::Signers;
@@ -28,8 +27,6 @@ pub struct Client {
     pub(crate) labels: Arc<BTreeMap<String, String>>,
     /// Where unconfirmed changes are kept too.
     pub(crate) outbox: Option<Arc<Path>>,
-    /// The stamp of all that it signs, while it finishes a claim whose grant has ended.
-    pub(crate) stamp: Option<u64>,
 }
 
 pub(crate) struct Session {
@@ -37,11 +34,10 @@ pub(crate) struct Session {
     pub(crate) signers: Arc<Signers>,
     pub(crate) previous: Arc<Mutex<Previous>>,
     pub(crate) outbox: Outbox,
-    pub(crate) claims: Arc<Claims>,
     pub(crate) rules: Arc<KnownRules>,
     /// For each list that it decides in, the line above which no conflict reached last time.
     pub(crate) lists: Mutex<BTreeMap<FileId, u32>>,
-    /// It drafts for a caller who signs once and posts, so a node must drive its claims.
+    /// It drafts for a caller who signs once and posts.
     pub(crate) is_proxy: bool,
 }
 
@@ -65,42 +61,25 @@ impl Client {
         let cluster = Cluster(calls.cluster().clone());
         let signer = Signer { repository: cluster.repository(), author, key: calls.key().clone() };
         let signers = Arc::new(Signers::new(signer));
-        let (previous, outbox, claims, rules, lists) = Default::default();
-        let session =
-            Arc::new(Session { cluster, signers, previous, outbox, claims, rules, lists, is_proxy });
-        Self { calls, session, labels: Arc::default(), outbox: None, stamp: None }
+        let (previous, outbox, rules, lists) = Default::default();
+        let session = Arc::new(Session { cluster, signers, previous, outbox, rules, lists, is_proxy });
+        Self { calls, session, labels: Arc::default(), outbox: None }
     }
 
     /// The same client with an empty outbox of its own, for one of many callers that share a key. It neither
     /// sends their unconfirmed changes nor waits for them.
     pub fn apart(&self) -> Client {
-        Client { outbox: None, ..self.apart_with(self.session.signers.clone()) }
-    }
-
-    /// The client that goes on with a claim. Only the grant that made it may, and this key may have another by now.
-    pub(crate) fn as_author_of(&self, claim: &ogv_core::Signed) -> Client {
-        let (signer, author) = (self.signer(), claim.op.author);
-        let is_own =
-            || signer.key.public().verifies(ogv_core::Purpose::Operation, &claim.id.0, &claim.signature);
-        if author == signer.author || !is_own() {
-            return self.clone();
-        }
-        self.apart_with(Arc::new(Signers::new(Signer { author, ..signer.clone() })))
-    }
-
-    fn apart_with(&self, signers: Arc<Signers>) -> Client {
         let shared = &*self.session;
         let session = Arc::new(Session {
             cluster: shared.cluster.clone(),
-            signers,
+            signers: shared.signers.clone(),
             previous: shared.previous.clone(),
             outbox: Outbox::default(),
-            claims: shared.claims.clone(),
             rules: shared.rules.clone(),
             lists: Mutex::default(),
             is_proxy: shared.is_proxy,
         });
-        Client { session, ..self.clone() }
+        Client { session, outbox: None, ..self.clone() }
     }
 
     /// A client whose [`Client::sign`] makes the operations of another grant, for its holder to sign again and
@@ -142,7 +121,6 @@ impl Client {
             session: self.session.clone(),
             labels: self.labels.clone(),
             outbox: self.outbox.clone(),
-            stamp: self.stamp,
         }
     }
 

@@ -75,7 +75,6 @@ impl Client {
     /// Adds a decision to a plan that does not change its files yet.
     pub async fn add_decision(&self, plan: &mut Plan, seen: &Seen, choice: Choice) -> Result<()> {
         let mut reading = self.as_seen(seen).await?;
-        self.refuse_half_a_change(&reading).await?;
         let then = self.at(seen.token.clone());
         if let Choice::Tool(_) = choice {
             reading = then.unabridged(&reading, &Decision::All).await?.map_or(reading, Arc::new);
@@ -438,7 +437,6 @@ impl Client {
     }
 
     async fn decide_read(&self, reading: Reading, decision: &Decision, message: &str) -> Result<Landed> {
-        self.refuse_half_a_change(&reading).await?;
         let mut plan = Plan::default();
         let reading = Arc::new(reading);
         self.decide_in(&mut plan, reading.clone(), decision.clone()).await?;

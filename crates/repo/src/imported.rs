@@ -42,7 +42,8 @@ impl Client {
             claims.extend(self.set(op).await?.into_iter().flat_map(|facts| facts.claims));
         }
         for claim in claims {
-            if let Some(SetFacts { steps, age: Some(age), .. }) = self.set(claim).await?
+            if let Some(SetFacts { steps, age: Some(age), claimant, .. }) = self.set(claim).await?
+                && claimant.driver != Some(ogv_core::ClaimKind::Change)
                 && let Some(&(_, publish)) = steps.first()
                 && steps.iter().all(|(step, _)| *step == Step::Publish)
             {

@@ -38,19 +38,17 @@ pub(crate) struct Manner<'a> {
 /// What came of sending a change.
 pub(crate) enum Sent {
     Landed(Box<Landed>),
-    /// Nothing is saved, or all of it is withdrawn.
+    /// Nothing is saved.
     Stale(Vec<FileId>),
+    /// It is in the log, but in neither the tree nor a conflict.
+    Withdrawn(Vec<FileId>),
 }
 
 impl Client {
     /// The time, `message` and this client's labels. A repository below this release's level refuses what has these.
     pub fn about(&self, message: &str) -> About {
-        let (stamp, nonce) = match self.stamp {
-            Some(stamp) => (stamp, Some(self.cluster().nonce())),
-            None => (self.cluster().now(), None),
-        };
         let (labels, level) = ((*self.labels).clone(), Level::SUPPORTED);
-        About { stamp, nonce, message: message.into(), labels, level, ..About::default() }
+        About { stamp: self.cluster().now(), message: message.into(), labels, level, ..About::default() }
     }
 
     /// Keys are granted and revoked at any level, since an upgrade or a rescue may need that first.
@@ -92,7 +90,10 @@ impl Client {
             let is_claimed = plan.draft.is_claimed(self.level());
             let may_refuse =
                 plan.is_routine || !plan.decides.is_empty() || tries < TRIES && self.can_remake(&plan);
-            let refuses = may_refuse && plan.draft.tolerant.is_empty() && !(is_wide && is_claimed);
+            // The claim of a parted draft is saved before the rest could be refused.
+            let must_be_saved =
+                plan.draft.is_tolerant() || plan.draft.is_parted(Level::SUPPORTED) || is_wide && is_claimed;
+            let refuses = may_refuse && !must_be_saved;
             let kept =
                 (refuses || is_claimed && may_refuse || !plan.decides.is_empty()).then(|| plan.clone());
             self.spare_occupants(&mut plan).await?;
@@ -101,7 +102,7 @@ impl Client {
             let if_stale = if refuses { IfStale::Refuse } else { IfStale::Hold };
             let manner = Manner { if_stale, is_new: true, plan: kept.as_ref() };
             let (in_flight, Parcel { sealed, notes }) = (self.in_flight(change.clone()), &*change.parcel);
-            let sent = in_flight.answered(self.send_change(sealed, notes, manner).await);
+            let sent = in_flight.answered(self.send_change(sealed, notes, manner).await, true);
             if let Err(refusal) = &sent
                 && self.is_renewed(grant, refusal).await
                 && self.is_nowhere(sealed.op).await
@@ -111,7 +112,10 @@ impl Client {
             }
             let stale = match sent? {
                 Sent::Landed(landed) => return self.decide_the_rest(*landed, kept, message).await,
-                Sent::Stale(files) => files,
+                Sent::Withdrawn(files) if unsigned.draft.claiming.read.is_some() => {
+                    return self.withdrawn(sealed.op, &files).await;
+                }
+                Sent::Stale(files) | Sent::Withdrawn(files) => files,
             };
             let Some(kept) = kept else { return self.unsaved(&stale).await };
             (plan, tries) = (kept, tries + 1);
@@ -169,7 +173,7 @@ impl Client {
         };
         draft.claiming.listed.extend(staged.iter().flat_map(edits));
         draft.claiming.each_file |= each_file && staged.iter().all(|part| !part.is_claimed);
-        draft.claiming.by_node = self.session.is_proxy;
+        draft.claiming.withdraws = is_routine || !decides.is_empty();
         // The node that saves it has no other way to learn which moves of directories its author has seen.
         if let Some(seen) = seen.as_ref().filter(|_| self.session.is_proxy && about.level >= Level::CLAIMS) {
             about.rests_on.join(&seen.packs);
@@ -180,8 +184,8 @@ impl Client {
         }
         let notes = Notes {
             account: std::mem::take(&mut draft.account),
-            tolerant: std::mem::take(&mut draft.tolerant),
-            is_decision: is_routine || !decides.is_empty(),
+            tolerant: Default::default(),
+            is_decision: draft.claiming.withdraws,
             seen,
             is_undo,
             reads_lines,
@@ -191,11 +195,7 @@ impl Client {
             moves,
             says_again: Default::default(),
         };
-        let sealed = draft.seal(self.signer(), &about)?;
-        if sealed.claim().is_some() && !self.session.is_proxy {
-            self.session.claims.signed(sealed.op);
-        }
-        Ok(Parcel { sealed, notes })
+        Ok(Parcel { sealed: draft.seal(self.signer(), &about)?, notes })
     }
 
     /// The operations of [`Client::sign`].
@@ -238,37 +238,26 @@ impl Client {
             match self.noting_renewal(sealed, self.send_change(sealed, notes, Manner::default())).await? {
                 Sent::Landed(landed) => Ok(*landed),
                 Sent::Stale(files) => self.unsaved(&files).await,
+                Sent::Withdrawn(files) => self.withdrawn(sealed.op, &files).await,
             }
         })
     }
 
     async fn send_change(&self, sealed: &Sealed, notes: &Notes, manner: Manner<'_>) -> Result<Sent> {
-        let client = sealed.claim().map_or_else(|| self.live(), |claim| self.live().as_author_of(claim));
+        let client = self.live();
         let (last, earlier) = sealed.stages.split_last().ok_or_else(wrong_reply)?;
         let receipts = client.save_stages(earlier).await?;
         let saving = Saving {
             ops: last.iter().map(|outgoing| with_receipts(outgoing, &receipts)).collect(),
             if_stale: manner.if_stale,
-            // Its grant may have ended since.
-            drive: sealed.claim().is_some_and(|claim| self.is_sent_late(claim)),
             ..Saving::default()
         };
         let mut read_back = ReadBack::of(sealed, notes);
         read_back.is_new = manner.is_new;
-        if let Some((signed, claim)) = sealed.claim().and_then(|signed| Some((signed, signed.op.claim()?))) {
+        if let Some(claim) = sealed.claim().and_then(|signed| signed.op.claim()) {
             let edits = claim.lists.iter().fold(0, |sum: u32, listing| sum.saturating_add(listing.count));
             let client = client.with_timeout(client.timeout().saturating_add(PATIENCE_PER_EDIT * edits));
-            let sent = Box::pin(client.land_claim(sealed, saving, read_back, manner.plan)).await?;
-            // Only the claim's grant can take its steps, and one that has ended signs nothing with a later stamp.
-            if matches!(&sent, Sent::Landed(it) if it.held && !it.read_back)
-                && self.stamp.is_none()
-                && self.has_other_grant(signed.op.author).await
-            {
-                let (mut client, again) = (self.clone(), Manner { plan: manner.plan, ..Manner::default() });
-                client.stamp = Some(signed.op.stamp);
-                return Box::pin(client.send_change(sealed, notes, again)).await;
-            }
-            return Ok(sent);
+            return Box::pin(client.land_claim(sealed, saving, read_back, manner.plan)).await;
         }
         let reads = read_back.prepare(self);
         let (acks, mut replies) =
@@ -297,8 +286,8 @@ impl Client {
         let ((results, replies), mut acks) = (self.save_then(saving, then).await, Vec::new());
         for result in results {
             match result? {
-                Saved::Acked(ack) => acks.push(ack),
                 Saved::Stale(files) => return Ok(Err(files)),
+                saved => acks.push(saved.acked()?),
             }
         }
         Ok(Ok((acks, replies)))
@@ -308,9 +297,6 @@ impl Client {
     /// of [`Sealed::op`].
     pub async fn send(&self, sealed: &Sealed) -> Result<Ack> {
         let receipts = self.noting_renewal(sealed, self.save_stages(&sealed.stages)).await?;
-        if sealed.claim().is_some() {
-            self.land_sealed(sealed).await?;
-        }
         Ok(Ack { op: sealed.op, receipt: *receipts.get(&sealed.op).ok_or_else(wrong_reply)? })
     }
 

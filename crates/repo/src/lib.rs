@@ -46,7 +46,6 @@ pub mod secrets;
 mod seen;
 mod setbacks;
 mod signing;
-mod splits;
 mod strays;
 mod tags;
 mod told;
@@ -82,7 +81,6 @@ pub use rules::{RULES_PATH, Rules};
 pub use search::{Found, by_name};
 pub use seen::{Seen, Sight, Sightings};
 pub use setbacks::{Setback, Taken};
-pub use splits::splitting;
 #[doc(hidden)]
 pub use strays::Stray;
 pub use told::{Telling, Told, ToldEdit};

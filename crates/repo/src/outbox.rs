@@ -47,9 +47,10 @@ pub(crate) struct InFlight<'a> {
 }
 
 impl InFlight<'_> {
-    /// Sending it again could help only after a retryable error.
-    pub fn answered<T>(mut self, answer: Result<T>) -> Result<T> {
-        if !answer.as_ref().is_err_and(Error::retryable)
+    /// Sending it again could help only after a retryable error. One that was never sent before and has found no home is
+    /// surely not saved, and must not keep back the edits that can land.
+    pub fn answered<T>(mut self, answer: Result<T>, is_new: bool) -> Result<T> {
+        if !answer.as_ref().is_err_and(|it| it.retryable() && !(is_new && *it == ogv_core::api::no_home()))
             && let Some(change) = self.change.take()
         {
             self.client.give_up(change.parcel.op());
@@ -229,7 +230,7 @@ impl Client {
     }
 
     pub(crate) async fn send_kept(&self, change: Unconfirmed) -> Result<Landed> {
-        self.in_flight(change.clone()).answered(self.deliver(&change.parcel).await)
+        self.in_flight(change.clone()).answered(self.deliver(&change.parcel).await, false)
     }
 
     pub(crate) fn in_flight(&self, change: Unconfirmed) -> InFlight<'_> {

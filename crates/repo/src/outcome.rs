@@ -97,11 +97,9 @@ impl<'a> ReadBack<'a> {
         read_back
     }
 
-    /// Returns whether there were later attempts.
-    pub fn add(&mut self, attempts: &Attempts) -> bool {
+    pub fn add(&mut self, attempts: &Attempts) {
         attempts.added.iter().for_each(|&(op, file)| _ = self.files.entry(file).or_default().insert(op));
         self.left.clone_from(&attempts.left);
-        !attempts.added.is_empty()
     }
 
     fn is_wide(&self) -> bool {

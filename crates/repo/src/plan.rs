@@ -94,6 +94,7 @@ pub struct Parcel {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Notes {
     pub account: Account,
+    /// Only earlier releases have filled this.
     pub tolerant: BTreeSet<FileId>,
     pub is_decision: bool,
     pub is_undo: bool,

@@ -4,13 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use ogv_core::api::Whose;
-use ogv_core::{Code, Driver, Error, Level, Limits, OpId, Result, Signed};
+use ogv_core::{Code, Error, Level, Limits, OpId, Result};
 use ogv_edit::{Sealed, Signer};
 
 use crate::{Client, wrong_reply};
-
-/// A claim that is sent within this time of its stamp is taken to be sent for the first time.
-const PROMPT_MS: u64 = 1000;
 
 /// A session's signer, and those that have taken its place.
 pub(crate) struct Signers {
@@ -56,12 +53,6 @@ impl Client {
             self.is_renewed(first.op.author, refusal).await;
         }
         sent
-    }
-
-    /// Whether a claim that its author drives was signed a while ago.
-    pub(crate) fn is_sent_late(&self, claim: &Signed) -> bool {
-        claim.op.claim().is_some_and(|it| it.driver == Driver::Author)
-            && claim.op.stamp + PROMPT_MS < self.cluster().now()
     }
 
     fn go_on_under(&self, grant: OpId) {

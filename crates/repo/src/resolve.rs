@@ -184,7 +184,6 @@ impl Client {
         // One that cannot be merged stays open, and one that touches another's lines waits a round.
         let mut tasks = Vec::new();
         means.iter().for_each(|means| tasks.extend(view.conflicts.iter().map(|conflict| (means, conflict))));
-        tasks.retain(|(_, conflict)| !self.is_about_to_be_voided(conflict));
         for (means, conflict) in tasks {
             match means {
                 Means::Routine(routine) => _ = draft.resolve_sparing(&view, conflict, *routine, &spared),

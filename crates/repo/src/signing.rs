@@ -16,7 +16,6 @@ impl Client {
     pub async fn sign_under_rules(&self, mut plan: Plan, message: &str) -> Result<Parcel> {
         plan.claim_if_lone();
         // A directory may move before this is sent. A claim is then held, and anything else follows it afterwards.
-        plan.stays.extend(self.session.claims.vacated_by_unsent(plan.placed()));
         if plan.placed().next().is_some() {
             let is_edit = !plan.is_undo && plan.decides.is_empty();
             if plan.seen.is_none() && self.session.is_proxy {
@@ -28,9 +27,6 @@ impl Client {
         }
         Box::pin(self.keep_paths(&mut plan.draft)).await?;
         self.know_fresh_rules(&plan).await?;
-        let moves = plan.draft.claiming.moves.clone();
-        let parcel = self.sign(plan, message)?;
-        self.session.claims.signed_moves(parcel.op(), moves);
-        Ok(parcel)
+        self.sign(plan, message)
     }
 }

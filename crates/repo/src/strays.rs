@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::{TryFutureExt, TryStreamExt};
 use ogv_core::api::{Answer, Call, FILES_PER_READ, Hindrance, Listed, Query, Reply, Target};
 use ogv_core::{
-    DirectoryMove, Driver, EditId, FileId, FileView, Hash, Level, OpId, Placement, Proposal, RepoPath,
-    Result, Signed, Source, Step, Token, Wanted, limits,
+    DirectoryMove, Driver, EditId, FileId, Hash, Level, OpId, Placement, RepoPath, Result, Signed, Source,
+    Step, Token, Wanted, limits,
 };
 use ogv_edit::{Draft, Left, Sealed};
 use tokio::time::timeout;
@@ -303,30 +303,10 @@ impl Client {
     }
 
     async fn await_end(&self, claim: ogv_core::OpId) -> Result<()> {
-        while self.trial(claim, vec![claim], None).await?.0.steps.is_empty() {}
+        while self.set(claim).await?.is_some_and(|it| it.steps.is_empty()) {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
         Ok(())
-    }
-
-    /// Moves the files that a published claim has left in the directories that it moves. One whose move by this author
-    /// is held waits for that decision.
-    pub(crate) async fn take_along(
-        &self,
-        moves: &[DirectoryMove],
-        files: Vec<(FileId, RepoPath)>,
-    ) -> Vec<Left> {
-        let views = self.live().outlines(files.iter().map(|(file, _)| *file)).await.unwrap_or_default();
-        let is_held = |view: &&FileView| {
-            view.conflicts.iter().flat_map(|it| &it.contenders).any(|it| {
-                let is_own = view.source(it.source).author == self.signer().author;
-                is_own && !it.in_tree && matches!(it.proposal, Proposal::Name(Some(_)))
-            })
-        };
-        let held = BTreeSet::from_iter(views.iter().filter(is_held).map(|view| view.file));
-        let strays = files.into_iter().filter(|(file, _)| !held.contains(file)).filter_map(|(file, at)| {
-            let moved = moves.iter().filter(|it| at.is_within(&it.from)).max_by_key(|it| it.from.0.len())?;
-            Some(Stray { file, named_by: None, to: at.moved(&moved.from, &moved.to), at })
-        });
-        self.move_strays(strays.collect()).await
     }
 
     /// Lands a change that moves those which are still where they were found, and another if their new directory has

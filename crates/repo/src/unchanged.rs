@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::{Basis, FileId, Level, RepoPath, Result, Step, Token, fail};
+use ogv_core::{Basis, FileId, Level, OpId, RepoPath, Result, Token, fail};
+use ogv_edit::Left;
 
 use crate::{Client, Landed, Plan, Standing};
 
@@ -35,25 +36,30 @@ impl Client {
         Ok(Vec::from_iter(files.try_collect::<BTreeSet<_>>().await?))
     }
 
-    /// The outcome of a change that a node has driven, with what has changed in its place if its condition has failed.
+    /// The outcome of a change that a node has driven, with what has changed in its place if it is withdrawn.
     pub async fn with_condition(&self, landed: Landed) -> Result<Landed> {
         // A withdrawn edit is neither in the tree nor held.
         if landed.held || landed.files.iter().any(|file| file.fate != Standing::Quiet) {
             return Ok(landed);
         }
-        let operations = self.live().change_of(landed.op).await?.operations;
-        let conditional = operations.iter().find_map(|it| Some((it.id, it.op.claim()?.read.as_ref()?)));
-        let Some((claim, basis)) = conditional else { return Ok(landed) };
-        if !self
-            .live()
-            .set(claim)
-            .await?
-            .iter()
-            .flat_map(|set| &set.steps)
-            .any(|(step, _)| *step == Step::Withdraw)
-        {
+        if !self.live().is_withdrawn(landed.op).await? {
             return Ok(landed);
         }
-        self.unsaved(&self.changed_within(basis).await?).await
+        let changed = match self.live().operation(landed.op).await?.op.claim().and_then(|it| it.read.as_ref())
+        {
+            Some(basis) => self.changed_within(basis).await?,
+            None => landed.files.iter().map(|file| file.view.file).collect(),
+        };
+        self.withdrawn(landed.op, &changed).await
+    }
+
+    /// As [`Client::unsaved`], for a change that was saved before these files were found to have changed.
+    pub(crate) async fn withdrawn(&self, op: OpId, changed: &[FileId]) -> Result<Landed> {
+        let mut landed = self.unsaved(changed).await?;
+        let reason =
+            format!("the change is withdrawn, and every key can still read it as operation {}", op.short());
+        let path = landed.files.first().map(|it| it.path.clone()).unwrap_or_default();
+        landed.left.push(Left { path, line: None, reason });
+        Ok(landed)
     }
 }

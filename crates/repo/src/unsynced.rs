@@ -140,6 +140,12 @@ impl Client {
             rest.claiming.clone_from(&land.plan.draft.claiming);
             let mut draft = std::mem::replace(&mut land.plan.draft, rest);
             draft.claiming.each_file &= draft.claiming.read.is_none();
+            if draft.claiming.each_file {
+                land.plan.draft.join(draft.take_renames())?;
+            }
+            if draft.is_empty() {
+                return Ok(());
+            }
             let sealed = draft.seal_parts(self.signer(), &self.about(""))?;
             land.note_created(&sealed);
             land.plan.staged.extend(self.stage_sealed(&sealed).await?);
@@ -336,7 +342,7 @@ impl Succession {
     /// Returns whether it took the draft, which is of one file.
     fn add(&mut self, mut draft: Draft, level: Level) -> Result<bool> {
         draft.claiming.each_file = true;
-        if self.leaves_claims_out && draft.is_claimed(level) {
+        if self.leaves_claims_out && draft.claims_every_file(level) {
             return Ok(false);
         }
         self.plan.draft.join(draft).map(|()| true)

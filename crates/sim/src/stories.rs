@@ -1,11 +1,11 @@
 //! Single orders of events on a cluster of a chosen shape, for behaviour that no promise's check would notice.
 
+mod claims;
 mod feeds;
 mod late;
 mod layouts;
 mod levels;
 mod losses;
-mod splits;
 mod stalls;
 
 use std::time::Duration;

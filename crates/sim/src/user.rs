@@ -264,7 +264,10 @@ impl User {
             5 | 6 if plan.staged.is_empty() => {
                 let parcel = client.drafting_for(client.signer().author).sign(plan, "")?;
                 for stage in parcel.sealed.submissions() {
-                    if excuse(client.submit_unordered(stage).await)?.is_none() {
+                    // One whose condition has failed is not saved.
+                    let saved =
+                        client.save(stage.into()).await.into_iter().collect::<ogv_core::Result<Vec<_>>>();
+                    if !excuse(saved)?.is_some_and(|all| all.iter().all(|it| it.ack().is_some())) {
                         break;
                     }
                 }

@@ -34,17 +34,14 @@ pub(crate) struct Session {
     pub(crate) token: Mutex<Token>,
     /// The node whose answer last moved the token.
     pub(crate) last_node: Mutex<Option<NodeId>>,
-    /// The node that was last sent a write, and how often that has been one of another region than the one before.
-    pub(crate) last_writer: Mutex<(Option<NodeId>, u64)>,
     pub(crate) missed_a_group: AtomicBool,
     pub(crate) pictures: Mutex<Pictures>,
 }
 
 impl Client {
     pub(crate) fn new(cluster: Cluster, bearer: Bearer, grant: OpId, turn: Turn) -> Self {
-        let (token, last_node, last_writer, missed_a_group, pictures) = Default::default();
-        let session =
-            Arc::new(Session { bearer, grant, token, last_node, last_writer, missed_a_group, pictures });
+        let (token, last_node, missed_a_group, pictures) = Default::default();
+        let session = Arc::new(Session { bearer, grant, token, last_node, missed_a_group, pictures });
         let timeout = cluster.0.options.timeout;
         Self { cluster, session, turn, timeout, retries: true, node: None, exact: None, answerer: None }
     }

@@ -38,10 +38,7 @@ impl Answerer {
             let reply = match (self.answer)(Request { token: token.clone(), exact: chain.exact, call }).await
             {
                 Err(error) if replies.is_empty() => return Err(error),
-                answer => answer.map(|mut response| {
-                    if is_repeat {
-                        response.reply.note_other_copy();
-                    }
+                answer => answer.map(|response| {
                     token = response.token;
                     response.reply
                 }),

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{
     Answer, Call, ConflictFilter, FileAnswer, FileChanges, FileNotices, LogCursor, LogFilter, LogPage,
     Notice, NoticeCursor, Notices, OpenConflict, Page, Query, Reading, Reply, Request, SetFacts, Subject,
-    Subscription, Summary, Target, Verdict,
+    Subscription, Summary, Target,
 };
 use ogv_core::{Code, ConflictId, FileView, OpId, RepoPath, Result, Shard, ShardSet, Token, Wanted};
 
@@ -232,17 +232,6 @@ impl Client {
             counts.extend(answer!(self.call(Call::Query(Query::Counts(ops.to_vec()))).await?.reply, Counts));
         }
         Ok(counts)
-    }
-
-    /// See [`Query::Trial`]. It also gives the cut, which a `Publish` must rest on.
-    pub async fn trial(
-        &self,
-        claim: OpId,
-        after: Vec<OpId>,
-        seen: Option<Token>,
-    ) -> Result<(Verdict, Token)> {
-        let response = self.call(Call::Query(Query::Trial { claim, after, seen })).await?;
-        Ok((answer!(response.reply, Trial), response.token))
     }
 
     /// What is known of a staged part, a part or a claim, if `op` is one.

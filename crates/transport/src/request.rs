@@ -166,9 +166,6 @@ impl Client {
                 while is_bound && nodes.iter().zip(&*trials.lock()).enumerate().any(is_in_hand) {
                     sleep(WATCH).await;
                 }
-                if is_regional && plan.bytes_saved.is_some() {
-                    self.note_writer(routes, node);
-                }
                 let attempt = Attempt { approach, is_repeat: false, avoid };
                 let answers = self.attempt(peer, plan, attempt, chain, retry).await?;
                 let copies = retry.copies.count();
@@ -190,17 +187,6 @@ impl Client {
         };
         let transferred = || nodes.iter().filter_map(|&node| routes.peer(node).transferred()).max();
         retry.bound(hedged_by(0..nodes.len(), attempt), transferred).await
-    }
-
-    fn note_writer(&self, routes: &Routes, node: NodeId) {
-        let region = |id: NodeId| routes.layout.layout.nodes.get(usize::from(id.0)).map(|it| &it.region);
-        let (last, crossings) = &mut *self.session.last_writer.lock();
-        *crossings += u64::from(last.replace(node).is_some_and(|last| region(last) != region(node)));
-    }
-
-    /// With regional placement, how often this session has sent a write to another region than the one before.
-    pub fn crossings(&self) -> u64 {
-        self.session.last_writer.lock().1
     }
 
     /// With regional placement both sides of a cut answer, and neither could serve a token with packs of both. So if
@@ -308,7 +294,7 @@ impl Client {
         let saves = chain.calls.iter().any(|call| call.submissions().is_some());
         // Each further wait for another region makes it less like the writes that have been timed.
         let rounds = chain.calls.iter().filter(|call| call.aim().1 == Pace::Round).count();
-        let is_driven = matches!(chain.calls.first(), Some(Call::Save(saving)) if saving.drive);
+        let is_driven = matches!(chain.calls.first(), Some(Call::Save(saving)) if saving.driving.is_some());
         let pace = if rounds > 1 || is_driven { slowest.max(Pace::Sweep) } else { slowest };
         Plan { route, pace, bytes_saved: saves.then(|| bytes_saved(chain)) }
     }

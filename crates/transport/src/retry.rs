@@ -49,15 +49,7 @@ impl Copies {
 
     /// One node's word that it saved nothing is passed on only if no other may have. A key that has expired or been
     /// revoked was still in force for an earlier copy.
-    ///
-    /// Of a repeat, only a `Publish` can be stale. Every further copy would be too, so that answer is passed on, with a doubt.
-    pub(crate) fn end(&self, mut outcome: Result<Answers>, saves: bool, is_repeat: bool) -> Result<Answers> {
-        if is_repeat {
-            outcome
-                .iter_mut()
-                .flat_map(|it| it.replies.iter_mut().flatten())
-                .for_each(Reply::note_other_copy);
-        }
+    pub(crate) fn end(&self, outcome: Result<Answers>, saves: bool, is_repeat: bool) -> Result<Answers> {
         let lacks_right = |error: &Error| matches!(error.code, Code::Forbidden | Code::RevokedKey);
         let is_refused = match outcome.as_ref().map(|answers| answers.replies.first()) {
             Ok(Some(Ok(Reply::Later { .. }))) => {
@@ -86,7 +78,7 @@ impl Copies {
 }
 
 fn is_stale(saved: &Result<Saved>) -> bool {
-    matches!(saved, Ok(Saved::Stale(_)))
+    matches!(saved, Ok(Saved::Stale(_) | Saved::NoHome))
 }
 
 fn in_doubt() -> Result<Answers> {

@@ -38,8 +38,7 @@ impl Client {
 
     /// Saves one batch, and answers for each operation: a refused one does not stop the others.
     pub async fn submit_each(&self, batch: Vec<Submission>) -> Vec<Result<Ack>> {
-        let ack = |saved| if let Saved::Acked(ack) = saved { Ok(ack) } else { Err(wrong_reply()) };
-        self.save(batch.into()).await.into_iter().map(|saved| saved.and_then(ack)).collect()
+        self.save(batch.into()).await.into_iter().map(|saved| saved?.acked()).collect()
     }
 
     /// As [`Client::submit_each`], with a say in how the operations are checked.
@@ -77,7 +76,7 @@ impl Client {
         for &place in open.iter().filter(|_| self.retries) {
             results[place] = results[place].clone().map_err(not_confirmed);
         }
-        if !results.iter().all(|result| matches!(result, Ok(Saved::Acked(_)))) {
+        if !results.iter().all(|result| result.as_ref().is_ok_and(|it| it.ack().is_some())) {
             return (results, Vec::new());
         }
         replies.pop_if(|reply| reply.as_ref().is_err_and(Error::retryable));

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{Edit, EditId, OpId, Patch, Result, Role, ShardSet, Step, TrackKind};
+use ogv_core::{ClaimKind, Edit, EditId, OpId, Patch, Result, Role, ShardSet, Step, TrackKind};
 use rustc_hash::FxHashMap;
 
 use crate::View;
@@ -12,7 +12,7 @@ use crate::chain::{Chain, Incoming, with_edits};
 use crate::conflicts::Stir;
 use crate::files::{File, Place};
 use crate::history::Work;
-use crate::sets::{Effect, Kind, Member};
+use crate::sets::{Effect, FEW_TRACKS, Kind, Member};
 use crate::shards::Pass;
 use crate::slice::{ClaimOutline, Item, Piece, Slice, TrackPatch};
 use crate::storage::{FileIx, expanded_size};
@@ -95,7 +95,10 @@ impl View {
     pub fn is_long(&self, slice: &Slice) -> bool {
         slice.pieces.iter().any(|Piece(item)| match item {
             Item::Publish(..) => true,
-            Item::Claim(claim) => !claim.lists.is_empty(),
+            Item::Claim(claim) => {
+                let change = claim.attempt().map(|it| it.change);
+                claim.lists.iter().any(|it| Some(it.op) != change || it.count as usize > FEW_TRACKS)
+            }
             Item::Step { claim, .. } => self.sets.is_wide(*claim),
             _ => false,
         })
@@ -164,6 +167,7 @@ impl<'a> Batch<'a> {
                     self.link(ix, track, effect, Incoming::of(Patch::step(claim, step, edits.collect())));
                 }
             }
+            Item::Refuse(attempt, seat) => sets.add_refusal(attempt, seat),
             Item::Event(event) => self.events.push(*event),
         }
         Ok(())
@@ -241,7 +245,8 @@ impl<'a> Batch<'a> {
     /// Tells the tracks of the edits that a claim lists of other operations, and notes its set.
     fn add_claim(&mut self, claim: ClaimOutline) -> Result<()> {
         let mut listed: BTreeMap<(FileIx, TrackKind), (Vec<_>, Effect)> = BTreeMap::new();
-        for listings in claim.lists.chunk_by(|a, b| a.op == b.op) {
+        let lists = if claim.driver.kind() == ClaimKind::Change { &[][..] } else { &claim.lists };
+        for listings in lists.chunk_by(|a, b| a.op == b.op) {
             let op = listings[0].op;
             let is_listed = |index: &u32| {
                 let before = &listings[..listings.partition_point(|it| it.start <= *index)];
@@ -265,7 +270,13 @@ impl<'a> Batch<'a> {
         let mut members = self.gathered.remove(&claim.id).unwrap_or_default();
         for ((ix, track), (edits, effect)) in listed {
             let listing = Patch::listing(claim.id, claim.age(), edits.clone());
-            let patch = Incoming::of(Patch { author: claim.author, stamp: claim.stamp, ..listing });
+            // An attempt is told as its change, which is its one parent here.
+            let patch = Incoming::of(match claim.attempt() {
+                Some(it) => {
+                    Patch { author: it.author, stamp: claim.age().stamp, parents: vec![it.change], ..listing }
+                }
+                None => Patch { author: claim.author, stamp: claim.stamp, ..listing },
+            });
             let edits = edits.into_iter().map(|(_, edit)| (Some(edit.op), edit.index)).collect();
             let at = self.link(ix, track, effect, patch);
             members.push(Member { ix, track, at, edits, effect });

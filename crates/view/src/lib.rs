@@ -164,11 +164,16 @@ impl View {
         self.operations.find(first, last, snapshot)
     }
 
-    /// The claims of this view's shards that are pending now.
+    /// The claims that are pending now: every attempt, and the others that are of this view's shards.
     pub fn pending_claims(&self) -> Vec<PendingClaim> {
         let mut claims = self.sets.pending();
-        claims.retain(|claim| self.shards.contains(Shard::of_op(claim.id)));
+        claims.retain(|claim| claim.attempt.is_some() || self.shards.contains(Shard::of_op(claim.id)));
         claims
+    }
+
+    /// One of those.
+    pub fn pending_claim(&self, claim: OpId) -> Option<PendingClaim> {
+        self.sets.pending_claim(claim)
     }
 
     /// The files within `scope`, in byte order of path. Unless `recursive`, a directory is one item.
@@ -265,11 +270,9 @@ impl View {
     /// The conflict of each claim that is pending now and may pass `filter`, with each of its files.
     fn claims_pending(&self, filter: &ConflictFilter) -> Result<Vec<(ConflictId, storage::FileIx)>> {
         let mut found = Vec::new();
-        for (conflict, PendingClaim { id, author, age, .. }) in self.sets.pending_passing(filter) {
+        for (conflict, PendingClaim { id, author, .. }) in self.sets.pending_passing(filter) {
             let set = self.sets.get(id)?.unwrap_or_default();
-            // Only a first attempt that lists no other operation, and so has shards, is all by one author.
-            let is_mixed = set.shards.is_none() || age.first != id;
-            if is_mixed || filter.author.is_none_or(|sought| sought == author) {
+            if set.author.is_none() || filter.author.is_none_or(|sought| sought == author) {
                 found.extend(set.members.iter().map(|member| (conflict, member.ix)));
             }
         }

@@ -339,7 +339,8 @@ impl View {
         for link in self.chains.links(id, file.chain(kind).tail, 0) {
             let patch = decoder.head(&link?)?.0;
             if patch.op == claim && matches!(patch.role, Role::Claim(_) | Role::Listing(..)) {
-                return Ok(Some((patch.stamp, claim, patch.author)));
+                let change = patch.parents.first().filter(|_| matches!(patch.role, Role::Listing(..)));
+                return Ok(Some((patch.stamp, change.copied().unwrap_or(claim), patch.author)));
             }
         }
         Ok(None)

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use ogv_core::api::{ConflictFilter, SetFacts};
 use ogv_core::{
-    Age, Basis, Claimant, ConflictId, DirectoryMove, Driver, OpId, Position, RepoPath, Result, Shard, Step,
-    TrackKind,
+    Age, Attempt, Basis, ClaimKind, Claimant, ConflictId, DirectoryMove, NodeId, OpId, Position, RepoPath,
+    Result, Shard, Step, TrackKind,
 };
 use ogv_reduce::change_id;
 use parking_lot::Mutex;
@@ -22,15 +22,17 @@ use crate::slice::ClaimOutline;
 use crate::storage::{FileIx, Key, ShortPosition, Storage};
 use crate::timeline::{Applied, Snapshot, Tick};
 
-const FEW_TRACKS: usize = 256;
+pub const FEW_TRACKS: usize = 256;
 /// So many of the claims that ended last are remembered.
 const RECENT_ENDINGS: usize = 1 << 14;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Set {
     kind: Kind,
-    /// Of a claim that lists no other operation: the start of the id of its author, who is then that of all its edits.
-    author: Option<u16>,
+    /// Of a claim whose edits are all in one operation: the start of the id of their author.
+    pub author: Option<u16>,
+    /// Of a node's attempt, the change that it is to land.
+    pub change: Option<OpId>,
     pub members: Vec<Member>,
     /// Each with its pack, and with its id if the set's operation is of this view's shards.
     steps: Vec<(Step, ShortPosition, Option<OpId>)>,
@@ -57,8 +59,8 @@ struct Own {
     claimant: Claimant,
     /// Of a claim: its change's stamp, and the first attempt unless it is that.
     age: Option<(u64, Option<OpId>)>,
-    /// Each copy of the claims that list its edits or go on from it.
-    claims: Vec<(OpId, ShortPosition)>,
+    /// Each copy of the claims that list its edits or go on from it, and whether that is an attempt at it.
+    claims: Vec<(OpId, ShortPosition, bool)>,
 }
 
 /// A set's edits on one track.
@@ -87,13 +89,16 @@ pub enum Effect {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PendingClaim {
     pub id: OpId,
+    /// That of its change.
     pub author: OpId,
-    pub driver: Driver,
+    /// The first pack that has it.
+    pub at: Position,
+    pub attempt: Option<Attempt>,
     pub age: Age,
     /// It rises with each renewal.
     pub renewed: Tick,
-    /// It may carry a spare `Withdraw`.
-    pub first_renewal: Option<OpId>,
+    /// The witnesses whose `Refuse` is saved.
+    pub refusals: Vec<NodeId>,
     /// How many tracks of this view it has edits on.
     tracks: usize,
 }
@@ -201,7 +206,12 @@ impl Sets {
         new: Set,
         pass: Pass,
     ) -> Result<Option<Set>> {
-        if own.is_none() && members.is_empty() && new.moves.is_empty() && new.read.is_none() {
+        if own.is_none()
+            && members.is_empty()
+            && new.moves.is_empty()
+            && new.read.is_none()
+            && new.change.is_none()
+        {
             return Ok(None);
         }
         let mut row = match self.get(op)? {
@@ -238,18 +248,18 @@ impl Sets {
         pack: Applied,
         pass: Pass,
     ) -> Result<()> {
-        let age = outline.age();
+        let (age, attempt) = (outline.age(), outline.attempt());
         let ClaimOutline { id, author, first, driver, shards, lists, moves, read, .. } = outline;
-        let earlier =
-            lists.chunk_by(|a, b| a.op == b.op).map(|same| same[0].op).chain(first.map(|age| age.first));
-        for op in earlier.filter(|&op| pass.has(op)) {
+        let (change, is_change) = (attempt.map(|it| it.change), driver.kind() == ClaimKind::Change);
+        let earlier = lists.iter().map(|it| it.op).chain(first.map(|age| age.first)).chain(change);
+        for op in BTreeSet::from_iter(earlier.filter(|&op| pass.has(op))) {
             let mut row = self.get(op)?.unwrap_or_default();
             if let Some(own) = &mut row.own {
-                own.claims.push((id, self.storage.shorten(pack.position)));
+                own.claims.push((id, self.storage.shorten(pack.position), change == Some(op)));
                 self.storage.rows.put(Key::Set(op), &row);
             }
         }
-        for DirectoryMove { from, to } in moves.iter().filter(|_| !pass.is_backfill) {
+        for DirectoryMove { from, to } in moves.iter().filter(|_| !pass.is_backfill && !is_change) {
             let known = self.storage.rows.get(Key::Move(&from.0, id))?;
             let mut row = known.unwrap_or(Move {
                 claim: id,
@@ -261,26 +271,34 @@ impl Sets {
             row.positions.push(pack.position);
             self.storage.rows.put(Key::Move(&from.0, id), &row);
         }
-        let claimant = Claimant { author, is_claimed: true, driver: Some(driver) };
+        let claimant = Claimant { author, is_claimed: true, driver: Some(driver.kind()) };
         let own = Own { claimant, age: Some((age.stamp, first.map(|it| it.first))), claims: Vec::new() };
-        let shards = (lists.is_empty() && moves.is_empty() && read.is_none()).then_some(shards);
+        let author = attempt.map_or(author, |it| it.author);
+        let is_of_one = lists.iter().all(|it| Some(it.op) == change);
+        let shards = match change {
+            _ if !is_of_one || !moves.is_empty() || read.is_some() => None,
+            Some(change) => self.get(change)?.and_then(|it| it.shards),
+            None => Some(shards),
+        };
         let new = Set {
             kind: Kind::Claim,
-            author: (lists.is_empty() && first.is_none()).then(|| start_of(author)),
+            author: (is_of_one && age.first == change.unwrap_or(id)).then(|| start_of(author)),
+            change,
             shards,
             moves,
-            read: read.map(Box::new),
+            read: read.filter(|_| !is_change).map(Box::new),
             ..Set::default()
         };
         let row = self.note(id, members, pass.has(id).then_some(own), new, pass)?;
-        if let Some(row) = row.filter(|row| row.steps.is_empty()) {
+        if let Some(row) = row.filter(|row| row.steps.is_empty() && !is_change) {
             let pending = PendingClaim {
                 id,
                 author,
-                driver,
+                at: pack.position,
+                attempt,
                 age,
                 renewed: pack.tick,
-                first_renewal: None,
+                refusals: Vec::new(),
                 tracks: row.members.len(),
             };
             self.claims.lock().begin(pending);
@@ -300,7 +318,6 @@ impl Sets {
         if step == Step::Renew {
             self.claims.lock().pending.entry(set).and_modify(|claim| {
                 claim.renewed = claim.renewed.max(tick);
-                claim.first_renewal.get_or_insert(op);
             });
             return Ok(Vec::new());
         }
@@ -329,6 +346,10 @@ impl Sets {
         Ok(if is_news { row.members } else { Vec::new() })
     }
 
+    pub fn add_refusal(&self, attempt: OpId, seat: NodeId) {
+        self.claims.lock().pending.entry(attempt).and_modify(|claim| claim.refusals.push(seat));
+    }
+
     /// The steps of a set that `snapshot` holds, in an order that depends on the cut alone.
     pub fn steps(&self, set: &Set, snapshot: &Snapshot) -> Result<Vec<(Step, Position, Option<OpId>)>> {
         let all = set.steps.iter().map(|&(step, at, op)| Ok((step, self.storage.position(at)?, op)));
@@ -345,16 +366,18 @@ impl Sets {
         let mut steps = Vec::from_iter(
             self.steps(&set, snapshot)?.into_iter().filter_map(|(step, _, op)| Some((step, op?))),
         );
-        let mut claims = Vec::new();
-        for &(claim, at) in copies {
-            claims.extend(snapshot.cut.contains(self.storage.position(at)?).then_some(claim));
+        let (mut claims, mut attempts) = (BTreeSet::new(), BTreeSet::new());
+        for &(claim, at, is_attempt) in copies {
+            if snapshot.cut.contains(self.storage.position(at)?) {
+                claims.insert(claim);
+                attempts.extend(is_attempt.then_some(claim));
+            }
         }
         steps.sort_unstable();
         steps.dedup();
-        claims.sort_unstable();
-        claims.dedup();
+        let (claims, attempts) = (Vec::from_iter(claims), Vec::from_iter(attempts));
         let age = age.map(|(stamp, first)| Age { stamp, first: first.unwrap_or(op) });
-        Ok(Some(SetFacts { claimant: *claimant, age, steps, claims }))
+        Ok(Some(SetFacts { claimant: *claimant, age, steps, claims, attempts }))
     }
 
     /// Whether a step of this claim would take long to apply.
@@ -371,9 +394,20 @@ impl Sets {
         self.claims.lock().passing(filter).map(|(id, claim)| (id, claim.clone())).collect()
     }
 
-    /// Whether a claim is among the last that have ended, by `tick`.
-    pub fn has_just_ended(&self, claim: OpId, tick: Tick) -> bool {
-        self.claims.lock().endings.get(&claim).is_some_and(|&at| at <= tick)
+    pub fn pending_claim(&self, claim: OpId) -> Option<PendingClaim> {
+        self.claims.lock().pending.get(&claim).cloned()
+    }
+
+    pub fn attempts_pending(&self, age: Age) -> usize {
+        let (claims, id) = (self.claims.lock(), change_id(age));
+        let same = claims.by_conflict.range((id, OpId::default())..).take_while(|(other, _)| *other == id);
+        same.filter(|(_, claim)| claims.pending[claim].attempt.is_some()).count()
+    }
+
+    /// Whether a claim that has a row here has ended by `tick`.
+    pub fn has_ended(&self, claim: OpId, tick: Tick) -> bool {
+        let claims = self.claims.lock();
+        !claims.pending.contains_key(&claim) && claims.endings.get(&claim).is_none_or(|&at| at <= tick)
     }
 
     /// The files on which a claim that passes `filter` may be pending at `snapshot`, with repeats.

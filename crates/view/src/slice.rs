@@ -41,6 +41,8 @@ pub(crate) enum Item {
         claim: OpId,
         step: Step,
     },
+    /// An attempt, and the witness that refuses it.
+    Refuse(OpId, ogv_core::NodeId),
     Event(Box<Event>),
 }
 
@@ -137,7 +139,7 @@ pub fn pieces(
                 author: op.author,
                 stamp: op.stamp,
                 first: claim.first,
-                driver: claim.driver,
+                driver: claim.driver.clone(),
                 shards: ShardSet::from_iter(op.files(id).into_iter().map(Shard::of_file)).iter().collect(),
                 lists: claim.lists.clone(),
                 moves: claim.moves.clone(),
@@ -145,6 +147,7 @@ pub fn pieces(
             }))),
             Body::Publish(parts) => Some(Item::Publish(id, parts.clone())),
             &Body::Step { claim, step } => Some(Item::Step { op: id, claim, step }),
+            &Body::Refuse { attempt, seat } => Some(Item::Refuse(attempt, seat)),
             _ => Event::of(signed, position).map(Box::new).map(Item::Event),
         };
         item.into_iter().for_each(|item| give(None, item));
@@ -152,6 +155,10 @@ pub fn pieces(
 }
 
 impl ClaimOutline {
+    pub fn attempt(&self) -> Option<ogv_core::Attempt> {
+        if let Driver::Attempt(attempt) = self.driver { Some(attempt) } else { None }
+    }
+
     pub fn age(&self) -> Age {
         self.first.unwrap_or(Age { stamp: self.stamp, first: self.id })
     }
@@ -192,7 +199,7 @@ impl Slice {
             Item::Claim(claim) => size_of::<ClaimOutline>() + size_of_val(&claim.lists[..]),
             Item::Publish(_, parts) => size_of_val(&parts[..]),
             Item::Event(_) => size_of::<Event>(),
-            Item::Operation(_) | Item::Part(..) | Item::Step { .. } => 0,
+            Item::Operation(_) | Item::Part(..) | Item::Step { .. } | Item::Refuse(..) => 0,
         });
         128 + 16 * self.rests_on.iter().len() + size_of_val(&self.pieces[..]) + pieces.sum::<usize>()
     }

@@ -68,11 +68,12 @@ impl View {
         trial.try_moves_of_others(seen)?;
         std::mem::take(&mut trial.set.moves).iter().try_for_each(|moved| trial.try_move(moved))?;
         trial.set.read.take().iter().try_for_each(|read| trial.try_read(read))?;
-        Ok(Some(Verdict {
-            steps,
-            rivals: trial.rivals.into_iter().collect(),
-            obstacles: trial.obstacles.into_iter().collect(),
-        }))
+        // Any other claim lands only by an attempt, and so is nobody's rival.
+        let mut rivals = Vec::new();
+        for rival in trial.rivals {
+            rivals.extend(self.sets.get(rival.1)?.and_then(|set| set.change).map(|_| rival));
+        }
+        Ok(Some(Verdict { steps, rivals, obstacles: trial.obstacles.into_iter().collect() }))
     }
 
     /// What is known of a staged part, a part or a claim of this view's shards.
@@ -80,14 +81,49 @@ impl View {
         self.operations.locate(op, snapshot)?.map_or(Ok(None), |_| self.sets.facts(op, snapshot))
     }
 
-    /// Whether a claim may land only while what it has read is unchanged. Every view knows that.
-    pub fn is_conditional(&self, claim: OpId) -> Result<bool> {
-        Ok(self.sets.get(claim)?.is_some_and(|set| set.read.is_some()))
+    /// Whether an attempt that this view has, has ended.
+    pub fn has_ended(&self, attempt: OpId) -> bool {
+        self.sets.has_ended(attempt, self.timeline.tick())
     }
 
-    /// Whether a claim is among the last few thousand that have ended.
-    pub fn has_just_ended(&self, claim: OpId) -> bool {
-        self.sets.has_just_ended(claim, self.timeline.tick())
+    /// How many attempts at the change of this age are pending now.
+    pub fn attempts_pending(&self, age: Age) -> usize {
+        self.sets.attempts_pending(age)
+    }
+
+    /// The edits that made the live gaps of a file, all of which a delete must have seen.
+    pub fn makers(&self, file: FileId, snapshot: &Snapshot) -> Result<BTreeSet<ogv_core::EditId>> {
+        let ix = self.find_served(&ogv_core::api::Target::File(file), snapshot)?;
+        let view = self.contents.visit(ix, snapshot)?.state().view(&Default::default())?;
+        Ok(view.gaps.iter().map(|gaps| view.source(gaps.edit).edit).collect())
+    }
+
+    /// The steps that end an attempt, each with its pack. Every view knows those.
+    pub fn steps_of(
+        &self,
+        attempt: OpId,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<(ogv_core::Step, ogv_core::Position)>> {
+        let steps = self.sets.steps(&self.sets.get(attempt)?.unwrap_or_default(), snapshot)?;
+        Ok(steps.into_iter().map(|(step, at, _)| (step, at)).collect())
+    }
+
+    /// The files of `shards` that make a condition fail.
+    pub fn changed_within(&self, read: &Basis, shards: ShardSet, snapshot: &Snapshot) -> Result<Vec<FileId>> {
+        let since = self.at(&Token { cluster: snapshot.token.cluster, packs: read.cut.clone() })?;
+        let mut files = Vec::new();
+        for scope in &read.paths {
+            for changed in self.changed(&since, scope, None, usize::MAX - 1, snapshot)?.items {
+                // A decision that drops an edit changes no line. Once the condition has failed, that is not worth a read.
+                let differs = || !files.is_empty() || self.bytes_differ(changed.file, &since, snapshot);
+                if shards.contains(Shard::of_file(changed.file))
+                    && (changed.before != changed.after || differs())
+                {
+                    files.push(changed.file);
+                }
+            }
+        }
+        Ok(files)
     }
 
     /// Where `path` would be now, if a directory above it has been moved after `since`. It follows later moves too.
@@ -330,21 +366,10 @@ impl Trial<'_> {
     }
 
     /// Whether a file that it has read has changed since, or is being changed.
-    fn try_read(&mut self, Basis { cut, paths }: &Basis) -> Result<()> {
-        let view = self.view;
-        let since = view.at(&Token { cluster: self.snapshot.token.cluster, packs: cut.clone() })?;
-        let mut has_failed = false;
-        for scope in paths {
-            for changed in view.changed(&since, scope, None, usize::MAX - 1, self.snapshot)?.items {
-                let ix = view.files.read().find(changed.file).expect("it has just been listed");
-                // A decision that drops an edit changes no line. Once the claim has failed, that is not worth a read.
-
-                let differs = || has_failed || view.bytes_differ(changed.file, &since, self.snapshot);
-                if self.is_asked(ix) && (changed.before != changed.after || differs()) {
-                    self.hinder(changed.file, Hindrance::Changed);
-                    has_failed = true;
-                }
-            }
+    fn try_read(&mut self, read: &Basis) -> Result<()> {
+        let (view, paths) = (self.view, &read.paths);
+        for file in view.changed_within(read, self.shards, self.snapshot)? {
+            self.hinder(file, Hindrance::Changed);
         }
         let is_read = |path: &RepoPath| paths.iter().any(|scope| path.is_within(scope));
         let pending = view.files_pending(

@@ -147,7 +147,7 @@ impl WorkingCopy {
         {
             return self.forget(&pending).map(|()| None);
         }
-        Ok(self.deliver(client, &pending, parcel).await?.filter(|landed| landed.saved))
+        Ok(self.deliver(client, &pending, parcel, false).await?.filter(|landed| landed.saved))
     }
 
     pub(crate) async fn send(
@@ -161,7 +161,7 @@ impl WorkingCopy {
         }
         let is_conditional =
             parcel.as_ref().and_then(|it| it.sealed.claim()?.op.claim()?.read.as_ref()).is_some();
-        match self.deliver(client, &pending, parcel).await? {
+        match self.deliver(client, &pending, parcel, true).await? {
             Some(unsaved) if !unsaved.saved && !is_conditional && pending.replaces_recalled => {
                 Client::decided_meanwhile()
             }
@@ -175,6 +175,7 @@ impl WorkingCopy {
         client: &Client,
         pending: &Pending,
         mut parcel: Option<Parcel>,
+        is_new: bool,
     ) -> Result<Option<Landed>> {
         let replaced = self.replaced_by(&pending.outcomes, pending.replaces_recalled);
         let said_again =
@@ -184,7 +185,8 @@ impl WorkingCopy {
             parcel.say_again(said_again.clone());
             match client.deliver(parcel).await {
                 Ok(saved) if saved.saved => landed = Some(saved),
-                Err(cause) if cause.retryable() => {
+                // One that is surely not saved must not keep back a land of one file.
+                Err(cause) if cause.retryable() && !(is_new && cause == ogv_core::api::no_home()) => {
                     return Err(error!(
                         NotConfirmed, "land {} is not confirmed, and is kept: {}", parcel.op().short(), cause.message;
                         "the next `ogv land` or `ogv sync` sends it again"

@@ -5,28 +5,31 @@ and given up nothing, but the landed change, which needs nothing that was lost, 
 Right: it is in the tree."""
 
 from storelab import *
-from wires import Relay
 
 cluster = Cluster(proxied=True)
 cluster.wires.blocked |= {("client", "west-1"), ("client", "north-1")}  # Only Bob's pack is saved elsewhere.
 os.environ["OGV_URL"] = cluster.url()
-relay, east, bob = Relay(), ogv.connect(), Http(cluster, "bob", "west-1")
-ann = ogv.connect(relay.url, key=cluster.key("ann"))
-east.land(ogv.create("a", "old\n"), ogv.create("b", "old\n"), message="start")
+east, bob = ogv.connect(), Http(cluster, "bob", "west-1")
+ann = ogv.connect(key=cluster.key("ann"))
+east.land(ogv.create("a", "old\n"), ogv.create("b", "old\n"), message="start", each_file=True)
+cluster.admin("upgrade")
 ann.latest(), bob("latest")
 edits, logs = [ann.read(it).write("new\n") for it in "ab"], cluster.logs("east-1")
 doomed = {"operations": bob.draft(create=[{"path": "x", "text": os.urandom(1000).hex()}])}
 
 
 def save_between():
-    told(bob("operations", doomed)) == "saved" or unset("Bob's file was not saved")
-    east.latest()
-    east.land(ogv.create("y", "y\n"), message="has seen that")
-    east.read("a").text == "old\n" or unset("it was published too soon")
+    """East hears nothing meanwhile, so its look then has Bob's pack."""
+    until(lambda: bob("file", path="a")["token"] != before, 30, 0.01)
+    answers.append(told(bob("operations", doomed)))
+    cluster.wires.blocked -= deaf
 
 
-relay.between_steps(east, save_between)
+answers, deaf, before = [], {("west-1", "east-1"), ("north-1", "east-1")}, bob("latest")["token"]
+cluster.wires.blocked |= deaf
+threading.Thread(target=save_between).start()
 ann.land(*edits, message="two files").held and unset("it was held")
+answers == ["saved"] or unset("Bob's file was not saved")
 cluster.wires.blocked.clear()
 (log,) = set(cluster.logs("east-1")) - set(logs)
 let_views_commit(cluster.dir)

@@ -4,16 +4,12 @@ Without the fix: the copy's nodes have voided the pending claim by then. The imp
 copy's tree for good, and Bob's is split.
 Right: after importing a backup, a copy to which nobody has written has the backup's tree."""
 
-from clusterlab import *
-from wires import Relay
+from driver import *
 
-c = Cluster(*ONE)
 c.fill({name: "old\n" for name in "abc"})
-os.environ["OGV_URL"] = c.url()
-relay, tokens = Relay(), []
-ada, bob = ogv.connect(relay.url, key=c.key("ada")), c.client("bob")
+ada, bob, tokens = c.client("ada"), c.client("bob"), []
 edits = [ada.read(path).write("ada\n") for path in "ab"]
-relay.between_steps(bob, lambda: tokens.append(bob.token))
+once_saved(bob, lambda: tokens.append(bob.token))
 ada.land(*edits, message="ada").held and unset("Ada's change was held")
 [token] = tokens
 cli("bundle", "export", f"{ROOT}/1.bundle", "--url", c.url(), "--at", token)

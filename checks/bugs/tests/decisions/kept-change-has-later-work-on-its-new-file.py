@@ -1,5 +1,5 @@
-"""Input: regional placement, and a cut. Ada's change adds the file `new`, and after the heal it is held, as it has lost `x` to Bob.
-During the cut Cy has moved `new`, deleted it, or edited it. The change is kept; or, after the edit, dropped, undone and then kept.
+"""Input: Ada's change adds the file `new`, and is held when it is imported, as it has lost `x` to Bob.
+Before that Cy has moved `new`, deleted it, or edited it. The change is kept; or, after the edit, dropped, undone and then kept.
 Wrong: `new` is back as Ada made it. Cy's move, delete or edit is nowhere, and no result that should says so.
 Right: Cy's work is in the tree or in an open conflict. CONTROL=1: Bob does not touch `x`, so nothing is voided."""
 
@@ -7,17 +7,18 @@ from apart import *
 
 # Which of a file's held names is taken can depend on their ids, so each is tried several times.
 cases = [f"{kind}{n}" for kind in ("move", "delete") for n in range(4)] + ["undo0"]
-c, ada, bob = start(cases)
-cy = c.client("cy")
-old = cut(c, ada, bob, cases)
+own, copy = start([f"{case}/{path}" for case in cases for path in "wxy"], "cy")
+ada, bob = copy.client("ada"), own.client("bob")
+cy = copy.client("cy")
 for case in cases:
     bob.land(
         *(bob.read(f"{case}/{path}").write("bob\n") for path in ("wy" if CONTROL else "xy")), message="bob"
     )
-time.sleep(0.5)  # The earlier stamp wins at the heal.
 for case in cases:
     cy.observe(
-        ada.land(old[f"{case}/x"].write("ada\n"), ogv.create(f"{case}/new", "1\n2\n"), message="ada").token
+        ada.land(
+            ada.read(f"{case}/x").write("ada\n"), ogv.create(f"{case}/new", "1\n2\n"), message="ada"
+        ).token
     )
     new = cy.read(f"{case}/new")
     edit = {"move": new.move(f"{case}/moved"), "delete": new.delete(), "undo": new.splice(0, 1, "cy\n")}[
@@ -25,7 +26,7 @@ for case in cases:
     ]
     if cy.land(edit, message="cy").held:
         unset("Cy's work was held")
-c.admin("heal")
+ada = meet(own, copy)
 is_voided = lambda case: (
     CONTROL
     or any(it.kind == "held_change" and it.contenders[0].author == "bob" for it in ada.conflicts(case))

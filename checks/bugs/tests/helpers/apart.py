@@ -1,23 +1,23 @@
-"""Two regions with `regional` placement that are cut apart, with Ada in east and Bob in west."""
+"""Changes that land, are built on, and are then held. Only an import does that: Ada works in a copy of Bob's cluster, and her history is imported into his."""
 
 from clusterlab import *
 
 
-def start(cases):
-    """Each case has a directory with the files `w`, `x` and `y`."""
-    confine()
-    c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
-    c.fill({f"{case}/{path}": "old\n" for case in cases for path in "wxy"})
-    cli("cluster", "upgrade", c.dir)
-    return c, c.client("ada"), c.client("bob", "west-1")
+def start(files, *names):
+    """Bob's cluster with these files and keys, and its copy."""
+    own = Cluster(*ONE)
+    own.fill(dict.fromkeys(files, "old\n"))
+    for name in ("ada", "bob", *names):
+        own.known_key(name)
+    cli("bundle", "export", ROOT / "common", "--url", own.url())
+    copy = Cluster(*ONE, "--restore", ROOT / "common", name="copy")
+    copy.admin("upgrade")
+    return own, copy
 
 
-def cut(c, ada, bob, cases):
-    """Gives each `x` and `y` as Ada read it before. A later read could have news of Bob's edit, and so give hers the greater depth."""
-    ada.latest()
-    old = {file.path: file for file in ada.read_many([f"{case}/{path}" for case in cases for path in "xy"])}
-    c.admin("cut", "west")
-    until_apart(ada, bob)
-    for side, repo in (("east", ada), ("west", bob)):  # Each side's first change may wait for the other.
-        repo.land(*(ogv.create(f"{side}/{n}", "") for n in "12"), message="first")
-    return old
+def meet(own, copy):
+    """Gives Ada's client of Bob's cluster."""
+    cli("bundle", "export", ROOT / "rival", "--url", copy.url())
+    cli("bundle", "import", ROOT / "rival", "--url", own.url())
+    own.admin("upgrade")  # The copy has revoked the key of its nodes.
+    return own.client("ada")

@@ -1,21 +1,16 @@
-"""Input: regional placement. Ada's change to `x` and `a` loses `x` at a heal, and is voided. During the cut Cy had edited her line in `a`.
+"""Input: Ada's change to `x` and `a` loses `x` when it is imported, and is voided. Before that Cy had edited her line in `a`.
 Wrong: all that waits under a held change is merged into one contender, with the credit of whichever edit comes first. Cy's line is
 shown as Ada's, or Ada's whole change as Cy's. A decider who drops "Ada's change" drops Cy's landed line too.
 Right: each held edit is listed under its own author."""
 
-from clusterlab import *
+from apart import *
 
-confine()
-c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
-c.fill({name: "old\n" for name in "xya"})
-ada, cy, bob = c.client("ada"), c.client("cy"), c.client("bob", "west-1")
-ada.latest(), cy.latest()
-c.admin("cut", "west")
-until_apart(ada, bob)
+own, copy = start("xya", "cy")
+ada, cy, bob = copy.client("ada"), copy.client("cy"), own.client("bob")
 bob.land(*(bob.read(path).write("bob\n") for path in "xy"), message="bob")
 cy.observe(ada.land(*(ada.read(path).write("ada\n") for path in "xa"), message="ada").token)
 cy.land(cy.read("a").write("cy\n"), message="cy")
-c.admin("heal")
+meet(own, copy)
 if not until(lambda: "held_change" in dict(listed(bob)), 60):
     unset("Ada's change was not voided")
 shown = sorted(

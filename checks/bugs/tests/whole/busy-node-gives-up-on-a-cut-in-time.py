@@ -1,6 +1,5 @@
-# Known issue: On a busy node, the first change to several files in a `regional` cut can wait 20 s, and not 5. Give clients a timeout of 30 s or more. [crash or hang]
 """Input: regional placement, and a cut. East's node is held up for 0.1 s in each second, as on a busy machine, while Ada changes two files.
-Happens: each delay begins the 5 s for which the node waits for west anew, up to 20 s. Right: it lands in about 5 s. CONTROL=1: no delays."""
+Without the fix: each delay begins the 5 s for which the node waits for west anew, up to 20 s. Right: it does not wait for west. CONTROL=1: no delays."""
 
 import threading
 
@@ -26,5 +25,5 @@ c.admin("cut", "west")
 ada.land(*edits, message="both").held and unset("it was held")
 took = time.time() - began
 has_landed.set(), delaying.join()
-ada.complete and unset("the cut has no effect")
+until_apart(ada)
 verdict(took < 15, f"it took {took:.1f} s")

@@ -3,7 +3,7 @@
 3 s later an agent in east changes the same lines of those two files, with a timeout of 15 s.
 Without the fix: east has west's last claim and not its end. No node voids a claim while any group is out of reach, so
 east's change waits for that rival until its time is up, and is neither landed nor held. So does every later one.
-Right: it lands, or is at least held, within seconds (docs/operating.md: during the cut, it "lands whole on each side").
+Right: it lands, or is at least held, within seconds.
 Needs the `ogv` package.
 """
 

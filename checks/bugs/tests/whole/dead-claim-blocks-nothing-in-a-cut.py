@@ -1,31 +1,40 @@
-"""Input: regional placement, during a cut. A client in east is killed between its claim and its Publish. Ten seconds later
-Bob, also in east, lands a change to the same two files.
+"""Input: regional placement, during a cut. A node in east is killed between a claim and its Publish. Bob, also in east, then lands a change to two of those files.
 Without the fix: a node voids a claim only after hearing from every group, so nothing ends the dead claim. Bob's change, and each later
 one on those lines, fails as not confirmed for as long as the cut lasts.
-Right: a node voids the claim "after about two seconds", and in a cut a change "lands whole on each side"."""
+Right: the witnesses void it within seconds, and Bob's lands."""
+
+import threading
 
 from clusterlab import *
 
-CLIENT = """
-import ogv, sys
-repo = ogv.connect(sys.argv[1], key=sys.argv[2])
-edits = [repo.read(path).write("ada\\n") for path in "ab"]
-print("read", flush=True), input()
-repo.land(*edits, message="ada")
-"""
 confine()
-c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
+c = Cluster("--nodes", "6", "--regions", "2", "--placement", "regional")
 c.fill({name: "old\n" for name in "ab"})
-cli("cluster", "upgrade", c.dir)
-bob = c.client("bob", timeout=12)
-client = c.program(CLIENT, "ada")
+c.known_key("ada")
+bob = c.client("bob", "east-2", timeout=20)
 c.admin("cut", "west")
-print(file=client.stdin, flush=True)
-time.sleep(1)  # Its look waits 5 s for the other region.
-client.kill()
-time.sleep(10)
-try:
-    landed = bob.land(*(bob.read(path).write("bob\n") for path in "ab"), message="bob")
-    verdict(not landed.held, f"held: {landed.held}, conflicts {listed(bob)}")
-except ogv.Error as error:
-    verdict(False, f"{error.code}: {error}")
+until_apart(bob)
+
+
+def kill_once_saved():
+    until(lambda: bob.latest() != before, 30, 0)
+    c.kill("east-1")
+
+
+for n in range(10):
+    before = bob.latest()
+    (killing := threading.Thread(target=kill_once_saved)).start()
+    with contextlib.suppress(ogv.NotConfirmed):  # So many files take a while to try.
+        c.client("ada", timeout=3).land(*(ogv.create(f"{n}/{k}", "") for k in range(8000)), message="ada")
+    killing.join()
+    c.start("east-1")  # Only it serves some of east's files.
+    until(lambda: c.is_ready("east-1"), 60) or unset("it did not start")
+    if bob.latest() and not bob.read_many([f"{n}/0"], missing_ok=True):
+        try:
+            verdict(
+                not bob.land(*(ogv.create(f"{n}/{k}", "bob\n") for k in (0, 1)), message="bob").held,
+                "it is not kept waiting",
+            )
+        except ogv.Error as error:
+            verdict(False, f"{error.code}: {error}")
+unset("no claim was left pending")

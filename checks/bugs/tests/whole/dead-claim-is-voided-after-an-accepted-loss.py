@@ -2,8 +2,6 @@
 # Without the fix: the change stays `pending_change` for good. Right: a node voids it, and it is held. CONTROL=1 leaves out the earlier loss.
 import threading
 
-threading.excepthook = lambda _: None  # The relay finds the node down.
-import wires
 from oplab import *
 
 c = Cluster(*ONE)
@@ -21,29 +19,26 @@ if not CONTROL:
     c.up()
     until(lambda: c.admin("accept-loss")[1].get("lost"), 30) or unset("no alarm")
     cli("cluster", "accept-loss", c.dir, "--yes")
-os.environ["OGV_URL"] = c.url()
-admin = ogv.connect(c.url())
-relay = wires.Relay()
-ann = ogv.connect(relay.url, key=c.key("ann"), timeout=1)
-ann.latest()
-edits = [ann.read(p).append("2\n") for p in "ab"]
-
-
-def gate(_):
-    if admin.latest() != before:
-        relay.answers.clear()
-        c.signal(9, "east-1")
-        relay.requests.clear()
-
-
-before = admin.latest()
-relay.before_answer = gate
-try:
-    ann.land(*edits, message="two")
-except ogv.NotConfirmed:
-    pass
-c.up()
-admin = ogv.connect(c.url())
+ann = c.key("ann")
 kinds = lambda: [it.kind for it in admin.at(admin.latest()).conflicts()]
-until(kinds, 60) or unset("no claim was saved")
-verdict(until(lambda: kinds() == ["held_change"], 30), kinds())
+
+
+def kill_once_saved():
+    until(lambda: admin.read("a") and admin.token != before, 30, 0)
+    c.signal(9, "east-1")
+
+
+for n in range(10):
+    admin = ogv.connect(c.url())
+    before = admin.latest()
+    (killing := threading.Thread(target=kill_once_saved)).start()
+    with contextlib.suppress(ogv.NotConfirmed):  # So many files take a while to try.
+        ogv.connect(c.url(), key=ann, timeout=3).land(
+            *(ogv.create(f"{n}/{k}", "") for k in range(8000)), message="wide"
+        )
+    killing.join()
+    c.up()
+    admin = ogv.connect(c.url())
+    if until(kinds, 5):
+        verdict(until(lambda: kinds() == ["held_change"], 30), kinds())
+unset("no claim was left pending")

@@ -1,36 +1,28 @@
-"""A change with `if_unchanged` whose answer is lost stays as a held change, although its condition has failed.
+"""Input: Ann lands with `if_unchanged`, and her node dies once the claim is saved. Bob then changes what she had tested. A new process of hers sends the change again.
+Without the fix: a conflict stays open. Whoever keeps it puts the change into a tree that nobody tested.
+Right: "If the condition fails, the result is not `saved` ... and no conflict is left" (docs/python.md). CONTROL=1: Bob changes nothing, and it lands."""
 
-Input: Ann lands with `if_unchanged`, and gets `NotConfirmed`. Bob then changes what she had tested. A new process of hers sends the stored change again.
-Without the fix: the result is `saved` and `held`, and a conflict stays open. Whoever keeps that contender puts the change into a tree that nobody tested.
-What is right: "If the condition fails, the result is not `saved` ... and no conflict is left" (docs/python.md). The process that signed it does get that.
-"""
+from driver import *
 
-import ogv
-from wires import ROOT, Relay, agent, until, up, verdict
-
-admin = up()
-admin.land(ogv.create("src/api", "v1\n"), ogv.create("src/use", "old\n"), message="start")
-relay = Relay()
-ann, bob = agent(admin, "ann", relay.url, timeout=2), agent(admin, "bob")
-tested, use = ann.latest(), ann.read("src/use")
-relay.answers.clear()
+c.fill({"src/api": "v1\n", "src/use": "old\n"})
+ann, bob = c.client("ann", timeout=5), c.client("bob", "west-1")
+tested = ann.latest()
+killing = once_saved(bob, lambda: c.kill("east-1"))
 try:
-    ann.land(use.write("uses v1\n"), message="tested", if_unchanged=tested, within=["src"])
+    unset(
+        ann.land(
+            ann.read("src/use").write("uses v1\n"), message="tested", if_unchanged=tested, within=["src"]
+        )
+    )
 except ogv.NotConfirmed as error:
     stored = bytes(error.change)
-relay.requests.clear()
-bob.land(bob.read("src/api").write("v2\n"), message="change the api")
-try:
-    until(lambda: admin.latest() and [each for each in admin.conflicts() if each.kind == "held_change"], 8)
-except AssertionError:
-    pass
-landed = ogv.connect(key=f"{ROOT}/ann.key").send(ogv.Change(stored))
-admin.latest()
-left = admin.conflicts()
-for conflict in left:
-    admin.decide(admin.conflict(conflict.id), keep="ann")
-tree = {each.path: each.text for each in admin.checkout()}
+until(lambda: "pending_change" not in dict(listed(bob)), 30)
+left = listed(bob)
+CONTROL or bob.land(bob.read("src/api").write("v2\n"), message="change the api")
+landed = c.client("ann", "west-1").send(ogv.Change(stored))
 verdict(
-    not landed.saved and not left,
-    f"saved={landed.saved} held={landed.held}; open {[each.kind for each in left]}; after keeping it {tree}",
+    not left + listed(bob) and landed.saved == (tree(bob)["src/use"] != "old\n") == bool(CONTROL),
+    landed,
+    left,
+    listed(bob),
 )

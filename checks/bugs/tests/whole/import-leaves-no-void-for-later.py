@@ -18,7 +18,6 @@ old.admin("down")
 
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional", "--restore", ROOT / "older")
 c.admin("upgrade")
-until(lambda: all(os.path.exists(f"{c.data(node)}/first-cut") for node in c.nodes), 10)
 ada, cy = c.client("ada"), c.client("cy")
 ada.land(*(ada.read(path).replace("old", "ada") for path in "ab"), message="ada")
 cli("bundle", "import", ROOT / "newer", "--url", c.url())

@@ -1,6 +1,6 @@
-"""Input: regional placement. Just after a cut, a program posts a change to two files in west, whose node saves the claim and crashes.
-The program posts it again in east, where it lands. West's node starts again, and voids its copy of the claim. The cut heals.
-Without the fix: west's Void takes the change out of the tree.
+"""Input: regional placement. Just after a cut, a program posts a change to two files in west, whose node cannot pass it on, and crashes.
+The program posts it again in east, where it lands. West's node starts again, and the cut heals.
+Without the fix: west has saved and voided a copy of the claim, which takes the change out of the tree.
 Right: what has landed with no rival stays."""
 
 from clusterlab import *
@@ -14,7 +14,7 @@ west, east = Http(c, "bot", "west-1"), Http(c, "bot", "east-1")
 posted = west.draft(dict.fromkeys("ab", "bot\n"))
 cy.latest()
 c.admin("cut", "west")
-west("operations", posted, wait=2)  # Its look waits 5 s for east.
+west("operations", posted, wait=2)
 c.kill("west-1"), c.start("west-1")
 until(lambda: "error" not in east("operations", posted), 60) or unset("east took no write")
 landed = tree(cy)

@@ -1,53 +1,22 @@
-"""Two processes send one signed change. It lands, and one of them gets the final error `invalid`.
+"""Input: Ann signs a change to two files. She and a worker send it through two nodes, at once or a moment apart.
+Without the fix: one of them gets the final error `invalid`, although the change is saved and published.
+Right: both hear that it has landed, and its lines are there once."""
 
-Input: Ann signs a change to two files, and a worker sends it. The worker's last request is slow, so Ann sends the change too, as "it applies once".
-Bob has changed one of its lines by then, so Ann's client sets out to void the claim. The worker's `Publish` gets there first.
-Without the fix: Ann's `send` raises `invalid`, not retryable, although the change is saved and published.
-What is right: both get the change's outcome. (A node that drives a claim already treats this refusal so.)
-"""
-
-import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import ogv
-from wires import ROOT, Relay, agent, up, verdict
+from driver import *
 
-admin = up()
-admin.land(ogv.create("a", "x\n"), ogv.create("b", "x\n"), message="start")
-ann_relay, worker_relay = Relay(), Relay()
-ann, bob = agent(admin, "ann", ann_relay.url), agent(admin, "bob")
-worker = ogv.connect(worker_relay.url, key=f"{ROOT}/ann.key")
-change = ann.sign(ann.read("a").write("ann\n"), ann.read("b").write("ann\n"), message="two files")
-
-
-def stop_at(relay, number):
-    """Holds back the request of that number. Pings are too short to count."""
-    seen, stopped = [], threading.Event()
-
-    def look(data):
-        seen.extend([data] if len(data) > 80 else [])
-        if len(seen) == number and not stopped.is_set():
-            relay.requests.clear()
-            stopped.set()
-
-    relay.before_request = look
-    return stopped
-
-
-# The worker catches up, asks whether the claim is saved, saves it, and publishes it. Ann saves it, and voids it.
-publishing, voiding, pool = stop_at(worker_relay, 4), stop_at(ann_relay, 2), ThreadPoolExecutor()
-first = pool.submit(worker.send, ogv.Change(bytes(change)))
-assert publishing.wait(20)
-bob.land(bob.read("a").write("bob\n"), message="bob")
-second = pool.submit(ann.send, change)
-voiding.wait(1)
-worker_relay.open()
-landed = first.result()
-ann_relay.open()
-try:
-    verdict(second.result().saved, "both have its outcome")
-except ogv.Error as error:
-    verdict(
-        False,
-        f"the worker: saved={landed.saved} held={landed.held}; Ann: {error.code} (retryable={error.retryable}): {error}",
-    )
+delays = (0, 0.3, 1, 1.5)
+c.fill({f"{delay}/{name}": "x\n" for delay in delays for name in "ab"})
+ann, worker, held = c.client("ann"), c.client("ann", "west-1"), []
+for delay in delays:
+    change = ann.sign(*(ann.read(f"{delay}/{name}").append("ann\n") for name in "ab"), message="two files")
+    first = ThreadPoolExecutor().submit(worker.send, ogv.Change(bytes(change)))
+    time.sleep(delay)
+    held += [ann.send(change).held, first.result().held]
+verdict(
+    set(held) == {False} and set(tree(ann).values()) == {"x\nann\n"} and not listed(ann),
+    held,
+    tree(ann),
+    listed(ann),
+)

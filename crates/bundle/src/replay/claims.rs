@@ -67,7 +67,10 @@ impl Claims {
         if let Some(claim) = op.claim() {
             let own = Listing { op: *id, start: 0, count: claim.edits.len() as u32 };
             let first = claim.first.map(|age| Listing { op: age.first, start: 0, count: 0 });
-            let lists = claim.lists.iter().copied().chain(first).chain([own]).collect();
+            // A change must have the right to what it lists, though only its attempts put that anywhere.
+            let is_change = claim.driver.kind() == ogv_core::ClaimKind::Change;
+            let lists = claim.lists.iter().copied().chain(first).chain([own]);
+            let lists = lists.map(|it| if is_change { Listing { count: 0, ..it } } else { it }).collect();
             let itself = OfClaim::Itself { claimant: op.claimant(), age: claim.age(op.stamp, *id), lists };
             self.claims.push(&id.0, &codec::encode(&itself))?;
         }

@@ -322,9 +322,7 @@ fn a_decision_that_may_contend_for_a_path_still_displaces_nothing() {
     run(async |world| {
         let [f] = world.start_with([("f", "1")]).await;
         for (who, path) in [('A', "a"), ('B', "b")] {
-            let mut plan = world.plan(who, [to(&f, Wish::Move(path.into()))]).await;
-            plan.draft.claiming.each_file = true;
-            world.by(who).land(plan, "").await.unwrap();
+            world.land_unclaimed(who, world.plan(who, [to(&f, Wish::Move(path.into()))]).await).await;
         }
         let seen = world.only_conflict().await.seen;
         let late = world.by('D').plan_decision(&seen, keep("B")).await.unwrap();
@@ -340,9 +338,7 @@ fn keeping_a_delete_takes_no_line_that_landed_after_the_choice() {
     run(async |world| {
         let [f] = world.start_with([("f", "1")]).await;
         for (who, wish) in [('A', Wish::Move("a".into())), ('B', Wish::Delete)] {
-            let mut plan = world.plan(who, [to(&f, wish)]).await;
-            plan.draft.claiming.each_file = true;
-            world.by(who).land(plan, "").await.unwrap();
+            world.land_unclaimed(who, world.plan(who, [to(&f, wish)]).await).await;
         }
         let late = world.by('D').plan_decision(&world.only_conflict().await.seen, keep("B")).await.unwrap();
         world.land('C', [splice(&world.read("a").await, 1..1, "2")]).await;
@@ -391,9 +387,7 @@ fn an_overruled_drop_shows_the_delete_that_it_chose() {
     run(async |world| {
         let [f] = world.start_with([("f", "1")]).await;
         for (who, wish) in [('A', Wish::Delete), ('B', Wish::Move("g".into()))] {
-            let mut plan = world.plan(who, [to(&f, wish)]).await;
-            plan.draft.claiming.each_file = true;
-            world.by(who).land(plan, "").await.unwrap();
+            world.land_unclaimed(who, world.plan(who, [to(&f, wish)]).await).await;
         }
         let late = world.by('D').plan_decision(&world.only_conflict().await.seen, keep("A")).await.unwrap();
         world.decide('C', keep("B")).await;

@@ -1,6 +1,5 @@
 //! In a file that `.ogvrules` names, every entry lands, and none holds up its change.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -140,31 +139,4 @@ fn no_blob_covers_an_entry() {
         assert!(!world.land('A', [write(&other, binary())]).await.held);
         assert!(world.by('B').deliver(&late).await.unwrap().held);
     })
-}
-
-/// B has read the rules just before they named these, so its change depends on its entries.
-async fn lists_unknown_to_b(world: &World) -> [Arc<FileView>; 2] {
-    let lists = world.start_with([("log", "start"), ("other", "start")]).await;
-    world.by('B').rules().await.unwrap();
-    world.land('A', [create(".ogvrules", "log=all\nother=all\n")]).await;
-    lists
-}
-
-#[test]
-fn a_change_that_is_decided_between_two_attempts_is_not_made_again() {
-    for (choice, entries) in [(Choice::All, "start b@B"), (Choice::Drop, "start")] {
-        run(async |world| {
-            let [log, other] = lists_unknown_to_b(&world).await;
-            let plan = world.plan('B', [splice(&log, 1..1, "b"), splice(&other, 1..1, "b")]).await;
-            let (before, mut landing) = (world.now().await, pin!(world.by('B').land(plan, "")));
-            // Its process stops as soon as the claim is saved, for so long that a node voids that.
-            while world.now().await == before {
-                assert!(futures::poll!(&mut landing).is_pending());
-            }
-            tokio::time::sleep(Duration::from_secs(4)).await;
-            world.decide('D', choice).await;
-            landing.await.unwrap();
-            assert_eq!((&*world.blame("log").await, world.open().await.len()), (entries, 0));
-        })
-    }
 }

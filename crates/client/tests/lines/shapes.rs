@@ -71,6 +71,7 @@ fn undoing_a_decision_on_a_held_change_restores_all_of_its_files() {
                 Err(error) if matches!(error.code, Code::Ambiguous | Code::Invalid) => return,
                 decision => decision.unwrap(),
             };
+            assert!(decision.saved, "shape {shape}");
             let decided = world.tree().await;
             let is_path_taken = world.open().await.iter().any(|it| it.kind == ConflictKind::PathTaken);
             let undo = world.undo(decision.op).await;

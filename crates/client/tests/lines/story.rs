@@ -39,6 +39,15 @@ pub fn keep(name: &str) -> Choice {
 }
 
 impl World {
+    /// Lands even a move or a delete with no claim, as an import does.
+    pub async fn land_unclaimed(&self, who: char, plan: ogv_client::Plan) {
+        let client = self.by(who);
+        client
+            .land_sealed(&plan.draft.seal_unstaged(client.signer(), &client.about("")).unwrap())
+            .await
+            .unwrap();
+    }
+
     pub fn by(&self, name: char) -> &Client {
         &self.authors[name as usize - 'A' as usize]
     }

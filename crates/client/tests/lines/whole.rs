@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use ogv_client::{Change, Choice, Parcel, Plan, Remake, Wish};
-use ogv_core::api::Saving;
+use ogv_core::api::{Driving, Saving};
 use ogv_core::*;
 use ogv_edit::Why;
 use tokio::time::sleep;
@@ -15,24 +15,19 @@ use crate::story::*;
 use crate::world::{World, create};
 
 impl World {
-    /// Saves a claim with no check, and leaves it pending.
+    /// Saves a claim with no check, and leaves it pending for a second.
     async fn claim(&self, who: char, plan: Plan) -> Parcel {
         self.clock.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         let parcel = self.by(who).sign(plan, "").unwrap();
         for ops in parcel.sealed.submissions() {
-            let saved = self.by(who).save(Saving { ops, checked_ms_ago: Some(0), ..Saving::default() }).await;
+            let driving = Some(Driving { pauses: true, ..Driving::default() });
+            let saved = self
+                .by(who)
+                .save(Saving { ops, driving, checked_ms_ago: Some(0), ..Saving::default() })
+                .await;
             assert!(saved.iter().all(Result::is_ok), "{saved:?}");
         }
         parcel
-    }
-
-    /// Takes a step for a claim, as its driver would.
-    async fn step(&self, who: char, claim: &Parcel, step: Step) {
-        let (driver, claim) = (self.by(who), claim.op());
-        let after = vec![api::Ack { op: claim, receipt: Default::default() }];
-        let about = ogv_edit::About { after, ..driver.about("") };
-        let signed = driver.signer().sign(Body::Step { claim, step }, &about).unwrap();
-        driver.submit(vec![signed.submission()]).await.unwrap();
     }
 
     /// The same author after a crash, who remembers nothing.
@@ -139,7 +134,7 @@ fn claims_on_other_lines_of_the_same_files_both_land() {
 }
 
 #[test]
-fn a_pending_change_is_not_in_the_tree_and_is_held_once_its_driver_is_gone() {
+fn a_pending_change_is_not_in_the_tree_and_is_held_until_it_is_sent_again() {
     run(async |world| {
         let [f, g] = world.start_with([("f", "old"), ("g", "old")]).await;
         let parcel = world.claim('A', world.plan('A', [put(&f, "a"), put(&g, "a")]).await).await;
@@ -152,22 +147,21 @@ fn a_pending_change_is_not_in_the_tree_and_is_held_once_its_driver_is_gone() {
         assert_eq!(world.only_conflict().await.kind, ConflictKind::HeldChange);
         // Its author comes back from a crash, with only the bytes.
         let again = Parcel::from_bytes(&parcel.to_bytes()).unwrap();
-        assert!(world.restarted('A').deliver(&again).await.unwrap().held);
-        world.decide('A', keep("A")).await;
+        assert!(!world.restarted('A').deliver(&again).await.unwrap().held);
         assert_eq!(world.tree().await, "f: a@A | g: a@A");
     })
 }
 
 #[test]
-fn an_edit_between_the_look_and_the_publish_ends_in_a_conflict() {
+fn an_edit_does_not_wait_for_a_pending_change_and_stays() {
     run(async |world| {
         let [f, g] = world.start_with([("f", "old"), ("g", "old")]).await;
         let claim = world.claim('A', world.plan('A', [put(&f, "a"), put(&g, "a")]).await).await;
         assert!(!world.land('B', [put(&f, "b")]).await.held);
-        world.step('A', &claim, Step::Publish).await;
+        assert!(world.by('A').deliver(&claim).await.unwrap().held);
         assert_eq!(
             (&*world.tree().await, &*held_text(&world.only_conflict().await)),
-            ("f: a@A | g: a@A", "b\n")
+            ("f: b@B | g: old", "a\na\n")
         );
     })
 }
@@ -304,14 +298,13 @@ fn a_dry_run_says_what_landing_does_and_saves_nothing() {
 const MOMENT: Duration = Duration::from_millis(300);
 
 #[test]
-fn the_older_claim_waits_for_a_younger_one_that_has_looked_already() {
+fn the_older_claim_waits_for_a_younger_one_that_may_have_looked_already() {
     run(async |world| {
         let [f, g, h] = world.start_with([("f", "old"), ("g", "old"), ("h", "old")]).await;
         let older = world.by('A').sign(world.plan('A', [put(&f, "a"), put(&g, "a")]).await, "").unwrap();
         let younger = world.claim('B', world.plan('B', [put(&g, "b"), put(&h, "b")]).await).await;
-        let publishing = sleep(MOMENT).then(|()| world.step('B', &younger, Step::Publish));
-        let (landed, ()) = futures::join!(world.by('A').deliver(&older), publishing);
-        assert_eq!((landed.unwrap().held, &*world.tree().await), (true, "f: old | g: b@B | h: b@B"));
+        assert!(!world.by('A').deliver(&older).await.unwrap().held);
+        assert_eq!(world.by('A').set(younger.op()).await.unwrap().unwrap().steps[0].0, Step::Void);
     })
 }
 
@@ -321,12 +314,10 @@ fn the_oldest_claim_does_not_wait_for_rivals_that_come_after_its_look() {
         let [f, g] = world.start_with([("f", "old"), ("g", "old")]).await;
         let plan = async |who, word| world.plan(who, [put(&f, word), put(&g, word)]).await;
         let (oldest, late) = (world.by('A').sign(plan('A', "a").await, "").unwrap(), plan('C', "c").await);
-        let pending = world.claim('B', plan('B', "b").await).await;
+        world.claim('B', plan('B', "b").await).await;
         let others = async {
             sleep(MOMENT).await;
-            let late = world.claim('C', late).await;
-            world.step('B', &pending, Step::Void).await;
-            late.op()
+            world.claim('C', late).await.op()
         };
         let (landed, late) = futures::join!(world.by('A').deliver(&oldest), others);
         assert!(!landed.unwrap().held);
@@ -350,6 +341,22 @@ fn no_younger_claim_slips_in_while_an_older_one_is_made_again() {
         let (older, younger) = futures::join!(world.by('A').land(plan, ""), younger);
         assert_eq!([older.unwrap().held, younger.held], [false, true]);
     })
+}
+
+#[test]
+fn a_change_that_is_decided_while_it_is_made_again_lands_no_second_time() {
+    for (choice, count) in [(Choice::All, 300), (Choice::Drop, 0)] {
+        run(async |world| {
+            let (mut plan, quick) = (stale_reformat(&world).await, remake(str::to_uppercase).unwrap());
+            plan.remake = Some(Arc::new(move |view| {
+                let made = quick(view);
+                sleep(10 * MOMENT).then(|()| made).boxed()
+            }));
+            let deciding = sleep(8 * MOMENT).then(|()| world.decide('D', choice));
+            let (landed, _) = futures::join!(world.by('A').land(plan, ""), deciding);
+            assert_eq!((landed.unwrap().held, world.tree().await.matches("@A").count()), (true, count));
+        })
+    }
 }
 
 /// Whether `work` ended before it had been woken so often. If not it is dropped, as when its process dies.
@@ -398,7 +405,7 @@ fn a_client_that_dies_at_any_step_leaves_its_change_whole_or_held() {
                 has_ended
             })
         };
-        assert!((1..).find(|&wakes| dies_after(wakes)) > Some(2));
+        assert!((1..).find(|&wakes| dies_after(wakes)) > Some(1));
     }
 }
 

@@ -243,19 +243,9 @@ impl Reply {
     /// Whether a chain goes on after it.
     pub fn continues(&self) -> bool {
         match self {
-            Reply::Save(outcomes) => outcomes.iter().all(|it| matches!(it, Ok(Saved::Acked(_)))),
+            Reply::Save(outcomes) => outcomes.iter().all(|it| it.as_ref().is_ok_and(|it| it.ack().is_some())),
             Reply::Later { .. } => false,
             _ => true,
-        }
-    }
-
-    /// Allows for another copy of the call, which may save what this one found [`Saved::Stale`].
-    pub fn note_other_copy(&mut self) {
-        let Reply::Save(outcomes) = self else { return };
-        for outcome in outcomes {
-            if let Ok(Saved::Stale(files)) = outcome {
-                files.clear();
-            }
         }
     }
 }

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{FileId, OpId, Receipt, codec, limits};
+use crate::api::Hindrance;
+use crate::{FileId, OpId, Receipt, Step, codec, limits};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
@@ -31,15 +32,30 @@ pub struct Saving {
     pub if_stale: IfStale,
     /// The places in `ops` after which a pack ends, so that the state after each has a token.
     pub pack_ends: Vec<u32>,
-    /// Answer only once the claims that the node drives have ended. Of an author's own claim, it says that the author can
-    /// end that even if its grant has expired and been renewed. Version 0.2 cannot, and never sets it there.
-    pub drive: bool,
+    /// Given if it ends in a claim, which the node sees to its end before it answers.
+    pub driving: Option<Driving>,
+    /// Another copy of this very call may have been saved.
+    pub is_repeat: bool,
+}
+
+/// What the sender of a change asks of the node that drives it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Driving {
+    /// It has just been signed, so no earlier call has sent it.
+    pub is_new: bool,
+    /// Its sender will make stale files again. So a stale attempt stays pending for a moment, and keeps younger rivals out.
+    pub remakes: bool,
+    /// It is only to be saved. It lands when it is sent again, and is held meanwhile.
+    pub pauses: bool,
+    /// If it is a claim that waits for its author's step and they send it, that stands for a `Publish`.
+    pub publishes: bool,
 }
 
 impl Saving {
     /// Allows for the time that has passed since the call began, and for an earlier copy that may have been saved.
     pub fn note_attempt(&mut self, is_repeat: bool, waited_ms: u32) {
         self.checked_ms_ago = self.checked_ms_ago.map(|age| age.saturating_add(waited_ms));
+        self.is_repeat |= is_repeat;
         if is_repeat && self.if_stale == IfStale::Refuse {
             self.if_stale = IfStale::Hold;
         }
@@ -68,7 +84,47 @@ pub enum IfStale {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Saved {
     Acked(Ack),
-    /// It is not saved, because these files have changed where it does. A `Publish` that is refused with no file may be
-    /// saved by another copy, or its claim may have ended. So its sender must see how the claim ends, and not withdraw it.
+    /// It is not saved, because these files have changed where it does, or within its condition.
     Stale(Vec<FileId>),
+    /// It is a change, which is saved and has been driven.
+    Driven(Ack, Box<Ending>),
+    /// It is not saved, because the home region of claims is out of reach.
+    NoHome,
+}
+
+impl Saved {
+    pub fn ack(&self) -> Option<Ack> {
+        match self {
+            Saved::Acked(ack) | Saved::Driven(ack, _) => Some(*ack),
+            Saved::Stale(_) | Saved::NoHome => None,
+        }
+    }
+
+    /// Its acknowledgement, or else why it is not saved.
+    pub fn acked(&self) -> crate::Result<Ack> {
+        self.ack().ok_or_else(|| match self {
+            Saved::NoHome => no_home(),
+            _ => crate::error!(Invalid, "it is not saved, as its files have changed"; "make it again"),
+        })
+    }
+}
+
+/// Why a claim is refused on the far side of a partition.
+pub fn no_home() -> crate::Error {
+    crate::error!(
+        NoMajority,
+        "the cluster's home region is out of reach, and every change to several files, move and delete needs it";
+        "try again once it is back, or edit one file at a time"
+    )
+}
+
+/// What has come of driving a change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ending {
+    /// `None` if it is left pending for a moment, as its sender has asked.
+    pub step: Option<Step>,
+    /// What has kept it out of the tree, if this call has found that out. Each file is there once, with its gravest.
+    pub obstacles: Vec<(FileId, Hindrance)>,
+    /// A receipt for the change that makes a child rest on its last step too.
+    pub receipt: Receipt,
 }

@@ -56,10 +56,12 @@ fn only_its_driver_publishes_a_claim() {
         (grant(Kind::Node, false), other),
     ];
     for (driver, step, expected) in [
-        (Driver::Author, Step::Publish, [true, false, false, false]),
-        (Driver::Node, Step::Publish, [false, false, false, true]),
-        (Driver::Author, Step::Withdraw, [true, false, false, false]),
-        (Driver::Author, Step::Void, [true, false, true, true]),
+        (ClaimKind::Author, Step::Publish, [true, false, false, false]),
+        (ClaimKind::Node, Step::Publish, [false, false, false, true]),
+        (ClaimKind::Author, Step::Withdraw, [true, false, false, false]),
+        (ClaimKind::Author, Step::Void, [true, false, true, true]),
+        (ClaimKind::Change, Step::Publish, [false; 4]),
+        (ClaimKind::Attempt, Step::Publish, [false, false, false, true]),
     ] {
         let claim = Claimant { author, is_claimed: true, driver: Some(driver) };
         assert_eq!(keys.each_ref().map(|(key, id)| key.permits_step(*id, step, &claim).is_ok()), expected);

@@ -165,7 +165,10 @@ async fn put_claims_at_their_steps(exact: &Client, ops: &mut Vec<Summary>) -> Re
                 _ => {}
             }
         }
-        for (step, (claim, _)) in steps.into_iter().zip(exact.operations(&claims).await?) {
+        let attempts = exact.operations(&claims).await?;
+        let changes =
+            Vec::from_iter(attempts.iter().map(|(it, _)| it.op.attempt().map_or(it.id, |it| it.change)));
+        for (step, (claim, _)) in steps.into_iter().zip(exact.operations(&changes).await?) {
             let Signed { id, op, .. } = claim;
             let Some(body) = op.claim() else { continue };
             let files = if body.lists.is_empty() { op.files(id) } else { exact.extent_of(id).await?.1 };

@@ -154,7 +154,7 @@ impl Outbox {
         if self.receipts.len() > RECEIPTS {
             self.receipts.clear();
         }
-        let receipt = |saved| if let Saved::Acked(ack) = saved { Some((ack.op, ack.receipt)) } else { None };
+        let receipt = |saved: Saved| saved.ack().map(|ack| (ack.op, ack.receipt));
         self.receipts.extend(saved.into_iter().filter_map(receipt));
         Ok(())
     }

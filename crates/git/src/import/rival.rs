@@ -82,6 +82,7 @@ pub(super) fn seal(mut draft: Draft, signer: &Signer, about: &About) -> Result<S
     if !draft.is_claimed(about.level) {
         return draft.seal_unstaged(signer, about);
     }
+    draft.claiming.is_held = true;
     let mut sealed = draft.seal(signer, about)?;
     let void = Body::Step { claim: sealed.op, step: Step::Void };
     sealed.stages.push(vec![

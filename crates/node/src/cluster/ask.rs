@@ -23,6 +23,9 @@ pub enum Ask {
     },
     Check(Vec<Checking>),
     Set(OpId),
+    /// The files of some shards that make a condition fail.
+    Condition(ogv_core::Basis, ShardSet),
+    Makers(FileId),
     Trial {
         claim: OpId,
         shards: ShardSet,

@@ -72,10 +72,14 @@ pub enum PeerCall {
     Awaited(OpId),
     /// All that the node's store holds or its view has applied.
     Reached,
-    /// The caller is about to seal a `Publish` of this claim.
-    Publishing(OpId),
-    /// The same for a `Void` of each of these.
-    Voiding(Vec<OpId>),
+    /// Asks a witness to publish an attempt that has been tried on `cut`. With `tests`, it first tests the condition again.
+    Publish {
+        attempt: OpId,
+        cut: Cut,
+        tests: bool,
+    },
+    /// What this node is doing with each of these attempts of its own.
+    Stages(Vec<OpId>),
     /// How long each other seat of its group has not called it. It fails if its own packs are not being saved.
     Silences,
     /// Whether this pack of the node's own has been saved for so long.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ogv_core::{
-    Group, Layout, NodeId, Placement, Position, Result, Shard, ShardSet, SignedLayout, StreamId, codec, fail,
+    Group, Layout, NodeId, Placement, Result, Shard, ShardSet, SignedLayout, StreamId, codec, fail,
 };
 use ogv_disk::Disk;
 
@@ -151,11 +151,6 @@ impl Topology {
     pub fn is_abroad(&self, group: usize) -> bool {
         self.layout().placement == Placement::Regional
             && !self.layout().groups.get(group).is_some_and(|it| self.is_near(it.seats[0]))
-    }
-
-    /// Whether such a group has saved this pack.
-    pub fn is_from_abroad(&self, pack: Position) -> bool {
-        self.layout().group_of(pack.stream).is_some_and(|group| self.is_abroad(group))
     }
 
     pub fn serving(&self, shard: Shard) -> &Route {

@@ -1,17 +1,16 @@
-//! The work that a node signs itself, with the same code as any client: it drives and voids claims.
+//! The work that a node signs unasked: it ends idle claims, and holds late edits.
 
 mod claims;
 mod grants;
 mod history;
 mod late;
-mod splits;
 mod tuning;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ogv_core::api::{News, Request};
-use ogv_core::{OpId, Placement, Result};
+use ogv_core::{OpId, Result};
 use ogv_disk::Disk;
 use ogv_repo::Client;
 use ogv_transport::{Embedded, Options};
@@ -20,7 +19,7 @@ use parking_lot::Mutex;
 use crate::cluster::{PeerCall, Peers};
 use crate::duties::tuning::TIMEOUT;
 use crate::feed::Feeds;
-use crate::ingest::Signer;
+use crate::ingest::{Claims, Signer};
 use crate::query::Query;
 use crate::scheduler::Scheduler;
 use crate::views::{LiveView, Views};
@@ -34,17 +33,15 @@ pub struct Duties {
     scheduler: Arc<Scheduler>,
     disk: Arc<dyn Disk>,
     clients: Embedded,
-    /// The claims that this node is driving.
-    driven: Mutex<BTreeSet<OpId>>,
-    /// Those that someone has waited for since the pending claims were last looked at.
+    claims: Arc<Claims>,
+    /// The claims that someone has waited for since the pending claims were last looked at.
     awaited: Mutex<BTreeSet<OpId>>,
     saved: late::Saved,
-    splits: splits::Splits,
 }
 
 impl Duties {
     pub fn start(
-        signer: Arc<Signer>,
+        (signer, claims): (Arc<Signer>, Arc<Claims>),
         query: Arc<Query>,
         feeds: Arc<Feeds>,
         scheduler: Arc<Scheduler>,
@@ -65,16 +62,12 @@ impl Duties {
             clients,
             query,
             saved: Default::default(),
-            splits: Default::default(),
-            driven: Mutex::default(),
+            claims,
             awaited: Mutex::default(),
         });
-        tokio::spawn(duties.clone().keep_voiding());
+        tokio::spawn(duties.clone().keep_ending_claims());
         tokio::spawn(duties.clone().keep_grants());
         tokio::spawn(duties.clone().keep_holding_late_edits());
-        if duties.peers.topology().layout().placement == Placement::Regional {
-            tokio::spawn(duties.clone().keep_changes_whole());
-        }
         Ok(duties)
     }
 

@@ -8,7 +8,6 @@ use ogv_disk::blocking;
 use crate::feed::{Feeds, Wait};
 
 const BEFORE_LOSS: &str = "before-loss";
-const FIRST_CUT: &str = "first-cut";
 
 impl Feeds {
     /// The packs that may be older than an accepted loss. What followed them may be waiting to be saved again.
@@ -31,18 +30,6 @@ impl Feeds {
         }
         self.write_note(BEFORE_LOSS, codec::encode(&(losses, &latest.cut))).await;
         Ok(noted.insert((losses, latest.cut.into())).1.clone())
-    }
-
-    /// The packs that there were when this node first served with a release that keeps this note.
-    pub async fn first_cut(&self) -> Result<Cut> {
-        if let Some(cut) = self.read_note(FIRST_CUT)? {
-            return Ok(cut);
-        }
-        let mut cut = Cut::clone(&self.views.any()?.view.cut());
-        cut.join(&self.latest(Wait::Briefly).await.cut);
-        cut.join(&self.known());
-        self.write_note(FIRST_CUT, codec::encode(&cut)).await;
-        Ok(cut)
     }
 
     fn read_note<T: serde::de::DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {

@@ -44,11 +44,6 @@ impl Feeds {
         Ok(cut)
     }
 
-    /// Whether `pack` is known to have been saved in the last 750 ms.
-    pub fn is_fresh(&self, pack: Position) -> bool {
-        self.news.lock().iter().any(|(at, cut)| at.elapsed() < FRESH && !cut.contains(pack))
-    }
-
     pub async fn ask_seats(&self) -> Result<Cut> {
         Ok(self.peers.ask_a_group::<Cut>(&PeerCall::Reached).await?.iter().flat_map(Cut::iter).collect())
     }

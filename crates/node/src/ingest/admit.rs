@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ogv_core::api::{Ack, IfStale, Reply, Response, Saved, Saving, Submission};
+use ogv_core::api::{Ack, Driving, Ending, IfStale, Reply, Response, Saved, Saving, Submission};
 use ogv_core::{
-    Body, Code, Cut, Driver, Error, Kind, OpId, Placement, Position, PublicKey, Purpose, Receipt, ReceiptKey,
+    Body, ClaimKind, Code, Cut, Error, Level, OpId, Placement, Position, PublicKey, Purpose, Receipt,
+    ReceiptKey,
 };
-use ogv_core::{NodeId, Result, SPARE_LABEL, Signed, Step, Token, as_driven_by, error, fail, limits};
+use ogv_core::{NodeId, Result, Signed, Step, Token, error, fail, limits};
 use ogv_net::Need;
 use ogv_view::Standing;
 use tokio::sync::{Mutex, MutexGuard, OnceCell};
@@ -17,12 +18,12 @@ use tokio::time::Instant;
 
 use crate::cluster::Peers;
 use crate::feed::{Entrant, Feeds, Wait};
+use crate::ingest::claims::{Claims, Landing, Request};
 use crate::ingest::earlier::{announce_refusals, may_be_refused, stalled_seats};
-use crate::ingest::endings::Endings;
 use crate::ingest::keys::Keys;
 use crate::ingest::packer::{Packer, bad_signature, missing_parents};
 use crate::ingest::parents::{Finder, Parents, built_on_loss};
-use crate::ingest::rights::{Context, Rights};
+use crate::ingest::rights::{Context, Rights, fetch};
 use crate::ingest::signer::Signer;
 use crate::ingest::staleness::{Checker, Finding};
 use crate::ingest::tuning::{BYTES_PER_EDIT, DECODED_RATIO, FRESH_CHECK_MS};
@@ -43,8 +44,7 @@ pub struct Admission {
     scheduler: Arc<Scheduler>,
     repository: OpId,
     receipts: ReceiptKey,
-    /// Seals the receipts of claims, which also say who drives them. So none can pass for that of an operation.
-    claim_receipts: ReceiptKey,
+    claims: Arc<Claims>,
     /// Held from the check of a tag's name until the view has the tag.
     tagging: Mutex<()>,
     vitals: Arc<Vitals>,
@@ -55,19 +55,8 @@ struct Candidate {
     signed: Arc<Signed>,
     key: PublicKey,
     parents: Parents,
-    /// Its receipt for a claim shows that it is that claim's driver, so there is nothing to look up.
-    drives: bool,
-    /// That receipt is of this region, and so new that no node can find the claim idle before this is saved.
-    is_prompt: bool,
     /// `None` until it has been vetted.
     finding: Option<Finding>,
-}
-
-/// A saved claim that its author has left to a node.
-pub struct Posted {
-    pub claim: Arc<Signed>,
-    /// No node had it before this call, as far as this one can tell.
-    pub is_new: bool,
 }
 
 /// One call's operations, and what they are judged by.
@@ -78,10 +67,11 @@ struct Batch<'a> {
     token: &'a Token,
     if_stale: IfStale,
     is_checked: bool,
-    /// Its sender has said when it last checked, and so can take a refusal of its `Publish`. Older clients cannot.
-    has_tested: bool,
-    /// Its sender can end a claim whose grant has been renewed since.
-    can_drive: bool,
+    /// Until when its sender's own check holds.
+    checked_until: Option<Instant>,
+    driving: Driving,
+    /// The key that sends it.
+    sender: PublicKey,
     /// Asked only if some grant has ended.
     stalled: OnceCell<Vec<(NodeId, Duration)>>,
 }
@@ -93,6 +83,7 @@ impl Admission {
         query: Arc<Query>,
         feeds: Arc<Feeds>,
         scheduler: Arc<Scheduler>,
+        claims: Arc<Claims>,
     ) -> Self {
         let (packer, peers, vitals) = (signer.packer.clone(), query.peers.clone(), signer.vitals.clone());
         Self {
@@ -100,7 +91,7 @@ impl Admission {
             rights: Rights { keys, query: query.clone(), peers: peers.clone() },
             repository: signer.repository,
             receipts: query.receipts,
-            claim_receipts: ReceiptKey(blake3::derive_key("ogv 2 claim receipts", &query.receipts.0)),
+            claims,
             tagging: Mutex::default(),
             checker: Checker { signer, query: query.clone(), feeds: feeds.clone() },
             packer,
@@ -116,10 +107,10 @@ impl Admission {
     pub async fn save(
         &self,
         live: &LiveView,
-        caller: Result<OpId>,
+        (sender, caller): (PublicKey, Result<OpId>),
         saving: &Saving,
         token: &Token,
-    ) -> Result<(Response, Vec<Posted>)> {
+    ) -> Result<Response> {
         let topology = self.peers.topology();
         if saving.ops.len() > limits::SUBMISSIONS {
             fail!(TooLarge, "one call carries at most {} operations", limits::SUBMISSIONS; "split it");
@@ -142,8 +133,16 @@ impl Admission {
             let (op, repository) = (op.clone(), self.repository);
             decoded.push(sized(op.len(), move || decode(op, repository)).await);
         }
+        let is_for_home = |it: &Arc<Signed>| matches!(it.op.body, Body::Claim(_) | Body::Step { .. });
+        if !is_import
+            && decoded.iter().flatten().any(is_for_home)
+            && let Some(response) = Box::pin(self.claims.pass_home(sender, saving, token)).await?
+        {
+            return Ok(response);
+        }
         let ops = decoded.iter().flatten().map(|signed| (signed.id, signed.clone())).collect();
         let is_checked = saving.checked_ms_ago.is_some_and(|age| age <= FRESH_CHECK_MS);
+        let driving = saving.driving.unwrap_or_default();
         let batch = Batch {
             live,
             began: Instant::now(),
@@ -151,8 +150,10 @@ impl Admission {
             token,
             if_stale: saving.if_stale,
             is_checked,
-            has_tested: saving.checked_ms_ago.is_some(),
-            can_drive: saving.drive,
+            checked_until: (saving.checked_ms_ago)
+                .map(|age| Instant::now() + Duration::from_millis(FRESH_CHECK_MS.saturating_sub(age).into())),
+            driving: Driving { is_new: driving.is_new && !saving.is_repeat, ..driving },
+            sender,
             stalled: OnceCell::new(),
         };
 
@@ -166,7 +167,6 @@ impl Admission {
                 Err(error) => Err(error.clone()),
             });
         }
-        let mut posted = if is_import { Vec::new() } else { self.posted(&batch).await? };
         self.prepare(&batch, &mut candidates).await;
         let pack_ends = BTreeSet::from_iter(saving.pack_ends.iter().map(|&end| end as usize));
         let entering = candidates.into_iter().enumerate();
@@ -175,7 +175,7 @@ impl Admission {
         )
         .await;
         if outcomes.iter().any(is_refused) {
-            Box::pin(self.acknowledge_saved(live, &decoded, &mut outcomes)).await;
+            Box::pin(self.acknowledge_saved(&batch, &decoded, &mut outcomes)).await;
         }
 
         let is_unavailable =
@@ -185,20 +185,18 @@ impl Admission {
             (_, Err(error)) if outcomes.iter().all(is_refused) => return Err(error),
             _ => {}
         }
-        let saved =
-            outcomes.iter().filter_map(|it| if let Ok(Saved::Acked(ack)) = it { Some(ack) } else { None });
+        let saved = outcomes.iter().flatten().filter_map(Saved::ack);
         let mut token = Token { cluster: topology.layout().cluster, packs: token.packs.clone() };
         token.packs.extend(saved.clone().map(|ack| ack.receipt.position));
+        if outcomes.iter().any(|it| matches!(it, Ok(Saved::Driven(..)))) {
+            token.packs.join(&live.view.now()?.token.packs);
+        }
         if tagging.is_some() {
             live.reach(&token.packs).await.ok();
         }
         self.vitals.acknowledged.add(saved.clone().count());
         self.vitals.refused.add(outcomes.len() - saved.count());
-        let is_saved = |it: &Posted| {
-            outcomes.iter().any(|saved| matches!(saved, Ok(Saved::Acked(ack)) if ack.op == it.claim.id))
-        };
-        posted.retain(is_saved);
-        Ok((Response { token, reply: Reply::Save(outcomes) }, posted))
+        Ok(Response { token, reply: Reply::Save(outcomes) })
     }
 
     /// Waits for the tags that are being saved here, and learns of those that other nodes have saved.
@@ -206,23 +204,6 @@ impl Admission {
         let turn = self.tagging.lock().await;
         live.reach(&self.feeds.latest(Wait::Briefly).await.cut).await.ok();
         turn
-    }
-
-    /// The claims in `batch` that are for a node to drive. A node's own attempt has its driver.
-    async fn posted(&self, batch: &Batch<'_>) -> Result<Vec<Posted>> {
-        let mut posted = Vec::new();
-        let is_left = |it: &&Arc<Signed>| {
-            it.op.claim().is_some_and(|claim| claim.driver == Driver::Node)
-                && batch.live.view.catalog().author(it.op.author).is_none_or(|it| it.grant.kind != Kind::Node)
-        };
-        for claim in Vec::from_iter(batch.ops.values().filter(is_left)) {
-            let is_new = async {
-                batch.live.reach(&*self.feeds.news().await?).await?;
-                self.query.set(claim.id, &batch.live.view.now()?.token).await.map(|found| found.is_none())
-            };
-            posted.push(Posted { claim: claim.clone(), is_new: Box::pin(is_new).await? });
-        }
-        Ok(posted)
     }
 
     /// Everything that needs no other node, but for the signature, which the packer checks in a batch.
@@ -234,17 +215,25 @@ impl Admission {
     ) -> Result<Candidate> {
         let (op, is_import) = (&signed.op, batch.if_stale == IfStale::Ignore);
         let (key, granted_at) = self.rights.of_author(batch.live, &signed, is_import).await?;
+        // A copy of a step that was never saved would go round its witnesses.
+        let is_a_nodes = || batch.live.view.catalog().node_key(op.author).is_some();
+        if !is_import
+            && matches!(op.body, Body::Claim(_) | Body::Step { .. } | Body::Refuse { .. })
+            && is_a_nodes()
+        {
+            fail!(Forbidden, "only the node that has signed an attempt or a step may save it");
+        }
         if !is_import {
             self.check_outlived(batch, &signed).await?;
         }
-        // Anyone can read it out of its `Renew`.
+        // A `Renew` of an earlier release carried such a step, and anyone can read it out of that.
         if matches!(op.body, Body::Step { step: Step::Withdraw, .. })
-            && op.labels.contains_key(SPARE_LABEL)
+            && op.labels.contains_key("ogv.spare")
             && !is_import
         {
-            fail!(Forbidden, "only a node may save the spare withdrawal of a claim"; "sign another");
+            fail!(Forbidden, "the spare withdrawal of a claim is not taken"; "sign another");
         }
-        let (mut parents, mut drives, mut is_prompt) = (Parents::default(), false, false);
+        let mut parents = Parents::default();
         parents.needs.add(granted_at);
         for (&parent, receipt) in
             op.parents.iter().zip(receipts.iter().map(Some).chain(std::iter::repeat(None)))
@@ -257,14 +246,6 @@ impl Admission {
                 }
                 Some(receipt) if self.receipts.accepts(parent, receipt) => {
                     parents.needs.add(receipt.position)
-                }
-                Some(receipt) if self.claim_receipts.accepts(as_driven_by(parent, op.author), receipt) => {
-                    if matches!(op.body, Body::Step { claim, step: Step::Publish | Step::Renew } if claim == parent)
-                    {
-                        let is_here = !self.peers.topology().is_from_abroad(receipt.position);
-                        (drives, is_prompt) = (true, is_here && self.feeds.is_fresh(receipt.position));
-                    }
-                    parents.needs.add(receipt.position);
                 }
                 _ => parents.missing.push(parent),
             }
@@ -279,25 +260,24 @@ impl Admission {
             }
         }
         parents.earlier = self.packer.take_known(&mut parents.missing);
-        Ok(Candidate { signed, key, parents, drives, is_prompt, finding: None })
+        Ok(Candidate { signed, key, parents, finding: None })
     }
 
     /// A change whose grant has been renewed since it ended is taken only while a seat may hold an earlier copy, as it
     /// could then not be made again. Otherwise it is refused, and so is any copy that comes after a refusal.
     async fn check_outlived(&self, batch: &Batch<'_>, signed: &Signed) -> Result<()> {
-        let can_end = match &signed.op.body {
+        match &signed.op.body {
             // These change no tree, or go on with a claim that is saved.
             Body::Chunk(_) | Body::Part(_) | Body::Staged(_) | Body::Step { .. } => return Ok(()),
             Body::Claim(claim) if claim.first.is_some() => return Ok(()),
-            Body::Claim(claim) => claim.driver == Driver::Node || batch.can_drive,
-            _ => true,
-        };
+            _ => {}
+        }
         let Some((age, expired)) = self.rights.keys.ages_if_expired(&batch.live.view.catalog(), signed)
         else {
             return Ok(());
         };
         let stalled = batch.stalled.get_or_init(|| Box::pin(stalled_seats(&self.peers))).await;
-        if !(can_end && stalled.iter().any(|(_, idle)| *idle <= age))
+        if !stalled.iter().any(|(_, idle)| *idle <= age)
             || Box::pin(may_be_refused(&self.peers, signed.id, expired)).await?
         {
             fail!(Forbidden, "the grant that signed this change has expired"; "make it again under the key's new grant");
@@ -323,9 +303,11 @@ impl Admission {
                 (_, finding) => **candidate = Err(finding.err().expect("only candidates are vetted")),
             }
         }
-        // A `Renew` that comes with its claim would wait for that in vain.
+        // A step that comes with its claim would wait for that in vain.
         if let [.., Err(refusal), last] = candidates
-            && last.as_ref().is_ok_and(|it| matches!(it.signed.op.body, Body::Step { claim, step: Step::Renew } if batch.ops.contains_key(&claim)))
+            && last.as_ref().is_ok_and(
+                |it| matches!(it.signed.op.body, Body::Step { claim, .. } if batch.ops.contains_key(&claim)),
+            )
         {
             *last = Err(refusal.clone());
         }
@@ -341,42 +323,66 @@ impl Admission {
         let ops = Vec::from_iter(candidates.iter().map(|it| &*it.signed));
         let mut findings = self.checker.check(&ops, batch.if_stale, batch.is_checked, context).await;
         for (candidate, finding) in candidates.iter().zip(&mut findings) {
-            if Rights::must_look(live, &candidate.signed, candidate.drives)
+            if Rights::must_look(live, &candidate.signed)
                 && let Err(error) = Box::pin(self.rights.of_body(&candidate.signed, context)).await
             {
                 *finding = Err(error);
-            } else if let Body::Step { claim, step: Step::Publish } = candidate.signed.op.body
-                && !context.is_import
-            {
-                *finding = Box::pin(self.vet_publish(batch, candidate, claim, context)).await;
             }
         }
         findings
     }
 
-    async fn vet_publish(
+    /// What to ask of the driver, if `signed` is a change that is to land now.
+    fn request(&self, batch: &Batch<'_>, signed: &Arc<Signed>) -> Result<Option<Request>> {
+        let catalog = || batch.live.view.catalog();
+        let is_own = || catalog().author(signed.op.author).is_some_and(|it| it.grant.key == batch.sender);
+        match signed.op.claim_kind().filter(|_| batch.if_stale != IfStale::Ignore) {
+            Some(ClaimKind::Change | ClaimKind::Node) => {}
+            Some(ClaimKind::Author) if batch.driving.publishes && is_own() => {}
+            _ => return Ok(None),
+        }
+        catalog().features().reaches(Level::FORMAT_3)?;
+        let Batch { driving, checked_until, .. } = *batch;
+        Ok(Some(Request { change: signed.clone(), driving, checked_until, has_publish: false }))
+    }
+
+    fn driven(
+        &self,
+        signed: &Signed,
+        position: Position,
+        Landing { step, obstacles, ended_at }: Landing,
+    ) -> Saved {
+        let [own, receipt] =
+            [position, ended_at.unwrap_or(position)].map(|at| self.receipts.issue(signed.id, at));
+        Saved::Driven(Ack { op: signed.id, receipt: own }, Box::new(Ending { step, obstacles, receipt }))
+    }
+
+    /// An author's own `Publish` has had no look that a node could vouch for. So it only asks for an attempt, and is saved
+    /// once it can change nothing: after that has landed the same edits, or the claim is voided.
+    async fn land_before(
         &self,
         batch: &Batch<'_>,
-        publish: &Candidate,
+        publish: &Signed,
+        key: PublicKey,
         claim: OpId,
-        context: Context<'_>,
-    ) -> Result<Finding> {
-        if !publish.is_prompt && !batch.ops.contains_key(&claim) {
-            let endings = Endings {
-                signer: &self.checker.signer,
-                query: &self.query,
-                feeds: &self.feeds,
-                live: batch.live,
-            };
-            let group =
-                if batch.has_tested { endings.check_region(claim, context.token).await? } else { None };
-            endings.before_publish(claim, &context.token.packs, group).await?;
+    ) -> Result<()> {
+        let live = batch.live;
+        if !key.verifies(Purpose::Operation, &publish.id.0, &publish.signature) {
+            return Err(bad_signature(publish.id));
         }
-        if batch.has_tested {
-            self.checker.check_condition(claim, context).await
-        } else {
-            Ok(Finding::Current)
+        live.view.catalog().features().reaches(Level::FORMAT_3)?;
+        self.claims.look(live, false).await?;
+        let token = &live.view.now()?.token;
+        let Some(found) = self.query.locate(&[claim], token, false).await.remove(0)? else {
+            fail!(Behind, "the claim is still being saved"; "try again");
+        };
+        let context = Context { live, beside: &batch.ops, token, is_import: false };
+        let change = Arc::new(fetch(&self.query, &[claim], context).await?.remove(0));
+        let request = Request { change, driving: Driving::default(), checked_until: None, has_publish: true };
+        if self.claims.land_saved(request, found.position).await?.step == Some(Step::Withdraw) {
+            fail!(Invalid, "the claim {claim} is withdrawn, or its condition has failed"; "withdraw it, and make another");
         }
+        Ok(())
     }
 
     async fn enter(&self, batch: &Batch<'_>, mut candidate: Candidate, ends_pack: bool) -> Result<Saved> {
@@ -399,7 +405,7 @@ impl Admission {
             Some(finding) => finding,
             None => Box::pin(self.vet(batch, &[&candidate])).await.remove(0)?,
         };
-        let Candidate { signed, key, parents: Parents { mut needs, earlier, .. }, is_prompt, .. } = candidate;
+        let Candidate { signed, key, parents: Parents { mut needs, earlier, .. }, .. } = candidate;
         if let Body::Revoke(revoked) = signed.op.body
             && batch.live.view.catalog().author(self.repository).is_some_and(|it| it.grant.key == revoked)
         {
@@ -421,8 +427,10 @@ impl Admission {
             }
         };
         let mut seen = batch.live.reach(&needs).await?;
-        // No cut may have a `Publish` without the `Void` that this node has just saved for it.
-        if matches!(signed.op.body, Body::Step { step: Step::Publish, .. }) && !is_prompt {
+        if let Body::Step { claim, step: Step::Publish } = signed.op.body
+            && batch.if_stale != IfStale::Ignore
+        {
+            Box::pin(self.land_before(batch, &signed, key, claim)).await?;
             seen = batch.live.view.cut();
             needs.join(&seen);
         }
@@ -448,6 +456,13 @@ impl Admission {
             earlier,
             is_imported: batch.if_stale == IfStale::Ignore,
         };
+        if let Some(request) = self.request(batch, &signed)? {
+            batch.live.reach(&batch.token.packs).await?;
+            return Ok(match Box::pin(self.claims.land(request, entrant, batch.began)).await? {
+                Ok((position, landing)) => self.driven(&signed, position, landing),
+                Err(changed) => Saved::Stale(changed),
+            });
+        }
         let position = self.packer.enter(entrant, batch.began).await?;
         if is_part {
             batch.live.reach(&Cut::from_iter([position])).await.ok();
@@ -458,9 +473,6 @@ impl Admission {
     fn ack(&self, signed: &Signed, position: Position) -> Saved {
         let receipt = match &signed.op.body {
             Body::Staged(_) => Receipt::unsealed(position),
-            Body::Claim(claim) if claim.driver == Driver::Author => {
-                self.claim_receipts.issue(as_driven_by(signed.id, signed.op.author), position)
-            }
             _ => self.receipts.issue(signed.id, position),
         };
         Saved::Acked(Ack { op: signed.id, receipt })
@@ -470,10 +482,11 @@ impl Admission {
     /// refused for good only if no earlier copy can be saved later.
     async fn acknowledge_saved(
         &self,
-        live: &LiveView,
+        batch: &Batch<'_>,
         decoded: &[Result<Arc<Signed>>],
         outcomes: &mut [Result<Saved>],
     ) {
+        let live = batch.live;
         let refused = decoded.iter().zip(outcomes).filter(|(_, outcome)| is_refused(outcome));
         let refused =
             Vec::from_iter(refused.filter_map(|(signed, outcome)| Some((signed.as_ref().ok()?, outcome))));
@@ -505,7 +518,15 @@ impl Admission {
                 Ok(Some(found)) => {
                     let position =
                         if let Standing::Counts(counts) = found.standing { counts } else { found.position };
-                    *outcome = Ok(self.ack(signed, position));
+                    *outcome = match self.request(batch, signed) {
+                        // Its driver checks the key again, and so lands it only if the author still may.
+                        Ok(Some(request)) => self
+                            .claims
+                            .land_saved(request, position)
+                            .await
+                            .map(|it| self.driven(signed, position, it)),
+                        _ => Ok(self.ack(signed, position)),
+                    };
                 }
                 Ok(None) => {
                     if let (Err(refusal), Some(node)) = (&outcome, holder_of(signed)) {

@@ -1,9 +1,10 @@
 //! An operation's way in. `admit` takes it through `parents`, `rights` and `staleness`, and `packer` seals it.
+//! `claims` then drives a change to its end.
 
 mod admit;
+mod claims;
 mod copies;
 mod earlier;
-mod endings;
 mod holding;
 mod keys;
 mod node_keys;
@@ -16,8 +17,8 @@ mod staleness;
 mod throttle;
 mod tuning;
 
-pub use admit::{Admission, Posted};
-pub use endings::Endings;
+pub use admit::Admission;
+pub use claims::{Claims, Stage};
 pub use keys::Keys;
 pub use node_keys::{NodeKeys, node_grant, node_grants, node_key};
 pub use packer::Packer;

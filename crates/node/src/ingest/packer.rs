@@ -208,7 +208,6 @@ impl Packer {
 
     /// Resolves when a majority of some group has the operation on disk: this node's, or else its hub's.
     pub async fn enter(&self, entrant: Entrant, checked: Instant) -> Result<Position> {
-        let stopped = || Error::new(Code::Unavailable, "this node is stopping; send it to another");
         let large = Some(entrant.bytes.len()).filter(|&bytes| bytes > INLINE_BYTES);
         let _room = match large {
             Some(bytes) => Some(self.large.acquire_many(bytes.min(LARGE_BYTES) as u32).await),
@@ -228,12 +227,18 @@ impl Packer {
             }
             _ => {}
         }
+        let position = self.seal_here(entrant, checked).await?;
+        self.store.saved(position).await?;
+        Ok(position)
+    }
+
+    /// Seals the operation in this node's own stream, where it may yet be unsaved. After an error it is not sealed.
+    pub async fn seal_here(&self, entrant: Entrant, checked: Instant) -> Result<Position> {
+        let stopped = || Error::new(Code::Unavailable, "this node is stopping; send it to another");
         let (outcome, sealed) = oneshot::channel();
         let turn = self.queue.reserve().await.map_err(|_| stopped())?;
         self.announce(entrant, |entrant| turn.send((entrant, Origin::Here(outcome, checked))));
-        let position = sealed.await.map_err(|_| stopped())??;
-        self.store.saved(position).await?;
-        Ok(position)
+        sealed.await.map_err(|_| stopped())?
     }
 
     /// Under one lock, so that a child which finds its parent here is queued behind it.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::Target;
-use ogv_core::{Body, Edit, EditId, FileId, Limits, Listing, OpId, RepoPath, Result, Signed, Step, fail};
+use ogv_core::{Body, Edit, EditId, FileId, Limits, Listing, OpId, RepoPath, Result, Signed, fail};
 use ogv_view::Snapshot;
 
 use crate::ingest::rights::{Context, fetch};
@@ -20,17 +20,6 @@ pub struct PathCheck<'a> {
 impl PathCheck<'_> {
     /// Files may have moved since an edit was saved, so what lists or publishes it answers for it again.
     pub async fn of(&self, signed: &Signed) -> Result<()> {
-        let claim;
-        let signed = match signed.op.body {
-            Body::Step { claim: id, step: Step::Publish } => match self.context.beside.get(&id) {
-                Some(beside) => beside,
-                None => {
-                    claim = fetch(self.query, &[id], self.context).await?.remove(0);
-                    &claim
-                }
-            },
-            _ => signed,
-        };
         // Others' new files would follow such a move, even if the claim moves no file.
         let moves = signed.op.claim().into_iter().flat_map(|claim| &claim.moves);
         moves.flat_map(|it| [&it.from, &it.to]).try_for_each(|path| self.path(path))?;

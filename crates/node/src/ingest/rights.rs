@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use ogv_core::api::{Health, NodeStatus, SetFacts};
-use ogv_core::{Age, Body, Claimant, Code, Credited, Driver, Error, Kind, Level, OpId, Position};
+use ogv_core::{Age, Body, ClaimKind, Claimant, Code, Credited, Error, Level, OpId, Position};
 use ogv_core::{PublicKey, Raise, Result, Signed, Step, Token, error, fail};
 
 use crate::cluster::{PeerCall, Peers};
@@ -67,11 +67,10 @@ impl Rights {
         Ok(found)
     }
 
-    /// Whether [`Rights::of_body`] has anything to do. A receipt may have shown that its author `drives` its claim.
-    pub fn must_look(live: &LiveView, signed: &Signed, drives: bool) -> bool {
+    /// Whether [`Rights::of_body`] has anything to do.
+    pub fn must_look(live: &LiveView, signed: &Signed) -> bool {
         let names_others = match &signed.op.body {
-            Body::Level(_) | Body::Tag(_) => true,
-            Body::Step { .. } => !drives,
+            Body::Level(_) | Body::Tag(_) | Body::Step { .. } => true,
             Body::Claim(claim) => claim.first.is_some() || !claim.lists.is_empty(),
             _ => false,
         };
@@ -88,12 +87,7 @@ impl Rights {
             Body::Step { claim, step } => {
                 let claimant = self.claimant(*claim, context).await?;
                 author.grant.permits_step(author.id, *step, &claimant)?;
-                let is_node = author.grant.kind == Kind::Node;
-                let drives = if claimant.driver == Some(Driver::Node) {
-                    is_node
-                } else {
-                    author.id == claimant.author
-                };
+                let drives = claimant.driver != Some(ClaimKind::Node) && author.id == claimant.author;
                 if matches!(step, Step::Void | Step::Withdraw) && !context.is_import {
                     self.check_void(*claim, drives, context).await?;
                 }

@@ -76,20 +76,38 @@ impl Signer {
 
     /// Signs `body`, and says where its grant is stored.
     pub async fn sign(&self, live: &LiveView, body: Body, others: &[OpId]) -> Result<(Signed, Position)> {
+        self.sign_on(live, body, others, Cut::default()).await
+    }
+
+    /// The same, for an operation that rests on a cut.
+    pub async fn sign_on(
+        &self,
+        live: &LiveView,
+        body: Body,
+        others: &[OpId],
+        rests_on: Cut,
+    ) -> Result<(Signed, Position)> {
         let op = Operation::new(self.repository, self.grant(live).await?, self.clock.now(), body, others);
         let key = self.key_of(live, op.author);
-        let signed = op.at_level(live.view.catalog().features().level()).sign(&key)?;
+        let signed =
+            Operation { rests_on, ..op }.at_level(live.view.catalog().features().level()).sign(&key)?;
         let (_, granted_at) = live.view.catalog().authorise(&signed)?;
         Ok((signed, granted_at))
     }
 
     /// Saves an operation that the node vouches for, whose parents are within `needs`, and waits until `live` has it.
-    pub async fn save(&self, live: &LiveView, signed: Signed, mut needs: Cut) -> Result<()> {
+    pub async fn save(&self, live: &LiveView, signed: Signed, needs: Cut) -> Result<()> {
+        let position = self.packer.enter(self.entrant(live, signed, needs).await?, Instant::now()).await?;
+        live.reach(&Cut::from_iter([position])).await.map(drop)
+    }
+
+    /// Makes such an operation ready for the packer.
+    pub async fn entrant(&self, live: &LiveView, signed: Signed, mut needs: Cut) -> Result<Entrant> {
         let (key, granted_at) = live.view.catalog().authorise(&signed)?;
         needs.add(granted_at);
         let (Signed { id: op, bytes, signature, .. }, seen) = (signed, live.reach(&needs).await?);
         let (is_staged, is_chunk, ends_pack, riders, earlier) = Default::default();
-        let entrant = Entrant {
+        Ok(Entrant {
             op,
             bytes,
             signature,
@@ -102,8 +120,6 @@ impl Signer {
             seen,
             earlier,
             is_imported: false,
-        };
-        let position = self.packer.enter(entrant, Instant::now()).await?;
-        live.reach(&Cut::from_iter([position])).await.map(drop)
+        })
     }
 }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ogv_core::api::{Hindrance, IfStale};
+use ogv_core::api::IfStale;
 use ogv_core::{Body, Cut, Edit, FileId, Held, Level, Manner, OpId, Position};
-use ogv_core::{Result, Signed, Step, fail};
+use ogv_core::{Result, Signed, fail};
 use ogv_view::Checked;
 
-use crate::feed::{Feeds, Wait};
+use crate::feed::Feeds;
 use crate::ingest::holding::{needs_of, spread};
 use crate::ingest::rights::{Context, fetch};
 use crate::ingest::signer::Signer;
@@ -98,27 +98,6 @@ impl Checker {
         findings
     }
 
-    /// Whether what a claim has read is still unchanged, as its `Publish` comes. Work may have landed since its trial.
-    pub async fn check_condition(&self, claim: OpId, context: Context<'_>) -> Result<Finding> {
-        let live = context.live;
-        live.reach(&context.token.packs).await?;
-        if !live.watch(live.view.is_conditional(claim))? {
-            return Ok(Finding::Current);
-        }
-        let latest = self.feeds.latest(Wait::WhileAlive).await;
-        latest.require_complete()?;
-        live.reach(&latest.cut).await?;
-        let verdict = self.query.trial(claim, None, &live.view.now()?.token).await?;
-        // A node has ended it. With a `Publish` it could not be withdrawn, and would stay as a conflict.
-        if !verdict.steps.is_empty() && verdict.steps.iter().all(|(step, _)| *step != Step::Publish) {
-            return Ok(Finding::Stale(Vec::new()));
-        }
-        let obstacles = verdict.obstacles.into_iter();
-        let changed =
-            Vec::from_iter(obstacles.filter(|(_, it)| *it == Hindrance::Changed).map(|(file, _)| file));
-        Ok(if changed.is_empty() { Finding::Current } else { Finding::Stale(changed) })
-    }
-
     /// For each of `ops`, unless it is saved already. A `Publish` has those of its staged parts.
     async fn stale_edits(
         &self,
@@ -149,6 +128,8 @@ impl Checker {
                 parts.extend(fetch(&self.query, &stored, context).await?.into_iter().map(Arc::new));
                 stored.drain(..parts.len());
             }
+            // A claim that it names has ended by itself, and frees no path unless it has landed.
+            parts.retain(|part| !part.op.is_claimed());
             let checked = self.query.check(&Vec::from_iter(parts.iter().map(Arc::as_ref)), cut).await?;
             for (part, checked) in parts.drain(..).zip(checked) {
                 stale.extend(stale_of(&part, checked)?);

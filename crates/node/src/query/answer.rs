@@ -50,9 +50,6 @@ impl Query {
         query: api::Query,
     ) -> Result<Response> {
         use api::Query::*;
-        if let Trial { after, .. } = &query {
-            self.wait_for_rivals(&live, after).await;
-        }
         let snapshot = live.snapshot(&request.token, request.exact).await?;
         let token = Token::clone(&snapshot.token);
         let answer = match query {
@@ -60,17 +57,6 @@ impl Query {
             Conflicts { filter, after, limit } => Answer::Conflicts(
                 self.open_conflicts(filter, after, limit, (&snapshot, request.exact)).await?,
             ),
-            // Whoever waits for a wide claim must not have it tried again and again.
-            Trial { claim, after, .. } if after == [claim] => {
-                let steps = self.set(claim, &token).await?.map(|facts| facts.steps).unwrap_or_default();
-                Answer::Trial(api::Verdict { steps, ..Default::default() })
-            }
-            Trial { claim, seen, .. } => {
-                // The claim is saved, so it must be tried although its author had seen work that is lost.
-                let seen = seen.map(|seen| Token { packs: self.losses.without_void(seen.packs), ..seen });
-                seen.iter().try_for_each(|seen| self.check_token(seen))?;
-                Answer::Trial(self.trial(claim, seen, &token).await?)
-            }
             Set(op) => Answer::Set(self.set(op, &token).await?),
             Log { filter, before, limit } => {
                 Answer::Log(self.log(&live, filter, before, limit, &snapshot).await?)

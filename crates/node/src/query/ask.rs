@@ -15,6 +15,8 @@ impl Query {
         match ask {
             Ask::Files { readings, exact } => reply(self.files_for_peer(readings, &token, exact).await),
             Ask::Check(checkings) => reply(self.check_here(checkings, &token.packs).await),
+            Ask::Condition(read, shards) => reply(self.changed_here(read, shards, &token).await),
+            Ask::Makers(file) => reply(self.makers_here(file, &token).await),
             Ask::Set(op) => reply(self.set_here(op, &token).await),
             Ask::Trial { claim, shards, seen } => reply(self.trial_here(claim, shards, seen, &token).await),
             Ask::Conflicts(listing) => reply(self.conflicts_here(listing, &token).await),

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use ogv_core::api::{SetFacts, Verdict};
+use ogv_core::{Basis, ClaimKind, EditId, Step};
 use ogv_core::{Cut, FileId, OpId, Result, Shard, ShardSet, Signed, Token, TrackKind, fail};
 use ogv_net::HEDGE_DELAY;
 use ogv_view::{Checked, Checking, Effort};
-use tokio::time::timeout;
 
 use crate::cluster::Ask;
 use crate::cluster::{PeerCall, SLOW_HEDGE_DELAY};
@@ -15,8 +16,6 @@ use crate::query::Query;
 use crate::views::LiveView;
 use crate::work::sized;
 
-/// How long a trial waits for the claims that are to end first.
-const RIVAL_WAIT: Duration = Duration::from_millis(400);
 /// A wide trial is given this long for each track before another region is asked too, as none can be called off.
 const TRYING_A_TRACK: Duration = Duration::from_micros(500);
 /// At most so many files are checked on the caller's thread.
@@ -82,8 +81,24 @@ impl Query {
         compare(&live, checkings).await
     }
 
-    /// What is known of a staged part, a part or a claim, exactly at `token`.
+    /// What is known of a staged part, a part or a claim, exactly at `token`. A change has the steps of its attempts: those
+    /// that have landed it, or else none while one is pending.
     pub async fn set(&self, op: OpId, token: &Token) -> Result<Option<SetFacts>> {
+        let Some(mut facts) = self.set_alone(op, token).await? else { return Ok(None) };
+        let attempts =
+            try_join_all(Vec::from_iter(facts.attempts.iter().map(|&it| self.set_alone(it, token)))).await?;
+        let each = Vec::from_iter(attempts.into_iter().flatten().map(|it| it.steps));
+        let ending = |step| each.iter().find(|steps| steps.iter().map(|it| it.0).max() == step);
+        if let Some(steps) = ending(Some(Step::Publish)).or(ending(None)) {
+            facts.steps.clone_from(steps);
+        } else if facts.claimant.driver == Some(ClaimKind::Change) {
+            facts.steps = ending(Some(Step::Void)).or(each.first()).cloned().unwrap_or_default();
+        }
+        Ok(Some(facts))
+    }
+
+    /// The same, with only the steps that name it.
+    pub async fn set_alone(&self, op: OpId, token: &Token) -> Result<Option<SetFacts>> {
         if self.views.serving(Shard::of_op(op)).is_ok() {
             return self.set_here(op, token).await;
         }
@@ -96,29 +111,33 @@ impl Query {
         live.watch(live.view.set(op, &live.snapshot(token, true).await?))
     }
 
-    /// Waits a moment for these claims to end.
-    pub(super) async fn wait_for_rivals(&self, live: &LiveView, rivals: &[OpId]) {
-        if !rivals.is_empty() {
-            let have_ended =
-                |_: &Cut| rivals.iter().take(QUICK_FILES).all(|&rival| live.view.has_just_ended(rival));
-            if timeout(RIVAL_WAIT, live.until(have_ended)).await.is_err() {
-                let pending = rivals.iter().take(QUICK_FILES).filter(|&&it| !live.view.has_just_ended(it));
-                pending.for_each(|&claim| self.say_awaited(claim));
-            }
-        }
+    /// The files that make a condition fail at `token`.
+    pub async fn changed_within(&self, read: &Basis, token: &Token) -> Result<Vec<FileId>> {
+        let ask = |shards| Ask::Condition(read.clone(), shards);
+        Ok(self.ask_across::<Vec<FileId>>(ShardSet::ALL, token, SLOW_HEDGE_DELAY, ask).await?.concat())
     }
 
-    /// Tells the node that would void it. Whoever waits says it again, so it may be lost.
-    fn say_awaited(&self, claim: OpId) {
-        let peers = self.peers.clone();
-        tokio::spawn(async move {
-            let (topology, call) = (peers.topology(), PeerCall::Awaited(claim));
-            timeout(
-                SLOW_HEDGE_DELAY,
-                peers.call_any::<()>(topology.serving(Shard::of_op(claim)), HEDGE_DELAY, &call),
-            )
-            .await
-        });
+    pub(super) async fn changed_here(
+        &self,
+        read: Basis,
+        shards: ShardSet,
+        token: &Token,
+    ) -> Result<Vec<FileId>> {
+        let live = self.views.covering(shards)?;
+        let snapshot = live.snapshot(token, true).await?;
+        live.slowly(move |view| view.changed_within(&read, shards, &snapshot)).await
+    }
+
+    /// The edits that a delete of this file must have seen at `token`.
+    pub async fn makers(&self, file: FileId, token: &Token) -> Result<BTreeSet<EditId>> {
+        let (topology, call) = (self.peers.topology(), PeerCall::Ask(token.clone(), Ask::Makers(file)));
+        self.peers.call_any(topology.serving(Shard::of_file(file)), HEDGE_DELAY, &call).await
+    }
+
+    pub(super) async fn makers_here(&self, file: FileId, token: &Token) -> Result<BTreeSet<EditId>> {
+        let live = self.views.serving(Shard::of_file(file))?;
+        let snapshot = live.snapshot(token, true).await?;
+        live.slowly(move |view| view.makers(file, &snapshot)).await
     }
 
     /// Tries a claim on the views of its files, all exactly at `token`.

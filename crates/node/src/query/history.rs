@@ -148,13 +148,14 @@ pub(super) fn summary(signed: &Signed, position: Position) -> Summary {
         Body::Tag(_) => OpKind::Tag,
         Body::Chunk(_) => OpKind::Chunk,
         Body::Staged(_) | Body::Part(_) => OpKind::Staged,
+        Body::Claim(_) if op.attempt().is_some() => OpKind::Step,
         Body::Claim(claim) if claim.first.is_some() => OpKind::Staged,
         Body::Claim(claim) if claim.edits.is_empty() || !claim.lists.is_empty() => OpKind::Publish,
         Body::Edits(_) | Body::Claim(_) if op.edits().iter().any(settles) => OpKind::Decision,
         Body::Edits(_) | Body::Claim(_) => OpKind::Edits,
         Body::Publish(_) => OpKind::Publish,
         Body::Step { step: Step::Void, .. } => OpKind::Void,
-        Body::Step { .. } | Body::Hold(_) => OpKind::Step,
+        Body::Step { .. } | Body::Hold(_) | Body::Refuse { .. } => OpKind::Step,
         Body::Level(_) | Body::LimitedGrant(..) => OpKind::Grant,
     };
     Summary {

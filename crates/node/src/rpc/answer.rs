@@ -90,7 +90,7 @@ impl Service {
             caller.as_ref().is_err_and(|error| matches!(error.code, Code::RevokedKey | Code::Forbidden));
         let caller = match &request.call {
             Call::Save(saving) if has_stopped || caller.is_ok() => {
-                return Box::pin(self.save(&live, caller, saving, request)).await;
+                return Box::pin(self.save(&live, (key, caller), saving, request)).await;
             }
             Call::Authors { grants } if has_stopped && grants.is_empty() => {
                 return Ok(Response { token: request.token.clone(), reply: Reply::Authors(Vec::new()) });
@@ -119,22 +119,17 @@ impl Service {
     async fn save(
         &self,
         live: &LiveView,
-        caller: Result<OpId>,
+        caller: (PublicKey, Result<OpId>),
         saving: &Saving,
         request: &Request,
     ) -> Result<Response> {
         self.query.check_token(&request.token)?;
-        let (mut response, posted) = self.admission.save(live, caller, saving, &request.token).await?;
+        let response = self.admission.save(live, caller, saving, &request.token).await?;
         let is_lacking = |it: &Result<Saved>| {
             it.as_ref().is_err_and(|it| matches!(it.code, Code::Behind | Code::MissingParents))
         };
         if matches!(&response.reply, Reply::Save(outcomes) if outcomes.iter().any(is_lacking)) {
             Box::pin(self.feeds.check_token_is_held(&request.token.packs)).await?;
-        }
-        let drives =
-            Vec::from_iter(posted.into_iter().map(|it| self.duties.see_through(it, response.token.clone())));
-        for drive in drives.into_iter().filter(|_| saving.drive) {
-            response.token.packs.join(&drive.await.map_err(std::io::Error::from)??.packs);
         }
         Ok(response)
     }

@@ -58,9 +58,8 @@ impl Service {
         }
         match &mut answer {
             Ok(Response { reply: Reply::Welcome(welcome), .. }) => welcome.node = self.peers.me,
-            Ok(Response { reply, .. }) => reply.note_other_copy(),
             Err(error) if error.code == Code::Unavailable => *error = own,
-            Err(_) => {}
+            _ => {}
         }
         answer
     }

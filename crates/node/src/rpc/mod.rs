@@ -45,6 +45,7 @@ pub struct Service {
     /// Counts the calls that a neighbour could not take past a broken link, to choose the next neighbour.
     pub failed_detours: AtomicUsize,
     pub clock: Arc<Clock>,
+    pub claims: Arc<crate::ingest::Claims>,
     pub duties: Arc<Duties>,
     pub vitals: Arc<Vitals>,
     /// Asked for only if this node has had to answer before its view was ready.

@@ -77,8 +77,10 @@ impl Service {
                 reply(Ok(()))
             }
             PeerCall::Reached => reply(self.feeds.reached()),
-            PeerCall::Publishing(claim) => reply(Ok(self.peers.intents.note_publish(claim))),
-            PeerCall::Voiding(claims) => reply(Ok(self.peers.intents.note_voids(claims))),
+            PeerCall::Publish { attempt, cut, tests } => {
+                reply(self.claims.testify(attempt, cut, tests).await)
+            }
+            PeerCall::Stages(attempts) => reply(Ok(self.claims.stages(&attempts))),
             PeerCall::Taking(op, expired) => reply(Ok(self.peers.intents.note_taking(op, expired))),
             PeerCall::Refusing(ops) => reply(Ok(self.peers.intents.note_refusals(ops))),
             PeerCall::Silences => reply(self.store.silences()),

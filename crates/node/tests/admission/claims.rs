@@ -86,7 +86,7 @@ async fn a_node_drives_a_posted_claim_whole_or_not_at_all_and_a_repeat_changes_n
     let (program, f, g) = (cluster.agent("program").await, cluster.file("f").await, cluster.file("g").await);
     let post = async |region: &str, claim: &Signed| {
         let client = program.in_region(region).unwrap();
-        client.save(Saving { drive: true, ..saving(claim) }).await.remove(0).unwrap();
+        client.save(saving(claim)).await.remove(0).unwrap();
         client
             .set(claim.id)
             .await
@@ -105,4 +105,50 @@ async fn a_node_drives_a_posted_claim_whole_or_not_at_all_and_a_repeat_changes_n
     }
     assert_eq!([cluster.text("f").await, cluster.text("g").await], ["a\nfirst\nc\n", "a\nb\nc\n"]);
     assert_refused(step(&program, second.id, Step::Publish).await, Code::Forbidden, "only its driver");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_publish_that_is_signed_by_hand_splits_no_change() {
+    let cluster = Cluster::at(Level::SUPPORTED).await;
+    let (program, f, g) = (cluster.agent("program").await, cluster.file("f").await, cluster.file("g").await);
+    let older =
+        land(&program, claim(Driver::Author, vec![rewrite(&f, "older"), creation("h")])).await.unwrap();
+    let change =
+        claim(Driver::Change(Allowance::default()), vec![rewrite(&f, "landed"), rewrite(&g, "landed")]);
+    let landed = land(&cluster.admin, change).await.unwrap();
+    assert_eq!(
+        [steps(&program, older.op).await, steps(&program, landed.op).await],
+        [vec![], vec![Step::Publish]]
+    );
+    step(&program, older.op, Step::Publish).await.unwrap();
+    assert_eq!(steps(&program, older.op).await, [Step::Publish, Step::Void]);
+    assert_eq!([cluster.text("f").await, cluster.text("g").await], ["a\nlanded\nc\n"; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_takes_three_operations_however_often_it_is_sent_and_only_nodes_attempt_it() {
+    let cluster = Cluster::at(Level::SUPPORTED).await;
+    let author = cluster.agent("author").await;
+    let change = |paths: [&str; 2]| {
+        sign(&author, claim(Driver::Change(Allowance::default()), paths.map(creation).into()))
+    };
+    // The nodes' grant is saved when it is first needed.
+    send(&author, &change(["a", "b"])).await.unwrap();
+    let (before, change) = (cluster.operations().await, change(["c", "d"]));
+    for region in ["r0", "r1", "r2"] {
+        send(&author.in_region(region).unwrap(), &change).await.unwrap();
+    }
+    assert_eq!(cluster.operations().await, before + 3);
+
+    assert_refused(step(&author, change.id, Step::Publish).await, Code::Forbidden, "only an attempt");
+    let attempt = author.set(change.id).await.unwrap().unwrap().attempts[0];
+    assert_refused(step(&author, attempt, Step::Void).await, Code::Forbidden, "may not take the step");
+    assert_refused(step(&cluster.admin, attempt, Step::Void).await, Code::Invalid, "is published");
+    let own = author.operation(attempt).await.unwrap().op.body;
+    assert_refused(land(&author, own).await, Code::Forbidden, "only a node");
+    assert_refused(
+        land(&author, Body::Refuse { attempt, seat: NodeId(1) }).await,
+        Code::Forbidden,
+        "only a node",
+    );
 }

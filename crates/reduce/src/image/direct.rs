@@ -56,7 +56,7 @@ impl Pending {
     }
 
     fn is_listed_by(&self, claim: OpId) -> bool {
-        self.age.is_some_and(|age| age.first == claim)
+        self.age.is_some() && self.claim == claim
     }
 }
 
@@ -73,10 +73,10 @@ impl Image {
                     |image: &Image| image.is_pending(patch.op) || image.maker_of(patch.op).is_some();
                 self.enter(patch, receipt).or_else(|| is_repeat(self).then(Vec::new))
             }
-            Role::Listing(age, _) if age.first == patch.op => {
+            Role::Listing(age, _) => {
                 let pending =
                     self.only_marked(patch).map(|at| &mut self.pending[at]).filter(|it| it.age.is_none())?;
-                pending.age = Some(age);
+                (pending.age, pending.claim) = (Some(age), patch.op);
                 Some(vec![ConflictChange {
                     edit: pending.source(),
                     before: None,
@@ -85,7 +85,7 @@ impl Image {
             }
             Role::Step(ogv_core::Step::Publish, _) => self.publish(patch),
             Role::Step(ogv_core::Step::Renew, _) => Some(Vec::new()),
-            Role::Listing(..) | Role::Step(..) | Role::Hold(_) => None,
+            Role::Step(..) | Role::Hold(_) => None,
         }
     }
 
@@ -126,7 +126,7 @@ impl Image {
         }
         let mut patch = patch.clone();
         patch.edits.retain(|(other, _)| *other == index);
-        self.pending.push(Pending { patch, receipt, depth, turn, age });
+        self.pending.push(Pending { claim: patch.op, patch, receipt, depth, turn, age });
         Some(Vec::from_iter(age.map(|age| ConflictChange {
             edit: source,
             before: None,

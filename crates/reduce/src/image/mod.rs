@@ -102,6 +102,8 @@ struct Pending {
     turn: Option<u64>,
     /// That of the first attempt that lists it, once there is one.
     age: Option<Age>,
+    /// That attempt.
+    claim: ogv_core::OpId,
 }
 
 fn short_hash(parts: &[&[u8]]) -> [u8; HASH_BYTES] {

@@ -247,7 +247,15 @@ impl World {
             claim.lists.push(Listing { op, start: 0, count });
         }
         if self.files.is_empty() || self.rng.gen_bool(0.95) {
-            let claim = self.add_new(here, Body::Claim(Box::new(claim)));
+            let is_change = self.level == Level::FORMAT_3 && self.rng.gen_bool(0.7);
+            claim.driver = if is_change { Driver::Change(Allowance::default()) } else { Driver::Author };
+            let mut claim = self.add_new(here, Body::Claim(Box::new(claim)));
+            if is_change && !self.trouble(0.1) {
+                let (author, withdraws, cluster, driver, witnesses, nonce) = Default::default();
+                let attempt = Attempt { change: claim, author, withdraws, cluster, driver, witnesses, nonce };
+                let attempt = attempt.claim(self.log.iter().rfind(|it| it.id == claim).unwrap());
+                claim = self.add_new(here, Body::Claim(Box::new(attempt)));
+            }
             if !self.trouble(0.5) {
                 self.add_new(here, Body::Step { claim, step: Step::Publish });
             }

@@ -4,14 +4,11 @@
 //! withdrawal contends with any decision.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 
-use futures::channel::oneshot;
-use ogv_core::api::{Target, Verdict};
-use ogv_core::{Edit, Fate, Result, Step, Wanted};
-use tokio::time::{Instant, timeout};
+use ogv_core::api::{Driving, Saving, Target};
+use ogv_core::{Edit, Fate, OpId, Result, Wanted};
 
-use super::{Driver, End, FRESH_VERDICT, Rights};
+use super::unconfirmed;
 use crate::{Client, HeldEdits, Parcel, Withdrawal};
 
 impl Parcel {
@@ -46,53 +43,25 @@ impl Client {
         };
         Ok(!self.by_id(settlers).await?.values().flat_map(|it| it.op.edits()).all(is_drop))
     }
-}
 
-impl Driver<'_> {
-    /// Follows the first look. Gives the verdict to go on from, or the change's end if `held` has been kept.
+    /// Saves the change in `saving` without landing it, and withdraws `held`. If that has been kept, it withdraws the change.
     pub(super) async fn withdraw_earlier(
-        &mut self,
+        &self,
+        change: OpId,
+        saving: &Saving,
         held: &HeldEdits,
-        verdict: Verdict,
-    ) -> Result<ControlFlow<End, Verdict>> {
-        let has_ended = verdict.steps.iter().any(|(step, _)| *step != Step::Renew);
-        if held.is_empty() || self.is_conditional || has_ended {
-            return Ok(ControlFlow::Continue(verdict));
+    ) -> Result<()> {
+        let saved = self
+            .send_claim(saving, Driving { pauses: true, publishes: true, ..Driving::default() }, None)
+            .await?;
+        if !saved.is_ok_and(|it| it.ending.step.is_none()) {
+            return Ok(());
         }
-        let (client, (working, done)) = (self.client, oneshot::channel());
-        let withdrawing = async move {
-            let _working = working;
-            client.withdraw(held, held, None).await.map(|found| found == Withdrawal::Kept)
-        };
-        let (was_kept, gave_way) = futures::join!(withdrawing, self.give_way_until(verdict, done));
-        match (was_kept, gave_way?) {
-            (Ok(true), false) => self.end(Step::Withdraw, Vec::new(), None).await.map(ControlFlow::Break),
-            // It is held, and may be being decided too.
-            (Ok(true), true) => {
-                let deadline = Instant::now().checked_add(client.timeout());
-                self.await_claims(&[self.lease.claim().op], deadline).await?;
-                Ok(ControlFlow::Break(End { step: Step::Void, obstacles: Vec::new(), reply: None }))
-            }
-            (Err(error), _) if error.retryable() => Err(error),
+        match self.withdraw(held, held, None).await {
+            Ok(Withdrawal::Kept) => self.withdraw_claim(change).await,
+            Err(error) if error.retryable() => Err(unconfirmed(error)),
             // A withdrawal that is refused does not stop the change. Its sender tries that again, and reports it.
-            _ => self.look(Vec::new()).await.map(ControlFlow::Continue),
+            _ => Ok(()),
         }
-    }
-
-    /// An older decision may be waiting for this claim, and the withdrawal for that decision. Says if it gave way.
-    async fn give_way_until(&self, mut verdict: Verdict, mut done: oneshot::Receiver<()>) -> Result<bool> {
-        while verdict.rivals.iter().all(|(age, _)| *age > self.age) {
-            if timeout(FRESH_VERDICT, &mut done).await.is_ok() {
-                return Ok(false);
-            }
-            verdict = self.look(Vec::new()).await?;
-        }
-        if self.rights != Rights::All {
-            // Only a node may void it, once it is idle.
-            self.lease.give_up();
-            return Ok(true);
-        }
-        let void = self.client.sign_step(self.lease.claim(), Step::Void, None)?;
-        self.client.submit(vec![void.submission()]).await.map(|_| true)
     }
 }

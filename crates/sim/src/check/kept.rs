@@ -18,14 +18,8 @@ use crate::world::World;
 const LATE: Time = 2000;
 const SIGNATURE_BYTES: usize = 64;
 
-/// Reduces the operations in the order in which they were first sent. The `split` claims were firm and in the tree in part.
-pub fn check(
-    truth: &Truth,
-    history: &History,
-    world: &World,
-    split: &BTreeSet<OpId>,
-    counts: &mut Counts,
-) -> Result<()> {
+/// Reduces the operations in the order in which they were first sent.
+pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Counts) -> Result<()> {
     let mut landings = Vec::from_iter(&history.landings);
     landings.sort_by_key(|landing| std::cmp::Reverse(landing.at));
     let (mut repository, mut standing) = (Repository::default(), Vec::<(FileId, EditId, Time)>::new());
@@ -44,7 +38,7 @@ pub fn check(
         let is_displaced =
             |&mut (file, edit, _): &mut _| fate(&repository, file, edit) != Some(Fate::Applied);
         for (file, edit, landed) in standing.extract_if(.., is_displaced) {
-            let is_apart = |signed: &&Signed| were_apart(truth, world, split, edit.op, signed, landed..sent);
+            let is_apart = |signed: &&Signed| were_apart(truth, world, edit.op, signed, landed..sent);
             let (kind, fate) = (
                 (ops.iter().any(is_apart).then_some("displaced from the other side of a cut"))
                     .or_else(|| ops.iter().find_map(exception)),
@@ -54,7 +48,9 @@ pub fn check(
             let is_deleted = outline(&repository, file, Vec::new()).is_some_and(|view| view.entry.is_none());
             let decides = |signed: &&Signed| {
                 let published = match signed.op.body {
-                    Body::Step { claim, step: Step::Publish } => truth.signed(claim),
+                    Body::Step { claim, step: Step::Publish } => {
+                        truth.signed(claim).and_then(|it| truth.signed(it.op.attempt()?.change))
+                    }
                     _ => None,
                 };
                 published.is_some_and(is_decision_or_undo)
@@ -79,10 +75,6 @@ pub fn check(
                         || is_deleted && matches!(twin, Some(Fate::Open(_)))
                         || own.is_some_and(is_drop)
                 }
-                // Its change is voided for a split before an earlier attempt has ended. `whole` checks that this does.
-                Some(Fate::Pending(_)) => ops.iter().any(|signed| {
-                    matches!(signed.op.body, Body::Step { step: Step::Void, .. }) && is_apart(signed)
-                }),
                 fate => matches!(fate, Some(Fate::Open(_) | Fate::Settled(_))),
             };
             ensure!(
@@ -96,24 +88,15 @@ pub fn check(
     Ok(())
 }
 
-/// With `regional` placement, whether `cause` may come of regions that wrote apart. A `Void` may do so only if
-/// its claim was split when they met.
-fn were_apart(
-    truth: &Truth,
-    world: &World,
-    split: &BTreeSet<OpId>,
-    landed: OpId,
-    cause: &Signed,
-    between: Range<Time>,
-) -> bool {
+/// With `regional` placement, whether `cause` may come of regions that wrote apart.
+fn were_apart(truth: &Truth, world: &World, landed: OpId, cause: &Signed, between: Range<Time>) -> bool {
     let layout = world.layout();
     let regions = |op| truth.places[&op].iter().map(|at| &layout.node(at.stream.writer()).region);
     let is_abroad = |op| regions(landed).any(|one| regions(op).any(|other| one != other));
     layout.placement == Placement::Regional
+        && truth.signed(landed).is_some_and(|it| !it.op.is_claimed())
         && match cause.op.body {
-            Body::Step { step: Step::Void | Step::Withdraw, claim } => {
-                split.contains(&claim) && has_fault(world, 0..between.end)
-            }
+            Body::Step { step: Step::Void | Step::Withdraw, .. } => false,
             // Its edits are those of the claim, and were tried where that was saved.
             Body::Step { step: Step::Publish, claim } => is_abroad(claim) && has_fault(world, between),
             _ => is_abroad(cause.id) && has_fault(world, between),
@@ -127,7 +110,8 @@ fn has_fault(world: &World, times: Range<Time>) -> bool {
 /// The rule's one other exception that lets an operation take out an edit that landed long ago.
 fn exception(signed: &&Signed) -> Option<&'static str> {
     let has_name_edit = signed.op.edits().iter().any(|edit| matches!(edit, Edit::Name { .. }));
-    (has_name_edit && !signed.op.is_claimed()).then_some("displaced by an unclaimed Name edit")
+    (has_name_edit && signed.op.format == ogv_core::Format::One)
+        .then_some("displaced by a Name edit of format 1")
 }
 
 fn fate(repository: &Repository, file: FileId, edit: EditId) -> Option<Fate> {

@@ -34,7 +34,7 @@ struct Truth<'a> {
 
 /// Gives how often each case came up.
 pub fn promises(world: &World, packs: Vec<Pack>) -> Result<Counts> {
-    let (history, placement) = (&*world.history.lock(), world.layout().placement);
+    let history = &*world.history.lock();
     let (mut truth, mut counts) = (Truth::new(&world.genesis, &packs, history)?, history.counts.clone());
     let level = Features::of(&world.genesis).level();
     for (ack, token) in &history.acks {
@@ -74,10 +74,10 @@ pub fn promises(world: &World, packs: Vec<Pack>) -> Result<Counts> {
         );
     }
     counts.add("landings", history.landings.len());
-    let split = whole::check(&mut truth, history, placement, &mut counts)?;
+    whole::check(&mut truth, history, &mut counts)?;
     unchanged::check(&mut truth, &mut counts)?;
     if level >= Level::FORMAT_2 {
-        kept::check(&truth, history, world, &split, &mut counts)?;
+        kept::check(&truth, history, world, &mut counts)?;
     }
     Ok(counts)
 }

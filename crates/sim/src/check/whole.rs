@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use ogv_core::api::Target;
 use ogv_core::{
-    Body, ConflictKind, Cut, Edit, EditId, Fate, FileId, Manner, OpId, Placement, Position, Rename, Signed,
-    Step, Wanted, WantedConflicts,
+    Body, ClaimKind, ConflictKind, Cut, Edit, EditId, Fate, FileId, Format, Manner, OpId, Position, Rename,
+    Signed, Step, Wanted, WantedConflicts,
 };
 
 use super::{Truth, is_decision_or_undo};
@@ -37,7 +37,6 @@ impl Attempt<'_> {
         self.steps.contains(&Step::Publish) && !self.is_voided()
     }
 
-    /// A `Void` was in flight when its `Publish` was saved.
     fn is_crossed(&self) -> bool {
         self.steps.contains(&Step::Publish) && self.is_voided()
     }
@@ -57,7 +56,6 @@ fn seen_by_delete(edit: &Edit) -> Option<&[EditId]> {
 
 /// What one cut holds.
 struct Scene<'a> {
-    placement: Placement,
     ops: BTreeMap<OpId, &'a Signed>,
     attempts: BTreeMap<OpId, Attempt<'a>>,
     fates: BTreeMap<EditId, Fate>,
@@ -65,22 +63,9 @@ struct Scene<'a> {
     pathless: BTreeMap<FileId, BTreeSet<FileId>>,
 }
 
-/// Checks the cut of every pack and every read, and last the whole. Gives the firm claims that were split at any.
-pub fn check(
-    truth: &mut Truth,
-    history: &History,
-    placement: Placement,
-    counts: &mut Counts,
-) -> Result<BTreeSet<OpId>> {
+/// Checks the cut of every pack and every read, and last the whole.
+pub fn check(truth: &mut Truth, history: &History, counts: &mut Counts) -> Result<()> {
     let mut cuts = Vec::from_iter(truth.closures.values().cloned());
-    let is_void = |it: &&Signed| matches!(it.op.body, Body::Step { step: Step::Void, .. });
-    // What a node had when it voided a change for a split.
-    for (pack, _) in
-        truth.packs.iter().filter(|(_, ops)| placement == Placement::Regional && ops.iter().any(is_void))
-    {
-        let before = |at: Position| Position { number: at.number - u64::from(at == *pack), ..at };
-        cuts.push(truth.closures[pack].iter().map(before).filter(|at| at.number > 0).collect());
-    }
     for read in &history.reads {
         cuts.push(truth.cut_of(&read.at)?);
     }
@@ -91,33 +76,42 @@ pub fn check(
     let all: Cut = truth.closures.keys().copied().collect();
     let mut exceptions = Exceptions::new();
     for cut in &cuts {
-        let scene = Scene::at(truth, cut, placement)?;
-        let may_split = placement == Placement::Regional && *cut != all;
-        scene.check(may_split, &mut exceptions).with_context(|| format!("at {cut:?}"))?;
+        Scene::at(truth, cut)?.check(&mut exceptions).with_context(|| format!("at {cut:?}"))?;
     }
-    let scene = Scene::at(truth, &all, placement)?;
-    scene.check(false, &mut exceptions).context("at the end")?;
+    let scene = Scene::at(truth, &all)?;
+    scene.check(&mut exceptions).context("at the end")?;
     for (id, attempt) in &scene.attempts {
         ensure!(
             attempt.is_firm() || attempt.is_voided(),
             "Whole: the claim {id:?} is still pending at the end"
         );
         counts.add(if attempt.is_firm() { "claims published" } else { "claims voided" }, 1);
-        counts.add("claims voided though published", attempt.is_crossed().into());
+        ensure!(!attempt.is_crossed(), "Whole: the claim {id:?} is both published and voided");
     }
     let exceptions = BTreeSet::from_iter(exceptions.into_iter().map(|(kind, claim, _)| (kind, claim)));
     exceptions.iter().for_each(|(kind, _)| counts.add(kind, 1));
-    Ok(exceptions.into_iter().map(|(_, claim)| claim).collect())
+    let refusals = scene.ops.values().filter(|it| matches!(it.op.body, Body::Refuse { .. }));
+    counts.add("attempts refused by a witness", refusals.count());
+    Ok(())
 }
 
 impl<'a> Scene<'a> {
-    fn at(truth: &mut Truth<'a>, cut: &Cut, placement: Placement) -> Result<Self> {
+    fn at(truth: &mut Truth<'a>, cut: &Cut) -> Result<Self> {
         let packs = truth.packs.iter().filter(|(at, _)| cut.contains(*at));
         let ops = BTreeMap::from_iter(packs.flat_map(|(_, ops)| ops).map(|&signed| (signed.id, signed)));
         let mut attempts = BTreeMap::<OpId, Attempt>::new();
+        let attempted = BTreeSet::from_iter(ops.values().filter_map(|it| Some(it.op.attempt()?.change)));
         for signed in ops.values() {
             match &signed.op.body {
+                Body::Step { claim, .. } if ops[claim].op.claim_kind() == Some(ClaimKind::Change) => {}
                 Body::Step { claim, step } => _ = attempts.entry(*claim).or_default().steps.insert(*step),
+                Body::Claim(claim) if claim.driver.kind() == ClaimKind::Change => {
+                    ensure!(
+                        attempted.contains(&signed.id),
+                        "Nothing dropped: {:?} has no attempt",
+                        signed.id
+                    );
+                }
                 Body::Claim(claim) => {
                     let own = (signed.id, 0..claim.edits.len() as u32);
                     let listed =
@@ -162,11 +156,10 @@ impl<'a> Scene<'a> {
             }
             fates.extend(view.fates);
         }
-        Ok(Self { placement, ops, attempts, fates, pathless })
+        Ok(Self { ops, attempts, fates, pathless })
     }
 
-    /// `may_split` is whether rival claims from two sides of a cut may still stand against each other.
-    fn check(&self, may_split: bool, exceptions: &mut Exceptions) -> Result<()> {
+    fn check(&self, exceptions: &mut Exceptions) -> Result<()> {
         let firm = self.attempts.values().filter(|attempt| attempt.is_firm());
         let firm = BTreeSet::from_iter(firm.flat_map(|attempt| &attempt.edits).map(|(id, _)| *id));
         for (&claim, attempt) in &self.attempts {
@@ -181,34 +174,13 @@ impl<'a> Scene<'a> {
                         "Nothing dropped: nobody withdrew {id:?}"
                     );
                 }
-                // Both sides of a cut may make the same decision. Or one decides a change that the other lands.
-                let is_done = match fate {
-                    Fate::Quiet(by) => {
-                        !edit.settles().is_empty()
-                            && (is_drop(edit) || self.fates.get(&by) == Some(&Fate::Applied))
-                    }
-                    Fate::Settled(_) => !attempt
-                        .edits
-                        .iter()
-                        .any(|(id, edit)| !is_drop(edit) && self.fates.get(id) == Some(&Fate::Applied)),
-                    _ => false,
-                };
-                let is_out = fate != Fate::Applied
-                    && edit.terms().manner != Manner::Loose
-                    && !(is_done && self.placement == Placement::Regional);
+                let is_out = fate != Fate::Applied && edit.terms().manner != Manner::Loose;
                 // A drop does not change its file, which may have had no path all along.
                 let has_lost_path = !is_drop(edit) && self.pathless.contains_key(&edit.file(id));
-                if attempt.is_firm()
-                    && may_split
-                    && !is_drop(edit)
-                    && self.is_deleted_apart(attempt, edit.file(id))
-                {
-                    exceptions.insert(("deleted from the other side of a cut", claim, edit.file(id)));
-                }
                 if attempt.is_firm() && (is_out || has_lost_path) {
                     let has_waited = exceptions.contains(&(WAITS_FOR_PATH, claim, edit.file(id)));
                     let Some(kind) = self
-                        .exception(edit.file(id), fate, may_split)
+                        .exception(edit.file(id), fate)
                         .or_else(|| self.later_delete(attempt, edit.file(id), has_waited))
                     else {
                         bail!(
@@ -222,10 +194,7 @@ impl<'a> Scene<'a> {
                     let is_named = is_named
                         || !edit.settles().is_empty()
                             && matches!(fate, Fate::Quiet(by) if matches!(self.fates.get(&by), Some(Fate::Open(_))));
-                    ensure!(
-                        is_named || is_done || is_drop(edit),
-                        "Whole: {id:?} is {fate:?}, and so in no conflict"
-                    );
+                    ensure!(is_named || is_drop(edit), "Whole: {id:?} is {fate:?}, and so in no conflict");
                     exceptions.insert((kind, claim, edit.file(id)));
                 }
             }
@@ -234,8 +203,8 @@ impl<'a> Scene<'a> {
     }
 
     /// Which of the rule's exceptions could have split a firm claim.
-    fn exception(&self, file: FileId, fate: Fate, may_split: bool) -> Option<&'static str> {
-        let unclaimed = self.ops.values().filter(|signed| !signed.op.is_claimed());
+    fn exception(&self, file: FileId, fate: Fate) -> Option<&'static str> {
+        let unclaimed = self.ops.values().filter(|signed| signed.op.format == Format::One);
         let mut unclaimed_names =
             unclaimed.flat_map(|signed| signed.op.edits()).filter_map(|edit| match edit {
                 Edit::Name { file, .. } => Some(FileId(*file)),
@@ -246,55 +215,31 @@ impl<'a> Scene<'a> {
         // A file can lose its path, or be deleted unseen, through a change that this one knew nothing of.
         let is_about_name = matches!(fate, Fate::Applied | Fate::Open(_));
         match () {
-            () if unclaimed_names.any(is_party) => Some("split by an unclaimed Name edit"),
+            () if unclaimed_names.any(is_party) => Some("split by a Name edit of format 1"),
             () if is_about_name && self.pathless.contains_key(&file) && self.contends_on_purpose(file) => {
                 Some(WAITS_FOR_PATH)
             }
-            () => may_split.then_some("split until regions met"),
+            () => None,
         }
     }
 
-    /// Whether another claim, which was tried without this one, has deleted its file.
-    fn is_deleted_apart(&self, attempt: &Attempt, file: FileId) -> bool {
-        let is_apart = |it: &&Attempt| {
-            !attempt.published_at.iter().any(|at| it.tried_on.contains(*at) || it.published_at.contains(at))
-        };
-        self.attempts.values().filter(is_apart).flat_map(|it| &it.edits).any(|(id, edit)| {
-            edit.file(*id) == file
-                && seen_by_delete(edit).is_some()
-                && self.fates.get(id) == Some(&Fate::Applied)
-        })
-    }
-
     /// A change is no less whole if a later one, which was tried with it, deletes its file. Its lines then count as unseen
-    /// only if the file was out of the tree, or if an edit that had replaced them has left the tree by a `Void`.
+    /// only if the file was out of the tree.
     fn later_delete(&self, earlier: &Attempt, file: FileId, has_waited: bool) -> Option<&'static str> {
         let is_later = |it: &&Attempt| earlier.published_at.iter().any(|at| it.tried_on.contains(*at));
         let edits = self.attempts.values().filter(is_later).flat_map(|it| &it.edits);
         let is_applied = |id: &EditId| self.fates.get(id) == Some(&Fate::Applied);
         let mut deletes = edits.filter(|(id, edit)| edit.file(*id) == file && is_applied(id));
-        let seen = deletes.find_map(|(_, edit)| seen_by_delete(edit))?;
-        let has_lost = |id: &EditId| !is_applied(id) && self.rests_on_a_crossed_claim(*id);
-        (has_waited || seen.iter().any(has_lost)).then_some("deleted by a later change, and in a conflict")
-    }
-
-    /// Whether a claim that was published and voided lists this edit, or one whose lines or gaps it needs.
-    fn rests_on_a_crossed_claim(&self, id: EditId) -> bool {
-        let crossed = self.attempts.values().filter(|it| it.is_crossed()).flat_map(|it| &it.edits);
-        let crossed = BTreeSet::from_iter(crossed.map(|(id, _)| *id));
-        let (mut needed, mut found) = (vec![id], BTreeSet::from([id]));
-        while let Some(id) = needed.pop() {
-            let spent =
-                self.ops[&id.op].op.edits()[id.index as usize].hunks().iter().flat_map(|it| &it.spends);
-            needed.extend(spent.map(|span| span.edit).filter(|edit| found.insert(*edit)));
-        }
-        !found.is_disjoint(&crossed)
+        let is_deleted = deletes.any(|(_, edit)| seen_by_delete(edit).is_some());
+        (is_deleted && has_waited).then_some("deleted by a later change, and in a conflict")
     }
 
     /// Whether a firm decision or undo has named `file`. Those may bring a file back to wait for a path that is taken.
     fn contends_on_purpose(&self, file: FileId) -> bool {
         let firm = self.attempts.iter().filter(|(_, attempt)| attempt.is_firm());
-        let mut deliberate = firm.filter(|(id, _)| is_decision_or_undo(self.ops[id]));
+        let mut deliberate = firm.filter(|(id, _)| {
+            is_decision_or_undo(self.ops[&self.ops[*id].op.attempt().map_or(**id, |it| it.change)])
+        });
         deliberate.any(|(_, attempt)| {
             attempt.edits.iter().any(|(id, edit)| edit.entry().is_some() && edit.file(*id) == file)
         })

@@ -1,15 +1,14 @@
 //! A pack that is sealed just before a cut or a crash, and saved long after.
 
-use futures::TryStreamExt;
 use ogv_client::{Change, Parcel, Wish};
-use ogv_core::api::{Saving, Submission};
-use ogv_core::{Basis, Body, Code, Level, Shard, Step};
+use ogv_core::api::Saving;
+use ogv_core::{Level, Shard};
 
 use super::*;
 use crate::scenario::found_at;
 
 /// Files `f` and `g`, and an admin in each region who talks to one node there.
-fn start(nodes: usize, regions: usize, placement: Placement) -> (World, Vec<Client>) {
+pub(super) fn start(nodes: usize, regions: usize, placement: Placement) -> (World, Vec<Client>) {
     let (mut world, admins) =
         cluster(nodes, regions, placement, |world| found_at(world, Level::SUPPORTED, 0).unwrap());
     ["f", "g"].into_iter().for_each(|path| drop(world.create(0, &admins[0], path)));
@@ -20,7 +19,7 @@ fn start(nodes: usize, regions: usize, placement: Placement) -> (World, Vec<Clie
     (world, admins.iter().zip(0..).map(own).collect())
 }
 
-async fn writing(client: &Client, paths: &[&str], text: &str) -> Result<Draft> {
+pub(super) async fn writing(client: &Client, paths: &[&str], text: &str) -> Result<Draft> {
     let mut draft = Draft::new();
     client.latest().await?;
     for &path in paths {
@@ -33,12 +32,18 @@ async fn writing(client: &Client, paths: &[&str], text: &str) -> Result<Draft> {
 }
 
 impl World {
-    fn sign(&mut self, region: usize, client: &Client, paths: &'static [&str], text: &'static str) -> Parcel {
+    pub(super) fn sign(
+        &mut self,
+        region: usize,
+        client: &Client,
+        paths: &'static [&str],
+        text: &'static str,
+    ) -> Parcel {
         let client = client.clone();
         self.wait(region, async move { Ok(client.sign(writing(&client, paths, text).await?, "")?) })
     }
 
-    /// Sends its operations once, and says whether they were acknowledged. Nobody drives a claim.
+    /// Sends its operations once, and says whether they were acknowledged.
     fn post(&mut self, region: usize, client: &Client, parcel: &Parcel) -> bool {
         let (client, ops) = (client.without_retries(), parcel.sealed.submissions().concat());
         let saving = Saving { ops, ..Saving::default() };
@@ -46,12 +51,12 @@ impl World {
     }
 
     /// Says whether it is held.
-    fn deliver(&mut self, region: usize, client: &Client, parcel: &Parcel) -> bool {
+    pub(super) fn deliver(&mut self, region: usize, client: &Client, parcel: &Parcel) -> bool {
         let (client, parcel) = (client.clone(), parcel.clone());
         self.wait(region, async move { Ok(client.deliver(&parcel).await?.held) })
     }
 
-    fn text(&mut self, region: usize, client: &Client, path: &'static str) -> String {
+    pub(super) fn text(&mut self, region: usize, client: &Client, path: &'static str) -> String {
         let client = client.clone();
         self.wait(region, async move {
             client.latest().await?;
@@ -66,7 +71,7 @@ impl World {
         self.network.blocked.clear();
     }
 
-    fn come_back(&mut self) {
+    pub(super) fn come_back(&mut self) {
         self.mend().unwrap();
         self.run_for(4000);
     }
@@ -236,76 +241,4 @@ fn a_hold_that_is_saved_late_takes_out_no_copy_that_has_landed() {
         outcomes.push(held);
     }
     assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
-}
-
-/// Node 0 crashes with a `Void` that it has just sealed, and then the claim's `Publish` comes to another.
-#[test]
-fn a_void_that_is_saved_late_takes_out_no_change_that_has_landed() {
-    let (mut world, clients) = start(3, 3, Placement::Global);
-    // The nodes' grant is saved when it is first needed.
-    for (paths, text) in [(&["a", "b"], "idle"), (&["f", "g"], "stalled")] {
-        let (claim, voided) =
-            (world.sign(1, &clients[1], paths, text), world.metric(0, "voided_claims_total"));
-        assert!(world.post(1, &clients[1], &claim));
-        assert!(world.run_until(5000, |world| world.metric(0, "voided_claims_total") > voided));
-        if text == "idle" {
-            world.run_for(2000);
-            continue;
-        }
-        world.cut_off("r0");
-        world.run_for(60);
-        world.crash_first_node();
-        let driver = clients[1].clone();
-        world.wait(1, async move {
-            let about = About {
-                after: vec![Ack { op: claim.op(), receipt: Default::default() }],
-                ..driver.about("")
-            };
-            let publish =
-                driver.signer().sign(Body::Step { claim: claim.op(), step: Step::Publish }, &about)?;
-            Ok(driver.submit(vec![publish.submission()]).await?)
-        });
-    }
-    let before = world.text(1, &clients[1], "f");
-    world.run_for(8000);
-    world.come_back();
-    assert_eq!(world.text(1, &clients[1], "f"), before);
-}
-
-#[test]
-fn only_a_node_saves_a_spare_withdrawal() {
-    let (mut world, clients) = start(3, 3, Placement::Global);
-    let (claim, client) = (world.sign(0, &clients[0], &["f", "g"], "new"), clients[0].clone());
-    assert!(world.post(0, &client, &claim));
-    let refusal = world.wait(0, async move {
-        let renewal =
-            client.signer().sign(Body::Step { claim: claim.op(), step: Step::Renew }, &client.about(""))?;
-        let spare = renewal.signed.op.sign_with_spare(&client.signer().key)?.op.signed_spare().unwrap();
-        Ok(client.submit(vec![Submission { op: spare.bytes, receipts: Vec::new() }]).await.unwrap_err())
-    });
-    assert_eq!(refusal.code, Code::Forbidden);
-}
-
-#[test]
-fn a_dead_drivers_change_is_withdrawn_if_its_condition_has_failed_and_else_held() {
-    for (changed, conflicts) in [(&["g"], 0), (&["other"], 1)] {
-        let (mut world, clients) = start(3, 3, Placement::Global);
-        let client = clients[0].clone();
-        let claim = world.wait(0, async move {
-            let mut draft = writing(&client, &["f"], "tested").await?;
-            draft.claiming.read = Some(Basis { cut: client.token().packs, paths: vec!["g".into()] });
-            Ok(client.sign(draft, "")?)
-        });
-        let edit = world.sign(1, &clients[1], changed, "changed");
-        let (driver, saved) = (clients[0].clone(), world.metric(0, "acknowledged_total"));
-        let driving = world.spawn(0, async move { driver.deliver(&claim).await });
-        assert!(world.run_until(5000, |world| world.metric(0, "acknowledged_total") > saved));
-        driving.abort();
-        assert!(!world.deliver(1, &clients[1], &edit));
-        world.run_for(6000);
-        let client = clients[0].clone();
-        let open: Vec<_> =
-            world.wait(0, async move { Ok(client.list_conflicts(Default::default()).try_collect().await?) });
-        assert_eq!((open.len(), &*world.text(0, &clients[0], "f")), (conflicts, "text\n"));
-    }
 }

@@ -10,10 +10,13 @@ pub struct SetFacts {
     pub claimant: Claimant,
     /// Of a claim, its change's age.
     pub age: Option<Age>,
-    /// The steps that end a claim, or what publishes a staged part. Ascending.
+    /// The steps that end a claim, or what publishes a staged part. Ascending. A client is given those of a change's
+    /// attempts, as far as they say how it stands.
     pub steps: Vec<(Step, OpId)>,
     /// The claims that list its edits, or whose change's first attempt it is. Ascending.
     pub claims: Vec<OpId>,
+    /// Those of them that are nodes' attempts at this very claim.
+    pub attempts: Vec<OpId>,
 }
 
 /// A claim at one cut.
@@ -47,4 +50,11 @@ pub enum Hindrance {
     Deleted,
     /// One of its edits would not apply, or would push out a firm edit.
     Stale,
+}
+
+impl Hindrance {
+    /// Whether the file has changed under the claim, so that it can land with new edits there, and only so.
+    pub fn needs_new_edits(&self) -> bool {
+        matches!(self, Self::Stale | Self::Displaces | Self::Unseen | Self::LeftBehind(_))
+    }
 }

@@ -20,10 +20,6 @@ pub enum Query {
     Conflicts { filter: ConflictFilter, after: Option<ConflictId>, limit: u32 },
     /// What has happened in conflicts since the cursor, as soon as there is something or after [`NOTICE_WAIT`].
     Notices(Subscription),
-    /// What stands between a claim and its `Publish`. It first waits a moment for the claims in `after` to end.
-    /// `seen` is the cut that its author worked on, if the moves of directories since then are to count.
-    /// If `after` is the claim itself, the answer has only its steps.
-    Trial { claim: OpId, after: Vec<OpId>, seen: Option<Token> },
     /// What is known of a staged part, a part or a claim, if the operation is one.
     Set(OpId),
     /// The operations that pass `filter`, by descending stamp, without chunks.
@@ -59,7 +55,6 @@ pub enum Answer {
     Files(Vec<Result<FileAnswer>>),
     Conflicts(Page<OpenConflict>),
     Notices(Notices),
-    Trial(Verdict),
     Set(Option<SetFacts>),
     Log(LogPage),
     FileLog(LogPage),
@@ -84,7 +79,6 @@ impl Query {
             Query::Notices(subscription) => {
                 (subscription.shards.iter().next().map_or(Aim::Any, Aim::Shard), Pace::Poll)
             }
-            Query::Trial { .. } => (Aim::Any, Pace::Round),
             Query::Set(op) => (Aim::Shard(Shard::of_op(*op)), Pace::Quick),
             Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),
             Query::Conflicts { .. } | Query::Log { .. } | Query::Changes { .. } => (Aim::Any, Pace::Sweep),

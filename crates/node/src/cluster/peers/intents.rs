@@ -18,7 +18,6 @@ const REMEMBERED: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Intents {
-    claims: Mutex<Latest<OpId, Ending>>,
     /// Operations whose grant has expired. To refuse one is to void it, and to take it is to publish it.
     expired: Mutex<Latest<OpId, Ending>>,
 }
@@ -76,16 +75,6 @@ impl Latest<OpId, Ending> {
 }
 
 impl Intents {
-    /// Says whether some node has meant to void the claim first.
-    pub fn note_publish(&self, claim: OpId) -> bool {
-        self.claims.lock().publish(claim)
-    }
-
-    /// Gives those of them whose `Publish` may be on its way.
-    pub fn note_voids(&self, voided: Vec<OpId>) -> Vec<OpId> {
-        self.claims.lock().void(voided)
-    }
-
     /// Says whether `op` may have been refused for good in the time for which its grant has been `expired`.
     pub fn note_taking(&self, op: OpId, expired: Duration) -> bool {
         let mut known = self.expired.lock();

@@ -1,0 +1,556 @@
+//! The driver of a change: it makes attempts until one is published, or the change cannot land.
+//!
+//! A change that meets nobody costs its own pack, which has the attempt too, one look, one trial and one call to a witness.
+//!
+//! Two nodes may drive one change at once. Their attempts list the same edits, so both may be published. A step on the
+//! change itself puts nothing in the tree, and says that no later attempt may.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join;
+use ogv_core::api::{Driving, Hindrance, SetFacts, Verdict};
+use ogv_core::{Allowance, Attempt, Body, Claim, ClaimKind, Code, Cut, Error, FileId, OpId, Position};
+use ogv_core::{Result, Signed, Step, Token, fail};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::judgement::{Contest, Next};
+use super::tuning::*;
+use super::witness::Testimony;
+use super::{Claims, Stage, reach};
+use crate::cluster::PeerCall;
+use crate::feed::Entrant;
+use crate::ingest::paths::PathCheck;
+use crate::ingest::rights::Context;
+use crate::views::LiveView;
+
+type Obstacles = Vec<(FileId, Hindrance)>;
+
+/// A change to land.
+pub struct Request {
+    pub change: Arc<Signed>,
+    pub driving: Driving,
+    /// Until then its sender's own check holds, so that the files which it has made again may push out ordinary edits.
+    pub checked_until: Option<Instant>,
+    /// Its author's `Publish` is waiting to be saved.
+    pub has_publish: bool,
+}
+
+/// How a change stands when its driver answers.
+pub struct Landing {
+    /// `None` while it lingers.
+    pub step: Option<Step>,
+    pub obstacles: Obstacles,
+    /// The pack of that step.
+    pub ended_at: Option<Position>,
+}
+
+/// An attempt that this node answers for, until it is dropped.
+struct Own {
+    claims: Arc<Claims>,
+    id: OpId,
+    attempt: Attempt,
+    /// It has not ended, and no witness can have signed a `Publish` for it or be about to.
+    may_void: bool,
+}
+
+impl Drop for Own {
+    fn drop(&mut self) {
+        self.claims.own.lock().remove(&self.id);
+        self.claims.abandoned.lock().extend(self.may_void.then(|| (self.id, Instant::now())));
+    }
+}
+
+struct Driver {
+    claims: Arc<Claims>,
+    request: Request,
+    live: Arc<LiveView>,
+    began: Instant,
+    deadline: Instant,
+}
+
+/// A change's attempts, and its own steps, at one cut.
+#[derive(Default)]
+struct Standing {
+    published_at: Option<Position>,
+    pending: Vec<OpId>,
+    /// Those that keep it in a conflict.
+    voided: Vec<OpId>,
+    /// The step that allows no further attempt.
+    last: Option<Step>,
+}
+
+impl Claims {
+    /// Saves a change together with an attempt, and drives it. Gives its pack too. If its condition has failed already, it
+    /// saves nothing, and gives the files that have changed.
+    pub async fn land(
+        self: &Arc<Self>,
+        request: Request,
+        mut entrant: Entrant,
+        checked: Instant,
+    ) -> Result<Result<(Position, Landing), Vec<FileId>>> {
+        let driver = Driver::new(self, request)?;
+        let (live, change) = (&*driver.live, driver.request.change.id);
+        let condition = driver.claim().read.as_ref();
+        if !driver.request.driving.is_new || condition.is_some() {
+            live.reach(&*self.feeds.news().await?).await?;
+            let mut changed = Vec::new();
+            if let Some(read) = condition {
+                live.reach(&read.cut).await?;
+                changed = self.query.changed_within(read, &live.view.now()?.token).await?;
+            }
+            // An earlier copy may be what has changed them.
+            if !changed.is_empty() && !driver.request.driving.is_new {
+                self.look(live, false).await?;
+            }
+            if let Some(found) =
+                self.query.locate(&[change], &live.view.now()?.token, false).await.remove(0)?
+            {
+                return Ok(Ok((found.position, driver.spawn(found.position, None).await?)));
+            }
+            if !changed.is_empty() {
+                return Ok(Err(changed));
+            }
+        }
+        let (own, attempt, granted_at) = driver.sign_attempt().await?;
+        entrant.riders.push(attempt.bytes);
+        entrant.needs.add(granted_at);
+        entrant.seen = live.reach(&entrant.needs).await?;
+        let position = self.signer.packer.enter(entrant, checked).await?;
+        Ok(Ok((position, driver.spawn(position, Some(own)).await?)))
+    }
+
+    /// Drives a change that is saved in this pack.
+    pub async fn land_saved(self: &Arc<Self>, request: Request, position: Position) -> Result<Landing> {
+        Driver::new(self, request)?.spawn(position, None).await
+    }
+}
+
+impl Driver {
+    fn new(claims: &Arc<Claims>, request: Request) -> Result<Self> {
+        let (live, began) = (claims.query.views.any()?, Instant::now());
+        let mut driver = Self { claims: claims.clone(), request, live, began, deadline: began + DRIVING };
+        driver.deadline += DRIVING_AN_EDIT * driver.edits() as u32;
+        Ok(driver)
+    }
+
+    fn claim(&self) -> &Claim {
+        self.request.change.op.claim().expect("a change is a claim")
+    }
+
+    fn edits(&self) -> usize {
+        self.claim().edits.len() + self.claim().lists.iter().map(|it| it.count as usize).sum::<usize>()
+    }
+
+    fn allowance(&self) -> Option<&Allowance> {
+        if let ogv_core::Driver::Change(allowance) = &self.claim().driver { Some(allowance) } else { None }
+    }
+
+    fn withdraws(&self) -> bool {
+        self.allowance().map_or(self.claim().read.is_some(), |it| it.withdraws)
+    }
+
+    /// It goes on if its client is gone.
+    async fn spawn(self, position: Position, first: Option<Own>) -> Result<Landing> {
+        let driven = tokio::spawn(async move { self.run(position, first).await });
+        driven.await.map_err(std::io::Error::from)?.map_err(|cause| {
+            let message = format!("the change is saved, and has not ended: {}", cause.message);
+            let code = if cause.code == Code::NoMajority { cause.code } else { Code::NotConfirmed };
+            Error::new(code, message).with_hint("send it again")
+        })
+    }
+
+    async fn run(&self, position: Position, mut first: Option<Own>) -> Result<Landing> {
+        // The first attempt's look brings its pack.
+        if first.is_none() {
+            reach(&self.live, &Cut::from_iter([position])).await?;
+        }
+        loop {
+            self.check_deadline()?;
+            let own = match first.take() {
+                Some(own) => own,
+                None => {
+                    let standing = self.standing().await?;
+                    if standing.published_at.is_some() || standing.last.is_some() {
+                        return self.outcome(Vec::new(), standing.published_at.is_none()).await;
+                    }
+                    if self.has_other_driver(&standing.pending).await {
+                        self.await_ends(&standing.pending).await;
+                        continue;
+                    }
+                    self.save_attempt().await?
+                }
+            };
+            if let Some(landing) = self.make(own).await? {
+                return Ok(landing);
+            }
+        }
+    }
+
+    fn check_deadline(&self) -> Result<()> {
+        if Instant::now() > self.deadline {
+            fail!(NotConfirmed, "it, or a rival, has neither landed nor been held in time");
+        }
+        Ok(())
+    }
+
+    /// Also says where the nodes' grant is stored.
+    async fn sign_attempt(&self) -> Result<(Own, Signed, Position)> {
+        let (claims, change) = (&self.claims, &self.request.change);
+        let attempt = Attempt {
+            change: change.id,
+            author: change.op.author,
+            withdraws: self.withdraws(),
+            cluster: claims.query.peers.topology().layout().cluster,
+            driver: claims.query.peers.me,
+            witnesses: claims.choose_witnesses(),
+            nonce: claims.query.store.stream().0.wrapping_add(claims.signed.fetch_add(1, Relaxed)),
+        };
+        let (signed, granted_at) =
+            claims.signer.sign(&self.live, Body::Claim(attempt.claim(change).into()), &[]).await?;
+        claims.own.lock().insert(signed.id, Stage::Driven);
+        Ok((Own { claims: claims.clone(), id: signed.id, attempt, may_void: true }, signed, granted_at))
+    }
+
+    async fn save_attempt(&self) -> Result<Own> {
+        let ((own, signed, _), signer) = (self.sign_attempt().await?, &self.claims.signer);
+        let entrant = signer.entrant(&self.live, signed, Cut::clone(&self.live.view.cut())).await?;
+        signer.packer.enter(entrant, Instant::now()).await.map(|_| own)
+    }
+
+    /// Sees one attempt to its end. With `None`, the change has not ended with it.
+    async fn make(&self, mut own: Own) -> Result<Option<Landing>> {
+        let Request { change, driving, .. } = &self.request;
+        if driving.pauses {
+            return Ok(Some(self.linger(own, Vec::new())));
+        }
+        let mut contest = Contest::new(change.age().expect("a change is a claim"), own.id, driving.remakes);
+        let (mut looked, mut may_look_again) = (self.look().await?, self.edits() <= 2 * WIDE);
+        loop {
+            let token = self.live.view.now()?.token;
+            let Some(Verdict { rivals, obstacles, .. }) = self.trial(&mut own, &token).await? else {
+                return Ok(None);
+            };
+            let obstacles = match contest.next(&rivals, self.not_allowed(obstacles, &token).await?) {
+                Next::Await(rivals) => {
+                    self.check_deadline()?;
+                    self.await_ends(&rivals).await;
+                    continue;
+                }
+                Next::GiveWay(older) => {
+                    self.end(&mut own, None).await?;
+                    while !self.await_ends(&older).await {
+                        self.check_deadline()?;
+                    }
+                    return Ok(None);
+                }
+                Next::Linger(obstacles) => return Ok(Some(self.linger(own, obstacles))),
+                Next::Fail(obstacles) => obstacles,
+                Next::Publish
+                    if looked.elapsed() > FRESH_LOOK && may_look_again
+                        || self.claims.feeds.has_frozen_since(looked) =>
+                {
+                    self.check_deadline()?;
+                    (looked, may_look_again) = (self.look().await?, false);
+                    continue;
+                }
+                Next::Publish if !self.is_permitted(&token).await? => Vec::new(),
+                Next::Publish => match self.publish(&mut own, &token.packs).await? {
+                    changed if changed.is_empty() => return self.if_published(&own).await,
+                    changed => changed.into_iter().map(|file| (file, Hindrance::Changed)).collect(),
+                },
+            };
+            let step = own.attempt.failure();
+            // Only its author may withdraw a claim that waits for their step.
+            let last = if change.op.claim_kind() == Some(ClaimKind::Author) { Step::Void } else { step };
+            self.end(&mut own, Some(last)).await?;
+            let may_have_twin = step == Step::Withdraw || self.began.elapsed() > FRESH_LOOK;
+            return self.outcome(obstacles, may_have_twin).await.map(Some);
+        }
+    }
+
+    /// Each rival was saved before it looked, so of any two, one sees the other. Gives the time when it began.
+    async fn look(&self) -> Result<Instant> {
+        loop {
+            let began = Instant::now();
+            match self.claims.look(&self.live, self.claim().read.is_some()).await {
+                Err(behind) if behind.code == Code::Behind => self.check_deadline()?,
+                looked => return looked.map(|()| began),
+            }
+        }
+    }
+
+    /// `None` if the attempt has ended, or is ended here because its change has.
+    async fn trial(&self, own: &mut Own, token: &Token) -> Result<Option<Verdict>> {
+        let query = &self.claims.query;
+        let (verdict, facts) = join(query.trial(own.id, None, token), self.facts(token)).await;
+        let facts = facts?;
+        let standing = self.standing_at(&facts, token)?;
+        // A pack takes no second copy of a change, nor the attempt that came with that.
+        if !standing.pending.contains(&own.id) {
+            own.may_void = !facts.attempts.contains(&own.id);
+            return Ok(None);
+        }
+        if standing.published_at.is_some() || standing.last.is_some() {
+            return self.end(own, None).await.map(|()| None);
+        }
+        let mut verdict = verdict?;
+        verdict.rivals.retain(|(_, rival)| !facts.attempts.contains(rival));
+        Ok(Some(verdict))
+    }
+
+    /// Leaves out the obstacles that the author has allowed.
+    async fn not_allowed(&self, obstacles: Obstacles, token: &Token) -> Result<Obstacles> {
+        let (change, mut left) = (&self.request.change, Vec::new());
+        let is_checked =
+            !obstacles.is_empty() && self.request.checked_until.is_some_and(|until| Instant::now() < until);
+        let remade = if is_checked && self.claim().first.is_some() {
+            change.op.files(change.id)
+        } else {
+            BTreeSet::new()
+        };
+        for (file, hindrance) in obstacles {
+            let known =
+                self.allowance().and_then(|it| it.deletes.iter().find(|(deleted, _)| *deleted == file));
+            let is_allowed = match (&hindrance, known) {
+                (Hindrance::Displaces, _) => remade.contains(&file),
+                (Hindrance::PathTaken, _) => self.allowance().is_some_and(|it| it.pathless.contains(&file)),
+                (Hindrance::Unseen, Some((_, known))) => {
+                    let known = BTreeSet::from_iter(known);
+                    self.claims
+                        .query
+                        .makers(file, token)
+                        .await?
+                        .iter()
+                        .all(|maker| known.contains(&maker.short_id()))
+                }
+                _ => false,
+            };
+            left.extend((!is_allowed).then_some((file, hindrance)));
+        }
+        Ok(left)
+    }
+
+    /// Whether the author's key may still make the change. It may have ended since that was saved, and files may have moved.
+    async fn is_permitted(&self, token: &Token) -> Result<bool> {
+        let (live, change) = (&*self.live, &self.request.change);
+        let limits = live.view.catalog().limits(change.op.author);
+        let mut checked = live.view.catalog().authorise(change).map(drop);
+        checked =
+            checked.and_then(|()| self.claims.keys.check_in_force(&live.view.catalog(), change.op.author));
+        if checked.is_ok() && limits.write.is_some() {
+            let context =
+                Context { live, beside: &[(change.id, change.clone())].into(), token, is_import: false };
+            let now = live.snapshot(token, true).await?;
+            checked =
+                PathCheck { query: &self.claims.query, context, name: "", limits, now }.of(change).await;
+        }
+        checked.map(|()| true).or_else(|error| if error.retryable() { Err(error) } else { Ok(false) })
+    }
+
+    /// Asks the witnesses until the attempt has ended. Or it gives the files for which one has found the condition failed.
+    async fn publish(&self, own: &mut Own, cut: &Cut) -> Result<Vec<FileId>> {
+        let id = own.id;
+        // The `Publish` comes by the feed before its witness knows that it is saved.
+        let changed = tokio::select! {
+            biased;
+            changed = self.ask_witnesses(own, cut) => changed,
+            _ = self.live.until(|_| self.live.view.has_ended(id)) => Vec::new(),
+        };
+        if own.may_void && changed.is_empty() {
+            self.end(own, None).await?;
+        }
+        while changed.is_empty() && !self.await_ends(&[id]).await {
+            self.check_deadline()?;
+            // Both witnesses now find this driver silent.
+            self.claims.own.lock().remove(&id);
+        }
+        Ok(changed)
+    }
+
+    async fn ask_witnesses(&self, own: &mut Own, cut: &Cut) -> Vec<FileId> {
+        let (peers, witnesses, began) = (&self.claims.query.peers, own.attempt.witnesses, Instant::now());
+        let slack = DRIVING_AN_EDIT * self.edits() as u32;
+        loop {
+            for witness in witnesses {
+                // Once one may have signed, a failed condition could end nothing.
+                let is_first = std::mem::replace(&mut own.may_void, false);
+                let tests = is_first && self.claim().read.is_some();
+                let call = PeerCall::Publish { attempt: own.id, cut: cut.clone(), tests };
+                let testimony = tokio::select! {
+                    biased;
+                    testimony = peers.call(witness, &call) => testimony.ok(),
+                    () = peers.overdue(witness, if tests { APPLYING } else { WITNESS_WAIT } + slack) => None,
+                };
+                match testimony {
+                    Some(Testimony::Published) => return Vec::new(),
+                    Some(Testimony::Declined(changed)) => {
+                        own.may_void = is_first;
+                        if !changed.is_empty() {
+                            return changed;
+                        }
+                    }
+                    None => {}
+                }
+            }
+            // The trial is growing old. But with a witness down, only a `Publish` can end the attempt.
+            let must_go_on = !own.may_void && witnesses.iter().any(|&it| it != peers.me && peers.is_down(it));
+            if began.elapsed() > ASKING + slack && !must_go_on || self.check_deadline().is_err() {
+                return Vec::new();
+            }
+            sleep(WITNESS_PAUSE).await;
+        }
+    }
+
+    /// The landing, if this attempt has ended by a `Publish`.
+    async fn if_published(&self, own: &Own) -> Result<Option<Landing>> {
+        match published_at(&self.live.watch(self.live.view.steps_of(own.id, &self.live.view.now()?))?) {
+            Some(pack) => self.landed(pack).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// A claim of an older kind is pending by itself, and needs a step too.
+    async fn landed(&self, pack: Position) -> Result<Landing> {
+        let Request { change, has_publish, .. } = &self.request;
+        let step = match change.op.claim_kind() {
+            Some(ClaimKind::Node) => Some(Step::Publish),
+            Some(ClaimKind::Author) if !has_publish => Some(Step::Void),
+            _ => None,
+        };
+        if let Some(step) = step
+            && self.facts(&self.live.view.now()?.token).await?.steps.is_empty()
+        {
+            self.claims.take_steps(&self.live, &[(change.id, step)], &self.live.view.cut()).await?;
+        }
+        Ok(Landing { step: Some(Step::Publish), obstacles: Vec::new(), ended_at: Some(pack) })
+    }
+
+    /// Ends an attempt that no witness has been asked about, and with `last` its change too.
+    async fn end(&self, own: &mut Own, last: Option<Step>) -> Result<()> {
+        assert!(own.may_void, "a witness may publish this attempt");
+        let mut steps = vec![(own.id, own.attempt.failure())];
+        steps.extend(last.map(|step| (own.attempt.change, step)));
+        self.claims.take_steps(&self.live, &steps, &self.live.view.cut()).await?;
+        own.may_void = false;
+        Ok(())
+    }
+
+    /// Leaves an attempt pending until its change's next is saved, or for a moment.
+    fn linger(&self, own: Own, obstacles: Obstacles) -> Landing {
+        let (live, age) = (self.live.clone(), self.request.change.age().expect("a change is a claim"));
+        let patience = LINGER + DRIVING_AN_EDIT * self.edits() as u32;
+        self.claims.own.lock().insert(own.id, Stage::Lingering);
+        tokio::spawn(async move {
+            timeout(patience, live.until(|_| live.view.attempts_pending(age) > 1)).await.ok();
+            if live.view.pending_claim(own.id).is_some() {
+                own.claims.take_steps(&live, &[(own.id, own.attempt.failure())], &live.view.cut()).await.ok();
+            }
+            drop(own);
+        });
+        Landing { step: None, obstacles, ended_at: None }
+    }
+
+    /// How a change has ended that is published, or has a last step of its own. After a look, every attempt that it does
+    /// not know of will find that step.
+    async fn outcome(&self, obstacles: Obstacles, looks: bool) -> Result<Landing> {
+        if looks {
+            self.claims.look(&self.live, false).await?;
+        }
+        loop {
+            let Standing { published_at, pending, voided, last } = self.standing().await?;
+            if let Some(pack) = published_at {
+                return self.landed(pack).await;
+            }
+            self.check_deadline()?;
+            if !pending.is_empty() {
+                self.await_ends(&pending).await;
+            } else if last == Some(Step::Withdraw) && !voided.is_empty() {
+                let steps = Vec::from_iter(voided.into_iter().map(|attempt| (attempt, Step::Withdraw)));
+                self.claims.take_steps(&self.live, &steps, &self.live.view.cut()).await?;
+            } else {
+                let is_withdrawn = self.withdraws() && voided.is_empty();
+                return Ok(Landing {
+                    step: if is_withdrawn { Some(Step::Withdraw) } else { last },
+                    obstacles,
+                    ended_at: None,
+                });
+            }
+        }
+    }
+
+    async fn facts(&self, token: &Token) -> Result<SetFacts> {
+        match self.claims.query.set_alone(self.request.change.id, token).await? {
+            Some(facts) => Ok(facts),
+            None => fail!(Behind, "this region does not have the change yet"),
+        }
+    }
+
+    async fn standing(&self) -> Result<Standing> {
+        let token = self.live.view.now()?.token;
+        self.standing_at(&self.facts(&token).await?, &token)
+    }
+
+    fn standing_at(&self, facts: &SetFacts, token: &Token) -> Result<Standing> {
+        let snapshot = self.live.watch(self.live.view.at(token))?;
+        let mut standing =
+            Standing { last: facts.steps.iter().map(|(step, _)| *step).max(), ..Standing::default() };
+        for &attempt in &facts.attempts {
+            let steps = self.live.watch(self.live.view.steps_of(attempt, &snapshot))?;
+            standing.published_at = standing.published_at.or(published_at(&steps));
+            match steps.iter().map(|(step, _)| *step).max() {
+                None => standing.pending.push(attempt),
+                Some(Step::Void) => standing.voided.push(attempt),
+                Some(_) => {}
+            }
+        }
+        Ok(standing)
+    }
+
+    /// Whether some node says that it is at work on one of these attempts.
+    async fn has_other_driver(&self, attempts: &[OpId]) -> bool {
+        let peers = &self.claims.query.peers;
+        for &id in attempts {
+            let attempt = self.live.view.pending_claim(id).and_then(|it| it.attempt);
+            if let Some(Attempt { driver, .. }) =
+                attempt.filter(|it| self.claims.is_witnessed(it) && !peers.has_stopped(it.driver))
+                && let Ok(stages) =
+                    peers.call_within::<Vec<_>>(RIVAL_WAIT, driver, &PeerCall::Stages(vec![id])).await
+                && stages.contains(&Some(Stage::Driven))
+            {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Waits a moment for some attempts to end, and says whether all have. If not, it tells those who could end them.
+    async fn await_ends(&self, attempts: &[OpId]) -> bool {
+        let view = &self.live.view;
+        if timeout(RIVAL_WAIT, self.live.until(|_| attempts.iter().all(|&it| view.has_ended(it))))
+            .await
+            .is_ok()
+        {
+            return true;
+        }
+        let (peers, topology) = (&self.claims.query.peers, self.claims.query.peers.topology());
+        for (id, attempt) in attempts.iter().filter_map(|&id| Some((id, view.pending_claim(id)?.attempt?))) {
+            let nodes = match self.claims.is_witnessed(&attempt) {
+                true => &attempt.witnesses[..],
+                false => &topology.serving(ogv_core::Shard::of_op(id))[..],
+            };
+            for (node, peers) in nodes.iter().map(|&node| (node, peers.clone())) {
+                tokio::spawn(async move {
+                    peers.call_within::<()>(Duration::from_secs(1), node, &PeerCall::Awaited(id)).await
+                });
+            }
+        }
+        false
+    }
+}
+
+fn published_at(steps: &[(Step, Position)]) -> Option<Position> {
+    steps.first().filter(|_| steps.iter().all(|(step, _)| *step == Step::Publish)).map(|(_, pack)| *pack)
+}

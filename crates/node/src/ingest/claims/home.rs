@@ -1,0 +1,98 @@
+//! Any two rivals must meet somewhere. With `regional` placement that is the home region, which saves every claim and step.
+
+use ogv_core::api::{Call, Reply, Request, Response, Saved, Saving, no_home};
+use ogv_core::{Code, Cut, Error, Group, Layout, PublicKey, Result, Token, error};
+use tokio::time::{Instant, sleep};
+
+use super::tuning::{DRIVING, HOME_LOST, WITNESS_PAUSE};
+use super::{Claims, reach};
+use crate::cluster::PeerCall;
+use crate::feed::Wait;
+use crate::views::LiveView;
+
+/// Whether a group may have saved an attempt or a step: it is of the home, or of a region that was the home before.
+fn has_claims(layout: &Layout, group: usize) -> bool {
+    let is_left = |it: &Group| it.seats.iter().any(|&seat| !layout.node(seat).is_removed());
+    let was_home = |it| layout.groups[..=group].iter().all(|it| it.retired) && is_left(it);
+    layout.groups.get(group).is_none_or(|it| layout.is_at_home(it.seats[0]) || was_home(it))
+}
+
+impl Claims {
+    /// Brings the view to a cut with every attempt and step that has been acknowledged, and all else that is in reach.
+    /// With `everywhere`, no group may be out of reach.
+    pub async fn look(&self, live: &LiveView, everywhere: bool) -> Result<()> {
+        let (topology, began) = (self.query.peers.topology(), Instant::now());
+        let layout = topology.layout();
+        if everywhere || layout.home().is_none() {
+            let latest = self.feeds.latest(Wait::WhileAlive).await;
+            latest.require_complete().map_err(|cause| Error { code: Code::NoMajority, ..cause })?;
+            return reach(live, &latest.cut).await;
+        }
+        loop {
+            let latest = self.feeds.latest(Wait::InReach).await;
+            if latest.unheard.is_empty() {
+                latest.require_complete()?;
+                return reach(live, &latest.cut).await;
+            }
+            if !latest.unheard.iter().any(|&group| has_claims(layout, group)) {
+                // Another region's pack may rest on that of a third, which is cut off from here.
+                live.reach(&latest.cut).await.ok();
+                let is_own = |stream| layout.group_of(stream).is_none_or(|group| has_claims(layout, group));
+                return reach(live, &Cut::from_iter(latest.cut.iter().filter(|last| is_own(last.stream))))
+                    .await;
+            }
+            if began.elapsed() > HOME_LOST {
+                return Err(no_home());
+            }
+            sleep(WITNESS_PAUSE).await;
+        }
+    }
+
+    async fn is_home_lost(&self, layout: &Layout) -> bool {
+        let lacks_one = |unheard: Vec<usize>| unheard.into_iter().any(|group| has_claims(layout, group));
+        // This node may only have stood still, or just started.
+        lacks_one(self.feeds.unheard_for(HOME_LOST))
+            && lacks_one(self.feeds.latest(Wait::Briefly).await.unheard)
+    }
+
+    /// The answer to a call with a claim or a step, unless this node is to save it.
+    pub async fn pass_home(
+        &self,
+        key: PublicKey,
+        saving: &Saving,
+        token: &Token,
+    ) -> Result<Option<Response>> {
+        let (peers, topology) = (&self.query.peers, self.query.peers.topology());
+        let layout = topology.layout();
+        let Some(home) = layout.home() else { return Ok(None) };
+        if self.is_home_lost(layout).await {
+            let reply = Reply::Save(vec![Ok(Saved::NoHome); saving.ops.len()]);
+            return if saving.is_repeat {
+                Err(no_home())
+            } else {
+                Ok(Some(Response { token: token.clone(), reply }))
+            };
+        }
+        if layout.is_at_home(peers.me) {
+            return Ok(None);
+        }
+        let mut hubs = layout.hubs(home);
+        let turn = usize::from(key.0[0]) % hubs.len();
+        hubs.rotate_left(turn);
+        // It goes to one only, as the sender must know how many copies there are.
+        let hub = hubs.into_iter().min_by_key(|&hub| peers.is_down(hub)).expect("the home has a seat");
+        let request = Request { token: token.clone(), exact: false, call: Call::Save(saving.clone()) };
+        let call = PeerCall::Answer { key, request, hops: 0 };
+        let answer = tokio::select! {
+            biased;
+            answer = peers.call(hub, &call) => answer,
+            () = peers.overdue(hub, 4 * DRIVING) => Err(error!(Unavailable, "node {} has stopped answering", layout.node(hub).name)),
+        };
+        answer.map(Some).map_err(|cause| match cause.code {
+            Code::Unavailable => {
+                error!(NoMajority, "the home region did not take the claim: {}", cause.message; "try again")
+            }
+            _ => cause,
+        })
+    }
+}

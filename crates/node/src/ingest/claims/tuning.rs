@@ -1,0 +1,26 @@
+//! The periods of a claim's landing. They decide how long things take, and never whether a change is whole.
+
+use std::time::Duration;
+
+/// How long a change is driven before its sender is told that it is not confirmed, and how much more for each listed edit.
+pub const DRIVING: Duration = Duration::from_secs(20);
+pub const DRIVING_AN_EDIT: Duration = Duration::from_micros(500);
+/// How long a view is given to apply a pack that a driver needs.
+pub const APPLYING: Duration = Duration::from_secs(5);
+/// A look that began longer ago may lack edits that have landed since, which a `Publish` would push out.
+pub const FRESH_LOOK: Duration = Duration::from_secs(1);
+/// A change to more files than this takes so long to try that a second look would be as old as the first.
+pub const WIDE: usize = 64;
+/// How long rivals are waited for between two trials.
+pub const RIVAL_WAIT: Duration = Duration::from_millis(500);
+/// How long an attempt stays pending for its client to make it again.
+pub const LINGER: Duration = Duration::from_secs(1);
+/// How long a witness that is up has before the other is asked too.
+pub const WITNESS_WAIT: Duration = Duration::from_millis(600);
+/// The pause after both have declined or failed, and how long they are asked in all.
+pub const WITNESS_PAUSE: Duration = Duration::from_millis(100);
+pub const ASKING: Duration = Duration::from_millis(900);
+/// A group of the home region that has been unheard for so long is out of reach.
+pub const HOME_LOST: Duration = Duration::from_secs(3);
+/// An attempt that was given up is looked out for this long, as its pack may yet be saved.
+pub const ABANDONED_KEPT: Duration = Duration::from_secs(600);

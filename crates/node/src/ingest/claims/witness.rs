@@ -1,0 +1,193 @@
+//! A seat as the witness of attempts. It signs a `Publish` unless it has signed a `Refuse`, and the other way round. It
+//! signs a `Void` only once both witnesses have refused.
+//!
+//! It seals each in its own stream, and acts only once its view has its earlier streams. So it forgets nothing that could
+//! still be saved.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ogv_core::api::{Health, Hindrance};
+use ogv_core::{Attempt, Body, Cut, FileId, Layout, NodeId, OpId, Position, Result, Signed, Step, fail};
+use ogv_view::PendingClaim;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::tuning::FRESH_LOOK;
+use super::{Claims, reach};
+use crate::views::LiveView;
+
+/// What this seat has signed, or is about to, for attempts that its view has not seen end.
+#[derive(Default)]
+pub struct Book {
+    /// Each with the pack of its attempt.
+    words: BTreeMap<OpId, (Word, Position)>,
+    /// A cut with all that it has signed for any other. `None` until the store has its earlier streams.
+    rest: Option<Cut>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Word {
+    Publish,
+    Refuse,
+}
+
+/// A witness's answer. After an error, it may or may not have signed.
+#[derive(Serialize, Deserialize)]
+pub enum Testimony {
+    Published,
+    /// It has signed nothing for this call. These files, if any, have made the change's condition fail.
+    Declined(Vec<FileId>),
+}
+
+/// Whether a seat can still sign for an attempt. One that cannot counts as having refused.
+pub fn is_seated(layout: &Layout, attempt: &Attempt, seat: NodeId) -> bool {
+    attempt.cluster == layout.cluster && layout.takes_writes(seat) && !layout.node(seat).is_removed()
+}
+
+impl Claims {
+    /// The witnesses for a new attempt, in the order in which to ask them. No one fault should take away two of them and
+    /// this node, so they are in other regions if there are enough.
+    pub(super) fn choose_witnesses(&self) -> [NodeId; 2] {
+        let (peers, topology) = (&self.query.peers, self.query.peers.topology());
+        let layout = topology.layout();
+        let region = |seat: NodeId| &layout.node(seat).region;
+        let mut groups =
+            Vec::from_iter(layout.groups.iter().filter(|it| !it.retired && layout.is_at_home(it.seats[0])));
+        let own = groups.iter().position(|it| it.seats.contains(&peers.me));
+        let first = own.unwrap_or(usize::from(peers.me.0) % groups.len());
+        groups.rotate_left(first);
+        let has_stopped =
+            |seats: &[NodeId]| seats.iter().any(|&seat| seat != peers.me && peers.is_down(seat));
+        let mut seats = groups.iter().find(|it| !has_stopped(&it.seats)).unwrap_or(&groups[0]).seats.clone();
+        // Where most seats of a group share a region, only they can save a step during a partition.
+        let all = seats.clone();
+        let is_alone = |seat| all.iter().filter(|&&other| region(other) == region(seat)).count() == 1;
+        seats.sort_by_cached_key(|&seat| {
+            (has_stopped(&[seat]), is_alone(seat), topology.is_near(seat), seat == peers.me)
+        });
+        seats.truncate(2);
+        let mut seats = peers.by_distance(&seats);
+        seats.sort_by_key(|&seat| seat != peers.me);
+        [seats[0], seats[seats.len() - 1]]
+    }
+
+    /// Whether this seat is a witness of the attempt.
+    pub fn witnesses(&self, attempt: &Attempt) -> bool {
+        let peers = &self.query.peers;
+        attempt.witnesses.contains(&peers.me) && is_seated(peers.topology().layout(), attempt, peers.me)
+    }
+
+    /// Whether any seat is.
+    pub fn is_witnessed(&self, attempt: &Attempt) -> bool {
+        attempt.witnesses.iter().any(|&seat| is_seated(self.query.peers.topology().layout(), attempt, seat))
+    }
+
+    /// Notes that this seat gives its `word` on a pending attempt, unless it has given another. It publishes only once.
+    fn give_word(&self, live: &LiveView, attempt: OpId, word: Word) -> Result<PendingClaim> {
+        let (store, mut book) = (&self.query.store, self.book.lock());
+        if book.rest.is_none() && store.health() == Health::Ready && !store.is_copying_back() {
+            book.rest = Some(
+                store.frontier().iter().filter(|it| it.stream.writer() == self.query.peers.me).collect(),
+            );
+        }
+        if !book
+            .rest
+            .clone()
+            .is_some_and(|rest| live.view.cut().covers(&self.feeds.losses.without_void(rest)))
+        {
+            fail!(Behind, "this seat does not have all that it has signed before");
+        }
+        match live.view.pending_claim(attempt).filter(|it| it.attempt.is_some_and(|it| self.witnesses(&it))) {
+            Some(pending) if book.words.get(&attempt).is_none_or(|it| [it.0, word] == [Word::Refuse; 2]) => {
+                if word == Word::Publish && pending.refusals.contains(&self.query.peers.me) {
+                    fail!(Invalid, "this seat has refused the attempt");
+                }
+                book.words.insert(attempt, (word, pending.at));
+                Ok(pending)
+            }
+            _ => fail!(Invalid, "the attempt has ended, or this seat has signed for it"),
+        }
+    }
+
+    /// Forgets the attempts that have ended.
+    pub fn tidy(&self, live: &LiveView) {
+        let (mut book, before) = (self.book.lock(), live.view.cut());
+        let count = book.words.len();
+        book.words.retain(|&attempt, (_, at)| !(before.contains(*at) && live.view.has_ended(attempt)));
+        if book.words.len() < count {
+            book.rest.iter_mut().for_each(|rest| rest.join(&live.view.cut()));
+        }
+    }
+
+    /// Publishes an attempt that its driver has tried on `cut`. With `tests`, it first tests the change's condition again.
+    pub async fn testify(self: &Arc<Self>, attempt: OpId, cut: Cut, tests: bool) -> Result<Testimony> {
+        let claims = self.clone();
+        // Once its word is given, it must not be dropped with its caller's connection.
+        let testimony = tokio::spawn(async move {
+            match claims.seal_publish(attempt, cut, tests).await {
+                Ok(Ok(pack)) => claims.query.store.saved(pack).await.map(|()| Testimony::Published),
+                Ok(Err(changed)) => Ok(Testimony::Declined(changed)),
+                Err(error) => {
+                    tracing::debug!(%error, "declining to publish an attempt");
+                    Ok(Testimony::Declined(Vec::new()))
+                }
+            }
+        });
+        testimony.await.map_err(std::io::Error::from)?
+    }
+
+    /// Unless it gives a pack, it has sealed nothing.
+    async fn seal_publish(
+        &self,
+        attempt: OpId,
+        cut: Cut,
+        tests: bool,
+    ) -> Result<Result<Position, Vec<FileId>>> {
+        let (live, asked) = (self.query.views.any()?, Instant::now());
+        reach(&live, &cut).await?;
+        if tests {
+            self.look(&live, true).await?;
+            let obstacles =
+                self.query.trial(attempt, None, &live.view.now()?.token).await?.obstacles.into_iter();
+            let changed =
+                Vec::from_iter(obstacles.filter(|(_, it)| *it == Hindrance::Changed).map(|(file, _)| file));
+            if !changed.is_empty() {
+                return Ok(Err(changed));
+            }
+        }
+        let publish = Body::Step { claim: attempt, step: Step::Publish };
+        let signed = self.signer.sign_on(&live, publish, &[], cut.clone()).await?.0;
+        self.give_word(&live, attempt, Word::Publish)?;
+        // A call that has waited out a freeze of this node comes with a trial that is stale.
+        let sealed = self.seal(&live, signed, cut, asked.checked_sub(FRESH_LOOK).unwrap_or(asked)).await;
+        sealed.inspect_err(|_| _ = self.book.lock().words.remove(&attempt)).map(Ok)
+    }
+
+    async fn seal(&self, live: &LiveView, signed: Signed, needs: Cut, checked: Instant) -> Result<Position> {
+        self.signer.packer.seal_here(self.signer.entrant(live, signed, needs).await?, checked).await
+    }
+
+    /// Takes this seat's next step towards voiding an attempt whose driver is silent. The view has had a look, and so has
+    /// any `Publish` of a witness that has lost its seat.
+    pub async fn refuse(&self, live: &LiveView, id: OpId) -> Result<()> {
+        let (me, topology) = (self.query.peers.me, self.query.peers.topology());
+        let PendingClaim { attempt, refusals, .. } = self.give_word(live, id, Word::Refuse)?;
+        let attempt = attempt.expect("only an attempt has witnesses");
+        let may_publish = |&seat: &NodeId| {
+            seat != me && !refusals.contains(&seat) && is_seated(topology.layout(), &attempt, seat)
+        };
+        let body = match attempt.witnesses.iter().any(may_publish) {
+            true if refusals.contains(&me) => return Ok(()),
+            true => Body::Refuse { attempt: id, seat: me },
+            false => {
+                self.signer.vitals.voided_claims.add(1);
+                Body::Step { claim: id, step: attempt.failure() }
+            }
+        };
+        let signed = self.signer.sign(live, body, &[]).await?.0;
+        let pack = self.seal(live, signed, Cut::clone(&live.view.cut()), Instant::now()).await?;
+        self.query.store.saved(pack).await?;
+        reach(live, &Cut::from_iter([pack])).await
+    }
+}

@@ -97,7 +97,9 @@ impl Signed {
         find: impl Fn(OpId) -> Option<&'a Signed>,
     ) -> BTreeMap<FileId, Vec<(TrackKind, EditId)>> {
         let mut listed = BTreeMap::<_, Vec<_>>::new();
-        let Some(claim) = self.op.claim().filter(|it| it.driver.kind() != crate::ClaimKind::Change) else { return listed };
+        let Some(claim) = self.op.claim().filter(|it| it.driver.kind() != crate::ClaimKind::Change) else {
+            return listed;
+        };
         let mut list = |signed: &Signed, start: u32, count: usize| {
             for (index, edit) in
                 (start..=u32::MAX).zip(signed.op.edits().iter().skip(start as usize).take(count))

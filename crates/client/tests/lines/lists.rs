@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ogv_client::Choice;
 use ogv_core::FileView;
 
 use crate::story::*;
@@ -139,4 +138,12 @@ fn no_blob_covers_an_entry() {
         assert!(!world.land('A', [write(&other, binary())]).await.held);
         assert!(world.by('B').deliver(&late).await.unwrap().held);
     })
+}
+
+/// B has read the rules just before they named these, so its change depends on its entries.
+async fn lists_unknown_to_b(world: &World) -> [Arc<FileView>; 2] {
+    let lists = world.start_with([("log", "start"), ("other", "start")]).await;
+    world.by('B').rules().await.unwrap();
+    world.land('A', [create(".ogvrules", "log=all\nother=all\n")]).await;
+    lists
 }

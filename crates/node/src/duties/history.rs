@@ -1,13 +1,11 @@
 //! Tells restored and imported history from live work. The cluster that made it has done its duties there, and a
 //! later backup may yet bring what it did. To do them again would give another tree.
 
-use ogv_core::api::Target;
-use ogv_core::{FileId, Position, Result, fail};
+use ogv_core::{Position, Result, fail};
 use ogv_net::HEDGE_DELAY;
 
 use crate::cluster::PeerCall;
 use crate::duties::Duties;
-use crate::views::LiveView;
 
 impl Duties {
     pub(super) async fn is_history(&self, pack: Position) -> Result<bool> {
@@ -18,13 +16,6 @@ impl Duties {
         self.peers
             .call_any(topology.holding_stream(pack.stream)?, HEDGE_DELAY, &PeerCall::IsImported(pack))
             .await
-    }
-
-    /// Whether the last thing to happen to a file was history. No import goes on while its group is out of reach.
-    pub(super) async fn ends_in_history(&self, live: &LiveView, file: FileId) -> Result<bool> {
-        let last = live.watch(live.view.history(&Target::File(file), u64::MAX, 1, &live.view.now()?))?;
-        let Some(&(_, _, pack)) = last.first() else { return Ok(false) };
-        Ok(self.is_history(pack).await.unwrap_or(false))
     }
 
     /// The packer puts an empty pack before each that is imported.

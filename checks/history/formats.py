@@ -75,5 +75,5 @@ def bundle_packs(path: Path) -> Iterator[Pack]:
             reader = Reader(bundle.read(length))
             if zlib.crc32(reader.getvalue()) != checksum:
                 raise ValueError(f"{path} has a damaged frame")
-            if reader.varint() == 1:
+            if reader.varint() in (1, 3):
                 yield Pack(reader.position(), reader.cut(), [reader.blob() for _ in range(reader.varint())])

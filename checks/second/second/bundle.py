@@ -9,7 +9,7 @@ from .decoding import Reader, decode
 from .operations import FormatError, Operation
 
 HEADER = b"ogvbundl\x01"
-GENESIS, PACK, END = range(3)
+GENESIS, UNTIMED, END, PACK = range(4)
 
 
 def operations(path: Path) -> Iterator[Operation]:
@@ -23,13 +23,14 @@ def operations(path: Path) -> Iterator[Operation]:
         record = Reader(bundle.take(length))
         if zlib.crc32(record.data) != checksum:
             raise FormatError("a frame is damaged")
-        kind = record.choice(3)
+        kind = record.choice(4)
         if kind == GENESIS:
             yield decode(record.string())
-        elif kind == PACK:
+        elif kind in (UNTIMED, PACK):
             (stream, number), _rests_on = record.position(), record.cut()
             packs[stream] = number
             yield from map(decode, record.each(record.string))
+            _time = kind == PACK and record.option(record.number)
         elif record.cut() == packs:
             return bundle.end()
         else:

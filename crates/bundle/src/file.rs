@@ -5,7 +5,7 @@ use std::io::{BufReader, BufWriter, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use ogv_core::{Code, Cut, Error, Pack, Result, Signed, codec, fail, limits};
+use ogv_core::{Code, Cut, Error, Pack, Position, Result, Signed, codec, fail, limits};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -18,8 +18,10 @@ const BUFFER_BYTES: usize = 1 << 20;
 #[derive(Serialize, Deserialize)]
 enum Record {
     Genesis(Bytes),
-    Pack(Pack),
+    /// As releases before 0.4 wrote a pack.
+    Untimed(Position, Cut, Vec<Bytes>),
     End(Cut),
+    Pack(Pack),
 }
 
 /// Adds `pack` to `cut`, if it is its stream's next and `cut` holds what it rests on.
@@ -111,6 +113,10 @@ impl Reader {
     fn next_pack(&mut self) -> Result<Option<Pack>> {
         match read_record(&mut self.input)? {
             Record::Pack(pack) => extend(&mut self.cut, &pack).map(|()| Some(pack)),
+            Record::Untimed(position, rests_on, ops) => {
+                let pack = Pack { position, rests_on, ops, time: None };
+                extend(&mut self.cut, &pack).map(|()| Some(pack))
+            }
             Record::Genesis(_) => fail!(Corrupt, "it holds a second genesis"),
             Record::End(cut) if cut != self.cut => fail!(Corrupt, "it lacks packs that its end lists"),
             Record::End(_) if self.input.read(&mut [0])? > 0 => fail!(Corrupt, "bytes follow its end"),

@@ -13,4 +13,6 @@ pub struct Pack {
     pub rests_on: Cut,
     /// Encoded operations, parents first.
     pub ops: Vec<Bytes>,
+    /// When it was sealed, by the cluster's clock. Before release 0.4 packs did not say.
+    pub time: Option<u64>,
 }

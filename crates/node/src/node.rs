@@ -96,6 +96,7 @@ impl Node {
             peers.clone(),
             (feeds.clone(), handed),
             pace,
+            clock.clone(),
             vitals.clone(),
             fork(),
         );

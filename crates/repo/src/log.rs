@@ -59,12 +59,14 @@ impl Client {
         if let Some(file) = self.file_at(filter.scope.as_ref()).await? {
             return Ok(self.passing(self.file_log(Target::File(file)), filter));
         }
-        let (Filter { author, labels, stamps, scope }, mut by) = (filter, None);
-        if let Some(name) = author {
-            let named = self.keys(Whose::Named(name.clone())).await?.into_iter();
-            by = Some(By { grants: named.map(|it| it.author.id).collect(), vouched: Some(name) });
-        }
-        Ok(self.indexed(LogFilter { by, labels, stamps, scope: scope.unwrap_or_default() }))
+        let Filter { author, labels, stamps, scope } = filter;
+        let by = future::OptionFuture::from(author.map(|name| self.by_name(name))).await.transpose()?;
+        Ok(self.indexed(LogFilter { by, labels, stamps, scope: scope.unwrap_or_default(), ..LogFilter::default() }))
+    }
+
+    pub(crate) async fn by_name(&self, name: String) -> Result<By> {
+        let named = self.keys(Whose::Named(name.clone())).await?.into_iter();
+        Ok(By { grants: named.map(|it| it.author.id).collect(), vouched: Some(name) })
     }
 
     /// The file whose own log stands for that of `scope`.

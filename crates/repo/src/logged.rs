@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{By, Filter, LogFilter, OpKind, SetFacts, Summary, Target};
-use ogv_core::{FileId, Level, OpId, RepoPath, Result, Step, Token, fail};
+use ogv_core::api::{By, LogFilter, OpKind, SetFacts, Summary, Target};
+use ogv_core::{FileId, Level, OpId, Position, RepoPath, Result, Step, Token};
 
 use crate::log::no_lines;
 use crate::outcome::files_of;
@@ -78,7 +79,7 @@ impl Client {
     }
 
     async fn start_search(self, search: Search) -> Result<Stream<Logged>> {
-        let Search { scope, mut author, labels, mut stamps, since, after, with_carriers } = search;
+        let Search { scope, mut author, labels, stamps, since, after, with_carriers } = search;
         let mut grants = BTreeSet::new();
         // A plain name needs no look-up, and may be one that an import vouched for.
         let is_plain = |who: &str| !who.contains('/') && !who.bytes().all(|byte| byte.is_ascii_hexdigit());
@@ -91,34 +92,21 @@ impl Client {
             }
         }
         let scope = (!scope.0.is_empty()).then_some(scope);
-        // Where the log is in order of stamps, only the operations with the same one are walked past again.
-        let mut last_stamp = None;
-        if let Some(op) = after.filter(|_| since.is_none())
-            && (!grants.is_empty() || self.file_at(scope.as_ref()).await?.is_none())
-        {
-            let (stamp, all) = (self.operation(op).await?.op.stamp, stamps.unwrap_or(0..u64::MAX));
-            last_stamp = Some(stamp);
-            stamps = Some(all.start..all.end.min(stamp.saturating_add(1)));
-        }
+        let by = match author {
+            Some(name) if grants.is_empty() => Some(self.by_name(name).await?),
+            _ => (!grants.is_empty()).then(|| By { grants: grants.into_iter().collect(), vouched: None }),
+        };
+        let file = if since.is_none() { self.file_at(scope.as_ref()).await? } else { None };
+        let up_to = OptionFuture::from(after.map(|op| self.listed_at(op))).await.transpose()?.unwrap_or_default();
         // A large change is listed as what publishes it or, within a path, as its parts.
         let (carrier, within) =
             (if scope.is_some() { OpKind::Publish } else { OpKind::Staged }, scope.clone());
-        let log = match since {
-            Some(since) => self.log_since(since, Filter { author, labels, stamps, scope }),
-            None if grants.is_empty() => self.log(Filter { author, labels, stamps, scope }),
-            None => {
-                let by = Some(By { grants: grants.iter().copied().collect(), vouched: None });
-                self.indexed(LogFilter { by, labels, stamps, scope: scope.unwrap_or_default() })
-            }
-        };
+        let filter = LogFilter { by, labels, stamps, scope: scope.unwrap_or_default(), file, since, up_to, by_date: false };
         let log = match after {
-            Some(op) => going_on(log, op, last_stamp).await?,
-            None => log,
+            Some(op) => going_on(self.indexed(filter.clone()), op, &filter.up_to).await?,
+            None => self.indexed(filter),
         };
-        let is_wanted = move |op: &Summary| {
-            (with_carriers || op.kind != carrier && !op.kind.is_step())
-                && (grants.is_empty() || grants.contains(&op.author))
-        };
+        let is_wanted = move |op: &Summary| with_carriers || op.kind != carrier;
         let credited = log.try_filter(move |op| future::ready(is_wanted(op))).map_ok(move |op| {
             // A file's own log has a claim that lists it in a part.
             let is_elsewhere =
@@ -180,19 +168,14 @@ impl Client {
     }
 }
 
-/// What comes after `op` in a log. If the log is in order of stamps and starts at its `stamp`, it need not be in it.
-async fn going_on(mut log: Stream<Summary>, op: OpId, stamp: Option<u64>) -> Result<Stream<Summary>> {
+/// What comes after `op` in a log that starts with the pack at which it is listed. It need not be in that log.
+async fn going_on(mut log: Stream<Summary>, op: OpId, packs: &[Position]) -> Result<Stream<Summary>> {
     while let Some(next) = log.try_next().await? {
         if next.id == op {
             return Ok(log);
-        } else if stamp.is_some_and(|stamp| next.stamp < stamp) {
+        } else if !packs.contains(&next.listed.position) {
             return Ok(stream::iter([Ok(next)]).chain(log).boxed());
         }
     }
-    match stamp {
-        Some(_) => Ok(stream::empty().boxed()),
-        None => {
-            fail!(Invalid, "operation {} is not in this log", op.short(); "go on after one that it has listed")
-        }
-    }
+    Ok(stream::empty().boxed())
 }

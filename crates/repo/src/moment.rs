@@ -1,13 +1,14 @@
-//! The cut that a time names. Stamps are by the authors' clocks, and a pack rests on all that was saved before it, so
-//! an operation that was saved late would bring later work with it.
+//! The cut that a time names: all that was saved by then. Imported work was saved long after it was made, and goes by
+//! its stamps. Its packs rest on all that was saved before them, so they could bring later work with them.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{Filter, LogFilter, OpKind, Summary};
+use ogv_core::api::{LogFilter, OpKind, Summary};
 use ogv_core::{Position, Result, Token};
 
-use crate::Client;
+use crate::{Client, Stream};
 
 /// The operations whose packs make up a cut at a time. Each pack rests on all that is a second older.
 const JUST_BEFORE: usize = 256;
@@ -22,16 +23,16 @@ impl Client {
     /// The last packs of the cut at `time`. This client reads at one cut.
     pub(crate) async fn packs_by(&self, time: u64) -> Result<Vec<Position>> {
         // With the steps that end claims.
-        let pages = self
-            .log_pages(LogFilter { stamps: Some(0..time.saturating_add(1)), ..LogFilter::default() }, None);
-        let log = pages.map_ok(|page| stream::iter(page.items).map(Result::<_>::Ok)).try_flatten();
+        let log = self.by_date(0..time.saturating_add(1));
         let mut batches =
             log.try_filter(|op| future::ready(op.kind != OpKind::Genesis)).try_chunks(JUST_BEFORE);
-        let later = self.first_after(time.saturating_add(IN_FLIGHT), |op| op.vouched.is_none()).await?;
         let (mut packs, mut has_imports) = (Vec::new(), false);
         while packs.is_empty()
             && let Some(newest) = batches.try_next().await.map_err(|failed| failed.1)?
         {
+            if !newest[0].listed.is_by_stamp() {
+                return self.packs_up_to(vec![newest[0].listed.position]).await;
+            }
             has_imports |= newest.iter().any(|op| op.vouched.is_some());
             let first = newest.iter().find(|op| !op.kind.is_step()).unwrap_or(&newest[0]);
             let last = self.counts_from(first.id).await?;
@@ -39,6 +40,7 @@ impl Client {
             packs = match first.vouched {
                 Some(_) => vec![last],
                 None => {
+                    let later = self.first_after(time.saturating_add(IN_FLIGHT), |op| op.vouched.is_none()).await?;
                     let native = newest.iter().filter(|op| op.vouched.is_none()).map(|op| op.position);
                     self.without(&later, &Vec::from_iter(BTreeSet::from_iter(native.chain([last])))).await?
                 }
@@ -57,7 +59,7 @@ impl Client {
             // Only a wrong clock gives stamps beyond the present.
             let end = if start > self.cluster().now() { u64::MAX } else { start.saturating_add(width) };
             let log =
-                self.log(Filter { stamps: Some(start..end), ..Filter::default() }).take(16 * JUST_BEFORE);
+                self.by_date(start..end).take(16 * JUST_BEFORE);
             let found =
                 log.try_filter(|op| future::ready(is_work(op) && is_wanted(op))).map_ok(|op| op.position);
             if let found @ [_, ..] = &found.try_collect::<Vec<_>>().await?[..] {
@@ -66,6 +68,11 @@ impl Client {
             (start, width) = (end, 4 * width);
         }
         Ok(Vec::new())
+    }
+
+    fn by_date(&self, dates: Range<u64>) -> Stream<Summary> {
+        let pages = self.log_pages(LogFilter { stamps: Some(dates), by_date: true, ..LogFilter::default() }, None);
+        pages.map_ok(|page| stream::iter(page.items).map(Ok)).try_flatten().boxed()
     }
 
     fn at_packs(&self, packs: &[Position]) -> Client {

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use ogv_core::api::{Ack, Call, Tagged};
-use ogv_core::{Body, OpId, Position, Result, Signed, Tag, Token, fail};
+use ogv_core::{Step, Body, OpId, Position, Result, Signed, Tag, Token, fail};
 use ogv_edit::Sealed;
 use serde::Serialize;
 use tokio::time::Instant;
 
+use crate::whole::id_of;
 use crate::{Client, reply, wrong_reply};
 
 /// A shorter start of an id is more likely a misspelt tag.
@@ -140,12 +141,31 @@ impl Client {
         let positions = if let Ok(time) = text.parse::<jiff::Timestamp>() {
             Box::pin(self.snapshot().await?.packs_by(time.as_millisecond().max(0) as u64)).await?
         } else if text.len() >= OP_DIGITS && text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
-            vec![self.counts_from(self.whole_of(self.find(text).await?).await?).await?]
+            self.packs_up_to(self.listed_at(self.whole_of(self.find(text).await?).await?).await?).await?
         } else {
             fail!(NotFound, "{text:?} is neither a whole token nor a tag, an operation or a time"; "check its spelling")
         };
         let packs = positions.into_iter().filter(|position| position.number > 0).collect();
         Ok(self.at(self.at(Token { cluster: self.token().cluster, packs }).cut().await?.1))
+    }
+
+    /// The log lists an operation at the first of these packs: those that publish it, or else its own.
+    pub(crate) async fn listed_at(&self, op: OpId) -> Result<Vec<Position>> {
+        let mut steps = Vec::new();
+        if self.set(op).await?.is_some_and(|set| set.claimant.is_claimed) {
+            let change = self.change_of(op).await?;
+            for claim in change.operations.iter().filter(|it| id_of(it) == change.id) {
+                steps.extend(self.set(claim.id).await?.into_iter().flat_map(|set| set.steps));
+            }
+        }
+        let publishes = Vec::from_iter(steps.into_iter().filter_map(|(step, op)| (step == Step::Publish).then_some(op)));
+        let found = self.operations(if publishes.is_empty() { std::slice::from_ref(&op) } else { &publishes }).await?;
+        Ok(found.into_iter().map(|(_, receipt)| receipt.position).collect())
+    }
+
+    /// The last packs of all that the log has up to the first of these.
+    pub(crate) async fn packs_up_to(&self, packs: Vec<Position>) -> Result<Vec<Position>> {
+        Ok(reply!(self.call(Call::UpTo(packs)).await?.reply, Cut).iter().collect())
     }
 
     /// Where an operation is saved or, for a claim, the step that ended it.

@@ -34,7 +34,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     for position in (1..=length).flat_map(|number| streams.map(|stream| Position { stream, number })) {
         let mut op = vec![0; 2000];
         rng.fill_bytes(&mut op);
-        restorer.add(&Pack { position, rests_on: Cut::default(), ops: vec![op.into()] })?;
+        restorer.add(&Pack { position, rests_on: Cut::default(), ops: vec![op.into()], time: None })?;
     }
     restorer.finish().await?;
 

@@ -29,10 +29,11 @@ impl Packer {
     }
 
     /// The next record, and its pack in a buffer of its own.
-    pub fn pack(&mut self, rests_on: &Cut, ops: &[Bytes]) -> Result<(Record, Arc<Pack>)> {
+    pub fn pack(&mut self, rests_on: &Cut, ops: &[Bytes], time: Option<u64>) -> Result<(Record, Arc<Pack>)> {
         let size: usize = ops.iter().map(|op| op.len() + 4).sum();
         let plain =
-            codec::append(&(rests_on, ops), Vec::with_capacity(size + rests_on.iter().len() * 12 + 8));
+            codec::append(&(rests_on, ops), Vec::with_capacity(size + rests_on.iter().len() * 12 + 18));
+        let plain = time.iter().fold(plain, |plain, time| codec::append(time, plain));
         if plain.len() > PACK_BYTES {
             fail!(TooLarge, "the pack has {} bytes, and the limit is {PACK_BYTES}; split it", plain.len());
         }
@@ -130,8 +131,9 @@ impl Unpacker {
 /// The operations share the one buffer.
 fn parse(position: Position, plain: Vec<u8>) -> Result<Arc<Pack>> {
     let plain = Bytes::from(plain);
-    let (rests_on, ops): (Cut, Vec<&[u8]>) = codec::decode(&plain)?;
-    Ok(Arc::new(Pack { position, rests_on, ops: ops.into_iter().map(|op| plain.slice_ref(op)).collect() }))
+    let ((rests_on, ops), rest) = codec::take::<(Cut, Vec<&[u8]>)>(&plain)?;
+    let time = (!rest.is_empty()).then(|| codec::decode(rest)).transpose()?;
+    Ok(Arc::new(Pack { position, rests_on, time, ops: ops.into_iter().map(|op| plain.slice_ref(op)).collect() }))
 }
 
 #[cfg(test)]
@@ -149,7 +151,7 @@ mod tests {
             Bytes::from_iter((0..200).map(|_| rng.gen_range(0..16))),
         ];
         let (record, pack) =
-            Packer::after(Position { stream, number: 0 }, 1).pack(&Cut::default(), &ops).unwrap();
+            Packer::after(Position { stream, number: 0 }, 1).pack(&Cut::default(), &ops, None).unwrap();
         let mut unpacker = Unpacker::new(stream);
         for _ in 0..20_000 {
             let mut bytes = record.bytes.to_vec();

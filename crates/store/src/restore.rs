@@ -64,7 +64,7 @@ impl Restorer {
 impl Restoring {
     fn write_run(&mut self, log: &Log, stream: StreamId) -> Result<()> {
         let mut packer = Packer::after(Position { stream, number: self.end.packs }, usize::MAX);
-        let records = self.run.iter().map(|pack| Ok(packer.pack(&pack.rests_on, &pack.ops)?.0));
+        let records = self.run.iter().map(|pack| Ok(packer.pack(&pack.rests_on, &pack.ops, pack.time)?.0));
         let records = records.collect::<Result<Vec<_>>>()?;
         log.write_unsynced(self.end, &records)?;
         *self = Self { end: self.end.past_all(&records), ..Self::default() };

@@ -272,7 +272,7 @@ impl Client {
         items(self.pages(call, |reply| Ok(answer!(reply, Changes))))
     }
 
-    /// The operations that pass `filter`, by descending stamp and without chunks, in pages from `before` on.
+    /// The operations that pass `filter`, by descending pack and without chunks, in pages from `before` on.
     pub fn log_pages(&self, filter: LogFilter, before: Option<LogCursor>) -> Stream<LogPage> {
         self.pages_of_log(before, move |before, limit| Query::Log { filter: filter.clone(), before, limit })
     }

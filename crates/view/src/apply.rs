@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ogv_core::api::LogCursor;
 use ogv_core::{ClaimKind, Edit, EditId, OpId, Patch, Result, Role, ShardSet, Step, TrackKind};
 use rustc_hash::FxHashMap;
 
@@ -11,7 +12,7 @@ use crate::auth::Event;
 use crate::chain::{Chain, Incoming, with_edits};
 use crate::conflicts::Stir;
 use crate::files::{File, Place};
-use crate::history::Work;
+use crate::history::{Rows, Work};
 use crate::sets::{Effect, FEW_TRACKS, Kind, Member};
 use crate::shards::Pass;
 use crate::slice::{ClaimOutline, Item, Piece, Slice, TrackPatch};
@@ -31,6 +32,8 @@ struct Batch<'a> {
     view: &'a View,
     pass: Pass,
     pack: Applied,
+    time: u64,
+    rows: Rows,
     /// The steps that this pack has had.
     steps: BTreeSet<(OpId, Step)>,
     touched: BTreeMap<FileIx, Touched>,
@@ -57,7 +60,7 @@ impl View {
         self.storage.check()?;
         let (mut batch, mut advance) = (Batch::new(self, self.shards(), false), self.timeline.begin());
         let add = |slice: Slice| {
-            batch.add(self.timeline.add(&mut advance, slice.position, &slice.rests_on)?, slice.pieces)
+            batch.add(self.timeline.add(&mut advance, slice.position, &slice.rests_on, slice.time)?, slice.pieces)
         };
         slices.into_iter().try_for_each(add).inspect_err(|_| self.storage.break_off())?;
         batch.publish(advance);
@@ -107,13 +110,18 @@ impl View {
 
 impl<'a> Batch<'a> {
     fn new(view: &'a View, shards: ShardSet, is_backfill: bool) -> Self {
-        let (pack, steps, touched, gathered, events) = Default::default();
-        Self { view, pass: Pass { shards, is_backfill }, pack, steps, touched, gathered, events }
+        let (pack, time, rows, steps, touched, gathered, events) = Default::default();
+        Self { view, pass: Pass { shards, is_backfill }, pack, time, rows, steps, touched, gathered, events }
     }
 
     fn add(&mut self, pack: Applied, pieces: Vec<Piece>) -> Result<()> {
         (self.pack, self.steps) = (pack, BTreeSet::new());
+        self.time = self.view.timeline.time(pack.position)?;
         pieces.into_iter().try_for_each(|Piece(item)| self.add_item(item))
+    }
+
+    fn cursor(&self, place: u32) -> LogCursor {
+        LogCursor { time: self.time, height: self.pack.height, position: self.pack.position, place, stored: None }
     }
 
     /// Those of a set's members that this pass is for.
@@ -137,11 +145,12 @@ impl<'a> Batch<'a> {
         match item {
             Item::Operation(sighting) => {
                 if operations.add(sighting.id, sighting.is_staged, pack)? {
-                    history.add_operation(&sighting, pack);
+                    history.add_operation(&sighting, self.cursor(sighting.place), &mut self.rows);
                 }
             }
             Item::Patch(patch) => self.add_patch(*patch)?,
             Item::Part(op, claimant) => {
+                history.add_part(op, &mut self.rows)?;
                 sets.add_part(op, claimant, self.gathered.remove(&op).unwrap_or_default(), self.pass)?
             }
             Item::Claim(claim) => self.add_claim(*claim)?,
@@ -156,6 +165,9 @@ impl<'a> Batch<'a> {
                 }
             }
             Item::Step { op, claim, step } => {
+ if step == Step::Publish {
+ history.add_publish(claim, self.cursor(0))?;
+ }
                 let mut members = self.add_step((claim, Kind::Claim), step, op)?;
                 members.sort_by_key(|member| (member.ix, member.track));
                 for same in members.chunk_by(|a, b| (a.ix, a.track) == (b.ix, b.track)) {
@@ -179,7 +191,7 @@ impl<'a> Batch<'a> {
         let View { storage, files, namespace, history, chains, .. } = self.view;
         let (ix, op) = (files.find_or_add(file), head.op);
         if self.pass.has_track(file, TrackKind::Content) {
-            history.add_patch(ix, head.stamp, place, self.pack);
+            history.add_patch(ix, &head, self.cursor(place), &mut self.rows);
             history.add_work(if file.0.op == op { Work::Created } else { Work::Edited }, head.author, ix);
         }
         if !self.pass.has_track(file, track) {
@@ -277,10 +289,14 @@ impl<'a> Batch<'a> {
                 }
                 None => Patch { author: claim.author, stamp: claim.stamp, ..listing },
             });
+if claim.first.is_none() && self.pass.has_track(self.view.files.get(ix).id, TrackKind::Content) {
+self.view.history.add_patch(ix, &patch.head, self.cursor(claim.place), &mut self.rows);
+}
             let edits = edits.into_iter().map(|(_, edit)| (Some(edit.op), edit.index)).collect();
             let at = self.link(ix, track, effect, patch);
             members.push(Member { ix, track, at, edits, effect });
         }
+        self.view.history.add_claim(&claim, &mut self.rows)?;
         self.view.sets.add_claim(claim, members, self.pack, self.pass)
     }
 

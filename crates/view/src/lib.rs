@@ -95,7 +95,7 @@ pub struct View {
     chains: Arc<chain::Chains>,
     files: Arc<files::Files>,
     operations: Arc<operations::Operations>,
-    history: Arc<history::History>,
+    history: Arc<history::{Bounds, History}>,
     sets: sets::Sets,
     namespace: Arc<namespace::Namespace>,
     contents: Arc<content::Contents>,
@@ -209,7 +209,17 @@ impl View {
         limit: usize,
         snapshot: &Snapshot,
     ) -> Result<Found> {
-        self.history.search(filter, before, limit, snapshot)
+        let end = self.timeline.earliest(&filter.up_to, &snapshot.cut)?;
+        let before = before.or(end.map(|end| LogCursor { place: u32::MAX, ..end }));
+        let since = filter.since.as_ref().map(|since| self.at(since)).transpose()?.map(|it| it.cut);
+        let earliest = since.as_ref().map_or(Ok(0), |since| self.timeline.first_time_between(since, &snapshot.cut))?;
+        self.history.search(filter, &Bounds { before, earliest, cut: &snapshot.cut, since: since.as_deref() }, limit)
+    }
+
+    /// The packs of `snapshot` that are after none of `packs` in the log.
+    pub fn up_to(&self, packs: &[Position], snapshot: &Snapshot) -> Result<Cut> {
+        let last = self.timeline.earliest(packs, &snapshot.cut)?;
+        last.map_or(Ok(Cut::clone(&snapshot.cut)), |last| self.timeline.up_to(&snapshot.cut, last))
     }
 
     /// Some of the open conflicts, by ascending id. It is quickest once no file [is behind](View::files_behind).

@@ -16,6 +16,7 @@ use crate::storage::for_sending;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Slice {
     pub position: Position,
+    pub(crate) time: u64,
     pub rests_on: Cut,
     pub(crate) pieces: Vec<Piece>,
 }
@@ -88,6 +89,8 @@ pub(crate) struct TrackPatch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ClaimOutline {
     pub id: OpId,
+    /// Its place in its pack.
+    pub place: u32,
     pub author: OpId,
     pub stamp: u64,
     pub first: Option<Age>,
@@ -136,6 +139,7 @@ pub fn pieces(
             Body::Staged(_) | Body::Part(_) => Some(Item::Part(id, op.claimant())),
             Body::Claim(claim) => Some(Item::Claim(Box::new(ClaimOutline {
                 id,
+ place,
                 author: op.author,
                 stamp: op.stamp,
                 first: claim.first,
@@ -182,14 +186,20 @@ impl TrackPatch {
 }
 
 impl Slice {
-    pub fn of(position: Position, rests_on: Cut, pieces: Vec<Piece>) -> Slice {
-        Slice { position, rests_on, pieces }
+    pub fn of(position: Position, time: u64, rests_on: Cut, pieces: Vec<Piece>) -> Slice {
+        Slice { position, time, rests_on, pieces }
+    }
+
+    /// For a pack that has no time. It is bounded, or one wrong clock would set the time of every later pack.
+    pub fn time_by_stamps(pack: &[Signed]) -> u64 {
+        const START_OF_2027: u64 = 1_798_761_600_000;
+        pack.iter().map(|signed| signed.op.stamp).max().unwrap_or(0).min(START_OF_2027)
     }
 
     pub fn new(position: Position, rests_on: Cut, pack: &[Signed], shards: ShardSet) -> Slice {
         let mut wanted = Vec::new();
         pieces(position, pack, shards, |_, piece| wanted.push(piece));
-        Slice::of(position, rests_on, wanted)
+        Slice::of(position, Self::time_by_stamps(pack), rests_on, wanted)
     }
 
     /// Roughly the memory that it takes.

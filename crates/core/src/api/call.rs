@@ -108,6 +108,8 @@ pub enum Call {
     },
     /// `Operations`, with no receipts: this node's copies of the nodes' grants, and of what those need. For admins.
     KeptGrants,
+    /// `Cut`: the packs of the cut that are after none of these in the log.
+    UpTo(Vec<Position>),
 }
 
 /// Which node answers a call without passing it on.
@@ -164,7 +166,7 @@ impl Call {
         use Call::*;
         let first = |shard: Option<Shard>| shard.map_or(Aim::Any, Aim::Shard);
         match self {
-            Welcome | Cut | Shards(_) | Find { .. } | Authors { .. } => (Aim::Any, Pace::Quick),
+            Welcome | Cut | UpTo(_) | Shards(_) | Find { .. } | Authors { .. } => (Aim::Any, Pace::Quick),
             Save(_) => (Aim::Writer, Pace::Round),
             Latest | Everything => (Aim::Any, Pace::Round),
             History { target, .. } => (target.aim(), Pace::Sweep),

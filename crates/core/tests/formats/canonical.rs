@@ -36,7 +36,7 @@ fn parents_ascend_and_hold_all_that_is_referred_to() {
 #[test]
 fn an_unknown_format_or_policy_is_named() {
     let mut bytes = genesis().bytes.to_vec();
-    bytes[0] = 3;
+    bytes[0] = 4;
     assert_eq!(Signed::decode(bytes.clone().into()).unwrap_err().code, Code::UnsupportedVersion);
     bytes[0] = 1;
     let policy = 1 + 2 * 33 + 6;

@@ -14,7 +14,7 @@ pub fn inserting(text: &'static str, manner: Manner) -> Edit {
 }
 
 fn signed(body: Body) -> Result<Signed> {
-    operation(body).at_level(Level::KNOWN).sign(&key())
+    operation(body).at_level(Level::READ_CLAIMS).sign(&key())
 }
 
 fn every_kind() -> Vec<Body> {

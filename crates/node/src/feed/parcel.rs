@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parcel {
     pub position: Position,
-    /// Entries, end to end. The first is what the pack rests on, and the rest are a view's pieces.
+    /// Entries, end to end. The first is the pack's time and what it rests on, and the rest are a view's pieces.
     pub(super) entries: Bytes,
 }
 
@@ -23,7 +23,7 @@ impl Parcel {
 
     /// The same, given its operations.
     pub fn of(pack: &Pack, ops: &[Signed], shards: ShardSet) -> Parcel {
-        let mut encoded = codec::encode(&pack.rests_on);
+        let mut encoded = codec::encode(&(pack.time.unwrap_or_else(|| Slice::time_by_stamps(ops)), &pack.rests_on));
         let mut entries = Vec::with_capacity(encoded.len() + super::bytes_of(pack));
         let mut put = |audience: Option<Shard>, encoded: &[u8]| {
             entries = codec::append(&(audience, encoded.len()), std::mem::take(&mut entries));
@@ -73,8 +73,8 @@ impl Parcel {
 
     pub fn slice(&self, shards: ShardSet) -> Result<Slice> {
         let mut contents = self.entries_for(shards).map(|(_, content)| content);
-        let rests_on: Cut = codec::decode(contents.next().unwrap_or_default())?;
-        Ok(Slice::of(self.position, rests_on, contents.map(codec::decode).collect::<Result<_>>()?))
+        let (time, rests_on): (u64, Cut) = codec::decode(contents.next().unwrap_or_default())?;
+        Ok(Slice::of(self.position, time, rests_on, contents.map(codec::decode).collect::<Result<_>>()?))
     }
 
     /// About the memory that it takes.

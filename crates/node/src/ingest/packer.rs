@@ -17,6 +17,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::clock::Clock;
 use crate::cluster::{Pace, Peers};
 use crate::feed::{Entrant, Feeds, Handed, LinkId, label_of};
 use crate::ingest::holding::InHand;
@@ -66,6 +67,7 @@ pub struct Packer {
     peers: Arc<Peers>,
     feeds: Arc<Feeds>,
     pace: Arc<Pace>,
+    clock: Arc<Clock>,
     vitals: Arc<Vitals>,
 }
 
@@ -86,6 +88,7 @@ impl Packer {
         peers: Arc<Peers>,
         (feeds, handed): (Arc<Feeds>, mpsc::UnboundedReceiver<Handed>),
         pace: Arc<Pace>,
+        clock: Arc<Clock>,
         vitals: Arc<Vitals>,
         random: StdRng,
     ) -> Arc<Self> {
@@ -93,7 +96,7 @@ impl Packer {
         let large = Semaphore::new(LARGE_BYTES);
         let (throttle, known, held) = Default::default();
         let packer =
-            Arc::new(Self { queue, large, throttle, known, held, store, peers, feeds, pace, vitals });
+            Arc::new(Self { queue, large, throttle, known, held, store, peers, feeds, pace, clock, vitals });
         tokio::spawn(packer.clone().pack(queued, handed, random));
         packer
     }
@@ -345,7 +348,7 @@ impl Packer {
         let rests_on = base.addition(fresh.iter().map(|(entrant, _)| entrant));
         let marked = if fresh[0].0.is_imported { self.mark_next_as_imported().await } else { Ok(()) };
         let position =
-            match marked.and_then(|()| self.store.append_labelled(rests_on.clone(), ops, label_of(&ids))) {
+            match marked.and_then(|()| self.store.append_labelled(rests_on.clone(), ops, Some(self.clock.now()), label_of(&ids))) {
                 Ok(position) => position,
                 Err(error) => {
                     return fresh.into_iter().for_each(|queued| self.refuse(queued, error.clone(), outcomes));

@@ -59,6 +59,7 @@ impl Query {
             ),
             Set(op) => Answer::Set(self.set(op, &token).await?),
             Log { filter, before, limit } => {
+                filter.since.iter().try_for_each(|since| self.check_token(since))?;
                 Answer::Log(self.log(&live, filter, before, limit, &snapshot).await?)
             }
             FileLog { target, before, limit } => {
@@ -129,6 +130,7 @@ impl Query {
                 unreachable!("`rpc` gives these to other parts")
             }
             Call::Cut => Reply::Cut((*snapshot.cut).clone()),
+            Call::UpTo(last) => Reply::Cut(live.slowly(move |view| view.up_to(&last, &at)).await?),
             Call::Authors { grants: ids } => {
                 let authors = BTreeSet::from_iter(ids).into_iter().filter_map(author).collect();
                 let checked = live.view.catalog().check();

@@ -161,6 +161,7 @@ pub(super) fn summary(signed: &Signed, position: Position) -> Summary {
     Summary {
         id: signed.id,
         position,
+        listed: Default::default(),
         author: if position.number == 0 { signed.id } else { op.author },
         vouched: op.vouched.clone(),
         parents: op.parents.clone(),

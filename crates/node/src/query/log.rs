@@ -43,17 +43,16 @@ impl Query {
         let mut found = BTreeSet::from_iter(parts.into_iter().flat_map(|part| part.operations));
         // The genesis is in no pack, and so in no index. It comes last.
         found.extend(
-            Some(LogCursor::default()).filter(|genesis| before.is_none_or(|before| *genesis < before)),
+            Some(LogCursor::default()).filter(|genesis| filter.file.is_none() && filter.since.is_none() && before.is_none_or(|before| *genesis < before)),
         );
         let found =
             Vec::from_iter(found.into_iter().rev().take_while(|entry| next.is_none_or(|end| *entry >= end)));
-        let places = Vec::from_iter(found.iter().take(limit).map(|entry| (entry.position, entry.place)));
+        let places = Vec::from_iter(found.iter().take(limit).map(|entry| (entry.stored.unwrap_or(entry.position), entry.place)));
         let mut items = self.summaries_at(&places).await?;
         if items.len() < found.len() {
             next = Some(found[items.len() - 1]);
         }
-        let cursors =
-            BTreeMap::from_iter(items.iter().zip(&found).map(|(it, at)| ((it.id, it.position), *at)));
+        items.iter_mut().zip(&found).for_each(|(item, at)| item.listed = *at);
         items.retain(|item| passes(item, &filter));
         // A late retry of an operation is stored again, and only its first copy counts.
         let located = self.locate_all(&Vec::from_iter(items.iter().map(|item| item.id)), token).await?;
@@ -61,10 +60,13 @@ impl Query {
         let firsts = items
             .into_iter()
             .zip(located)
+            .filter(|(_, at)| filter.file.is_none() || matches!(at.standing, Standing::Counts(_)))
             .filter(|(item, at)| item.position == at.position && seen.insert(item.id));
-        let (items, is_full) =
-            self.with_paths(live, firsts.map(|(item, _)| item).collect(), filter.scope, snapshot).await?;
-        let next = items.last().filter(|_| is_full).map(|last| cursors[&(last.id, last.position)]).or(next);
+        let scope = if filter.file.is_some() { RepoPath::default() } else { filter.scope };
+        let (mut items, is_full) =
+            self.with_paths(live, firsts.map(|(item, _)| item).collect(), scope, snapshot).await?;
+        items.iter_mut().filter(|_| filter.file.is_some()).for_each(as_edits);
+        let next = items.last().filter(|_| is_full).map(|last| last.listed).or(next);
         Ok(LogPage { items, next })
     }
 
@@ -101,6 +103,9 @@ impl Query {
     ) -> Result<Found> {
         let live = self.views.covering(shards)?;
         let snapshot = live.snapshot(token, true).await?;
+        if let Some(since) = &filter.since {
+ live.reach(&since.packs).await?;
+ }
         live.slowly(move |view| view.search(&filter, before, page(limit), &snapshot)).await
     }
 
@@ -160,7 +165,7 @@ impl Query {
             for ((op, height, position), at) in patches.into_iter().zip(located) {
                 // Within a pack, a cursor counts the file's patches down.
                 let place = if last.position == position { last.place - 1 } else { u32::MAX };
-                last = LogCursor { stamp: 0, height, position, place };
+                last = LogCursor { time: 0, height, position, place, stored: None };
                 // A late retry of an operation may come after its children, so only its first copy counts.
                 let is_staged = !matches!(at.standing, Standing::Counts(counts) if counts == at.position);
                 if (is_staged || position == at.position)

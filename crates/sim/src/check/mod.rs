@@ -88,7 +88,7 @@ impl<'a> Truth<'a> {
         let (closures, reduced, digests) = Default::default();
         let places = [(genesis.id, vec![Position::default()])].into();
         let mut truth = Self { genesis, packs: Vec::new(), closures, places, reduced, digests };
-        for Pack { position, rests_on, ops } in packs {
+        for Pack { position, rests_on, ops, .. } in packs {
             let before = Position { number: position.number - 1, ..*position };
             let mut stated = truth.closures.get(&before).cloned().unwrap_or_default();
             stated.extend(rests_on.iter().chain([*position]));

@@ -375,7 +375,7 @@ impl Store {
     /// Seals the next pack of [`Store::stream`]. Call it from one task, after [`Store::writable`].
     /// Even if [`Store::saved`] fails, the pack may be saved later, and it is before any that follows it.
     pub fn append(&self, rests_on: Cut, ops: Vec<Bytes>) -> Result<Position> {
-        self.append_labelled(rests_on, ops, Bytes::new())
+        self.append_labelled(rests_on, ops, None, Bytes::new())
     }
 
     /// The bytes that the writer of a new pack has attached to it. They are not stored, and are often missing.
@@ -383,11 +383,11 @@ impl Store {
         self.labels.lock().get(pack)
     }
 
-    /// As [`Store::append`], with a [label](Store::label).
-    pub fn append_labelled(&self, rests_on: Cut, ops: Vec<Bytes>, label: Bytes) -> Result<Position> {
+    /// As [`Store::append`], with its time and a [label](Store::label).
+    pub fn append_labelled(&self, rests_on: Cut, ops: Vec<Bytes>, time: Option<u64>, label: Bytes) -> Result<Position> {
         let (group, _) = self.state.lock().seat()?;
         let mut packer = self.packer.lock();
-        let (record, pack) = packer.pack(&rests_on, &ops)?;
+        let (record, pack) = packer.pack(&rests_on, &ops, time)?;
         let position = pack.position;
         self.recent.lock().add(pack);
         self.labels.lock().add(position, label);

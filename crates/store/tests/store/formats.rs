@@ -22,6 +22,7 @@ async fn a_backup_restored_on_one_seat_reaches_the_others() {
     let pack = |number| Pack {
         position: Position { stream, number },
         rests_on: Cut::default(),
+        time: (number > 100).then_some(number),
         ops: vec![format!("{number} ").repeat(500).into()],
     };
     for pack in (1..=300).map(pack) {

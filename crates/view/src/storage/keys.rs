@@ -56,6 +56,8 @@ pub enum Key<'a> {
     Revocations,
     /// The edits of a staged part, a part or a claim.
     Set(OpId),
+    /// Where the log lists a part or a claim.
+    Landing(OpId),
     /// The page at this offset has a record of this track whose key starts like this one. Newest first.
     Spilled(FileIx, TrackKind, OpId, u64),
     /// The stream that a number stands for.
@@ -86,6 +88,7 @@ impl Key<'_> {
             Key::Revocations => join(&[b"R"]),
             Key::History(kind, term) => join(&[&[b'h', kind], term]),
             Key::Lasting(sponsor, end, op) => join(&[b"E", &sponsor, &end.to_be_bytes(), &op.0]),
+            Key::Landing(op) => join(&[b"L", &op.0[..SET_ID]]),
             Key::Leaves(ix) => join(&[b"l", &ix.to_be_bytes()]),
             Key::Manifest => join(&[b"z"]),
             Key::Move(from, claim) => join(&[b"m", from, &[0], &claim.0]),

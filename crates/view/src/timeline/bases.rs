@@ -26,6 +26,8 @@ struct Page {
     steps: Vec<u8>,
     /// For each pack: how much later it was applied than the one before, and how many bytes of steps it has.
     packs: Vec<(Tick, u32)>,
+    /// For each pack, how much later its time is than that of the one before.
+    times: Vec<u64>,
 }
 
 impl Page {
@@ -43,6 +45,10 @@ impl Page {
 
     fn tick(&self, place: usize) -> Tick {
         self.packs.iter().take(place + 1).map(|(later, _)| later).sum()
+    }
+
+    fn time(&self, place: usize) -> u64 {
+        self.times.iter().take(place + 1).sum()
     }
 }
 
@@ -89,7 +95,7 @@ impl Open {
         }
     }
 
-    fn add(&mut self, rests_on: &Cut, tick: Tick) {
+    fn add(&mut self, rests_on: &Cut, tick: Tick, time: u64) {
         let Open { page, columns, base, .. } = self;
         let (before, mut at) = (page.steps.len(), 0);
         for last in rests_on.iter() {
@@ -110,6 +116,7 @@ impl Open {
                 column.last = last;
             }
         }
+        page.times.push(time - page.time(page.times.len()));
         page.packs.push((tick - self.tick, (page.steps.len() - before) as u32));
         (self.tick, self.has_moved) = (tick, true);
     }
@@ -153,9 +160,9 @@ impl Bases {
     }
 
     /// Notes the next pack of a stream, and gives how many packs its closure has. One call at a time.
-    pub fn add(&self, Position { stream, number }: Position, rests_on: &Cut, tick: Tick) -> Result<u64> {
+    pub fn add(&self, Position { stream, number }: Position, rests_on: &Cut, tick: Tick, time: u64) -> Result<u64> {
         if number == 1 {
-            self.save(stream, 0, Page { start: rests_on.clone(), packs: vec![(tick, 0)], ..Page::default() });
+            self.save(stream, 0, Page { start: rests_on.clone(), packs: vec![(tick, 0)], times: vec![time], ..Page::default() });
             return Ok(rests_on.iter().map(|last| last.number).sum::<u64>() + 1);
         }
         if !self.open.read().contains_key(&stream) {
@@ -204,6 +211,10 @@ impl Bases {
         if position.number == 0 { Ok(0) } else { self.with_page(position, Page::tick) }
     }
 
+    pub fn time(&self, position: Position) -> Result<u64> {
+        if position.number == 0 { Ok(0) } else { self.with_page(position, Page::time) }
+    }
+
     pub fn has_moved(&self) -> bool {
         self.open.read().values().any(|open| open.has_moved)
     }
@@ -240,7 +251,7 @@ mod tests {
             });
             let rests_on: Cut = others.collect();
             let base: Cut = expected.last().unwrap().iter().chain(rests_on.iter()).collect();
-            let height = bases.add(Position { stream, number }, &rests_on, number * number).unwrap();
+            let height = bases.add(Position { stream, number }, &rests_on, number * number, number / 2).unwrap();
             assert_eq!(height, number + base.iter().map(|last| last.number).sum::<u64>());
             expected.push(base);
             if random.gen_bool(0.05) || number <= 2 || number == PACKS_PER_PAGE + 1 {
@@ -251,8 +262,8 @@ mod tests {
             {
                 let position = Position { stream, number };
                 assert_eq!(
-                    (&bases.of(position).unwrap(), bases.tick(position).unwrap()),
-                    (base, number * number)
+                    (&bases.of(position).unwrap(), bases.tick(position).unwrap(), bases.time(position).unwrap()),
+                    (base, number * number, number / 2)
                 );
             }
         }

@@ -5,6 +5,7 @@ mod bases;
 use std::sync::Arc;
 
 use bases::Bases;
+use ogv_core::api::LogCursor;
 use ogv_core::{ClusterId, Cut, Position, Result, Token, fail};
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
@@ -117,6 +118,42 @@ impl Timeline {
         Ok(Applied { height, position, tick: self.bases.tick(position)? })
     }
 
+    /// The place in the log of a pack's first operation.
+    fn cursor(&self, position: Position) -> Result<LogCursor> {
+        Ok(LogCursor { time: self.bases.time(position)?, height: self.applied(position)?.height, position, ..LogCursor::default() })
+    }
+
+    /// The first in the log of those of `packs` that `cut` has.
+    pub fn earliest(&self, packs: &[Position], cut: &Cut) -> Result<Option<LogCursor>> {
+        let within = packs.iter().filter(|pack| cut.contains(**pack));
+        Ok(within.map(|&pack| self.cursor(pack)).collect::<Result<Vec<_>>>()?.into_iter().min())
+    }
+
+    /// The packs of `cut` that are not after `last` in the log.
+    pub fn up_to(&self, cut: &Cut, last: LogCursor) -> Result<Cut> {
+        let of_stream = |Position { stream, number }| {
+            let (mut within, mut beyond) = (0, number + 1);
+            while within + 1 < beyond {
+                let number = u64::midpoint(within, beyond);
+                *if self.cursor(Position { stream, number })? <= last { &mut within } else { &mut beyond } = number;
+            }
+            Ok(Position { stream, number: within })
+        };
+        let ends = cut.iter().map(of_stream).collect::<Result<Vec<_>>>()?;
+        Ok(ends.into_iter().filter(|end| end.number > 0).collect())
+    }
+
+    /// That of the earliest pack which only `cut` has.
+    pub fn first_time_between(&self, since: &Cut, cut: &Cut) -> Result<u64> {
+        let first = |last: Position| self.time(Position { number: since.get(last.stream) + 1, ..last });
+        cut.beyond(since).iter().try_fold(u64::MAX, |least, last| Ok(least.min(first(last)?)))
+    }
+
+    /// No pack's time is before that of one which it depends on.
+    pub fn time(&self, position: Position) -> Result<u64> {
+        self.bases.time(position)
+    }
+
     pub fn begin(&self) -> Advance {
         let Head { cut, token, tick } = &*self.head.read();
         Advance {
@@ -127,15 +164,18 @@ impl Timeline {
         }
     }
 
-    pub fn add(&self, advance: &mut Advance, position: Position, rests_on: &Cut) -> Result<Applied> {
+    pub fn add(&self, advance: &mut Advance, position: Position, rests_on: &Cut, mut time: u64) -> Result<Applied> {
         assert!(position.number == advance.cut.get(position.stream) + 1, "a stream is applied in order");
         assert!(advance.cut.covers(rests_on), "a pack is applied after those that it depends on");
+        for base in rests_on.iter().chain([Position { number: position.number - 1, ..position }]) {
+            time = time.max(self.time(base)?);
+        }
         advance.cut.add(position);
         advance.last_packs.add(position);
         advance.depended_on.join(rests_on);
         advance.tick += 1;
         Ok(Applied {
-            height: self.bases.add(position, rests_on, advance.tick)?,
+            height: self.bases.add(position, rests_on, advance.tick, time)?,
             position,
             tick: advance.tick,
         })

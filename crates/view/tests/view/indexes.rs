@@ -212,7 +212,7 @@ async fn a_search_finds_every_copy_that_passes_newest_first() {
                 .map(|&key| (key.into(), "yes".into()))
                 .collect(),
             stamps: random.gen_bool(0.3).then(|| 8000..random.gen_range(8000..50_000)),
-            scope: RepoPath::default(),
+            ..LogFilter::default()
         };
         if filter.by.is_none() && filter.labels.is_empty() && random.gen_bool(0.7) {
             filter.scope = RepoPath::from(*PATHS.choose(random).unwrap());

@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::Summary;
-use crate::{OpId, Position, RepoPath, codec, limits};
+use crate::{FileId, Token, OpId, Position, RepoPath, codec, limits};
 
 /// An operation passes if it meets every condition.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +18,18 @@ pub struct LogFilter {
     pub stamps: Option<Range<u64>>,
     /// It changes a file that is or was within this. Every operation passes the root.
     pub scope: RepoPath,
+    /// It changes this file, under whatever name.
+    pub file: Option<FileId>,
+    /// It is not in this cut.
+    pub since: Option<Token>,
+    /// It is listed no later than at each of these packs.
+    pub up_to: Vec<Position>,
+    /// Places an operation that is not [on time](ON_TIME) by its stamp. `stamps` then bounds the places.
+    pub by_date: bool,
 }
+
+/// An operation is on time if its stamp is within so many milliseconds of its pack's time. Imported ones are not.
+pub const ON_TIME: u64 = 10_000;
 
 /// The operations that any of these grants signed, and those that are vouched to be this name's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,12 +41,21 @@ pub struct By {
 /// A place in a log, which means the same on every node. The greater is the newer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogCursor {
-    pub stamp: u64,
+    /// That of the pack.
+    pub time: u64,
     /// How many packs are in the closure of the operation's pack, so that a child is newer than its parent.
     pub height: u64,
     pub position: Position,
-    /// The operation's place in that pack.
+    /// The operation's place in its own pack.
     pub place: u32,
+    /// That pack, for a change that is listed at its `Publish`, or an operation that is listed by its stamp.
+    pub stored: Option<Position>,
+}
+
+impl LogCursor {
+    pub fn is_by_stamp(&self) -> bool {
+        self.stored == Some(self.position)
+    }
 }
 
 /// Some of a log, newest first. It may have no items and still go on.

@@ -103,6 +103,8 @@ pub struct Filter {
 pub struct Summary {
     pub id: OpId,
     pub position: Position,
+    /// Its place in the log, if it is from [`Query::Log`](crate::api::Query::Log).
+    pub listed: LogCursor,
     pub author: OpId,
     pub vouched: Option<String>,
     pub parents: Vec<OpId>,

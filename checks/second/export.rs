@@ -24,7 +24,12 @@ pub fn export(ops: &[Signed], mut sums: Sums) {
     for (number, ops) in (1..).zip(ops.chunks(7)) {
         let (position, rests_on) = (Position { stream: StreamId(1), number }, Default::default());
         bundle
-            .add(Pack { position, rests_on, ops: ops.iter().map(|op| op.bytes.clone()).collect() })
+            .add(Pack {
+                time: None,
+                position,
+                rests_on,
+                ops: ops.iter().map(|op| op.bytes.clone()).collect(),
+            })
             .unwrap();
     }
     bundle.finish().unwrap();

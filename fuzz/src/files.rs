@@ -42,7 +42,12 @@ pub fn bundles() -> Vec<Vec<u8>> {
     for (number, ops) in (1..).zip(OPS.chunks(4)) {
         let (position, rests_on) = (Position { stream: StreamId(1), number }, Cut::default());
         writer
-            .add(Pack { position, rests_on, ops: ops.iter().map(|op| op.bytes.clone()).collect() })
+            .add(Pack {
+                time: Some(1),
+                position,
+                rests_on,
+                ops: ops.iter().map(|op| op.bytes.clone()).collect(),
+            })
             .unwrap();
     }
     writer.finish().unwrap();

@@ -61,7 +61,13 @@ impl Client {
         }
         let Filter { author, labels, stamps, scope } = filter;
         let by = future::OptionFuture::from(author.map(|name| self.by_name(name))).await.transpose()?;
-        Ok(self.indexed(LogFilter { by, labels, stamps, scope: scope.unwrap_or_default(), ..LogFilter::default() }))
+        Ok(self.indexed(LogFilter {
+            by,
+            labels,
+            stamps,
+            scope: scope.unwrap_or_default(),
+            ..LogFilter::default()
+        }))
     }
 
     pub(crate) async fn by_name(&self, name: String) -> Result<By> {

@@ -97,11 +97,21 @@ impl Client {
             _ => (!grants.is_empty()).then(|| By { grants: grants.into_iter().collect(), vouched: None }),
         };
         let file = if since.is_none() { self.file_at(scope.as_ref()).await? } else { None };
-        let up_to = OptionFuture::from(after.map(|op| self.listed_at(op))).await.transpose()?.unwrap_or_default();
+        let up_to =
+            OptionFuture::from(after.map(|op| self.listed_at(op))).await.transpose()?.unwrap_or_default();
         // A large change is listed as what publishes it or, within a path, as its parts.
         let (carrier, within) =
             (if scope.is_some() { OpKind::Publish } else { OpKind::Staged }, scope.clone());
-        let filter = LogFilter { by, labels, stamps, scope: scope.unwrap_or_default(), file, since, up_to, by_date: false };
+        let filter = LogFilter {
+            by,
+            labels,
+            stamps,
+            scope: scope.unwrap_or_default(),
+            file,
+            since,
+            up_to,
+            by_date: false,
+        };
         let log = match after {
             Some(op) => going_on(self.indexed(filter.clone()), op, &filter.up_to).await?,
             None => self.indexed(filter),

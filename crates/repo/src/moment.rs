@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{LogFilter, OpKind, Summary};
+use ogv_core::api::{Filter, LogFilter, OpKind, Summary};
 use ogv_core::{Position, Result, Token};
 
 use crate::{Client, Stream};
@@ -40,7 +40,8 @@ impl Client {
             packs = match first.vouched {
                 Some(_) => vec![last],
                 None => {
-                    let later = self.first_after(time.saturating_add(IN_FLIGHT), |op| op.vouched.is_none()).await?;
+                    let later =
+                        self.first_after(time.saturating_add(IN_FLIGHT), |op| op.vouched.is_none()).await?;
                     let native = newest.iter().filter(|op| op.vouched.is_none()).map(|op| op.position);
                     self.without(&later, &Vec::from_iter(BTreeSet::from_iter(native.chain([last])))).await?
                 }
@@ -58,8 +59,7 @@ impl Client {
         while start < u64::MAX {
             // Only a wrong clock gives stamps beyond the present.
             let end = if start > self.cluster().now() { u64::MAX } else { start.saturating_add(width) };
-            let log =
-                self.by_date(start..end).take(16 * JUST_BEFORE);
+            let log = self.by_date(start..end).take(16 * JUST_BEFORE);
             let found =
                 log.try_filter(|op| future::ready(is_work(op) && is_wanted(op))).map_ok(|op| op.position);
             if let found @ [_, ..] = &found.try_collect::<Vec<_>>().await?[..] {
@@ -71,7 +71,8 @@ impl Client {
     }
 
     fn by_date(&self, dates: Range<u64>) -> Stream<Summary> {
-        let pages = self.log_pages(LogFilter { stamps: Some(dates), by_date: true, ..LogFilter::default() }, None);
+        let pages =
+            self.log_pages(LogFilter { stamps: Some(dates), by_date: true, ..LogFilter::default() }, None);
         pages.map_ok(|page| stream::iter(page.items).map(Ok)).try_flatten().boxed()
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use ogv_core::api::{Ack, Call, Tagged};
-use ogv_core::{Step, Body, OpId, Position, Result, Signed, Tag, Token, fail};
+use ogv_core::{Body, OpId, Position, Result, Signed, Step, Tag, Token, fail};
 use ogv_edit::Sealed;
 use serde::Serialize;
 use tokio::time::Instant;
@@ -158,8 +158,11 @@ impl Client {
                 steps.extend(self.set(claim.id).await?.into_iter().flat_map(|set| set.steps));
             }
         }
-        let publishes = Vec::from_iter(steps.into_iter().filter_map(|(step, op)| (step == Step::Publish).then_some(op)));
-        let found = self.operations(if publishes.is_empty() { std::slice::from_ref(&op) } else { &publishes }).await?;
+        let publishes =
+            Vec::from_iter(steps.into_iter().filter_map(|(step, op)| (step == Step::Publish).then_some(op)));
+        let found = self
+            .operations(if publishes.is_empty() { std::slice::from_ref(&op) } else { &publishes })
+            .await?;
         Ok(found.into_iter().map(|(_, receipt)| receipt.position).collect())
     }
 

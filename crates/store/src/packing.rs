@@ -133,7 +133,12 @@ fn parse(position: Position, plain: Vec<u8>) -> Result<Arc<Pack>> {
     let plain = Bytes::from(plain);
     let ((rests_on, ops), rest) = codec::take::<(Cut, Vec<&[u8]>)>(&plain)?;
     let time = (!rest.is_empty()).then(|| codec::decode(rest)).transpose()?;
-    Ok(Arc::new(Pack { position, rests_on, time, ops: ops.into_iter().map(|op| plain.slice_ref(op)).collect() }))
+    Ok(Arc::new(Pack {
+        position,
+        rests_on,
+        time,
+        ops: ops.into_iter().map(|op| plain.slice_ref(op)).collect(),
+    }))
 }
 
 #[cfg(test)]

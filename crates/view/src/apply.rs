@@ -60,7 +60,10 @@ impl View {
         self.storage.check()?;
         let (mut batch, mut advance) = (Batch::new(self, self.shards(), false), self.timeline.begin());
         let add = |slice: Slice| {
-            batch.add(self.timeline.add(&mut advance, slice.position, &slice.rests_on, slice.time)?, slice.pieces)
+            batch.add(
+                self.timeline.add(&mut advance, slice.position, &slice.rests_on, slice.time)?,
+                slice.pieces,
+            )
         };
         slices.into_iter().try_for_each(add).inspect_err(|_| self.storage.break_off())?;
         batch.publish(advance);
@@ -121,7 +124,13 @@ impl<'a> Batch<'a> {
     }
 
     fn cursor(&self, place: u32) -> LogCursor {
-        LogCursor { time: self.time, height: self.pack.height, position: self.pack.position, place, stored: None }
+        LogCursor {
+            time: self.time,
+            height: self.pack.height,
+            position: self.pack.position,
+            place,
+            stored: None,
+        }
     }
 
     /// Those of a set's members that this pass is for.
@@ -165,9 +174,9 @@ impl<'a> Batch<'a> {
                 }
             }
             Item::Step { op, claim, step } => {
- if step == Step::Publish {
- history.add_publish(claim, self.cursor(0))?;
- }
+                if step == Step::Publish {
+                    history.add_publish(claim, self.cursor(0))?;
+                }
                 let mut members = self.add_step((claim, Kind::Claim), step, op)?;
                 members.sort_by_key(|member| (member.ix, member.track));
                 for same in members.chunk_by(|a, b| (a.ix, a.track) == (b.ix, b.track)) {
@@ -289,9 +298,9 @@ impl<'a> Batch<'a> {
                 }
                 None => Patch { author: claim.author, stamp: claim.stamp, ..listing },
             });
-if claim.first.is_none() && self.pass.has_track(self.view.files.get(ix).id, TrackKind::Content) {
-self.view.history.add_patch(ix, &patch.head, self.cursor(claim.place), &mut self.rows);
-}
+            if claim.first.is_none() && self.pass.has_track(self.view.files.get(ix).id, TrackKind::Content) {
+                self.view.history.add_patch(ix, &patch.head, self.cursor(claim.place), &mut self.rows);
+            }
             let edits = edits.into_iter().map(|(_, edit)| (Some(edit.op), edit.index)).collect();
             let at = self.link(ix, track, effect, patch);
             members.push(Member { ix, track, at, edits, effect });

@@ -95,7 +95,7 @@ pub struct View {
     chains: Arc<chain::Chains>,
     files: Arc<files::Files>,
     operations: Arc<operations::Operations>,
-    history: Arc<history::{Bounds, History}>,
+    history: Arc<history::History>,
     sets: sets::Sets,
     namespace: Arc<namespace::Namespace>,
     contents: Arc<content::Contents>,
@@ -212,8 +212,13 @@ impl View {
         let end = self.timeline.earliest(&filter.up_to, &snapshot.cut)?;
         let before = before.or(end.map(|end| LogCursor { place: u32::MAX, ..end }));
         let since = filter.since.as_ref().map(|since| self.at(since)).transpose()?.map(|it| it.cut);
-        let earliest = since.as_ref().map_or(Ok(0), |since| self.timeline.first_time_between(since, &snapshot.cut))?;
-        self.history.search(filter, &Bounds { before, earliest, cut: &snapshot.cut, since: since.as_deref() }, limit)
+        let earliest =
+            since.as_ref().map_or(Ok(0), |since| self.timeline.first_time_between(since, &snapshot.cut))?;
+        self.history.search(
+            filter,
+            &history::Bounds { before, earliest, cut: &snapshot.cut, since: since.as_deref() },
+            limit,
+        )
     }
 
     /// The packs of `snapshot` that are after none of `packs` in the log.

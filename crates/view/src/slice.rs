@@ -139,7 +139,7 @@ pub fn pieces(
             Body::Staged(_) | Body::Part(_) => Some(Item::Part(id, op.claimant())),
             Body::Claim(claim) => Some(Item::Claim(Box::new(ClaimOutline {
                 id,
- place,
+                place,
                 author: op.author,
                 stamp: op.stamp,
                 first: claim.first,

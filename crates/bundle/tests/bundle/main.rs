@@ -78,7 +78,7 @@ impl History {
     fn packs(&self) -> Vec<Pack> {
         let at = |index: u64| position(index % 2, index / 2 + 1);
         let pack = |(index, ops): (u64, &[Signed])| Pack {
- time: (index > 1).then_some(index),
+            time: (index > 1).then_some(index),
             position: at(index),
             rests_on: index.checked_sub(1).map(at).into_iter().collect(),
             ops: ops.iter().map(|op| op.bytes.clone()).collect(),

@@ -23,7 +23,8 @@ impl Parcel {
 
     /// The same, given its operations.
     pub fn of(pack: &Pack, ops: &[Signed], shards: ShardSet) -> Parcel {
-        let mut encoded = codec::encode(&(pack.time.unwrap_or_else(|| Slice::time_by_stamps(ops)), &pack.rests_on));
+        let mut encoded =
+            codec::encode(&(pack.time.unwrap_or_else(|| Slice::time_by_stamps(ops)), &pack.rests_on));
         let mut entries = Vec::with_capacity(encoded.len() + super::bytes_of(pack));
         let mut put = |audience: Option<Shard>, encoded: &[u8]| {
             entries = codec::append(&(audience, encoded.len()), std::mem::take(&mut entries));

@@ -347,13 +347,14 @@ impl Packer {
         }
         let rests_on = base.addition(fresh.iter().map(|(entrant, _)| entrant));
         let marked = if fresh[0].0.is_imported { self.mark_next_as_imported().await } else { Ok(()) };
-        let position =
-            match marked.and_then(|()| self.store.append_labelled(rests_on.clone(), ops, Some(self.clock.now()), label_of(&ids))) {
-                Ok(position) => position,
-                Err(error) => {
-                    return fresh.into_iter().for_each(|queued| self.refuse(queued, error.clone(), outcomes));
-                }
-            };
+        let position = match marked.and_then(|()| {
+            self.store.append_labelled(rests_on.clone(), ops, Some(self.clock.now()), label_of(&ids))
+        }) {
+            Ok(position) => position,
+            Err(error) => {
+                return fresh.into_iter().for_each(|queued| self.refuse(queued, error.clone(), outcomes));
+            }
+        };
         if !rests_on.is_empty() {
             base.cut.join(&rests_on);
             base.renewed = Some(Instant::now());

@@ -42,12 +42,14 @@ impl Query {
         let mut next = parts.iter().filter_map(|part| part.rest).max();
         let mut found = BTreeSet::from_iter(parts.into_iter().flat_map(|part| part.operations));
         // The genesis is in no pack, and so in no index. It comes last.
-        found.extend(
-            Some(LogCursor::default()).filter(|genesis| filter.file.is_none() && filter.since.is_none() && before.is_none_or(|before| *genesis < before)),
-        );
+        found.extend(Some(LogCursor::default()).filter(|genesis| {
+            filter.file.is_none() && filter.since.is_none() && before.is_none_or(|before| *genesis < before)
+        }));
         let found =
             Vec::from_iter(found.into_iter().rev().take_while(|entry| next.is_none_or(|end| *entry >= end)));
-        let places = Vec::from_iter(found.iter().take(limit).map(|entry| (entry.stored.unwrap_or(entry.position), entry.place)));
+        let places = Vec::from_iter(
+            found.iter().take(limit).map(|entry| (entry.stored.unwrap_or(entry.position), entry.place)),
+        );
         let mut items = self.summaries_at(&places).await?;
         if items.len() < found.len() {
             next = Some(found[items.len() - 1]);
@@ -104,8 +106,8 @@ impl Query {
         let live = self.views.covering(shards)?;
         let snapshot = live.snapshot(token, true).await?;
         if let Some(since) = &filter.since {
- live.reach(&since.packs).await?;
- }
+            live.reach(&since.packs).await?;
+        }
         live.slowly(move |view| view.search(&filter, before, page(limit), &snapshot)).await
     }
 

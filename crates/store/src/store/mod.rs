@@ -384,7 +384,13 @@ impl Store {
     }
 
     /// As [`Store::append`], with its time and a [label](Store::label).
-    pub fn append_labelled(&self, rests_on: Cut, ops: Vec<Bytes>, time: Option<u64>, label: Bytes) -> Result<Position> {
+    pub fn append_labelled(
+        &self,
+        rests_on: Cut,
+        ops: Vec<Bytes>,
+        time: Option<u64>,
+        label: Bytes,
+    ) -> Result<Position> {
         let (group, _) = self.state.lock().seat()?;
         let mut packer = self.packer.lock();
         let (record, pack) = packer.pack(&rests_on, &ops, time)?;

@@ -48,7 +48,11 @@ impl History {
         for (term, stamp, own) in listed.rows.iter().filter(|_| !packs.is_empty()) {
             self.put(term.clone(), *stamp, *own, &packs);
             for (earlier, at) in listed.landings.iter().enumerate() {
-                let at = LogCursor { place: own.place, stored: Some(own.position).filter(|it| *it != at.position), ..*at };
+                let at = LogCursor {
+                    place: own.place,
+                    stored: Some(own.position).filter(|it| *it != at.position),
+                    ..*at
+                };
                 self.put(term.clone(), *stamp, at, &packs[..earlier]);
             }
         }
@@ -66,7 +70,8 @@ impl History {
         let (mut listed, change) = (self.listed(claim.id)?.unwrap_or_default(), claim.age().first);
         listed.rows.append(rows.of(claim.id));
         listed.change = Some(change);
-        listed.others = claim.lists.iter().map(|it| it.op).chain([change]).filter(|op| *op != claim.id).collect();
+        listed.others =
+            claim.lists.iter().map(|it| it.op).chain([change]).filter(|op| *op != claim.id).collect();
         listed.others.dedup();
         self.save(claim.id, &listed);
         Ok(())

@@ -165,7 +165,9 @@ impl History {
             position: Position { stream: self.storage.streams.id(stream)?, number },
             place,
             stored: match varint::take(&mut key).zip(varint::take(&mut key)) {
-                Some((stream, number)) => Some(Position { stream: self.storage.streams.id(stream as u32)?, number }),
+                Some((stream, number)) => {
+                    Some(Position { stream: self.storage.streams.id(stream as u32)?, number })
+                }
                 None => None,
             },
         })
@@ -191,7 +193,12 @@ impl History {
             .chain(labels);
         terms.for_each(|term| self.add(term, about.stamp, at, rows.of(*id)));
         if Timing::of(about.stamp, at.time) != Timing::OnTime {
-            self.put(dated(), about.stamp, LogCursor { time: about.stamp, stored: Some(at.position), ..at }, &[]);
+            self.put(
+                dated(),
+                about.stamp,
+                LogCursor { time: about.stamp, stored: Some(at.position), ..at },
+                &[],
+            );
         }
     }
 
@@ -232,7 +239,7 @@ impl History {
         };
         let mut labels = Vec::from_iter(filter.labels.iter().map(|label| hashed(b'l', &label)));
         let any = if let Some(id) = filter.file {
-            return Ok((served(Vec::from_iter(self.files.find(id))), Vec::new()));
+            return Ok((served(Vec::from_iter(self.files.read().find(id))), Vec::new()));
         } else if let Some(by) = &filter.by {
             let numbers = by.grants.iter().filter_map(|&grant| self.storage.authors.find(grant).transpose());
             let grants = numbers.collect::<Result<Vec<_>>>()?.into_iter().map(author);
@@ -268,7 +275,10 @@ impl History {
         let mut found =
             Found { operations: Vec::new(), rest: newest.last().copied().filter(|_| newest.len() == most) };
         for entry in newest {
-            if all.iter().try_fold(true, |has_all, term| Result::Ok(has_all && self.has(term, &entry)?))? {
+            if all
+                .iter()
+                .try_fold(true, |has_all, term| Result::<_>::Ok(has_all && self.has(term, &entry)?))?
+            {
                 found.operations.push(entry);
             }
             if found.operations.len() == limit {
@@ -302,31 +312,42 @@ impl History {
             put_descending(&mut key, before.map_or(u64::MAX, |it| it.height));
             key
         };
-        let terms = scans.iter().map(|(term, times)| (term, start(term, *times.end()), earliest.max(*times.start())));
+        let terms =
+            scans.iter().map(|(term, times)| (term, start(term, *times.end()), earliest.max(*times.start())));
         let (mut newest, mut terms) = (BTreeSet::new(), terms.peekable());
         while let Some((term, first, _)) = terms.peek().cloned() {
             let (prefix, mut passed) = (if terms.len() == 1 { &term[..] } else { &term[..1] }, 0);
-            let stopped = self.storage.rows.scan(prefix, &first, |key, (number, delay, superseded): Row| {
-                while terms.next_if(|(term, ..)| key > &term[..] && !key.starts_with(term)).is_some() {}
-                let Some((term, first, earliest)) = terms.peek() else { return Ok(ControlFlow::Break(())) };
-                passed = if key < &first[..] { passed + 1 } else { 0 };
-                if passed == 0 {
-                    let entry = self.entry(&key[term.len()..], number)?;
-                    let is_older = |other: &LogCursor| (entry.time, entry.height) < (other.time, other.height);
-                    if entry.time < *earliest || newest.len() == most && newest.first().is_some_and(is_older) {
-                        terms.next();
-                    } else if before.is_none_or(|before| entry < before)
-                        && stamps.contains(&entry.time.wrapping_sub(delay.cast_unsigned()))
-                        && cut.contains(entry.position)
-                        && since.is_none_or(|since| !since.contains(entry.position))
-                        && !self.has_any(cut, superseded)?
-                    {
-                        newest.insert(entry);
-                        (newest.len() > most).then(|| newest.pop_first());
+            let stopped =
+                self.storage.rows.scan(prefix, &first, |key, (number, delay, superseded): Row| {
+                    while terms.next_if(|(term, ..)| key > &term[..] && !key.starts_with(term)).is_some() {}
+                    let Some((term, first, earliest)) = terms.peek() else {
+                        return Ok(ControlFlow::Break(()));
+                    };
+                    passed = if key < &first[..] { passed + 1 } else { 0 };
+                    if passed == 0 {
+                        let entry = self.entry(&key[term.len()..], number)?;
+                        let is_older =
+                            |other: &LogCursor| (entry.time, entry.height) < (other.time, other.height);
+                        if entry.time < *earliest
+                            || newest.len() == most && newest.first().is_some_and(is_older)
+                        {
+                            terms.next();
+                        } else if before.is_none_or(|before| entry < before)
+                            && stamps.contains(&entry.time.wrapping_sub(delay.cast_unsigned()))
+                            && cut.contains(entry.position)
+                            && since.is_none_or(|since| !since.contains(entry.position))
+                            && !self.has_any(cut, superseded)?
+                        {
+                            newest.insert(entry);
+                            (newest.len() > most).then(|| newest.pop_first());
+                        }
                     }
-                }
-                Ok(if passed > ROWS_PER_SEEK { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-            })?;
+                    Ok(if passed > ROWS_PER_SEEK {
+                        ControlFlow::Break(())
+                    } else {
+                        ControlFlow::Continue(())
+                    })
+                })?;
             if stopped.is_none() {
                 break;
             }

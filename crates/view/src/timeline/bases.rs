@@ -160,9 +160,24 @@ impl Bases {
     }
 
     /// Notes the next pack of a stream, and gives how many packs its closure has. One call at a time.
-    pub fn add(&self, Position { stream, number }: Position, rests_on: &Cut, tick: Tick, time: u64) -> Result<u64> {
+    pub fn add(
+        &self,
+        Position { stream, number }: Position,
+        rests_on: &Cut,
+        tick: Tick,
+        time: u64,
+    ) -> Result<u64> {
         if number == 1 {
-            self.save(stream, 0, Page { start: rests_on.clone(), packs: vec![(tick, 0)], times: vec![time], ..Page::default() });
+            self.save(
+                stream,
+                0,
+                Page {
+                    start: rests_on.clone(),
+                    packs: vec![(tick, 0)],
+                    times: vec![time],
+                    ..Page::default()
+                },
+            );
             return Ok(rests_on.iter().map(|last| last.number).sum::<u64>() + 1);
         }
         if !self.open.read().contains_key(&stream) {
@@ -179,7 +194,7 @@ impl Bases {
             let full = std::mem::replace(open, Open::new(open.number + 1, next, open.first.clone()));
             self.save(stream, full.number, full.page);
         }
-        open.add(rests_on, tick);
+        open.add(rests_on, tick, time);
         Ok(open.base + number)
     }
 
@@ -251,7 +266,8 @@ mod tests {
             });
             let rests_on: Cut = others.collect();
             let base: Cut = expected.last().unwrap().iter().chain(rests_on.iter()).collect();
-            let height = bases.add(Position { stream, number }, &rests_on, number * number, number / 2).unwrap();
+            let height =
+                bases.add(Position { stream, number }, &rests_on, number * number, number / 2).unwrap();
             assert_eq!(height, number + base.iter().map(|last| last.number).sum::<u64>());
             expected.push(base);
             if random.gen_bool(0.05) || number <= 2 || number == PACKS_PER_PAGE + 1 {
@@ -262,7 +278,11 @@ mod tests {
             {
                 let position = Position { stream, number };
                 assert_eq!(
-                    (&bases.of(position).unwrap(), bases.tick(position).unwrap(), bases.time(position).unwrap()),
+                    (
+                        &bases.of(position).unwrap(),
+                        bases.tick(position).unwrap(),
+                        bases.time(position).unwrap()
+                    ),
                     (base, number * number, number / 2)
                 );
             }

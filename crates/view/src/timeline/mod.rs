@@ -120,7 +120,12 @@ impl Timeline {
 
     /// The place in the log of a pack's first operation.
     fn cursor(&self, position: Position) -> Result<LogCursor> {
-        Ok(LogCursor { time: self.bases.time(position)?, height: self.applied(position)?.height, position, ..LogCursor::default() })
+        Ok(LogCursor {
+            time: self.bases.time(position)?,
+            height: self.applied(position)?.height,
+            position,
+            ..LogCursor::default()
+        })
     }
 
     /// The first in the log of those of `packs` that `cut` has.
@@ -135,7 +140,8 @@ impl Timeline {
             let (mut within, mut beyond) = (0, number + 1);
             while within + 1 < beyond {
                 let number = u64::midpoint(within, beyond);
-                *if self.cursor(Position { stream, number })? <= last { &mut within } else { &mut beyond } = number;
+                *if self.cursor(Position { stream, number })? <= last { &mut within } else { &mut beyond } =
+                    number;
             }
             Ok(Position { stream, number: within })
         };
@@ -164,7 +170,13 @@ impl Timeline {
         }
     }
 
-    pub fn add(&self, advance: &mut Advance, position: Position, rests_on: &Cut, mut time: u64) -> Result<Applied> {
+    pub fn add(
+        &self,
+        advance: &mut Advance,
+        position: Position,
+        rests_on: &Cut,
+        mut time: u64,
+    ) -> Result<Applied> {
         assert!(position.number == advance.cut.get(position.stream) + 1, "a stream is applied in order");
         assert!(advance.cut.covers(rests_on), "a pack is applied after those that it depends on");
         for base in rests_on.iter().chain([Position { number: position.number - 1, ..position }]) {

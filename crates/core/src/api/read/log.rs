@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::Summary;
-use crate::{FileId, Token, OpId, Position, RepoPath, codec, limits};
+use crate::{FileId, OpId, Position, RepoPath, Token, codec, limits};
 
 /// An operation passes if it meets every condition.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use ogv_core::{EditId, FileId, FileView, Mode, Result, TrackKind};
+use ogv_core::{EditId, FileId, FileView, Mode, Result, TrackKind, split_lines};
 use ogv_edit::{About, Change, Draft, predict};
 
 use super::blame::{Blame, Line, Text, has_text, is_text};
@@ -67,6 +67,12 @@ impl Importer<'_> {
         let past = Past::new(self.client, id, self.exported_cut().await?);
         let mut texts = Comparison::new(&base, &standing.bytes, &theirs);
         self.part_coincidences(&mut texts, &standing.blame, &past).await?;
+        let joined = texts.clashes().then(|| texts.with_both()).flatten();
+        if let Some(joined) = &joined
+            && self.client.rules().await?.keeps_all(&self.stretch.files[&id].start.view.last_entry.path)
+        {
+            texts = Comparison::new(&standing.bytes, &standing.bytes, joined);
+        }
 
         let is_gits = |line: &Line| matches!(line, Line::By(writer, _) if past.is_shared(&writer.source));
         let mut found = Identities::new(&texts, &standing.blame, is_gits);
@@ -74,13 +80,14 @@ impl Importer<'_> {
             let base = Text::of_parts(view, sides.iter().map(|side| &side.base));
             found.inherit(&base, &Text::of_parts(view, sides.iter().map(|side| &side.lines)));
         }
-        // No line can be credited with another ending than its own.
-        if theirs == new {
-            found.learn_theirs(&self.traced(after)?.blame.lines());
+        let traced = self.traced(after)?;
+        if texts.theirs.iter().copied().eq(split_lines(&traced.bytes)) {
+            found.learn_theirs(&traced.blame.lines());
+        } else {
+            found.inherit(&Text::default(), &traced);
         }
-        let clashes = found.taken.iter().any(|region| texts.is_changed_here(region));
         let is_deleted = self.stretch.files[&id].start.view.entry.is_none();
-        let text = if clashes || is_deleted && !found.taken.is_empty() {
+        let text = if texts.clashes() || is_deleted && !found.taken.is_empty() {
             self.outbox.settle().await?;
             if held.is_some_and(|it| it.has(TrackKind::Content)) || !past.has_had(&base, &theirs).await? {
                 if !found.missing().is_empty() {

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use ogv_core::split_lines;
-use ogv_edit::{Change, changes_to_merge};
-use rustc_hash::FxHashMap;
+use ogv_edit::{Change, changes_to_merge, diff};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Some lines that one side has changed, or both have, in each version. An unchanged line stands between any two.
 pub(super) struct Region {
@@ -51,7 +51,7 @@ impl<'a> Comparison<'a> {
     }
 
     /// The regions that Git's side takes in. Besides those that it changes, it has both ends of any move of which it has
-    /// one, or keeping it would lose that line or double it. It clashes if one [is changed here](Self::is_changed_here).
+    /// one, or keeping it would lose that line or double it.
     pub fn taken(&self) -> Vec<&Region> {
         let mut todo = Vec::from_iter((0..self.regions.len()).filter(|&at| self.is_new(&self.regions[at])));
         let mut linked = vec![Vec::new(); self.regions.len()];
@@ -73,6 +73,36 @@ impl<'a> Comparison<'a> {
             .zip(is_taken)
             .filter_map(|(region, is_taken)| is_taken.then_some(region))
             .collect()
+    }
+
+    /// The tree's text with Git's change, if that only adds lines wherever it clashes. Those go after the tree's.
+    pub fn with_both(&self) -> Option<Vec<u8>> {
+        let (mut lines, mut done) = (Vec::<&[u8]>::new(), 0);
+        let moved = FxHashSet::from_iter(self.unique.iter().filter_map(|line| line.ours.and(line.theirs)));
+        for region in self.taken() {
+            let (ours, theirs) = (&self.ours[region.ours.clone()], &self.theirs[region.theirs.clone()]);
+            lines.extend(&self.ours[std::mem::replace(&mut done, region.ours.end)..region.ours.start]);
+            if !self.is_changed_here(region) {
+                lines.extend(theirs);
+                continue;
+            }
+            let changes = diff(self.base[region.base.clone()].iter().map(|it| bare(it)), theirs.iter().map(|it| bare(it)));
+            if changes.is_empty() || changes.iter().any(|change| !change.before.is_empty()) {
+                return None;
+            }
+            let added = changes.into_iter().flat_map(|change| change.after);
+            let added = added.filter(|at| !moved.contains(&(region.theirs.start + at)));
+            lines.extend(ours.iter().copied().chain(added.map(|at| theirs[at])));
+        }
+        lines.extend(&self.ours[done..]);
+        let ending = if lines.first().is_some_and(|line| line.ends_with(b"\r\n")) { &b"\r\n"[..] } else { b"\n" };
+        let last = lines.pop();
+        let finished = lines.into_iter().flat_map(|line| [line, if line.ends_with(b"\n") { b"" } else { ending }]);
+        Some(Vec::from_iter(finished.chain(last)).concat())
+    }
+
+    pub fn clashes(&self) -> bool {
+        self.taken().iter().any(|region| self.is_changed_here(region))
     }
 
     fn regions_of(&self, line: &Unique) -> [Option<usize>; 3] {

@@ -279,3 +279,12 @@ async fn git_has_one_held_edit_of_a_deleted_file_a_binary_or_a_name() {
     }
     assert_eq!(world.conflicts().await, ["binary: admin cy", "gone: cy", "here: admin cy"]);
 }
+
+#[tokio::test]
+async fn both_sides_entries_in_a_list_land() {
+    let files = |entries| [(".ogvrules", "list=all"), ("list", entries)];
+    let (world, base) = imported(&files("a b")).await;
+    world.write("list", "a b mine").await;
+    let done = world.import(world.commit("ben", &[base], &tree(&files("a b ben")))).await;
+    assert_eq!((done.clashes.len(), &*world.blame("list").await), (0, "a@ana b@ana mine@admin ben@ben"));
+}

@@ -262,3 +262,47 @@ async fn a_file_that_git_stores_with_other_line_endings_goes_round() {
     assert_eq!(world.tree().await["run.bat"], b"a\r\nb\r\nben\r\n");
     assert_eq!(world.blame("run.bat").await, "a@admin b@admin ben@ben");
 }
+
+#[tokio::test]
+async fn an_export_descends_from_no_commit_that_the_held_edit_covers() {
+    let world = World::new().await;
+    let base = world.commit("ana", &[], &tree(&[("f", "a b c")]));
+    world.import(base).await;
+    world.write("f", "mine b c").await;
+    let first = world.commit("ben", &[base], &tree(&[("f", "ben b c")]));
+    world.import(world.commit("cy", &[first], &tree(&[("f", "ben b cy")]))).await;
+    let done = export(&world, &world.client).await.unwrap();
+    assert_eq!(world.git().parents(done.commit).unwrap(), [base]);
+}
+
+#[tokio::test]
+async fn a_squashed_export_is_not_made_again_unless_git_repeats_it() {
+    let world = World::new().await;
+    let base = world.commit("ana", &[], &tree(&[("f", "a b c")]));
+    world.import(base).await;
+    world.write("f", "bad a b c").await;
+    world.create("new", "bad").await;
+    export(&world, &world.client).await.unwrap();
+    world.write("f", "a b c").await;
+    world.change("new", |draft, view| draft.delete(view)).await;
+
+    let squash = world.commit("ben", &[base], &tree(&[("f", "bad a b c ben"), ("new", "bad")]));
+    assert_eq!(world.import(squash).await.squashed.len(), 2);
+    assert_eq!(world.tree().await, tree(&[("f", "a b c ben")]));
+
+    let revert = world.commit("cy", &[squash], &tree(&[("f", "a b c ben")]));
+    let again = tree(&[("f", "bad a b c ben"), ("new", "bad")]);
+    world.import(world.commit("cy", &[revert], &again)).await;
+    assert_eq!((world.tree().await, world.conflicts().await), (again, vec![]));
+}
+
+#[tokio::test]
+async fn a_rewrite_of_lines_that_an_export_removes_is_no_squash() {
+    let world = World::new().await;
+    let base = world.commit("ana", &[], &tree(&[("f", "a b c")]));
+    world.import(base).await;
+    world.write("f", "a c").await;
+    export(&world, &world.client).await.unwrap();
+    world.import(world.commit("ben", &[base], &tree(&[("f", "a ben c")]))).await;
+    assert_eq!(world.conflicts().await, ["f: admin ben"]);
+}

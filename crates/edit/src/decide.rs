@@ -314,6 +314,12 @@ impl Draft {
             }
         }
         let mut rewrite = blend.rewrite;
+        if let Treatment::Take(taken) = &treatment {
+            self.keep_moved_lines_once(&mut rewrite, taken, &rivals);
+        }
+        if let Treatment::Take(_) | Treatment::Combine { .. } = treatment {
+            self.name_doubled_lines(&rewrite, &carried);
+        }
         let originals = settled.iter().filter(|each| each.settles.is_empty());
         let copies = FxHashSet::from_iter(originals.flat_map(|each| copied_lines(view, each)));
         let counts_on_lines =

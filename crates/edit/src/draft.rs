@@ -41,6 +41,8 @@ pub struct Draft {
     pub keys: BTreeMap<OpId, PublicKey>,
     /// Of a decision, the held undos that [contend with another](crate::may_be_lost_undos).
     pub undos: BTreeMap<OpId, ogv_core::Signed>,
+    /// Of a decision, the lines that its [later writers](crate::later_writers) have moved.
+    pub moved: crate::MovedLines,
     /// The least stamp that it should be signed with.
     pub not_before: u64,
     pub claiming: Claiming,
@@ -286,7 +288,12 @@ impl Draft {
 
     /// Makes a change to other files, and adds it only if it succeeds.
     pub(crate) fn apart(&mut self, make: impl FnOnce(&mut Draft) -> Result<()>) -> Result<()> {
-        let mut other = Draft { keys: self.keys.clone(), undos: self.undos.clone(), ..Draft::new() };
+        let mut other = Draft {
+            keys: self.keys.clone(),
+            undos: self.undos.clone(),
+            moved: self.moved.clone(),
+            ..Draft::new()
+        };
         make(&mut other).and_then(|()| self.join(other))
     }
 

@@ -101,6 +101,35 @@ impl<'a> Rewrite<'a> {
         self.changes.iter().any(|(changed, _)| changed.start <= at.end && at.start <= changed.end)
     }
 
+    /// Each line that it takes out with -1, and each that it puts in with 1.
+    pub fn balance(&self) -> impl Iterator<Item = (&Line<'a>, isize)> {
+        self.changes.iter().flat_map(|(at, new)| {
+            let old = self.now(at).unwrap_or_default().iter();
+            old.map(|line| (line, -1)).chain(new.iter().map(|line| (line, 1)))
+        })
+    }
+
+    /// Leaves a line where it stands, if it would take that out for good. `index` is its place in `standing`.
+    pub fn spare(&mut self, index: usize) {
+        let (line, id) = (self.view.first_line + index as u32, self.standing[index].id());
+        if self.changes.iter().flat_map(|(_, new)| new).all(|it| it.id() != id)
+            && let Some((at, _)) = self.changes.iter_mut().find(|(at, _)| at.contains(&line))
+        {
+            let rest = line + 1..std::mem::replace(&mut at.end, line);
+            self.changes.push((rest, Vec::new()));
+            self.changes.retain(|(at, new)| !at.is_empty() || !new.is_empty());
+        }
+    }
+
+    /// Takes a line out, wherever it would leave that. `index` is its place in `standing`.
+    pub fn take_out(&mut self, index: usize) {
+        let (line, id) = (self.view.first_line + index as u32, self.standing[index].id());
+        self.changes.iter_mut().for_each(|(_, new)| new.retain(|it| it.id() != id));
+        if !self.changes.iter().any(|(at, _)| at.contains(&line)) {
+            self.put(line..line + 1, Vec::new());
+        }
+    }
+
     /// The lines that it puts in.
     pub fn placed(&self) -> FxHashSet<LineId> {
         self.changes.iter().flat_map(|(_, lines)| ids(lines)).collect()

@@ -11,11 +11,15 @@ use ogv_core::{
     Result, Side, Source, Wanted, WantedConflicts, fail,
 };
 use ogv_edit::predict::items;
-use ogv_edit::{Case, Decision, Draft, Grain, Versions, Why, edits_to_merge, held_name, kept_with, versions};
+use ogv_edit::{
+    Case, Decision, Draft, Grain, MovedLines, Versions, Why, edits_to_merge, held_name, kept_with,
+    later_writers, versions,
+};
 
 use crate::landed::lacks_its_path;
 use crate::outcome::files_of;
 use crate::reading::{HOLDERS, Reading, open};
+use crate::trace::Tracer;
 use crate::unseen::parties;
 use crate::{Client, Landed, Plan, Seen, Sight, Tool, Wish, rewritten};
 
@@ -105,10 +109,35 @@ impl Client {
         let known = self.draft_for(reading.case().files().map(|(view, _)| view)).await?;
         plan.draft.keys.extend(known.keys);
         plan.draft.undos.extend(known.undos);
+        plan.draft.moved.extend(self.moved_lines(&reading, &decision).await?);
         plan.decide(reading.clone(), decision)?;
         self.carry_moves(&mut plan.draft, &reading).await?;
         plan.decides.last_mut().expect("it has been added").edits = plan.draft.edits().count();
         Ok(())
+    }
+
+    /// The lines that others have moved into the stretches that a decision replaces. As a rule nobody else has written
+    /// there, and then this reads nothing.
+    async fn moved_lines(&self, reading: &Reading, decision: &Decision) -> Result<MovedLines> {
+        let mut moved = MovedLines::new();
+        if !contenders(reading).any(|(source, it)| !it.in_tree && *decision == Decision::Keep(source.edit)) {
+            return Ok(moved);
+        }
+        let writers = Vec::from_iter(reading.case().files().flat_map(|(view, it)| later_writers(view, it)));
+        let (operations, mut tracer) =
+            (self.by_id(writers.iter().map(|it| it.op).collect()).await?, Tracer::new(self));
+        for writer in writers {
+            let edit = operations.get(&writer.op).and_then(|it| it.op.edits().get(writer.index as usize));
+            if let Some(edit) = edit.filter(|edit| edit.hunks().len() > 1) {
+                let hunks = Box::pin(tracer.hunks(edit)).await?;
+                let removed = BTreeSet::from_iter(
+                    hunks.iter().flat_map(|it| &it.removed).map(|it| it.trim_ascii_end()),
+                );
+                let added = hunks.iter().flat_map(|it| &it.added).map(|it| it.trim_ascii_end());
+                moved.insert(writer, added.filter(|it| removed.contains(it)).map(Vec::from).collect());
+            }
+        }
+        Ok(moved)
     }
 
     /// An empty draft that knows which of the writers of some files have one key, and which undos have lost there.
@@ -323,6 +352,7 @@ impl Client {
         );
         let (mut draft, known) =
             (self.draft_for(now.case().files().map(|(view, _)| view)).await?, parties(then));
+        draft.moved = self.moved_lines(&now, decision).await?;
         if place(then) != place(&now)
             || draft.close(&Case { covered: Some(&covered), ..now.case() }, decision).is_err()
         {

@@ -1,4 +1,3 @@
-# Known issue: Keeping a held edit can leave a line twice, if its rival moved that line in among other changes, or someone has moved it since. Delete one copy. [wrong answer]
 # A moves `b` down and adds a line beside it. B's move of `b` is held, and is kept. With CONTROL=1, A adds its line at the end.
 from story import *
 

@@ -1,4 +1,3 @@
-# Known issue: Keeping a held edit can remove a line that its rival had moved there, if the rival made other changes where it was. The result names the removal. Put the line back. [lost work]
 # A moves `b` down, and writes a line in its place. B's insertion at its new place is held, and is kept. Neither has deleted `b`.
 # With CONTROL=1, A writes its line at the end.
 from story import *

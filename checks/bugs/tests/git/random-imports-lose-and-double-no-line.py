@@ -1,7 +1,7 @@
-# Known issue: If people move a line into or out of a stretch after Git's change to it was held, keeping Git's side loses or doubles that line. Look at the side first, or keep all. [lost work]
 # Input: many files, each with a random story of commits, reverts, people's edits and decisions. No two lines have one text.
-# Right: no line is ever there twice, and none of people's goes unless a decision keeps Git's side. Once all is decided, the file
-# has Git's lines and lacks those that Git removed, but for what people removed, moved or decided against.
+# Right: no line of people's goes unless a decision keeps Git's side. None is there twice, unless people moved it and the decision
+# says so, which ends that story. Once all is decided, the file has Git's lines and lacks those that Git removed, but for what
+# people removed, moved or decided against.
 # SEED and FILES choose other stories.
 import itertools
 import random
@@ -29,7 +29,7 @@ class Story:
         self.versions, self.numbers, self.log = [list("abcdefgh")], itertools.count(1), []
         # The lines that people have written, removed, moved, and decided against.
         self.written, self.removed, self.moved, self.rejected = set(), set(), set(), set()
-        self.fault, self.has_clashed = None, False
+        self.fault, self.has_clashed, self.has_ended = None, False, False
 
     def lines(self):
         return repo.read(self.path).text.split()
@@ -74,11 +74,12 @@ class Story:
         conflict = repo.conflict(min(conflicts, key=lambda it: held(it)[0].stamp).id)
         sides = [side for it in held(conflict) for side in it.sides]
         offered = {line for side in sides for line in f"{side.base or ''} {side.text or ''}".split()}
+        before = self.lines()
         if how == "keep":
-            repo.decide(conflict, keep=held(conflict)[-1].op)
+            self.read_result(repo.decide(conflict, keep=held(conflict)[-1].op), before)
             self.written &= set(self.lines())
         elif how == "all":
-            repo.decide(conflict, keep_all=True)
+            self.read_result(repo.decide(conflict, keep_all=True), before)
         elif how == "drop":
             repo.decide(conflict, drop=True)
             self.rejected |= offered
@@ -88,11 +89,21 @@ class Story:
             repo.undo(repo.decide(conflict, keep=held(conflict)[-1].op).op)
         else:
             new = f"M{next(self.numbers)}"
-            repo.decide(conflict, content=text([*self.lines(), new]))
+            repo.decide(conflict, content=text([*before, new]))
             self.rejected |= offered
             self.written.add(new)
         self.log.append(f"{how}: {' '.join(self.lines())}")
-        return True
+        return not self.has_ended
+
+    def read_result(self, landed, before):
+        got = self.lines()
+        twice = {line for line in got if got.count(line) > 1}
+        runs = (
+            itertools.takewhile(twice.__contains__, before[it.line :])
+            for it in landed.left
+            if "twice" in it.reason
+        )
+        self.has_ended = bool(twice) and twice <= self.moved & set(itertools.chain(*runs))
 
     def step(self):
         kind = self.random.random()
@@ -120,14 +131,14 @@ class Story:
         self.require_none("people's lines are lost", self.written - self.removed - set(got))
 
     def require_none(self, fault, lines):
-        if lines and not self.fault:
+        if lines and not self.fault and not self.has_ended:
             self.fault = f"{fault}: {sorted(lines)} in {' '.join(self.lines())}"
 
 
 def each(deed):
     for story in stories:
         try:
-            story.fault or deed(story)
+            story.fault or story.has_ended or deed(story)
         except ogv.Error as error:
             story.fault = f"refused: {error}"
 
@@ -150,7 +161,11 @@ for deed in [Story.edit] + [Story.step] * (STEPS - 1):
 each(Story.finish)
 clashed = sum(story.has_clashed for story in stories)
 clashed > FILES // 3 or unset(f"only {clashed} stories had a conflict")
+ended = sum(story.has_ended for story in stories)
 wrong = sorted((story for story in stories if story.fault), key=lambda story: len(story.log))
 for story in wrong[:5]:
     print("\n  ".join([f"{story.path}: {story.fault}", *story.log]))
-verdict(not wrong, f"{len(wrong)} of {FILES} stories went wrong, and {clashed} had a conflict")
+verdict(
+    not wrong and ended <= FILES // 20,
+    f"{len(wrong)} of {FILES} stories went wrong, {clashed} had a conflict, and {ended} ended early",
+)

@@ -6,6 +6,7 @@ mod decisions;
 mod guards;
 mod lists;
 mod model;
+mod moved;
 mod paths;
 mod search;
 mod shapes;

@@ -139,7 +139,7 @@ impl World {
         self.take_back(Undo { author: Some(name.into()), ..Undo::default() }).await
     }
 
-    async fn take_back(&self, undo: Undo) -> Result<Landed> {
+    pub async fn take_back(&self, undo: Undo) -> Result<Landed> {
         self.now().await;
         self.by('E').land(self.by('E').plan_undo(&undo).await?, "").await
     }

@@ -86,7 +86,10 @@ impl<'a> Comparison<'a> {
                 lines.extend(theirs);
                 continue;
             }
-            let changes = diff(self.base[region.base.clone()].iter().map(|it| bare(it)), theirs.iter().map(|it| bare(it)));
+            let changes = diff(
+                self.base[region.base.clone()].iter().map(|it| bare(it)),
+                theirs.iter().map(|it| bare(it)),
+            );
             if changes.is_empty() || changes.iter().any(|change| !change.before.is_empty()) {
                 return None;
             }
@@ -95,9 +98,11 @@ impl<'a> Comparison<'a> {
             lines.extend(ours.iter().copied().chain(added.map(|at| theirs[at])));
         }
         lines.extend(&self.ours[done..]);
-        let ending = if lines.first().is_some_and(|line| line.ends_with(b"\r\n")) { &b"\r\n"[..] } else { b"\n" };
+        let ending =
+            if lines.first().is_some_and(|line| line.ends_with(b"\r\n")) { &b"\r\n"[..] } else { b"\n" };
         let last = lines.pop();
-        let finished = lines.into_iter().flat_map(|line| [line, if line.ends_with(b"\n") { b"" } else { ending }]);
+        let finished =
+            lines.into_iter().flat_map(|line| [line, if line.ends_with(b"\n") { b"" } else { ending }]);
         Some(Vec::from_iter(finished.chain(last)).concat())
     }
 

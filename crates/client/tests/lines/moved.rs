@@ -1,0 +1,109 @@
+//! A decision loses no line that was only moved, and names any that it leaves twice.
+//!
+//! `OGV_CASES` and `OGV_SEED` make a longer run of the random stories.
+
+use std::collections::BTreeSet;
+
+use ogv_client::{Choice, Landed, Undo};
+use proptest::prelude::*;
+use proptest::test_runner::{RngAlgorithm, TestRng};
+
+use crate::story::*;
+use crate::world::World;
+
+const BASE: &str = "a b c d e f g h i j k l";
+
+#[test]
+fn a_block_that_was_moved_into_the_contest_since_stays_whole() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "one { x } 1 2 3 4 5 6 old end { }")]).await;
+        world.land('A', [put(&f, "one { x } 1 2 3 4 5 6 a1 a2 end { }")]).await;
+        world.land('B', [put(&f, "one { x } 1 2 3 4 5 6 b end { }")]).await;
+        world.land('C', [put(&world.read("f").await, "1 2 3 4 5 6 a1 one { x } a2 end { }")]).await;
+        let left = world.decide('D', keep("B")).await.left;
+        assert_eq!(world.text("f").await, lines("1 2 3 4 5 6 b one { x } end { }"));
+        assert_eq!(left[0].reason, "the block at lines 8 to 11 had only been moved there, and stayed");
+    })
+}
+
+#[test]
+fn random_moves_lose_no_line_and_double_none_in_silence() {
+    let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
+    let seed = ogv_core::Hash::of(&number("OGV_SEED", 0).to_le_bytes()).0;
+    let (mut random, mut outcomes) = (TestRng::from_seed(RngAlgorithm::ChaCha, &seed), Vec::new());
+    for _ in 0..number("OGV_CASES", 200) {
+        run(async |world| outcomes.extend(play(&world, &mut random).await));
+    }
+    let faults = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.clone().err()));
+    assert!(outcomes.len() > 100, "only {} stories had a conflict", outcomes.len());
+    assert!(faults.is_empty(), "{} of {} went wrong:\n{}", faults.len(), outcomes.len(), faults.join("\n"));
+    println!("{} decisions", outcomes.len());
+}
+
+/// B's edit loses to A's, and C may go on from A's. The conflict is decided, and then that or B's edit is undone.
+async fn play(world: &World, random: &mut TestRng) -> Option<Result<(), String>> {
+    let (a, b) = (changed(BASE, 'A', random), changed(BASE, 'B', random));
+    let c = if random.random_ratio(1, 3) { changed(&a, 'C', random) } else { a.clone() };
+    if a == BASE || b == BASE {
+        return None;
+    }
+    let [f] = world.start_with([("f", BASE)]).await;
+    world.land('A', [put(&f, &a)]).await;
+    let held = Some(world.land('B', [put(&f, &b)]).await).filter(|landed| landed.held)?;
+    if c != a {
+        world.land('C', [put(&world.read("f").await, &c)]).await;
+    }
+    let keeps_all = random.random_ratio(1, 4);
+    let decided = world.decide('D', if keeps_all { Choice::All } else { keep("B") }).await;
+    let text = world.text("f").await;
+    let new = &words(&b) - &words(BASE);
+    let mut outcome = has_all(&text, &(&(&words(&a) & &words(&b)) & &words(&c)) | &new)
+        .and(names_doubles(&text, &c, &decided));
+    if random.random() {
+        world.undo(decided.op).await;
+        outcome =
+            outcome.and((world.text("f").await == lines(&c)).then_some(()).ok_or("its undo differs".into()));
+    } else if world.take_back(Undo { op: Some(held.op.to_string()), ..Undo::default() }).await.is_ok() {
+        let undone = has_all(&world.text("f").await, &(&words(BASE) & &words(&a)) & &words(&c));
+        outcome = outcome.and(undone.map_err(|why| format!("once B is undone, {why}")));
+    }
+    let (how, text) = (if keeps_all { "all" } else { "keep" }, text.replace('\n', " "));
+    Some(outcome.map_err(|why| format!("{why}: A {a} | B {b} | C {c} | {how} {text}")))
+}
+
+fn changed(text: &str, who: char, random: &mut TestRng) -> String {
+    let mut lines = Vec::from_iter(text.split(' ').map(str::to_owned));
+    for number in 0..random.random_range(1..=3) {
+        let (at, new) = (random.random_range(0..lines.len()), format!("{who}{number}"));
+        match random.random_range(0..20) {
+            0..10 => {
+                let end = lines.len().min(at + 1 + usize::from(random.random_ratio(1, 3)));
+                let block = Vec::from_iter(lines.drain(at..end));
+                let to = random.random_range(0..=lines.len());
+                lines.splice(to..to, block);
+            }
+            10..14 => lines.insert(at, new),
+            14..17 => lines[at] = new,
+            _ => drop(lines.remove(at)),
+        }
+    }
+    lines.join(" ")
+}
+
+fn words(text: &str) -> BTreeSet<&str> {
+    text.split_whitespace().collect()
+}
+
+fn has_all(text: &str, wanted: BTreeSet<&str>) -> Result<(), String> {
+    wanted.difference(&words(text)).next().map_or(Ok(()), |line| Err(format!("{line} is lost")))
+}
+
+/// Each line that is there twice must be in a run of such lines of the file `before`, which the result points to.
+fn names_doubles(text: &str, before: &str, decided: &Landed) -> Result<(), String> {
+    let is_doubled = |line: &&str| text.lines().filter(|it| it == line).count() > 1;
+    let starts = decided.left.iter().filter(|it| it.reason.contains("twice")).filter_map(|it| it.line);
+    let named =
+        BTreeSet::from_iter(starts.flat_map(|at| before.split(' ').skip(at as usize).take_while(is_doubled)));
+    let silent = text.lines().filter(is_doubled).find(|line| !named.contains(line));
+    silent.map_or(Ok(()), |line| Err(format!("{line} is there twice")))
+}

@@ -1,0 +1,180 @@
+//! Judges each moved line in what a decision would leave, so that none is lost, or there twice without a word.
+//!
+//! A move is stored as a removal and an insertion, and only their text ties the two. So a line counts only if its text
+//! is in the file once, and has a letter or a digit. The lines that moved along with it share its fate.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{Conflict, Contender, EditId, FileView};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::contest::sides;
+use crate::line::{Line, line_ids, lines_of};
+use crate::rewrite::Rewrite;
+use crate::{Draft, Left};
+
+/// For some edits, each text that they removed and wrote again, with no white space at its end.
+pub type MovedLines = BTreeMap<EditId, BTreeSet<Vec<u8>>>;
+
+/// Those who have written since in the stretches that keeping a held side would replace. Their moves are on no side, so
+/// a decision needs them in [`Draft::moved`].
+pub fn later_writers(view: &FileView, conflict: &Conflict) -> BTreeSet<EditId> {
+    let all = || conflict.contenders.iter().flat_map(sides);
+    let shown = all().flat_map(|side| side.base.origins.iter().chain(&side.lines.origins));
+    let shown = FxHashSet::from_iter(
+        shown.flat_map(|run| (run.start..run.start + run.count).map(|at| (view.source(run.edit).edit, at))),
+    );
+    let standing = Vec::from_iter(line_ids(view, &view.lines));
+    let held = conflict.contenders.iter().filter(|each| !each.in_tree).flat_map(sides);
+    let stretches = BTreeSet::from_iter(held.map(|side| (side.at.start, side.at.end)));
+    let lines = stretches.into_iter().flat_map(|(start, end)| start..end);
+    let lines = lines.filter_map(|at| standing.get(at.checked_sub(view.first_line)? as usize));
+    lines.filter(|id| !shown.contains(id)).map(|id| id.0).collect()
+}
+
+/// Some lines by their text. One that several sides show is there once.
+struct ByText<'l>(FxHashMap<&'l [u8], FxHashSet<&'l Line<'l>>>);
+
+impl<'l> ByText<'l> {
+    fn of(lines: &'l [Line]) -> Self {
+        let mut all = FxHashMap::<_, FxHashSet<_>>::default();
+        lines.iter().for_each(|line| _ = all.entry(text(line)).or_default().insert(line));
+        Self(all)
+    }
+
+    fn like(&self, line: &Line) -> impl Iterator<Item = &'l Line<'l>> {
+        self.0.get(text(line)).into_iter().flatten().copied()
+    }
+
+    fn has(&self, line: &Line) -> bool {
+        self.0.contains_key(text(line))
+    }
+}
+
+fn text<'l>(line: &'l Line) -> &'l [u8] {
+    line.text.trim_ascii_end()
+}
+
+/// The lines of some contenders' bases, and those of their sides.
+fn shown<'a>(view: &'a FileView, edits: &[&'a Contender]) -> [Vec<Line<'a>>; 2] {
+    let all = || edits.iter().flat_map(|edit| sides(edit));
+    [
+        all().flat_map(|it| lines_of(view, &it.base)).collect(),
+        all().flat_map(|it| lines_of(view, &it.lines)).collect(),
+    ]
+}
+
+/// The places among the standing lines of those that count, and that a rewrite would leave nowhere, or twice.
+fn lost_and_doubled(rewrite: &Rewrite) -> [Vec<usize>; 2] {
+    let mut counts = FxHashMap::<&[u8], (isize, Vec<usize>)>::default();
+    for (line, change) in rewrite.balance().filter(|(line, _)| line.text.iter().any(is_letter)) {
+        counts.entry(text(line)).or_default().0 += change;
+    }
+    for (at, line) in rewrite.standing.iter().enumerate() {
+        counts.entry(text(line)).and_modify(|(_, places)| places.push(at));
+    }
+    [-1, 1].map(|wanted| {
+        let found = counts.values().filter(|(change, places)| change.signum() == wanted && places.len() == 1);
+        Vec::from_iter(BTreeSet::from_iter(found.map(|(_, places)| places[0])))
+    })
+}
+
+fn is_letter(byte: &u8) -> bool {
+    byte.is_ascii_alphanumeric() || !byte.is_ascii()
+}
+
+/// Some places among the standing lines, with their neighbours by the same writer that do not count and `go_along`.
+fn with_neighbours(
+    standing: &[Line],
+    mut todo: Vec<usize>,
+    go_along: impl Fn(&Line) -> bool,
+) -> BTreeSet<usize> {
+    let (mut all, file) =
+        (BTreeSet::from_iter(todo.clone()), ByText::of(if todo.is_empty() { &[] } else { standing }));
+    let writer = |line: &Line| line.id().map(|id| id.0);
+    while let Some(at) = todo.pop() {
+        for next in [at.wrapping_sub(1), at + 1] {
+            if let Some(line) = standing.get(next).filter(|line| writer(line) == writer(&standing[at]))
+                && (!line.text.iter().any(is_letter) || file.like(line).nth(1).is_some())
+                && go_along(line)
+                && all.insert(next)
+            {
+                todo.push(next);
+            }
+        }
+    }
+    all
+}
+
+impl Draft {
+    /// `rewrite` puts the sides of `kept` in place of their `rivals'`. A line that was only moved there stays. And where
+    /// a kept side has a line that a rival moved away, the rival's copy goes.
+    pub(crate) fn keep_moved_lines_once<'a>(
+        &mut self,
+        rewrite: &mut Rewrite<'a>,
+        kept: &[&'a Contender],
+        rivals: &[&'a Contender],
+    ) {
+        let (view, [mut lost, mut doubled]) = (rewrite.view, lost_and_doubled(rewrite));
+        let (own, theirs) = (shown(view, kept), shown(view, rivals));
+        let [[base, side], [their_base, their_side]] =
+            [&own, &theirs].map(|it| it.each_ref().map(|it| ByText::of(it)));
+        let is_rivals = |line: &Line| {
+            line.id().is_some_and(|id| rivals.iter().any(|it| view.source(it.source).edit == id.0))
+        };
+        let was_elsewhere =
+            |line: &Line| their_base.like(line).any(|old| old.id() != line.id() && !is_rivals(old));
+        let is_moved = |line: &Line| {
+            let by_its_writer =
+                line.id().and_then(|id| self.moved.get(&id.0)).is_some_and(|it| it.contains(text(line)));
+            was_elsewhere(line) || by_its_writer && !their_side.like(line).any(is_rivals)
+        };
+        let standing = &rewrite.standing;
+        lost.retain(
+            |&at| if base.has(&standing[at]) { side.has(&standing[at]) } else { is_moved(&standing[at]) },
+        );
+        let is_back =
+            |line: &Line| is_rivals(line) && was_elsewhere(line) && base.has(line) && side.has(line);
+        doubled.retain(|&at| is_back(&standing[at]));
+
+        let (staying, going) =
+            (with_neighbours(standing, lost, is_moved), with_neighbours(standing, doubled, is_back));
+        staying.iter().for_each(|&at| rewrite.spare(at));
+        going.into_iter().for_each(|at| rewrite.take_out(at));
+        self.remark(view, staying, |lines| format!("{lines} had only been moved there, and stayed"));
+    }
+
+    /// Names the lines that `rewrite` leaves twice, as one of `edits` has them in another place than the tree.
+    pub(crate) fn name_doubled_lines<'a>(&mut self, rewrite: &Rewrite<'a>, edits: &[&'a Contender]) {
+        let (view, [_, mut doubled]) = (rewrite.view, lost_and_doubled(rewrite));
+        let lines = shown(view, if doubled.is_empty() { &[] } else { edits });
+        let [base, side] = lines.each_ref().map(|it| ByText::of(it));
+        // Equal lines that two authors have each written are two lines.
+        let own = FxHashSet::from_iter(edits.iter().map(|it| view.source(it.source).edit));
+        let is_older = |line: &Line| line.id().is_some_and(|id| !own.contains(&id.0));
+        doubled
+            .retain(|&at| base.has(&rewrite.standing[at]) || side.like(&rewrite.standing[at]).any(is_older));
+        self.remark(view, doubled, |lines| {
+            format!("{lines} had been moved there, and is now in the file twice")
+        });
+    }
+
+    /// One remark for each run of these standing lines.
+    fn remark(
+        &mut self,
+        view: &FileView,
+        places: impl IntoIterator<Item = usize>,
+        say: impl Fn(String) -> String,
+    ) {
+        let lines = Vec::from_iter(places.into_iter().map(|at| view.first_line + at as u32));
+        for run in lines.chunk_by(|a, b| a + 1 == *b) {
+            let reason = say(match run {
+                [first, .., last] => format!("the block at lines {} to {}", first + 1, last + 1),
+                _ => format!("line {}", run[0] + 1),
+            });
+            self.account
+                .left
+                .push((Left { path: view.last_entry.path.clone(), line: Some(run[0]), reason }, None));
+        }
+    }
+}

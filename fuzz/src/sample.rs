@@ -69,6 +69,7 @@ pub fn of_format_2() -> Vec<Signed> {
         Body::Level(Raise { level: Level::KNOWN, admits_format_1: true }),
         Body::Hold(vec![Held { file, track: TrackKind::Content, edit: EditId { op: claim, index: 0 } }]),
         Body::Part(edits.clone()),
+        Body::Part(vec![Edit::note("d".into(), "e".into())]),
         Body::Claim(Box::new(Claim {
             first,
             lists: Listing::covering([file.0]),
@@ -81,5 +82,6 @@ pub fn of_format_2() -> Vec<Signed> {
     ];
     let new = bodies.map(|body| Operation::new(GENESIS.id, GENESIS.id, 1, body, &[]));
     let all = OPS.iter().map(|signed| signed.op.clone()).chain(new);
-    all.map(|op| op.at_level(Level::KNOWN).sign(&ADMIN).unwrap()).collect()
+    let level = |op: &Operation| if op.claim().is_some() { Level::READ_CLAIMS } else { Level::KNOWN };
+    all.map(|op| op.clone().at_level(level(&op)).sign(&ADMIN).unwrap()).collect()
 }

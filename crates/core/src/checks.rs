@@ -79,6 +79,9 @@ impl Operation {
             Body::Hold(held) if held.is_empty() || !ascends(held) => {
                 fail!(NotCanonical, "a hold names one edit or more, ascending and without repeats")
             }
+            Body::Claim(claim) if self.format >= Format::Three && !claim.moves.is_empty() => {
+                fail!(NotCanonical, "a claim of format 3 has no `moves`"; "create a note at the directory's old path")
+            }
             Body::Claim(claim) => check_claim(claim),
             Body::LimitedGrant(_, limits) if *limits == Limits::default() => {
                 fail!(NotCanonical, "a limited grant must have a limit")

@@ -15,7 +15,7 @@ pub struct Claim<R = EditId, T = Bytes> {
     pub edits: Vec<Edit<R, T>>,
     /// The edits that it lists of parts and of earlier attempts. Ascending and apart.
     pub lists: Vec<Listing>,
-    /// The directories that its edits move. Reduction does not read these.
+    /// Only in format 2: the directories that its edits move. Reduction does not read these.
     pub moves: Vec<DirectoryMove>,
     /// What must not have changed for it to be published. Reduction does not read this.
     pub read: Option<Basis>,
@@ -125,7 +125,7 @@ impl Attempt {
             driver: Driver::Attempt(self),
             lists,
             read,
-            moves: claim.moves.clone(),
+            moves: Vec::new(),
             ..Claim::new(Vec::new())
         }
     }
@@ -160,7 +160,7 @@ impl Listing {
     }
 }
 
-/// Says that a claim means to leave nothing under `from`.
+/// A directory's old path, and its new one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DirectoryMove {
     pub from: RepoPath,

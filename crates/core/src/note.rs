@@ -47,6 +47,14 @@ impl NoteSet {
         self.above(path).map(|note| note.file.0.short_id())
     }
 
+    /// Where a note's directory is by now.
+    pub fn end_of(&self, note: &Note) -> RepoPath {
+        let within = RepoPath::new([note.from.as_bytes(), b"/"].concat());
+        self.follow(&within, |it| it == note)
+            .and_then(|it| it.directories().last())
+            .unwrap_or(note.to.clone())
+    }
+
     /// Where a file that was meant for `path` belongs, if a note above it is `missed`. It goes along the oldest of those,
     /// and from there along each later move. That may bring it back to `path`.
     pub fn follow(&self, path: &RepoPath, missed: impl Fn(&Note) -> bool) -> Option<RepoPath> {

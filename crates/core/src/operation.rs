@@ -185,16 +185,6 @@ impl Operation {
         Self { format, repository, author, vouched, parents, rests_on, stamp, message, labels, nonce, body }
     }
 
-    /// Of edits that a node has drafted for a program, the cut whose directory moves their author has seen. A delete
-    /// with short ids rests on packs for another reason.
-    pub fn drafted_at(&self) -> Option<&Cut> {
-        let is_short =
-            |edit: &Edit| matches!(edit, Edit::Name { change: Some(it), .. } if !it.seen_short.is_empty());
-        let edits = self.edits();
-        (!self.rests_on.is_empty() && !edits.is_empty() && !edits.iter().any(is_short))
-            .then_some(&self.rests_on)
-    }
-
     /// The first operation of a new repository. `nonce` is random, so that no two are the same.
     pub fn genesis(key: PublicKey, name: &str, stamp: u64, nonce: u64) -> Self {
         Self::genesis_at(Level::SUPPORTED, key, name, stamp, nonce)

@@ -63,6 +63,9 @@ impl Draft {
         decision: &Decision,
     ) -> Result<()> {
         let view = case.view;
+        if crate::note_in(conflict).is_some() {
+            return self.decide_behind_note(view, conflict, decision);
+        }
         let is_rival = |other: &&FileView| {
             other.file != view.file && conflict.contenders.iter().any(|each| each.file == other.file)
         };
@@ -104,6 +107,30 @@ impl Draft {
             _ => {}
         }
         self.file(view).name(view, view.entry.clone(), &[])
+    }
+
+    /// The file and the move of its directory can both stand, so only a drop deletes it. Otherwise it gets the path that
+    /// its contender proposes, which the caller has followed along the note.
+    fn decide_behind_note(
+        &mut self,
+        view: &FileView,
+        conflict: &Conflict,
+        decision: &Decision,
+    ) -> Result<()> {
+        if let Decision::Keep(kept) = decision {
+            find_contender(view, &conflict.contenders, *kept)?;
+        }
+        if let Some(merged) = only_file(view, decision)? {
+            self.merge_into(view, merged, &[], None)?;
+        }
+        match conflict.contenders.last().map(|waiting| &waiting.proposal) {
+            Some(Proposal::Name(entry)) if *decision != Decision::Drop => {
+                self.file(view).name(view, entry.clone(), &[])?
+            }
+            _ => self.rename_by(view, None, &[])?,
+        }
+        self.tolerant.remove(&view.file);
+        Ok(())
     }
 
     /// Brings the `lines` of another file, which wants `entry`, into the one that has that path.

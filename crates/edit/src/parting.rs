@@ -49,8 +49,7 @@ impl Draft {
 
     /// The claim comes first. The rest is staged, and what publishes that names the claim too, so that it stands for both.
     pub(crate) fn seal_parted(mut self, signer: &Signer, about: &About) -> Result<Sealed> {
-        let mut names = self.take_renames();
-        names.claiming.moves = std::mem::take(&mut self.claiming.moves);
+        let names = self.take_renames();
         let Sealed { op: claim, mut stages } = names.seal(signer, about)?;
         let mut parts = Vec::from_iter(self.claiming.listed.iter().map(|edit| edit.op).chain([claim]));
         if !self.is_empty() {

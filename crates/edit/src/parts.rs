@@ -4,8 +4,8 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    Age, Basis, Body, Claim, DirectoryMove, Driver, Edit, EditId, FileId, Hunk, Level, Listing, Manner, OpId,
-    Piece, Receipt, Result, Step, TrackKind, fail, limits,
+    Age, Basis, Body, Claim, Driver, Edit, EditId, FileId, Hunk, Level, Listing, Manner, OpId, Piece,
+    Receipt, Result, Step, TrackKind, fail, limits,
 };
 
 use crate::copies::{COPY_BYTES, Copied};
@@ -27,8 +27,6 @@ const FORMAT_1_FILES: usize = 16;
 pub struct Claiming {
     /// Each file applies or waits alone, so there is no claim but for its moves and deletes, unless one cannot be avoided.
     pub each_file: bool,
-    /// It is claimed even if it only makes one new file.
-    pub always: bool,
     /// It is a decision, which leaves no conflict if it cannot land. Nor does a change with a condition.
     pub withdraws: bool,
     /// It is held if it cannot land, even if it has a condition.
@@ -39,7 +37,6 @@ pub struct Claiming {
     pub first: Option<Age>,
     /// Edits of the change that are saved already: those of its parts, and of earlier attempts.
     pub listed: Vec<EditId>,
-    pub moves: Vec<DirectoryMove>,
     pub read: Option<Basis>,
 }
 
@@ -114,7 +111,7 @@ impl Draft {
 
     /// Whether it would do so with any other file in the draft too.
     pub fn claims_every_file(&self, level: Level) -> bool {
-        let Claiming { each_file, always, first, listed, read, .. } = &self.claiming;
+        let Claiming { each_file, first, listed, read, .. } = &self.claiming;
         let mut changed = self.changed.values().filter(|file| !file.edits.is_empty());
         let is_wide = || changed.clone().count() + self.created.len() > 1 || !listed.is_empty();
         let names = || self.edits().any(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
@@ -130,26 +127,12 @@ impl Draft {
                 .any(|(edit, parents)| !Size::of(edit, &|it| copied.weight(it, level)).fits(parents))
         };
         level >= Level::CLAIMS
-            && (!each_file && (*always || is_wide() || names())
+            && (!each_file && (is_wide() || names())
                 || first.is_some()
+                || self.notes().next().is_some() && !self.changed.values().any(FileDraft::renames)
                 || read.is_some()
                 || is_large()
                 || changed.any(|file| file.is_claimed || file.is_retyped && file.path.is_some()))
-    }
-
-    /// Has its claim say that a directory has moved. A claim needs an edit, so it keeps the name of one of the files.
-    pub fn record_move(&mut self, moved: DirectoryMove, file: FileId, named_by: EditId) {
-        let (keeps, (settles, terms)) = (vec![named_by], Default::default());
-        let edits = &mut self.changed.entry(file).or_default().edits;
-        edits.extend(edits.is_empty().then_some(Edit::Name {
-            file: file.0,
-            change: None,
-            settles,
-            keeps,
-            terms,
-        }));
-        self.claiming.moves.push(moved);
-        self.claiming.always = true;
     }
 
     fn all_copied(&self) -> Copied {
@@ -187,7 +170,7 @@ impl Draft {
         } else {
             Driver::Change(allowance)
         };
-        let Claiming { first, mut listed, moves, read, .. } = std::mem::take(&mut self.claiming);
+        let Claiming { first, mut listed, read, .. } = std::mem::take(&mut self.claiming);
         if let Some(first) = self.take_edits_of_deleted(about.level) {
             // Nothing can build on a staged part.
             let first = first.seal_as(signer, about, if is_claimed { Kind::Claimed } else { Kind::Alone })?;
@@ -211,7 +194,7 @@ impl Draft {
         let body = match own {
             _ if is_claimed => {
                 let (edits, lists) = (own.unwrap_or_default(), Listing::covering(listed));
-                Body::Claim(Box::new(Claim { first, driver, edits, lists, moves, read }))
+                Body::Claim(Box::new(Claim { first, driver, edits, lists, moves: Vec::new(), read }))
             }
             Some(edits) => Body::Edits(edits),
             // All that it does is to open a held change again.

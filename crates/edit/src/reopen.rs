@@ -308,10 +308,15 @@ fn again(view: &FileView, draft: &mut FileDraft, dropped: &Dropped, edit: &Edit)
     // one that needs both a settled edit and what settled it.
     let keeps =
         [dropped.rival.unwrap_or(dropped.source), dropped.by].map(|kept| draft.refer(view, kept)).into();
-    let written_again =
-        || Terms { credits: credits(edit, view.source(dropped.source)), after: vec![id], ..Terms::default() };
+    let written_again = || Terms {
+        credits: credits(edit, view.source(dropped.source)),
+        after: vec![id],
+        passes: edit.terms().passes.clone(),
+        ..Terms::default()
+    };
     let mut begin = |track| {
         let mut terms = draft.begin(view, track);
+        terms.passes.clone_from(&edit.terms().passes);
         // The copy of a copy stands for the first original too.
         terms.after.extend(first_original(edit).into_iter().chain([&id]));
         terms

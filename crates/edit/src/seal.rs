@@ -98,7 +98,7 @@ impl Sealed {
     /// The new files, in the order in which they were created.
     pub fn created(&self) -> impl Iterator<Item = (&RepoPath, FileId)> {
         self.edits().filter_map(|(id, edit)| match edit {
-            Edit::Create { entry, .. } => Some((&entry.path, FileId(id))),
+            Edit::Create { entry, .. } if !entry.is_note() => Some((&entry.path, FileId(id))),
             _ => None,
         })
     }

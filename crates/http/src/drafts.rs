@@ -57,6 +57,9 @@ pub struct Wish {
     /// Lets each file apply or be held alone. Otherwise the change lands whole, or is held whole.
     #[serde(default)]
     each_file: bool,
+    /// Takes each new path as it is. Otherwise it follows a directory that has moved since a token of this request.
+    #[serde(default)]
+    anew: bool,
     /// Lands only if nothing has changed since a cut. Otherwise its outcome is not `saved`, and it leaves no conflict.
     if_unchanged: Option<Unchanged>,
     /// Gives only `foreseen`, and no operations.
@@ -208,6 +211,7 @@ pub async fn draft(Caller(client): Caller, body: Bytes) -> Answer<Drafted> {
 
 impl Wish {
     async fn draft(mut self, client: Client) -> Result<Drafted> {
+        let given = Some(client.token()).filter(|token| !token.packs.is_empty());
         // An id does not cover its signature, so any key will do until the caller signs.
         let client = client
             .drafting_for(client.welcome().await?.caller.id)
@@ -233,7 +237,7 @@ impl Wish {
         if condition.is_some() && takes_away {
             fail!(Malformed, "`if_unchanged` is for edits, and not for a decision or an undo");
         }
-        let mut plan = self.plan(&client).await?;
+        let mut plan = self.plan(&client, given).await?;
         if let Some(Unchanged { since, paths }) = condition {
             let since = Box::pin(client.at_named(&since)).await?.token();
             client.require_unchanged(&mut plan, &since, typed(paths)?)?;
@@ -248,14 +252,13 @@ impl Wish {
             Some(plan) => Some(client.sign_under_rules(plan, &message).await?),
             None => None,
         };
-        let record = parcel.as_ref().map(|it| client.sign_record_of_moves(it)).transpose()?.flatten();
-        let stages = parcel.iter().chain(&record).flat_map(|it| &it.sealed.stages);
+        let stages = parcel.iter().flat_map(|it| &it.sealed.stages);
         let operations = stages.flatten().map(Envelope::unsigned).collect();
         Ok(Drafted { op: parcel.map(|it| it.op().to_string()), operations, foreseen })
     }
 
-    async fn plan(self, client: &Client) -> Result<Plan> {
-        let Self { create, change, move_directories, undo, each_file, .. } = self;
+    async fn plan(self, client: &Client, given: Option<Token>) -> Result<Plan> {
+        let Self { create, change, move_directories, undo, each_file, anew, .. } = self;
         if let Some(Undoing { op, author, labels, paths }) = undo {
             if create.len() + change.len() + move_directories.len() > 0 {
                 fail!(Malformed, "an undo stands alone"; "make the other changes in a draft of their own");
@@ -265,8 +268,8 @@ impl Wish {
         }
         let (decisions, edits): (Vec<_>, Vec<_>) =
             change.into_iter().partition(|change| change.decide.is_some());
-        let mut cuts = edits.iter().map(|it| it.at.parse()).collect::<Result<Vec<Token>>>()?.into_iter();
-        let mut seen = ReadAt::default();
+        let mut seen = edits.iter().map(|it| it.at.parse()).collect::<Result<Vec<Token>>>()?;
+        seen.extend(given);
         let reads = stream::iter(Vec::from_iter(edits.into_iter().map(|change| change.read(client))));
         let (mut changes, mut files) = (Vec::new(), BTreeSet::new());
         let (mut reads, mut bytes) = (reads.buffered(16), 0);
@@ -278,7 +281,6 @@ impl Wish {
             if !files.insert(view.file) {
                 fail!(Malformed, "{:?} is changed twice", view.last_entry.path; "make it one change");
             }
-            seen.add(&view.last_entry.path, &cuts.next().expect("each read has a cut"));
             changes.extend(steps.into_iter().map(|step| Change::To(view.clone(), step)));
         }
         for NewFile { path, text, mode } in create {
@@ -297,7 +299,7 @@ impl Wish {
             }
             changes.push(Change::MoveDirectory { from, to });
         }
-        let mut plan = client.plan_as_seen(|directory| seen.nearest(directory), changes).await?;
+        let mut plan = client.plan_since(if anew { &[] } else { &seen }, changes).await?;
         for change in decisions {
             let FileChange {
                 at,
@@ -321,27 +323,6 @@ impl Wish {
         }
         plan.each_file = each_file;
         Ok(plan)
-    }
-}
-
-/// For each directory, the oldest cut at which a file beneath it was read.
-#[derive(Default)]
-struct ReadAt(BTreeMap<RepoPath, Token>);
-
-impl ReadAt {
-    fn add(&mut self, file: &RepoPath, cut: &Token) {
-        for directory in file.directories().chain([RepoPath::default()]) {
-            let oldest = self.0.entry(directory).or_insert_with(|| cut.clone());
-            if oldest.packs.covers(&cut.packs) {
-                oldest.clone_from(cut);
-            }
-        }
-    }
-
-    /// That of this directory, or of the nearest above it that has one.
-    fn nearest(&self, directory: &RepoPath) -> Option<Token> {
-        let above = [RepoPath::default()].into_iter().chain(directory.directories());
-        above.chain([directory.clone()]).filter_map(|it| self.0.get(&it)).last().cloned()
     }
 }
 

@@ -3,7 +3,6 @@
 use axum::Json;
 use axum::body::Bytes;
 use axum::response::{IntoResponse, Response};
-use ogv_client::is_record_of_moves;
 use ogv_core::api::{self, Saving, Submission};
 use ogv_core::{Result, Signed, codec};
 use ogv_edit::Outgoing;
@@ -89,9 +88,7 @@ enum Verdict {
 pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Failure> {
     let batch: Batch = parse_body(body).await?;
     let ops: Vec<_> = batch.operations.iter().map(Envelope::submission).collect::<Result<_>>()?;
-    let is_record =
-        |sent: &Submission| Signed::decode(sent.op.clone()).is_ok_and(|it| is_record_of_moves(&it));
-    let last = ops.iter().filter(|_| batch.outcome).rfind(|it| ops.len() == 1 || !is_record(it));
+    let last = ops.last().filter(|_| batch.outcome);
     let last = last.map(|last| last.op.clone());
     let saving = Saving { driving: Some(api::Driving::default()), ..ops.into() };
     let saved = client.live().save(saving).await;

@@ -219,6 +219,9 @@ signing! {
         /// Let each file apply or be held alone.
         #[serde(default)]
         pub each_file: bool,
+        /// Use a moved directory's old name again. Otherwise new paths follow it.
+        #[serde(default)]
+        pub anew: bool,
         /// The `cut` of a search. The change then lands only if nothing within that search's path has changed since.
         pub if_unchanged: Option<String>,
         /// Say what would happen, and save nothing.

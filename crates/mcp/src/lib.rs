@@ -2,7 +2,6 @@
 //! may share it.
 
 mod args;
-mod bearings;
 mod calls;
 mod conflicts;
 mod host;
@@ -52,7 +51,6 @@ struct Memory {
     reader: Reader,
     /// The cut up to which it has had the news of its edits.
     heard: Option<Token>,
-    bearings: bearings::Bearings,
     sent: calls::Record,
     searches: search::Cuts,
     /// What the agent last called itself.

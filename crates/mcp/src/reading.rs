@@ -83,7 +83,6 @@ impl Agent {
         }
         let (range, mut memory) = (asked.range()?, self.memory().await);
         let client = self.latest().await?;
-        memory.bearings.begin(&client.token());
         let view = client.read_path(path(&asked.path)).await;
         let view = view.inspect_err(|error| {
             if !error.retryable() {
@@ -119,7 +118,6 @@ impl Agent {
         let call = Call::List { scope: scope.clone(), recursive: asked.recursive, after, limit: MOST_ITEMS };
         let response = self.latest().await?.call(call).await?;
         let found = reply!(response.reply, List);
-        self.memory().await.bearings.look(scope.clone(), &response.token);
         let mut page = Page::new(LIST_BYTES);
         let fits = |Listed { path, file }: &&Listed| page.add(&(one_line(path) + file.map_or("/", |_| "")));
         let shown = found.items.iter().take_while(fits).count();

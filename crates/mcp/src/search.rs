@@ -89,7 +89,6 @@ impl Agent {
             let mut memory = self.memory().await;
             let reads = shown.iter().map(|it| (Target::File(it.file.file), Wanted::default()));
             let views = client.at(found.token.clone()).read_all(reads.collect()).await?;
-            memory.bearings.begin(&found.token);
             // Later pages may be at later cuts, so only the first vouches for the whole search.
             let cut = asked.after.is_none().then(|| memory.searches.name(&found.token, &searching.paths[0]));
             rows.extend(cut.filter(|_| !shown.is_empty()).map(|cut| format!("cut {cut}")));

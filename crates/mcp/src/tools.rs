@@ -119,8 +119,8 @@ impl Agent {
         open_world_hint = false
     ))]
     async fn land(&self, call: Call, Parameters(land): Parameters<args::Land>) -> Answer {
-        let (why, args::Land { changes, each_file, if_unchanged, dry_run, .. }) = (land.why(), land);
-        let request = Request::Change { steps: changes, each_file, if_unchanged, dry_run };
+        let (why, args::Land { changes, each_file, anew, if_unchanged, dry_run, .. }) = (land.why(), land);
+        let request = Request::Change { steps: changes, each_file, anew, if_unchanged, dry_run };
         self.answer(self.save(&call, request, why).await)
     }
 

@@ -15,14 +15,20 @@ use crate::{Agent, Memory};
 /// What a tool that writes is asked to do.
 #[derive(Serialize)]
 pub enum Request {
-    Change { steps: Vec<args::Step>, each_file: bool, if_unchanged: Option<String>, dry_run: bool },
+    Change {
+        steps: Vec<args::Step>,
+        each_file: bool,
+        anew: bool,
+        if_unchanged: Option<String>,
+        dry_run: bool,
+    },
     Decide(args::Decide),
     Undo(args::Undo),
 }
 
 impl From<args::Step> for Request {
     fn from(step: args::Step) -> Self {
-        Self::Change { steps: vec![step], each_file: false, if_unchanged: None, dry_run: false }
+        Self::Change { steps: vec![step], each_file: false, anew: false, if_unchanged: None, dry_run: false }
     }
 }
 
@@ -95,12 +101,6 @@ impl Agent {
             return Ok(format!("Nothing was saved. It would {verdict}, in {files}.{details}"));
         }
         let has_condition = plan.draft.claiming.read.is_some();
-        let ends = plan.draft.claiming.moves.iter().flat_map(|it| [it.from.clone(), it.to.clone()]);
-        let mut learnt = Vec::from_iter(ends);
-        if !plan.draft.account.left.is_empty() {
-            let named = intended.iter().flat_map(Intended::paths);
-            learnt.extend(named.filter_map(|path| path.directories().last()));
-        }
         intended.iter().for_each(|intended| memory.reader.sending(intended));
         let landed = client.land(plan, &message).await;
         let (op, paths) = (Default::default(), intended.iter().flat_map(Intended::paths).cloned().collect());
@@ -117,9 +117,6 @@ impl Agent {
         if has_condition && !landed.saved {
             let changed = files(&landed);
             fail!(Invalid, "nothing was saved, as {changed} changed after that search"; "search again, and make the change from that");
-        }
-        for directory in learnt {
-            memory.bearings.look(directory, &landed.token);
         }
         decides.iter().for_each(|seen| reader.forget_conflict(seen));
         let Some(intended) = intended else { return Ok(report_unseen(&client, reader, &landed).await) };
@@ -184,7 +181,7 @@ fn note(memory: &mut Memory, call: &Call, sent: Sent, landed: Result<Landed>) ->
 async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Result<Prepared> {
     let reader = &mut memory.reader;
     Ok(match request {
-        Request::Change { steps, each_file, if_unchanged, dry_run } => {
+        Request::Change { steps, each_file, anew, if_unchanged, dry_run } => {
             let named = Vec::from_iter(
                 steps.iter().flat_map(|step| step.move_to.iter().chain([&step.path])).cloned(),
             );
@@ -206,7 +203,8 @@ async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Resu
                 }
             }
             let changes = std::mem::take(&mut intended.changes);
-            let mut plan = client.plan_as_seen(|directory| memory.bearings.of(directory), changes).await?;
+            let mut plan =
+                client.plan_since(client.first_token().filter(|_| !anew).as_slice(), changes).await?;
             plan.each_file = each_file;
             if let Some(cut) = if_unchanged {
                 let (since, scope) = memory.searches.get(&cut)?;

@@ -94,8 +94,15 @@ impl Client {
         let (client, changes) =
             (self.client.clone(), edits.iter().map(|edit| edit.get().change.clone()).collect());
         let oldest = edits.iter().filter_map(|edit| edit.get().read.clone()).min_by_key(|(when, _)| *when);
+        let anew = edits.iter().any(|edit| edit.get().anew);
         async move {
-            let mut plan = client.plan_as_of(oldest.map(|(_, token)| token), changes).await?;
+            let seen = [
+                client.first_token(),
+                oldest.map(|(_, token)| token),
+                client.is_exact().then(|| client.token()),
+            ];
+            let seen = Vec::from_iter(seen.into_iter().flatten().filter(|_| !anew));
+            let mut plan = client.plan_since(&seen, changes).await?;
             (plan.each_file, plan.reads_lines) = (each_file, blame);
             Ok(plan)
         }

@@ -19,25 +19,31 @@ pub struct Edit {
     pub change: Change,
     /// When its file was read, and at which cut.
     pub read: Option<(Instant, Token)>,
+    /// Its change takes new paths as they are, even in a directory that has moved.
+    pub anew: bool,
 }
 
 impl From<Change> for Edit {
     fn from(change: Change) -> Self {
-        Self { change, read: None }
+        Self { change, read: None, anew: false }
     }
 }
 
 /// A new file, at a path that is free.
 #[pyfunction]
-#[pyo3(signature = (path, content, *, mode = "file"))]
-pub fn create(path: Place, content: Text, mode: &str) -> PyResult<Edit> {
-    Ok(Edit::from(Change::Create(Entry { path: path.0, mode: mode_named(mode)? }, content.0)))
+#[pyo3(signature = (path, content, *, mode = "file", anew = false))]
+pub fn create(path: Place, content: Text, mode: &str, anew: bool) -> PyResult<Edit> {
+    Ok(Edit { anew, ..Change::Create(Entry { path: path.0, mode: mode_named(mode)? }, content.0).into() })
 }
 
 /// Moves every file that is under `path` when the change is made.
 #[pyfunction]
-pub fn move_directory(path: Place, to: Place) -> Edit {
-    Edit::from(Change::MoveDirectory { from: Place::scope(Some(path)), to: Place::scope(Some(to)) })
+#[pyo3(signature = (path, to, *, anew = false))]
+pub fn move_directory(path: Place, to: Place, anew: bool) -> Edit {
+    Edit {
+        anew,
+        ..Change::MoveDirectory { from: Place::scope(Some(path)), to: Place::scope(Some(to)) }.into()
+    }
 }
 
 fn mode_named(name: &str) -> PyResult<Mode> {
@@ -59,7 +65,11 @@ impl File {
     }
 
     fn edit(&self, wish: Wish) -> Edit {
-        Edit { change: Change::To(self.view.clone(), wish), read: Some((self.read, self.token.clone())) }
+        Edit {
+            change: Change::To(self.view.clone(), wish),
+            anew: false,
+            read: Some((self.read, self.token.clone())),
+        }
     }
 }
 
@@ -139,9 +149,9 @@ impl File {
     }
 
     /// Moves it to a path that is free. Others' edits follow it.
-    #[pyo3(name = "move")]
-    fn move_to(&self, path: Place) -> Edit {
-        self.edit(Wish::Move(path.0))
+    #[pyo3(name = "move", signature = (path, *, anew = false))]
+    fn move_to(&self, path: Place, anew: bool) -> Edit {
+        Edit { anew, ..self.edit(Wish::Move(path.0)) }
     }
 
     fn chmod(&self, mode: &str) -> PyResult<Edit> {

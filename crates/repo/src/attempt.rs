@@ -73,7 +73,7 @@ impl<'a> Attempts<'a> {
                 return Ok(None);
             }
             let is_made = match (hindrance, self.plan) {
-                (Hindrance::LeftBehind(path), _) => follow(first, &view, path, &mut draft, &mut left)?,
+                (Hindrance::LeftBehind(path), _) => follow(&view, path, &mut draft, &mut left)?,
                 (_, Some(plan)) => client.remake_file(plan, Arc::new(view), &mut draft).await?,
                 _ => false,
             };
@@ -95,10 +95,10 @@ impl<'a> Attempts<'a> {
                 );
             }
         }
-        let claim = first.op.claim().expect("it is one");
         draft.claiming.first = first.age();
         draft.claiming.listed = self.listed.values().flatten().map(|edit| edit.id).collect();
-        draft.claiming.moves.clone_from(&claim.moves);
+        draft.pass_like(self.first.edits().map(|(_, edit)| edit));
+        draft.pass(&crate::notes::notes_of(self.first).collect());
         // As a child of the last attempt, it differs from that even if it lists the same.
         let last = self.added.last().map_or(first.id, |(op, _)| *op);
         let after = vec![ogv_core::api::Ack { op: last, receipt: Default::default() }];
@@ -140,19 +140,9 @@ impl<'a> Attempts<'a> {
 }
 
 /// Moves a file that came into a directory while the claim was moving that.
-fn follow(
-    claim: &Signed,
-    view: &FileView,
-    path: &RepoPath,
-    draft: &mut Draft,
-    left: &mut Vec<Left>,
-) -> Result<bool> {
-    let moves = claim.op.claim().into_iter().flat_map(|claim| &claim.moves);
-    let Some(moved) = moves.filter(|it| path.is_within(&it.from)).max_by_key(|it| it.from.0.len()) else {
-        return Ok(false);
-    };
-    let to = path.moved(&moved.from, &moved.to);
-    let reason = format!("it was added to {:?} meanwhile, and has moved with it", moved.from);
+fn follow(view: &FileView, to: &RepoPath, draft: &mut Draft, left: &mut Vec<Left>) -> Result<bool> {
+    let reason =
+        format!("it was added as {:?} meanwhile, and has moved with its directory", view.last_entry.path);
     left.push(Left { path: to.clone(), line: None, reason });
-    draft.rename(view, to).map(|()| true)
+    draft.rename(view, to.clone()).map(|()| true)
 }

@@ -1,6 +1,6 @@
 //! Changes as an agent states them, by text and by path, and the draft that they come to.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use ogv_core::limits;
 use ogv_core::{
     DirectoryMove, Entry, FileId, FileView, Mode, RepoPath, Result, Token, Wanted, count_lines, fail,
 };
-use ogv_edit::{Draft, Left, is_binary, substituted};
+use ogv_edit::{Draft, is_binary, substituted};
 
 use crate::{Client, Plan, reply};
 
@@ -72,22 +72,26 @@ impl Client {
     }
 
     /// Turns changes into one plan. Refuses a new path that is in use, which would displace a file.
+    ///
+    /// A new path follows a directory that others have moved since this client's first read, and the result says so.
     pub async fn plan(&self, changes: Vec<Change>) -> Result<Plan> {
-        self.plan_as_seen(|_| None, changes).await
+        self.plan_as_of(self.is_exact().then(|| self.token()), changes).await
     }
 
-    /// As [`Client::plan`], where `seen` gives the cut at which the author last knew where a directory is.
+    /// As [`Client::plan`], but each path is taken as it is, so the old name of a moved directory is used again.
+    pub async fn plan_anew(&self, changes: Vec<Change>) -> Result<Plan> {
+        self.plan_since(&[], changes).await
+    }
+
+    /// As [`Client::plan`], where new paths follow the moves that any cut of `seen` lacks.
     #[doc(hidden)]
-    pub async fn plan_as_seen(
-        &self,
-        seen: impl Fn(&RepoPath) -> Option<Token>,
-        changes: Vec<Change>,
-    ) -> Result<Plan> {
+    pub async fn plan_since(&self, seen: &[Token], changes: Vec<Change>) -> Result<Plan> {
         Box::pin(self.refuse_ignored_secrets(&changes)).await?;
-        let (mut plan, mut claimed, mut vacated) = (Plan::default(), Vec::new(), BTreeSet::new());
+        let (mut plan, mut claimed, mut vacated) =
+            (Plan { knows_notes: true, ..Plan::default() }, Vec::new(), BTreeSet::new());
         let mut files: BTreeMap<FileId, (Arc<FileView>, Vec<Wish>)> = BTreeMap::new();
         let (mut directories, mut changes) = (Vec::new(), changes);
-        self.follow_directories(seen, &mut changes, &mut plan).await?;
+        let mut passed = Box::pin(self.follow_notes(seen, &mut changes, &mut plan)).await?;
         for change in changes {
             match change {
                 Change::Create(entry, bytes) => {
@@ -106,9 +110,12 @@ impl Client {
             }
         }
         refuse_overlaps(directories.iter().map(|(from, _)| from))?;
+        let mut moves = Vec::new();
         for (from, to) in directories {
-            plan.draft.claiming.moves.push(DirectoryMove { from: from.clone(), to: to.clone() });
-            for (view, path) in self.moving(&from, &to).await? {
+            let moving = self.moving(&from, &to).await?;
+            passed.extend(self.live().notes_over(moving.iter().map(|it| &it.1)).await?.iter().cloned());
+            moves.extend((moving[0].0.last_entry.path != from).then_some(DirectoryMove { from, to }));
+            for (view, path) in moving {
                 files.entry(view.file).or_insert((Arc::new(view), Vec::new())).1.push(Wish::Move(path));
             }
         }
@@ -129,6 +136,8 @@ impl Client {
                 vacated.extend(matches!(wish, Wish::Move(_) | Wish::Delete).then_some(view.file));
             }
         }
+        plan.draft.pass(&passed);
+        Box::pin(self.leave_notes(&mut plan.draft, moves)).await?;
         let staying = files
             .values()
             .filter(|(view, _)| !vacated.contains(&view.file))
@@ -137,52 +146,18 @@ impl Client {
         if let Some((_, path)) =
             self.live().occupants(claimed.into_iter().collect(), &vacated, 1).await?.first()
         {
+            if let Some((followed, _)) =
+                plan.draft.account.left.iter().find(|it| it.0.path.clashes_with(path))
+            {
+                fail!(
+                    Invalid, "the file {path:?} exists, and a new one would follow its directory's move to {:?}", followed.path;
+                    "read it to change it, or give `anew` to use the directory's old name"
+                );
+            }
             fail!(Invalid, "the file {path:?} exists"; "read it to change it, or choose another path");
         }
         self.know_rules(&plan).await?;
         Ok(plan)
-    }
-
-    /// A new path in a directory that has been moved since this client last looked goes where that is now.
-    async fn follow_directories(
-        &self,
-        seen: impl Fn(&RepoPath) -> Option<Token>,
-        changes: &mut [Change],
-        plan: &mut Plan,
-    ) -> Result<()> {
-        let mut own = Vec::new();
-        for change in &*changes {
-            if let Change::MoveDirectory { from, to } = change {
-                own.extend([from.clone(), to.clone()]);
-            }
-        }
-        let paths = changes.iter_mut().filter_map(|change| match change {
-            Change::Create(Entry { path, .. }, _) | Change::To(_, Wish::Move(path)) => Some(path),
-            _ => None,
-        });
-        let paths =
-            Vec::from_iter(paths.filter(|path| path.check().is_ok() && path.directories().next().is_some()));
-        let (mut by_cut, mut moved) = (HashMap::<_, Vec<usize>>::new(), vec![None; paths.len()]);
-        for (at, path) in paths.iter().enumerate() {
-            // The directories that the change itself moves are meant as they are now.
-            let directory = path.directories().last().filter(|_| !own.iter().any(|it| path.is_within(it)));
-            by_cut.entry(directory.and_then(|it| seen(&it))).or_default().push(at);
-        }
-        let mut answered = None;
-        for (cut, group) in by_cut {
-            let asked = group.iter().map(|&at| RepoPath::clone(paths[at])).collect();
-            let found = self.live().moved(asked, cut.unwrap_or_else(|| self.token())).await?;
-            group.into_iter().zip(found).for_each(|(at, to)| moved[at] = to);
-            // A move that comes between two answers is still to be looked for.
-            answered.get_or_insert_with(|| self.live().token());
-        }
-        plan.seen = answered;
-        for (path, to) in paths.into_iter().zip(moved).filter_map(|(path, to)| Some((path, to?))) {
-            let reason = format!("its directory has been moved, so it is here and not at {path:?}");
-            plan.draft.account.left.push((Left { path: to.clone(), line: None, reason }, None));
-            *path = to;
-        }
-        Ok(())
     }
 
     /// Each file under a directory, without its lines, and its new path.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ogv_core::api::Target;
-use ogv_core::{Edit, EditId, FileId, FileView, Level, RepoPath, Result, Wanted};
+use ogv_core::{Edit, EditId, FileId, FileView, RepoPath, Result, Wanted};
 use ogv_edit::{Draft, Why, predict};
 
 use crate::change::apply_wishes;
@@ -38,6 +38,7 @@ impl Client {
         }
         let created = plan.draft.edits().filter_map(|edit| predict::created(EditId::default(), edit));
         files.extend(created.map(|view| Outcome::foreseen(view, None)));
+        files.retain(|file| !file.view.last_entry.is_note());
         // A decision or an undo gives way to what has its paths, or has meant to wait for them.
         let misplaced = if plan.decides.is_empty() && !plan.is_undo {
             Box::pin(self.misplaced(&plan)).await?
@@ -65,26 +66,25 @@ impl Client {
     /// The files of a plan that cannot have the paths which it gives them.
     async fn misplaced(&self, plan: &Plan) -> Result<Vec<(FileId, RepoPath, Why)>> {
         let (client, file_of) = (self.live(), |edit: &Edit| edit.file(EditId::default()));
-        let named =
-            Vec::from_iter(plan.draft.edits().filter_map(|it| Some((file_of(it), it.entry()?.path.clone()))));
+        let named = Vec::from_iter(
+            plan.draft
+                .edits()
+                .filter_map(|it| Some((it, it.entry().filter(|it| !it.is_note())?.path.clone()))),
+        );
         let renames = plan.draft.edits().filter(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
         let paths = Vec::from_iter(named.iter().map(|(_, path)| path.clone()));
         let occupants =
             client.occupants(paths.iter().cloned().collect(), &renames.map(file_of).collect(), 1).await?;
         let taken = BTreeSet::from_iter(occupants.into_iter().map(|(_, path)| path));
         let above = BTreeSet::from_iter(taken.iter().flat_map(RepoPath::directories));
-        let moved = match plan.seen.clone().filter(|_| self.level() >= Level::CLAIMS) {
-            Some(seen) => client.moved(paths, seen).await?,
-            None => Vec::new(),
-        };
-        let hindered = named.into_iter().enumerate().filter_map(|(place, (file, path))| {
+        let notes = client.notes_over(&paths).await?;
+        let hindered = named.into_iter().filter_map(|(edit, path)| {
             let is_taken = above.contains(&path)
                 || taken.contains(&path)
                 || path.directories().any(|it| taken.contains(&it));
-            let has_moved = moved.get(place).is_some_and(Option::is_some)
-                && path.directories().last().is_none_or(|it| !plan.stays.contains(&it));
+            let has_moved = notes.passes(&path).any(|note| !edit.terms().passes.contains(&note));
             let why = is_taken.then_some(Why::PathTaken).or(has_moved.then_some(Why::DirectoryMoved))?;
-            Some((file, path, why))
+            Some((file_of(edit), path, why))
         });
         Ok(hindered.collect())
     }
@@ -151,17 +151,9 @@ impl Client {
                 _ => {}
             }
         }
-        apply_wishes(again, &now, &wishes).map(|()| true)
-    }
-
-    /// A new file whose directory has moved away since its author looked must be held, and only a claim's look sees that.
-    pub(crate) async fn claim_if_moved(&self, plan: &mut Plan) -> Result<()> {
-        plan.claim_if_lone();
-        if let Some(seen) = plan.seen.clone().filter(|_| !plan.draft.is_claimed(self.level())) {
-            let paths = plan.placed().cloned().collect();
-            plan.draft.claiming.always = self.live().moved(paths, seen).await?.iter().any(Option::is_some);
-        }
-        Ok(())
+        apply_wishes(again, &now, &wishes)?;
+        again.pass_like(plan.draft.edits().filter(|edit| edit.file(EditId::default()) == now.file));
+        Ok(true)
     }
 
     /// Each existing file of a draft as it is now, and whether its edits would be held.

@@ -34,6 +34,7 @@ pub(crate) struct Session {
     pub(crate) signers: Arc<Signers>,
     pub(crate) previous: Arc<Mutex<Previous>>,
     pub(crate) outbox: Outbox,
+    pub(crate) notes: Arc<crate::notes::OwnNotes>,
     pub(crate) rules: Arc<KnownRules>,
     /// For each list that it decides in, the line above which no conflict reached last time.
     pub(crate) lists: Mutex<BTreeMap<FileId, u32>>,
@@ -61,8 +62,8 @@ impl Client {
         let cluster = Cluster(calls.cluster().clone());
         let signer = Signer { repository: cluster.repository(), author, key: calls.key().clone() };
         let signers = Arc::new(Signers::new(signer));
-        let (previous, outbox, rules, lists) = Default::default();
-        let session = Arc::new(Session { cluster, signers, previous, outbox, rules, lists, is_proxy });
+        let (previous, outbox, notes, rules, lists) = Default::default();
+        let session = Arc::new(Session { cluster, signers, previous, outbox, notes, rules, lists, is_proxy });
         Self { calls, session, labels: Arc::default(), outbox: None }
     }
 
@@ -75,6 +76,7 @@ impl Client {
             signers: shared.signers.clone(),
             previous: shared.previous.clone(),
             outbox: Outbox::default(),
+            notes: shared.notes.clone(),
             rules: shared.rules.clone(),
             lists: Mutex::default(),
             is_proxy: shared.is_proxy,

@@ -93,10 +93,6 @@ impl Client {
         }
         let before = plan.draft.account.removed.len();
         self.decide_in(plan, reading.clone(), decision).await?;
-        // The directory may have moved on, or back, since the path that is offered was worked out.
-        if reading.has_followed {
-            plan.seen.get_or_insert_with(|| seen.token.clone());
-        }
         self.refuse_doubling(&reading, &plan.draft).await?;
         if seen.sight == Sight::Outline {
             self.refuse_unseen_lines(&reading, &plan.draft.account.removed[before..]).await?;

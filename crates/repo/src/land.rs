@@ -13,8 +13,6 @@ use rustc_hash::FxHashMap;
 use crate::outbox::Unconfirmed;
 use crate::outcome::{ReadBack, files_of};
 use crate::plan::Notes;
-use crate::strays::label_staying;
-use crate::vacated::label_moves;
 use crate::{Client, Landed, Parcel, Plan, Staged, wrong_reply};
 
 /// How often a plan is made again before it is left to be held.
@@ -81,7 +79,8 @@ impl Client {
         if self.level() < Level::CLAIMS {
             self.live().without_retries().call(Call::Authors { grants: Vec::new() }).await.ok();
         }
-        self.claim_if_moved(&mut plan).await?;
+        plan.claim_if_lone();
+        self.heed_notes(&mut plan).await?;
         loop {
             self.know_rules(&plan).await?;
             self.enter_lists(&mut plan)?;
@@ -155,14 +154,15 @@ impl Client {
             is_undo,
             is_routine,
             windows,
-            seen,
-            stays,
             ..
         } = plan;
         let mut about = self.about(if message.is_empty() { &summary } else { message });
         about.stamp = about.stamp.max(draft.not_before);
         about.nonce = Some(self.cluster().nonce());
-        about.labels.extend(label_staying(&stays));
+        // A move that this session has signed may land before this does.
+        if draft.paths().next().is_some() {
+            draft.pass(&self.session.notes.all());
+        }
         // In format 1, if both change one file, the draft's view may be the older and must not borrow its depth.
         if let Some((ack, files)) = &*self.session.previous.lock() {
             let lends_depth = about.level == Level::FORMAT_1 && files.iter().any(|&file| draft.changes(file));
@@ -174,28 +174,21 @@ impl Client {
         draft.claiming.listed.extend(staged.iter().flat_map(edits));
         draft.claiming.each_file |= each_file && staged.iter().all(|part| !part.is_claimed);
         draft.claiming.withdraws = is_routine || !decides.is_empty();
-        // The node that saves it has no other way to learn which moves of directories its author has seen.
-        if let Some(seen) = seen.as_ref().filter(|_| self.session.is_proxy && about.level >= Level::CLAIMS) {
-            about.rests_on.join(&seen.packs);
-        }
-        let moves = if draft.is_claimed(about.level) { Vec::new() } else { draft.claiming.moves.clone() };
-        if about.level >= Level::CLAIMS && !self.session.is_proxy {
-            label_moves(&moves, &mut about.labels);
-        }
         let notes = Notes {
             account: std::mem::take(&mut draft.account),
             tolerant: Default::default(),
             is_decision: draft.claiming.withdraws,
-            seen,
+            seen: None,
             is_undo,
             reads_lines,
             windows,
             staged,
             sweeps,
-            moves,
             says_again: Default::default(),
         };
-        Ok(Parcel { sealed: draft.seal(self.signer(), &about)?, notes })
+        let sealed = draft.seal(self.signer(), &about)?;
+        self.session.notes.signed(&sealed);
+        Ok(Parcel { sealed, notes })
     }
 
     /// The operations of [`Client::sign`].
@@ -207,6 +200,9 @@ impl Client {
     /// If that will not be claimed, set `claiming.each_file` here too.
     pub async fn stage(&self, draft: Draft) -> Result<Vec<Staged>> {
         crate::secrets::refuse_keys_in(&draft)?;
+        let mut plan = Plan::from(draft);
+        self.heed_notes(&mut plan).await?;
+        let draft = plan.draft;
         let about = About { nonce: Some(self.cluster().nonce()), ..self.about("") };
         self.stage_sealed(&draft.seal_parts(self.signer(), &about)?).await
     }
@@ -267,13 +263,7 @@ impl Client {
             };
         let files = sealed.operations().last().map(|last| last.op.files(last.id)).unwrap_or_default();
         *self.session.previous.lock() = acks.last().map(|&ack| (ack, files));
-        let mut landed = client.read_back(read_back, reads.zip(replies.pop())).await;
-        if let Some(seen) = &notes.seen {
-            Box::pin(client.follow_late_moves(sealed, seen, &mut landed)).await;
-        }
-        if let Some(&saved) = acks.last().filter(|_| !notes.moves.is_empty()) {
-            Box::pin(client.record_moves(sealed, &notes.moves, saved, &mut landed)).await.ok();
-        }
+        let landed = client.read_back(read_back, reads.zip(replies.pop())).await;
         Ok(Sent::Landed(Box::new(landed)))
     }
 

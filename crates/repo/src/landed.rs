@@ -147,10 +147,13 @@ impl Outcome {
                 _ => Why::Contested,
             }
         });
+        let has_moved = view.conflicts.iter().any(|conflict| ogv_edit::note_in(conflict).is_some());
         Self {
             path: view.last_entry.path.clone(),
             fate,
-            why: why.or(lacks_path.then_some(Why::PathTaken)),
+            why: why
+                .or(lacks_path.then_some(Why::PathTaken))
+                .map(|why| if why == Why::PathTaken && has_moved { Why::DirectoryMoved } else { why }),
             view,
         }
     }

@@ -26,6 +26,7 @@ mod landed;
 mod log;
 mod logged;
 mod moment;
+mod notes;
 mod outbox;
 mod outcome;
 mod own;
@@ -46,7 +47,6 @@ pub mod secrets;
 mod seen;
 mod setbacks;
 mod signing;
-mod strays;
 mod tags;
 mod told;
 mod trace;
@@ -55,7 +55,6 @@ mod undo;
 mod undos;
 mod unseen;
 mod unsynced;
-mod vacated;
 mod watch;
 mod whole;
 
@@ -81,12 +80,9 @@ pub use rules::{RULES_PATH, Rules};
 pub use search::{Found, by_name};
 pub use seen::{Seen, Sight, Sightings};
 pub use setbacks::{Setback, Taken};
-#[doc(hidden)]
-pub use strays::Stray;
 pub use told::{Telling, Told, ToldEdit};
 pub use trace::{TracedHunk, Tracer};
 pub use undo::{Undo, Undone};
 #[doc(hidden)]
 pub use unsynced::{Footing, Local, Own, Succession, Trail, is_version};
-pub use vacated::is_record_of_moves;
 pub use watch::{Happened, Notice, Update, Watching};

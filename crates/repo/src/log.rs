@@ -141,6 +141,7 @@ impl Client {
             let client = self.clone();
             async move {
                 match client.read(Target::File(file), no_lines()).await {
+                    Ok(view) if view.last_entry.is_note() => Ok(Vec::new()),
                     Ok(view) => Ok(vec![(place, (file, view.last_entry.path))]),
                     // A staged part may create a file that was never published.
                     Err(error) if error.code == Code::NotFound => Ok(Vec::new()),

@@ -164,8 +164,13 @@ impl Client {
         let all = self.with_parts([head]).await?;
         let files = BTreeSet::from_iter(all.values().flat_map(files_of));
         let reads = files.into_iter().map(|file| (Target::File(file), no_lines())).collect();
-        summary.files =
-            self.read_all(reads).await?.into_iter().map(|it| (it.file, it.last_entry.path)).collect();
+        summary.files = self
+            .read_all(reads)
+            .await?
+            .into_iter()
+            .filter(|it| !it.last_entry.is_note())
+            .map(|it| (it.file, it.last_entry.path))
+            .collect();
         let decides = all.values().flat_map(|it| it.op.edits()).any(|edit| !edit.settles().is_empty());
         Ok(Summary { kind: if decides { OpKind::Decision } else { OpKind::Edits }, ..summary })
     }

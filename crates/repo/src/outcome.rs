@@ -66,7 +66,8 @@ impl<'a> ReadBack<'a> {
             left,
         };
         for signed in operations {
-            files_of(signed).for_each(|file| _ = read_back.files.entry(file).or_default().insert(signed.id));
+            let files = files_of(signed).zip(signed.op.edits()).filter(|(_, edit)| edit.leads_to().is_none());
+            files.for_each(|(file, _)| _ = read_back.files.entry(file).or_default().insert(signed.id));
             // Without holds, a stale edit may well displace another.
             read_back.has_won |= signed.op.level() == Level::FORMAT_1;
             read_back.author = if signed.id == op { signed.op.author } else { read_back.author };
@@ -139,9 +140,7 @@ impl Client {
         let (change, notes) = (self.change_of(op).await?, Notes::default());
         let mut read_back = ReadBack::new(change.id, &change.operations, &notes);
         read_back.obstacles = Box::pin(self.missed_moves(&change.operations)).await?;
-        let mut landed = self.outcome_now(read_back).await?;
-        landed.left.extend(Box::pin(self.left_behind(&change)).await?);
-        Ok(landed)
+        self.outcome_now(read_back).await
     }
 
     /// Waits until no open conflict names a saved change, and gives its outcome then.
@@ -187,7 +186,7 @@ impl Client {
     /// As [`Client::outcome`], for a caller that has the change's last operation in hand.
     pub async fn outcome_of(&self, last: &Signed) -> Result<Landed> {
         match last.op.body {
-            ogv_core::Body::Edits(_) if last.op.drafted_at().is_none() => {
+            ogv_core::Body::Edits(_) => {
                 self.live().outcome_now(ReadBack::new(last.id, [last], &Notes::default())).await
             }
             _ => Box::pin(self.outcome(last.id)).await,
@@ -276,7 +275,7 @@ impl Client {
             landed.conflicts.push(id);
             landed.met.push(self.outline(id, &files, read_back.files.len().max(files.len()), &cut).await?);
         }
-        for view in views {
+        for view in views.into_iter().filter(|view| !view.last_entry.is_note()) {
             let is_counted = |edit: EditId, fate: Fate| {
                 !read_back.reopened.contains(&edit)
                     && !matches!(fate, Fate::Settled(by) if own.contains(&by.op))

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ogv_core::api::Submission;
-use ogv_core::{Edit, FileId, FileView, OpId, RepoPath, Result, Token, codec, fail};
+use ogv_core::{Edit, FileId, FileView, OpId, Result, Token, codec, fail};
 use ogv_edit::{Account, Draft, Sealed};
 use serde::{Deserialize, Serialize};
 
@@ -33,10 +33,8 @@ pub struct Plan {
     pub reads_lines: bool,
     /// Parts of the same change that are saved already.
     pub staged: Vec<Staged>,
-    /// The cut that its author worked on. A new path in a directory that has been moved since is then held.
-    pub seen: Option<Token>,
-    /// Directories in which it means its files to be, though they have been moved since `seen`: its author knows that.
-    pub stays: BTreeSet<RepoPath>,
+    /// Its edits pass all the notes that they are to.
+    pub(crate) knows_notes: bool,
     pub(crate) decides: Vec<crate::decide::Deciding>,
     /// It has something besides one decision, and so cannot be made again.
     pub(crate) is_mixed: bool,
@@ -67,6 +65,12 @@ impl From<Draft> for Plan {
 }
 
 impl Plan {
+    /// A plan that leaves no conflict if it cannot land.
+    #[doc(hidden)]
+    pub fn routine(draft: Draft) -> Self {
+        Self { is_routine: true, ..draft.into() }
+    }
+
     /// Whether landing it would change nothing.
     pub fn is_empty(&self) -> bool {
         self.draft.is_empty() && self.staged.is_empty()
@@ -98,14 +102,12 @@ pub(crate) struct Notes {
     pub tolerant: BTreeSet<FileId>,
     pub is_decision: bool,
     pub is_undo: bool,
+    /// Only changes that earlier releases have stored have this.
     pub seen: Option<Token>,
     pub reads_lines: bool,
     pub windows: BTreeMap<FileId, Range<u32>>,
     pub staged: Vec<Staged>,
     pub sweeps: Vec<(FileId, Bytes)>,
-    /// The directories that it moves with no claim, which its sender records afterwards. A label has them too.
-    #[serde(skip)]
-    pub moves: Vec<ogv_core::DirectoryMove>,
     /// From [`Parcel::say_again`].
     #[serde(skip)]
     pub says_again: crate::HeldEdits,
@@ -158,6 +160,6 @@ impl Parcel {
         };
         let (op, stages, notes): (OpId, Vec<Vec<Submission>>, Notes) = codec::decode(rest)?;
         let sealed = Sealed::of_submissions(op, &stages)?;
-        Ok(Self { notes: Notes { moves: crate::vacated::labelled_moves(&sealed), ..notes }, sealed })
+        Ok(Self { notes, sealed })
     }
 }

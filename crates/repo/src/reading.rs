@@ -7,16 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::BoxFuture;
 use ogv_core::api::Target;
 use ogv_core::{
-    ConflictId, ConflictKind, Edit, Fate, FileId, FileView, Mode, OpId, Proposal, RepoPath, Result, Signed,
-    Token,
+    ConflictId, ConflictKind, Edit, Fate, FileId, FileView, Mode, OpId, RepoPath, Result, Signed, Token,
 };
 use ogv_core::{TrackKind, Wanted, WantedConflicts, fail};
 use ogv_edit::{Case, held_name};
 
 use crate::Client;
-use crate::claim::MOVED_LABEL;
+use crate::notes::offer;
 use crate::outcome::files_of;
-use crate::strays::stays;
 
 /// Of a wider change, a file that is only moved is read without its lines.
 pub(crate) const WHOLE_FILES: usize = 64;
@@ -37,8 +35,9 @@ pub(crate) struct Reading {
     pub heirs: BTreeMap<FileId, FileId>,
     /// A path that a held change wants, and under which there are more than [`HOLDERS`] files.
     pub crowded: Option<RepoPath>,
-    /// Some held file is offered another path than its own, as its directory has moved.
-    pub has_followed: bool,
+    /// The notes that a held change would delete or bring back.
+    pub notes: Vec<FileView>,
+    pub cut: Token,
 }
 
 impl Reading {
@@ -60,7 +59,7 @@ impl Reading {
             _ => None,
         });
         let is_path = self.view.conflict(self.id).is_some_and(|it| it.kind == ConflictKind::PathTaken);
-        holder.or(self.others.last().filter(|_| is_path)).unwrap_or(&self.view)
+        holder.or(self.others.last().filter(|it| is_path && !it.last_entry.is_note())).unwrap_or(&self.view)
     }
 }
 
@@ -116,12 +115,14 @@ impl Client {
             retyped: BTreeMap::new(),
             heirs: BTreeMap::new(),
             crowded: None,
-            has_followed: false,
+            notes: Vec::new(),
+            cut: self.token(),
         };
         match attempts {
             Some(attempts) => self.read_change(&mut reading, attempts, wanted).await?,
             None => reading.others = self.other_files(&reading.view, id).await?,
         }
+        Box::pin(self.read_past_note(&mut reading)).await?;
         let mut retyped = BTreeMap::new();
         for (view, _) in reading.case().files() {
             retyped.extend(self.retyping(view, id).await?.map(|found| (view.file, found)));
@@ -166,11 +167,13 @@ impl Client {
         // An edit may name what is no file. Reduction passes over it.
         views.retain(|view| !view.as_ref().is_err_and(|error| error.code == ogv_core::Code::NotFound));
         let mut views = views.into_iter().collect::<Result<Vec<_>>>()?;
+        for note in views.iter().filter(|view| view.last_entry.is_note() && !view.gaps.is_empty()) {
+            reading.notes.push(self.read(Target::File(note.file), Wanted::default()).await?);
+        }
         views.retain(|view| view.conflict(id).is_some());
         views.push(reading.view.clone());
         let moved = self.moved_paths(&views, reading).await?;
-        follow(&mut views, &moved);
-        reading.has_followed = !moved.is_empty();
+        offer(&mut views, &moved);
         let named = Vec::from_iter(views.iter().filter_map(|view| Some((view.file, held_name(view, id)?.1))));
         let paths =
             BTreeSet::from_iter(named.iter().filter_map(|(_, entry)| Some(entry.as_ref()?.path.clone())));
@@ -202,7 +205,7 @@ impl Client {
             {
                 let (target, whole) = read((view.file, true));
                 *view = self.read(target, whole).await?;
-                follow(std::slice::from_mut(view), &moved);
+                offer(std::slice::from_mut(view), &moved);
             }
         }
         views[..count].sort_by(|a, b| a.last_entry.path.cmp(&b.last_entry.path));
@@ -217,66 +220,6 @@ impl Client {
         let first = views[..count].iter().position(|view| case.is_contested(view)).unwrap_or(0);
         (reading.view, reading.others) = (views.remove(first), views);
         Ok(())
-    }
-
-    /// A held file whose directory has moved away is offered the path that it would have had by now.
-    async fn moved_paths(
-        &self,
-        views: &[FileView],
-        reading: &Reading,
-    ) -> Result<BTreeMap<RepoPath, RepoPath>> {
-        let id = reading.id;
-        let path_of = |view: &FileView| Some(held_name(view, id)?.1.as_ref()?.path.clone());
-        let own = Vec::from_iter(
-            reading.operations.values().filter_map(|it| it.op.claim()).flat_map(|it| &it.moves),
-        );
-        let may_follow = |path: &RepoPath| {
-            path.directories().next().is_some()
-                && !own.iter().any(|it| path.is_within(&it.to))
-                && !reading.operations.values().any(|it| stays(&it.op.labels, path, None))
-        };
-        let paths = Vec::from_iter(views.iter().filter_map(path_of).filter(may_follow));
-        if paths.is_empty() {
-            return Ok(BTreeMap::new());
-        }
-        let mut moved: BTreeMap<RepoPath, RepoPath> = BTreeMap::new();
-        for (path, to) in paths.iter().zip(self.moved(paths.clone(), self.moves_seen(reading).await?).await?)
-        {
-            if let Some(to) = to
-                && !reading.operations.values().any(|it| stays(&it.op.labels, path, Some(&to)))
-                && !self.has(&path.directories().last().unwrap_or_default()).await?
-            {
-                moved.insert(path.clone(), to);
-            }
-        }
-        Ok(moved)
-    }
-
-    /// A cut with the directory moves that a held change's author is taken to have seen: all before the change,
-    /// unless it was held for missing one.
-    async fn moves_seen(&self, reading: &Reading) -> Result<Token> {
-        let Some(change) = &open(&reading.view, reading.id)?.change else { return Ok(Token::default()) };
-        let mut ops = vec![change.age.first];
-        for &attempt in &change.attempts {
-            ops.extend(
-                self.set(attempt).await?.into_iter().flat_map(|facts| facts.steps).map(|(_, step)| step),
-            );
-        }
-        let found = self.operations(&ops).await?;
-        let Some((missed, _)) = found.iter().find(|(it, _)| it.op.labels.contains_key(MOVED_LABEL)) else {
-            let first = found.first().filter(|_| !change.attempts.is_empty());
-            return Ok(first.map_or_else(Token::default, |(_, receipt)| Token {
-                packs: [receipt.position].into_iter().collect(),
-                ..self.token()
-            }));
-        };
-        // If it came in a bundle, those packs are another cluster's.
-        let packs = missed.op.rests_on.clone();
-        Ok(if self.cut().await?.0.covers(&packs) {
-            Token { packs, ..self.token() }
-        } else {
-            Token::default()
-        })
     }
 
     /// The file that a decision has made of a held new one, which it has settled.
@@ -323,14 +266,5 @@ impl Client {
         let last = names.windows(2).rfind(|pair| (pair[0].entry.mode == Mode::Symlink) != is_link);
         let found = last.map(|pair| (traced.source(pair[1].source).edit.op, pair[0].entry.mode));
         Ok(found.filter(|(op, _)| contending.contains(op)))
-    }
-}
-
-fn follow(views: &mut [FileView], moved: &BTreeMap<RepoPath, RepoPath>) {
-    let conflicts = views.iter_mut().flat_map(|view| &mut view.conflicts).filter(|_| !moved.is_empty());
-    for held in conflicts.flat_map(|conflict| &mut conflict.contenders).filter(|each| !each.in_tree) {
-        if let Proposal::Name(Some(entry)) = &mut held.proposal {
-            entry.path = moved.get(&entry.path).unwrap_or(&entry.path).clone();
-        }
     }
 }

@@ -159,6 +159,9 @@ impl Reporter<'_> {
         let operation = self.operations.and_then(|all| all.get(&source.edit.op)).map(|signed| &signed.op);
         let (proposes, entry, does) = match proposal {
             Proposal::Hunks(sides) => (Proposes::Lines, None, sides.is_empty().then(|| "changed".into())),
+            Proposal::Name(Some(note)) if note.is_note() => {
+                (Proposes::Name, None, Some(format!("moved the directory {}", note.path)))
+            }
             Proposal::Name(Some(entry)) => (Proposes::Name, Some(entry.clone()), Some(naming(entry))),
             Proposal::Name(None) => (Proposes::Delete, None, Some("deleted".into())),
             Proposal::Drop => (Proposes::Drop, None, None),
@@ -246,6 +249,7 @@ impl Reporter<'_> {
             Proposal::Name(None) if !each.in_tree || kind == ConflictKind::DeletedAndEdited => {
                 vec![whole(view.last_entry.path.clone(), view, &view.lines, &empty)]
             }
+            Proposal::Name(Some(note)) if note.is_note() => Vec::new(),
             Proposal::Name(Some(entry)) if kind == ConflictKind::PathTaken || is_moved_onto_another() => {
                 let own = if each.in_tree { tree } else { view };
                 vec![whole(entry.path.clone(), tree, &empty, &own.lines)]

@@ -101,17 +101,20 @@ impl Client {
             .iter()
             .flat_map(|(op, places)| numbered(*op, &parts[op]).filter(|(id, _)| places.contains(&id.index)));
         let mut all = Vec::from_iter(of_parts.chain(numbered(signed.id, signed.op.edits())));
+        all.retain(|(_, edit)| !edit.entry().is_some_and(|entry| entry.is_note()));
         all.sort_by_key(|(id, edit)| Some(edit.file(*id)) != telling.first);
-        let total = all.len();
+        let mut total = all.len();
         let (mut tracer, mut edits) = (Tracer::new(self), Vec::new());
         for batch in all[telling.edits.start.min(total)..telling.edits.end.min(total)].chunks(BATCH) {
-            let mut told = self.fates(batch).await?;
+            let (mut told, notes) = self.fates(batch).await?;
             if telling.with_lines {
                 for (told, (_, edit)) in told.iter_mut().zip(batch) {
                     told.hunks = tracer.hunks(edit).await?;
                 }
                 self.place(batch, &mut told, receipt.position).await?;
             }
+            told.retain(|it| !notes.contains(&it.file));
+            total -= batch.len() - told.len();
             edits.extend(told);
         }
         let (id, op) = (signed.id, &signed.op);
@@ -136,7 +139,8 @@ impl Client {
         Ok(is_shown_as_text(&view).then_some(view.lines.text))
     }
 
-    async fn fates(&self, edits: &[(EditId, &Edit)]) -> Result<Vec<ToldEdit>> {
+    /// Also gives those of their files that are notes, which a delete does not say.
+    async fn fates(&self, edits: &[(EditId, &Edit)]) -> Result<(Vec<ToldEdit>, Vec<FileId>)> {
         let read = |(id, edit): &(EditId, &Edit)| {
             (
                 Target::File(edit.file(*id)),
@@ -144,7 +148,10 @@ impl Client {
             )
         };
         // A part that was never published may create a file that no view has.
-        let views = self.read_each(edits.iter().map(read).collect()).await?.into_iter().map(Result::ok);
+        let views = Vec::from_iter(
+            self.read_each(edits.iter().map(read).collect()).await?.into_iter().map(Result::ok),
+        );
+        let notes = views.iter().flatten().filter(|it| it.last_entry.is_note()).map(|it| it.file).collect();
         let tell = |(&(id, edit), view): (&(EditId, &Edit), Option<FileView>)| {
             let entry = view.as_ref().map(|view| &view.last_entry).or(edit.entry());
             let fate = view.iter().flat_map(|view| &view.fates).find(|each| each.0 == id).map(|each| each.1);
@@ -157,7 +164,7 @@ impl Client {
                 hunks: Vec::new(),
             }
         };
-        Ok(edits.iter().zip(views).map(tell).collect())
+        Ok((edits.iter().zip(views).map(tell).collect(), notes))
     }
 
     /// Finds each hunk in its file as that was just after the operation, or else as it is now.

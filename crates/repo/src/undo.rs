@@ -51,10 +51,6 @@ struct Chosen {
     only_moved: BTreeMap<FileId, bool>,
     /// The files that the decisions among them give each path.
     named: BTreeMap<RepoPath, BTreeSet<FileId>>,
-    /// The directories that they move.
-    moves: Vec<ogv_core::DirectoryMove>,
-    /// Those that are known only by their summaries.
-    unread: BTreeSet<OpId>,
     /// The earliest of their stamps.
     since: Option<u64>,
 }
@@ -65,7 +61,6 @@ impl Chosen {
             return;
         }
         self.add_stamp(signed.op.stamp);
-        self.moves.extend(signed.op.claim().into_iter().flat_map(|claim| claim.moves.clone()));
         let is_decision = signed.op.edits().iter().any(|edit| !edit.settles().is_empty());
         for (file, edit) in files_of(signed).zip(signed.op.edits()) {
             self.add_file(file, signed.id, matches!(edit, Edit::Name { .. }) && edit.entry().is_some());
@@ -137,7 +132,7 @@ impl Client {
                 return Ok(whole);
             }
         }
-        with(self.choose_logged(self.records_of(&change).await?).await?).await
+        with(Chosen::default()).await
     }
 
     async fn choose_passing(&self, filter: Filter) -> Result<Chosen> {
@@ -167,7 +162,6 @@ impl Client {
             chosen.add_stamp(stamp);
             if chosen.ops.insert(id, id).is_none() {
                 chosen.add_file(files[0].0, id, false);
-                chosen.unread.insert(id);
             }
         }
         Ok(chosen)
@@ -261,6 +255,7 @@ impl Client {
                 planned.insert(view.file, view.last_entry.path.clone());
                 draft.targets.insert(view.file, (targets.copied().collect(), false));
                 draft.undo_after(view, undone, earlier, &operations)?;
+                draft.account.removed.retain(|_| !view.last_entry.is_note());
                 removed.insert(view.file, std::mem::take(&mut draft.account.removed));
                 let named =
                     view.trace.iter().flat_map(|trace| trace.names.first()).map(|it| view.source(it.source));
@@ -347,16 +342,7 @@ impl Client {
             draft.reopens.extend(later.map(|((_, edit), file)| conflict_id(file, Tag::PathTaken, *edit, 0)));
         }
         client.leave_the_blocked(&mut draft, &in_place).await?;
-        // One that moves a directory of one file has not been read yet.
-        let moved = draft.edits().filter(|it| it.entry().is_some()).map(|it| it.file(Default::default()));
-        let unread = moved
-            .filter_map(|file| chosen.files.get(&file))
-            .flatten()
-            .filter(|op| chosen.unread.contains(op));
-        for signed in client.by_id(unread.copied().collect()).await?.values() {
-            chosen.moves.extend(signed.op.claim().into_iter().flat_map(|claim| claim.moves.clone()));
-        }
-        client.move_back(&chosen.moves, &mut draft).await?;
+        client.move_back(&mut draft, &namings).await?;
         removed.retain(|&file, _| draft.changes(file));
         draft.account.removed = removed.into_values().flatten().collect();
         if draft.is_empty() {
@@ -375,9 +361,12 @@ impl Client {
     async fn leave_the_blocked(&self, draft: &mut Draft, in_place: &BTreeSet<FileId>) -> Result<()> {
         loop {
             let names = draft.edits().filter(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
-            let names = BTreeMap::from_iter(
-                names.map(|edit| (edit.file(Default::default()), edit.entry().map(|it| it.path.clone()))),
-            );
+            let names = BTreeMap::from_iter(names.map(|edit| {
+                (
+                    edit.file(Default::default()),
+                    edit.entry().filter(|it| !it.is_note()).map(|it| it.path.clone()),
+                )
+            }));
             let mut wanted = BTreeMap::<RepoPath, Vec<FileId>>::new();
             for (file, path) in names.iter().filter(|(file, _)| !draft.tolerant.contains(file)) {
                 path.iter().for_each(|path| wanted.entry(path.clone()).or_default().push(*file));

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use ogv_core::api::{Ack, Content, Target};
 use ogv_core::{
-    ConflictKind, Edit, EditId, Entry, Fate, FileId, FileView, Hash, Level, OpId, RepoPath, Result, Signed,
-    Token, TrackKind, Wanted, WantedConflicts, error, fail,
+    ConflictKind, EditId, Entry, Fate, FileId, FileView, Hash, Level, OpId, RepoPath, Result, Signed, Token,
+    TrackKind, Wanted, WantedConflicts, error, fail,
 };
 use ogv_edit::{Draft, Sealed, apply_signed, diff_lines, is_binary, predict};
 use rustc_hash::FxHashMap;
@@ -66,7 +66,11 @@ pub struct Succession {
     pub previous: Option<Ack>,
     /// Whether a file that needs a claim is left out, for a land of its own.
     pub leaves_claims_out: bool,
-    /// The new files in the parts that are signed so far.
+    /// The copy's new paths that follow a directory whose move it has not synced, and where each goes.
+    pub follows: BTreeMap<RepoPath, RepoPath>,
+    /// The notes that its paths pass.
+    pub passes: ogv_core::NoteSet,
+    /// The new files in the parts that are signed so far, by their paths in the copy.
     pub created: BTreeMap<RepoPath, FileId>,
     /// Its files that have edits ahead.
     pub ahead: BTreeSet<FileId>,
@@ -108,7 +112,8 @@ impl Client {
         let (lineages, nows) = futures::try_join!(self.lineages(&owns), exact.read_all(reads))?;
         land.ahead.extend(ahead.iter().map(|own| own.file));
         let (mut lineages, mut nows) = (lineages.into_iter(), nows.into_iter());
-        let add = |change: Local| {
+        let add = |mut change: Local| {
+            land.follow(&mut change);
             let mut draft = Draft::new();
             let footing = match change.was {
                 None => change.create(&mut draft).map(|()| Footing::default())?,
@@ -172,9 +177,9 @@ impl Client {
         Ok(Some(parcel))
     }
 
-    /// What signing a plan needs to know of the tree: whether a directory has moved, and which files are lists.
+    /// What signing a plan needs to know of the tree: which paths are awaited, and which files are lists.
     async fn get_ready(&self, plan: &mut Plan) -> Result<()> {
-        self.claim_if_moved(plan).await?;
+        plan.claim_if_lone();
         self.keep_paths(&mut plan.draft).await?;
         self.know_fresh_rules(plan).await
     }
@@ -255,7 +260,9 @@ impl Existing {
             footing.caught_up = had_agreed
                 || is_version(now, changed)
                     && (changed.is_none() || change.built_on(own, &view).iter().any(was_held));
-            if view.last_entry.path != own.entry.path {
+            // It may have followed its directory, and then has only its name in common with the copy's.
+            let name = |path: &RepoPath| path.0.rsplit(|&byte| byte == b'/').next().map(<[u8]>::to_vec);
+            if name(&view.last_entry.path) != name(&own.entry.path) {
                 fail!(
                     Corrupt, "nothing has landed, as this copy takes {:?} for {:?}", own.entry.path, view.last_entry.path;
                     "put your changes to both aside, and run `ogv sync`"
@@ -320,11 +327,6 @@ impl Parcel {
         )
     }
 
-    /// The cut that its author worked on.
-    pub fn seen_mut(&mut self) -> Option<&mut Token> {
-        self.notes.seen.as_mut()
-    }
-
     /// Whether it is a claim that lists parts which were not saved for one. No node ever takes that.
     pub fn is_unsavable(&self) -> bool {
         self.sealed.claim().is_some() && self.notes.staged.iter().any(|part| !part.is_claimed)
@@ -339,21 +341,30 @@ impl Succession {
         land
     }
 
+    fn follow(&mut self, change: &mut Local) {
+        if let Some((entry, _)) = &mut change.now
+            && let Some(to) = self.follows.get(&entry.path)
+        {
+            self.plan.tell_following(&entry.path, to.clone());
+            entry.path.clone_from(to);
+        }
+    }
+
     /// Returns whether it took the draft, which is of one file.
     fn add(&mut self, mut draft: Draft, level: Level) -> Result<bool> {
         draft.claiming.each_file = true;
         if self.leaves_claims_out && draft.claims_every_file(level) {
             return Ok(false);
         }
+        draft.pass(&self.passes);
         self.plan.draft.join(draft).map(|()| true)
     }
 
     /// Large text is cut into parts, so the order in which files are signed says nothing.
     fn note_created(&mut self, sealed: &Sealed) {
-        for (id, edit) in sealed.edits() {
-            if let Edit::Create { entry, .. } = edit {
-                self.created.insert(entry.path.clone(), FileId(id));
-            }
+        let in_copy = BTreeMap::from_iter(self.follows.iter().map(|(from, to)| (to, from)));
+        for (path, file) in sealed.created() {
+            self.created.insert(in_copy.get(path).copied().unwrap_or(path).clone(), file);
         }
     }
 }
@@ -374,6 +385,14 @@ impl Local<'_> {
         if is_on_held_change {
             return Ok(footing);
         }
+        let mut entry = self.now.map(|(entry, _)| entry);
+        if let (Some(entry), Some(own)) = (&mut entry, self.was)
+            && entry.path == own.entry.path
+            && !own.trail.ahead.is_empty()
+            && !footing.caught_up
+        {
+            entry.path = lineage.view(&mut BTreeSet::new())?.last_entry.path;
+        }
         let view =
             now.take_if(|_| footing.caught_up).map_or_else(|| lineage.view(&mut footing.replaced), Ok)?;
         match (self.content, &now) {
@@ -384,8 +403,8 @@ impl Local<'_> {
             (Some(Content::Blob(blob)), _) => draft.write_blob(&view, blob)?,
             (None, _) => {}
         }
-        match self.now {
-            Some((entry, _)) => draft.restore(&view, entry)?,
+        match entry {
+            Some(entry) => draft.restore(&view, entry)?,
             None => draft.delete(&view)?,
         }
         now.inspect(|contested| draft.wait_with_held(&view, contested));

@@ -6,6 +6,7 @@ mod late;
 mod layouts;
 mod levels;
 mod losses;
+mod notes;
 mod stalls;
 
 use std::time::Duration;

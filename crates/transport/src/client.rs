@@ -32,6 +32,8 @@ pub(crate) struct Session {
     pub(crate) bearer: Bearer,
     grant: OpId,
     pub(crate) token: Mutex<Token>,
+    /// That of its first answer.
+    pub(crate) first_token: std::sync::OnceLock<Token>,
     /// The node whose answer last moved the token.
     pub(crate) last_node: Mutex<Option<NodeId>>,
     pub(crate) missed_a_group: AtomicBool,
@@ -40,8 +42,9 @@ pub(crate) struct Session {
 
 impl Client {
     pub(crate) fn new(cluster: Cluster, bearer: Bearer, grant: OpId, turn: Turn) -> Self {
-        let (token, last_node, missed_a_group, pictures) = Default::default();
-        let session = Arc::new(Session { bearer, grant, token, last_node, missed_a_group, pictures });
+        let (token, first_token, last_node, missed_a_group, pictures) = Default::default();
+        let session =
+            Arc::new(Session { bearer, grant, token, first_token, last_node, missed_a_group, pictures });
         let timeout = cluster.0.options.timeout;
         Self { cluster, session, turn, timeout, retries: true, node: None, exact: None, answerer: None }
     }
@@ -81,6 +84,11 @@ impl Client {
         own.cluster = cluster;
         own.packs.join(&token.packs);
         Ok(())
+    }
+
+    /// The cut of the session's first answer. It has never seen the tree as it was before that, unless it asked to.
+    pub fn first_token(&self) -> Option<Token> {
+        self.session.first_token.get().cloned()
     }
 
     /// Reads exactly at `token`.

@@ -249,16 +249,6 @@ impl Client {
         Ok(notes)
     }
 
-    /// For each path, where it would be now if a directory above it has been moved after `since`.
-    pub async fn moved(&self, paths: Vec<RepoPath>, since: Token) -> Result<Vec<Option<RepoPath>>> {
-        let mut moved = Vec::new();
-        for paths in paths.chunks(ogv_core::api::FILES_PER_READ) {
-            let query = Query::Moved { paths: paths.to_vec(), since: since.clone() };
-            moved.extend(answer!(self.call(Call::Query(query)).await?.reply, Moved));
-        }
-        Ok(moved)
-    }
-
     /// The files within `scope` that may differ between `since` and this client's cut, with their operations.
     pub fn changes(&self, since: Token, scope: RepoPath) -> Stream<FileChanges> {
         let call = move |last: Option<&FileChanges>, _| {

@@ -65,6 +65,7 @@ impl Client {
         let answers = self.send(&chain, retry).await?;
         if !chain.exact && !is_tokenless {
             self.session.token.lock().advance(&chain.token, &answers.token);
+            self.session.first_token.get_or_init(|| self.token());
         }
         for (call, reply) in chain.calls.iter().zip(&answers.replies) {
             if let (Call::Latest | Call::Everything, Ok(reply)) = (call, reply) {

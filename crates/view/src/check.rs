@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    Edit, EditId, FileId, Held, Manner, OpId, Rename, RepoPath, Result, Signed, Token, TrackKind, Wanted,
+    Edit, EditId, FileId, Held, Manner, OpId, Rename, RepoPath, Result, Signed, TrackKind, Wanted,
 };
 use ogv_reduce::{ImageState, Paths};
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,7 @@ pub struct Checking {
     /// An operation that comes with it has edits of the file's name, or of its content.
     is_renamed_too: bool,
     is_written_too: bool,
-    /// The indexes of the edits that give a path which another file has, or whose directory has been moved.
+    /// The indexes of the edits that give a path which another file has.
     taken: Vec<u32>,
 }
 
@@ -77,15 +77,12 @@ impl View {
                 .for_each(|(count, own)| *count += own);
         }
         let (now, mut checkings) = (self.timeline.now(), Vec::new());
-        let strays = operations.iter().map(|signed| self.strays(signed, &now)).collect::<Result<Vec<_>>>()?;
         for ((file, place), edits) in all {
             let [is_renamed_too, is_written_too] =
                 [0, 1].map(|kind| writers[&file][kind] > tracks(&edits)[kind]);
             let mut taken = Vec::new();
             for (index, entry) in edits.iter().filter_map(|(index, edit)| Some((*index, edit.entry()?))) {
-                let is_stray = strays[place].contains(&entry.path);
-                taken
-                    .extend((is_stray || self.is_taken(&entry.path, file, &leaving, &now)?).then_some(index));
+                taken.extend(self.is_taken(&entry.path, file, &leaving, &now)?.then_some(index));
             }
             let (op, is_claimed) = (operations[place].id, operations[place].op.is_claimed());
             if file.0.op != op || !taken.is_empty() {
@@ -123,17 +120,6 @@ impl View {
         self.contents.ask(ix, (None, effort), by_image, |seen| {
             check_tracks(Some(seen).filter(|it| it.state().content.exists()), checking)
         })
-    }
-
-    /// The paths that an operation with no claim gives in directories which have been moved since its draft.
-    fn strays(&self, signed: &Signed, now: &Snapshot) -> Result<BTreeSet<RepoPath>> {
-        let Some(drafted) = signed.op.drafted_at().filter(|_| !signed.op.is_claimed()) else {
-            return Ok(BTreeSet::new());
-        };
-        let since = self.at(&Token { cluster: now.token.cluster, packs: drafted.meet(&now.cut) })?;
-        let paths = Vec::from_iter(signed.op.edits().iter().filter_map(|edit| Some(&edit.entry()?.path)));
-        let moved = self.all_moved(paths.iter().copied(), &since, now)?;
-        Ok(paths.into_iter().zip(moved).filter_map(|(path, to)| to.map(|_| path.clone())).collect())
     }
 
     /// Whether a file that stays where it is has `path` in the tree, or a path that clashes with it.

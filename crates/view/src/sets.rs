@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use ogv_core::api::{ConflictFilter, SetFacts};
 use ogv_core::{
-    Age, Attempt, Basis, ClaimKind, Claimant, ConflictId, DirectoryMove, NodeId, OpId, Position, RepoPath,
-    Result, Shard, Step, TrackKind,
+    Age, Attempt, Basis, ClaimKind, Claimant, ConflictId, NodeId, OpId, Position, Result, Shard, Step,
+    TrackKind,
 };
 use ogv_reduce::change_id;
 use parking_lot::Mutex;
@@ -38,8 +38,7 @@ pub struct Set {
     steps: Vec<(Step, ShortPosition, Option<OpId>)>,
     /// Those of the files that a claim's trial must look at, unless that may be any.
     pub shards: Option<Vec<Shard>>,
-    /// Every view has these, if there are any.
-    pub moves: Vec<DirectoryMove>,
+    /// Every view has this, if there is one.
     pub read: Option<Box<Basis>>,
     /// Only the view of the operation's shard has this.
     own: Option<Box<Own>>,
@@ -101,28 +100,6 @@ pub struct PendingClaim {
     pub refusals: Vec<NodeId>,
     /// How many tracks of this view it has edits on.
     tracks: usize,
-}
-
-/// What a claim does to a directory.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Move {
-    pub claim: OpId,
-    pub age: Age,
-    pub to: RepoPath,
-    /// Of its copies.
-    positions: Vec<Position>,
-    /// As in the claim's own row, which is too large to read for each path.
-    steps: Vec<(Step, Position)>,
-}
-
-impl Move {
-    pub fn steps(&self, snapshot: &Snapshot) -> impl Iterator<Item = Step> {
-        self.steps.iter().filter(|(_, at)| snapshot.cut.contains(*at)).map(|(step, _)| *step)
-    }
-
-    pub fn is_published(&self, snapshot: &Snapshot) -> bool {
-        self.steps(snapshot).next().is_some() && self.steps(snapshot).all(|step| step == Step::Publish)
-    }
 }
 
 /// All that a filter asks of a claim.
@@ -206,12 +183,7 @@ impl Sets {
         new: Set,
         pass: Pass,
     ) -> Result<Option<Set>> {
-        if own.is_none()
-            && members.is_empty()
-            && new.moves.is_empty()
-            && new.read.is_none()
-            && new.change.is_none()
-        {
+        if own.is_none() && members.is_empty() && new.read.is_none() && new.change.is_none() {
             return Ok(None);
         }
         let mut row = match self.get(op)? {
@@ -249,7 +221,7 @@ impl Sets {
         pass: Pass,
     ) -> Result<()> {
         let (age, attempt) = (outline.age(), outline.attempt());
-        let ClaimOutline { id, author, first, driver, shards, lists, moves, read, .. } = outline;
+        let ClaimOutline { id, author, first, driver, shards, lists, read, .. } = outline;
         let (change, is_change) = (attempt.map(|it| it.change), driver.kind() == ClaimKind::Change);
         let earlier = lists.iter().map(|it| it.op).chain(first.map(|age| age.first)).chain(change);
         for op in BTreeSet::from_iter(earlier.filter(|&op| pass.has(op))) {
@@ -259,24 +231,12 @@ impl Sets {
                 self.storage.rows.put(Key::Set(op), &row);
             }
         }
-        for DirectoryMove { from, to } in moves.iter().filter(|_| !pass.is_backfill && !is_change) {
-            let known = self.storage.rows.get(Key::Move(&from.0, id))?;
-            let mut row = known.unwrap_or(Move {
-                claim: id,
-                age,
-                to: to.clone(),
-                positions: Vec::new(),
-                steps: Vec::new(),
-            });
-            row.positions.push(pack.position);
-            self.storage.rows.put(Key::Move(&from.0, id), &row);
-        }
         let claimant = Claimant { author, is_claimed: true, driver: Some(driver.kind()) };
         let own = Own { claimant, age: Some((age.stamp, first.map(|it| it.first))), claims: Vec::new() };
         let author = attempt.map_or(author, |it| it.author);
         let is_of_one = lists.iter().all(|it| Some(it.op) == change);
         let shards = match change {
-            _ if !is_of_one || !moves.is_empty() || read.is_some() => None,
+            _ if !is_of_one || read.is_some() => None,
             Some(change) => self.get(change)?.and_then(|it| it.shards),
             None => Some(shards),
         };
@@ -285,7 +245,6 @@ impl Sets {
             author: (is_of_one && age.first == change.unwrap_or(id)).then(|| start_of(author)),
             change,
             shards,
-            moves,
             read: read.filter(|_| !is_change).map(Box::new),
             ..Set::default()
         };
@@ -336,12 +295,6 @@ impl Sets {
         if !is_noted {
             row.steps.push((step, self.storage.shorten(position), op));
             self.storage.rows.put(Key::Set(set), &row);
-            for DirectoryMove { from, .. } in &row.moves {
-                if let Some(mut moved) = self.storage.rows.get::<Move>(Key::Move(&from.0, set))? {
-                    moved.steps.push((step, position));
-                    self.storage.rows.put(Key::Move(&from.0, set), &moved);
-                }
-            }
         }
         Ok(if is_news { row.members } else { Vec::new() })
     }
@@ -432,17 +385,5 @@ impl Sets {
             files.extend(set.iter().flat_map(|set| &set.members).map(|member| member.ix));
         }
         Ok(Some(files))
-    }
-
-    /// The claims in `snapshot` that move `directory`.
-    pub fn moves_of(&self, directory: &RepoPath, snapshot: &Snapshot) -> Result<Vec<Move>> {
-        let mut moves = Vec::new();
-        if !directory.0.contains(&0) {
-            self.storage
-                .rows
-                .each(&Key::Move(&directory.0, OpId::default()).family(), |_, it: Move| moves.push(it))?;
-        }
-        moves.retain(|it| it.positions.iter().any(|&position| snapshot.cut.contains(position)));
-        Ok(moves)
     }
 }

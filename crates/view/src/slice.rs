@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ogv_core::{
-    Age, Basis, Body, Claimant, Cut, DirectoryMove, Driver, FileId, Listing, OpId, Patch, Position, Shard,
-    ShardSet, Signed, Step, TrackKind,
+    Age, Basis, Body, Claimant, Cut, Driver, FileId, Listing, OpId, Patch, Position, Shard, ShardSet, Signed,
+    Step, TrackKind,
 };
 use serde::{Deserialize, Serialize};
 
@@ -98,7 +98,6 @@ pub(crate) struct ClaimOutline {
     /// Those of the files of its own edits.
     pub shards: Vec<Shard>,
     pub lists: Vec<Listing>,
-    pub moves: Vec<DirectoryMove>,
     pub read: Option<Basis>,
 }
 
@@ -146,7 +145,6 @@ pub fn pieces(
                 driver: claim.driver.clone(),
                 shards: ShardSet::from_iter(op.files(id).into_iter().map(Shard::of_file)).iter().collect(),
                 lists: claim.lists.clone(),
-                moves: claim.moves.clone(),
                 read: claim.read.clone(),
             }))),
             Body::Publish(parts) => Some(Item::Publish(id, parts.clone())),

@@ -3,13 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{ConflictFilter, Hindrance, SetFacts, Verdict};
-use ogv_core::{
-    Age, Basis, DirectoryMove, FileId, OpId, RepoPath, Result, Shard, ShardSet, Token, TrackKind,
-};
+use ogv_core::{Age, Basis, FileId, OpId, RepoPath, Result, Shard, ShardSet, Token, TrackKind};
 use ogv_reduce::{Obstacle, Paths as _, claims_clash, path_obstacles};
 
 use crate::content::{Effort, Seen};
-use crate::sets::{Effect, Move, Set};
+use crate::sets::Set;
 use crate::storage::FileIx;
 use crate::{Snapshot, View};
 
@@ -33,19 +31,27 @@ impl View {
         let set = self.sets.get(claim)?.unwrap_or_default();
         let has_ended = !self.sets.steps(&set, snapshot)?.is_empty();
         Ok((
-            set.shards.map_or_else(|| Shard::all().collect(), ShardSet::from_iter),
+            set.shards
+                .clone()
+                .filter(|_| !self.changes_notes(&set))
+                .map_or_else(|| Shard::all().collect(), ShardSet::from_iter),
             has_ended,
             set.members.len(),
         ))
     }
 
-    /// The rivals and obstacles that the files of `shards` show. `seen` is the cut that the claim's author worked on.
+    /// A note bears on files of any shard.
+    fn changes_notes(&self, set: &Set) -> bool {
+        let sites = self.namespace.paths.sites();
+        set.members.iter().any(|member| sites.is_note(member.ix))
+    }
+
+    /// The rivals and obstacles that the files of `shards` show.
     /// A claim that has ended has steps instead, whose operations are the default unless it is of this view's shards.
     pub fn trial(
         &self,
         claim: OpId,
         shards: ShardSet,
-        seen: Option<&Snapshot>,
         snapshot: &Snapshot,
         effort: Effort,
     ) -> Result<Option<Verdict>> {
@@ -57,7 +63,7 @@ impl View {
             return Ok(Some(Verdict { steps, ..Verdict::default() }));
         }
         if effort == Effort::Quick
-            && (set.members.len() > FEW_FILES || !set.moves.is_empty() || set.read.is_some())
+            && (set.members.len() > FEW_FILES || self.changes_notes(&set) || set.read.is_some())
         {
             return Ok(None);
         }
@@ -65,8 +71,6 @@ impl View {
         let mut trial = Trial { view: self, claim, set, shards, snapshot, rivals, obstacles };
         let Some(changed) = trial.try_files(effort)? else { return Ok(None) };
         trial.try_paths(&changed)?;
-        trial.try_moves_of_others(seen)?;
-        std::mem::take(&mut trial.set.moves).iter().try_for_each(|moved| trial.try_move(moved))?;
         trial.set.read.take().iter().try_for_each(|read| trial.try_read(read))?;
         // Any other claim lands only by an attempt, and so is nobody's rival.
         let mut rivals = Vec::new();
@@ -125,91 +129,6 @@ impl View {
         }
         Ok(files)
     }
-
-    /// Where `path` would be now, if a directory above it has been moved after `since`. It follows later moves too.
-    pub fn moved(&self, path: &RepoPath, since: &Snapshot, snapshot: &Snapshot) -> Result<Option<RepoPath>> {
-        let Some(directory) = path.directories().last() else { return Ok(None) };
-        // However the files have come back, the move no longer counts.
-        match self.moved_by_claims(path, since, snapshot)? {
-            Some(moved) => {
-                let Some(stayed) = self.namespace.stayed(&directory, since, snapshot)? else {
-                    return Ok(Some(moved));
-                };
-                let within = RepoPath::new([stayed.as_bytes(), b"/-"].concat());
-                Ok(self.moved_by_claims(&within, since, snapshot)?.is_none().then_some(moved))
-            }
-            None if since.cut.covers(&snapshot.cut) => Ok(None),
-            None => Ok(self
-                .namespace
-                .moved_by_import(&directory, since, snapshot)?
-                .map(|to| path.moved(&directory, &to))),
-        }
-    }
-
-    /// [`View::moved`] for many paths, which works out each directory once.
-    pub fn all_moved<'p>(
-        &self,
-        paths: impl IntoIterator<Item = &'p RepoPath>,
-        since: &Snapshot,
-        snapshot: &Snapshot,
-    ) -> Result<Vec<Option<RepoPath>>> {
-        let mut known = BTreeMap::<RepoPath, Option<RepoPath>>::new();
-        let moved = |path: &RepoPath| {
-            let Some(from) = path.directories().last() else { return Ok(None) };
-            if !known.contains_key(&from) {
-                let to = self.moved(path, since, snapshot)?.and_then(|it| it.directories().last());
-                known.insert(from.clone(), to);
-            }
-            Ok(known[&from].as_ref().map(|to| path.moved(&from, to)))
-        };
-        paths.into_iter().map(moved).collect()
-    }
-
-    /// The pending claims that move a directory above any of `paths`.
-    pub fn moving(&self, paths: &[RepoPath], snapshot: &Snapshot) -> Result<Vec<OpId>> {
-        let mut claims = BTreeSet::new();
-        for path in paths {
-            let moves = self.moves_above(path, snapshot)?.into_iter();
-            claims
-                .extend(moves.filter(|(_, it)| it.steps(snapshot).next().is_none()).map(|(_, it)| it.claim));
-        }
-        Ok(Vec::from_iter(claims))
-    }
-
-    fn moved_by_claims(
-        &self,
-        path: &RepoPath,
-        since: &Snapshot,
-        snapshot: &Snapshot,
-    ) -> Result<Option<RepoPath>> {
-        let (mut now, mut followed) = (path.clone(), BTreeSet::new());
-        loop {
-            let mut moves = self.moves_above(&now, snapshot)?;
-            moves.retain(|(_, it)| {
-                !followed.contains(&it.claim) && it.is_published(snapshot) && !it.is_published(since)
-            });
-            let first = moves
-                .into_iter()
-                .min_by_key(|(directory, it)| (it.age, std::cmp::Reverse(directory.0.len())));
-            let Some((directory, Move { claim, to, .. })) = first else {
-                return Ok((now != *path).then_some(now));
-            };
-            followed.insert(claim);
-            now = RepoPath::new(
-                [to.as_bytes(), &now.0[directory.0.len() + usize::from(to.0.is_empty())..]].concat(),
-            );
-        }
-    }
-
-    fn moves_above(&self, path: &RepoPath, snapshot: &Snapshot) -> Result<Vec<(RepoPath, Move)>> {
-        let mut moves = Vec::new();
-        for directory in path.directories() {
-            moves.extend(
-                self.sets.moves_of(&directory, snapshot)?.into_iter().map(|it| (directory.clone(), it)),
-            );
-        }
-        Ok(moves)
-    }
 }
 
 impl Trial<'_> {
@@ -221,10 +140,10 @@ impl Trial<'_> {
         self.obstacles.insert((file, hindrance));
     }
 
-    /// The claim's files on whose name tracks it has edits, in any shard. With `renamed`, not those that it only keeps.
-    fn named(&self, renamed: bool) -> BTreeSet<FileIx> {
+    /// The claim's files on whose name tracks it has edits, in any shard.
+    fn named(&self) -> BTreeSet<FileIx> {
         let members = self.set.members.iter().filter(|member| member.track == TrackKind::Name);
-        members.filter(|member| !renamed || member.effect != Effect::Keeps).map(|member| member.ix).collect()
+        members.map(|member| member.ix).collect()
     }
 
     /// Tries each file by itself, and gives those that the claim gives lines or a name.
@@ -268,7 +187,7 @@ impl Trial<'_> {
 
     /// Only files that have ever claimed clashing paths, or been beneath a note, can be rivals for a path or lose one.
     fn try_paths(&mut self, changed: &BTreeSet<FileIx>) -> Result<()> {
-        let (view @ View { namespace, files, chains, .. }, named) = (self.view, self.named(false));
+        let (view @ View { namespace, files, chains, .. }, named) = (self.view, self.named());
         let notes = Vec::from_iter(named.iter().copied().filter(|&ix| namespace.paths.sites().is_note(ix)));
         let own = named
             .iter()
@@ -320,47 +239,6 @@ impl Trial<'_> {
                     },
                 );
             }
-        }
-        Ok(())
-    }
-
-    /// Whether it puts a file in a directory that another claim moves.
-    fn try_moves_of_others(&mut self, seen: Option<&Snapshot>) -> Result<()> {
-        let (view, mut placed) = (self.view, Vec::new());
-        for ix in self.named(true).into_iter().filter(|&ix| self.is_asked(ix)) {
-            placed.extend(self.paths_of(ix, self.claim)?.into_iter().map(|path| (ix, path)));
-        }
-        let one_each = BTreeMap::from_iter(placed.iter().map(|(_, path)| (path.directories().last(), path)));
-        for path in one_each.into_values() {
-            for (_, moved) in view.moves_above(path, self.snapshot)? {
-                let is_rival = moved.steps(self.snapshot).next().is_none() && moved.claim != self.claim;
-                self.rivals.extend(is_rival.then_some((moved.age, moved.claim)));
-            }
-        }
-        let Some(seen) = seen else { return Ok(()) };
-        let moved = view.all_moved(placed.iter().map(|(_, path)| path), seen, self.snapshot)?;
-        for ((ix, _), to) in placed.iter().zip(moved) {
-            to.into_iter().for_each(|to| self.hinder(view.files.get(*ix).id, Hindrance::Moved(to)));
-        }
-        Ok(())
-    }
-
-    /// Whether a file is in a directory that it moves and stays there, or is being put there.
-    fn try_move(&mut self, DirectoryMove { from, .. }: &DirectoryMove) -> Result<()> {
-        let (namespace, renamed) = (&self.view.namespace, self.named(true));
-        let within = BTreeSet::from_iter(namespace.paths.within(from, usize::MAX)?.into_iter().flatten());
-        for ix in Vec::from_iter(within.into_iter().filter(|&ix| !renamed.contains(&ix) && self.is_asked(ix)))
-        {
-            if let Some(entry) =
-                namespace.entry(ix, self.snapshot)?.filter(|entry| entry.path.is_within(from))
-            {
-                self.hinder(self.view.files.get(ix).id, Hindrance::LeftBehind(entry.path));
-            }
-            let entering = self
-                .others_on(ix)?
-                .into_iter()
-                .filter(|(_, paths)| paths.iter().any(|path| path.is_within(from)));
-            self.rivals.extend(entering.map(|(other, _)| other));
         }
         Ok(())
     }

@@ -11,7 +11,6 @@ use crate::changes::{Change, Changes, Now, hash_of};
 use crate::index::Tracked;
 use crate::pending::{Outcome, Pending};
 use crate::stamp::DiskTime;
-use crate::strays::{MovesSeen, take_strays};
 use crate::upload::{self, unsent};
 use crate::{Progress, Skipped, WorkingCopy};
 
@@ -57,7 +56,7 @@ pub struct Landing {
 }
 
 impl WorkingCopy {
-    /// Never touches the files.
+    /// Never touches the files, but to finish a sync that was killed.
     ///
     /// The signed bytes are saved before they are sent. Until they are confirmed nothing new is signed,
     /// so that work which piles up meanwhile goes out as one edit a track.
@@ -68,6 +67,7 @@ impl WorkingCopy {
             }
             _ => self.resend(client).await?,
         };
+        self.bring_along()?;
         let mut landing = self.land_changes(client, how, None, progress).await?;
         if let Err(which) = landing {
             let state = self.state.clone();
@@ -98,15 +98,14 @@ impl WorkingCopy {
         recalled: Option<&Recall>,
         progress: Progress<'_>,
     ) -> Result<Result<Landing, Recall>> {
-        let Changes { mut files, skipped, .. } = self.changes_to_land(client, how).await?;
+        let Changes { files, skipped, .. } = self.changes_to_land(client, how).await?;
         if how.each_file && files.is_empty() && recalled.is_none() {
             return Ok(Err(Recall::Changes));
         }
         // A change that takes held work back, as the delete of a held new file does, is no change once that is recalled.
         let replaces_recalled = self.replaces_recalled(&files, matches!(recalled, Some(Recall::Of(_))))?;
         let mut landing = Landing { skipped, ..Landing::default() };
-        let seen = self.moves_seen(client, &files).await?;
-        let mut land = self.succession(how, &seen);
+        let mut land = self.succession(client, how, &files).await?;
         land.leaves_claims_out = how.each_file && files.len() > 1 && !how.dry_run;
         if let Some(paths) = how.if_unchanged.filter(|_| !files.is_empty()) {
             if client.level() < Level::READ_CLAIMS {
@@ -127,11 +126,7 @@ impl WorkingCopy {
         }
         let (current, moves) = (client.token(), self.moved_directories(&files, how.scopes)?);
         landing.changes = files.clone();
-        // Only a claim can be held for missing a move.
-        let strays =
-            if land.leaves_claims_out { take_strays(client, &mut files, &seen).await? } else { Vec::new() };
         let (outcomes, mut left_out) = self.draft(client, how, &mut land, &current, &files, progress).await?;
-        left_out.extend(&strays);
         if !land.on_held_change.is_empty() {
             return Ok(Err(Recall::Of(land.on_held_change)));
         }
@@ -139,10 +134,10 @@ impl WorkingCopy {
         if replaces_recalled && client.still_held(edits).await? != *edits {
             return Client::decided_meanwhile();
         }
-        let moves_directory = !moves.is_empty();
-        // Its record would take along a file that has yet to land alone.
+        // Its note would take along a file that has yet to land alone.
         let is_left = |from| left_out.iter().flat_map(|it| &it.was).any(|was| was.entry.path.is_within(from));
-        land.plan.draft.claiming.moves = moves.iter().filter(|it| !is_left(&it.from)).cloned().collect();
+        let moves = Vec::from_iter(moves.iter().filter(|it| !is_left(&it.from)).cloned());
+        client.leave_notes(&mut land.plan.draft, moves).await?;
         if how.dry_run {
             return self.foresee(client, how, land, landing).await.map(Ok);
         }
@@ -152,7 +147,6 @@ impl WorkingCopy {
         let parcel =
             client.sign_succession(&mut land, &self.replaced_by(&outcomes, is_last), how.message).await?;
         let pending = Pending {
-            moves_directory,
             replaces_recalled: is_last,
             ..Pending::signed(parcel.as_ref(), &land.created, outcomes, current)
         };
@@ -165,7 +159,7 @@ impl WorkingCopy {
         }
         while let Some(change) = left_out.pop_front() {
             let landed =
-                self.land_alone(client, how, change, &seen, replaces_recalled && left_out.is_empty()).await?;
+                self.land_alone(client, how, change, replaces_recalled && left_out.is_empty()).await?;
             match landing.landed {
                 Some(_) => landing.apart.extend(landed),
                 None => landing.landed = landed,
@@ -181,10 +175,9 @@ impl WorkingCopy {
         Ok(Ok(Landing { missed: missed.cloned().collect(), ..landing }))
     }
 
-    fn succession(&self, how: &Land<'_>, seen: &MovesSeen) -> Succession {
+    async fn succession(&self, client: &Client, how: &Land<'_>, changes: &[Change]) -> Result<Succession> {
         let mut land = Succession { previous: self.state.previous, ..Succession::new(how.each_file) };
-        (land.plan.seen, land.plan.stays) = (Some(seen.cut.clone()), seen.stays.clone());
-        land
+        self.heed_notes(client, changes, &mut land).await.map(|()| land)
     }
 
     async fn land_alone(
@@ -192,11 +185,10 @@ impl WorkingCopy {
         client: &Client,
         how: &Land<'_>,
         change: &Change,
-        seen: &MovesSeen,
         replaces_recalled: bool,
     ) -> Result<Option<Landed>> {
-        let (mut land, current) = (self.succession(how, seen), client.token());
         let alone = std::slice::from_ref(change);
+        let (mut land, current) = (self.succession(client, how, alone).await?, client.token());
         let (outcomes, _) = self.draft(client, how, &mut land, &current, alone, &|_, _| {}).await?;
         if !land.on_held_change.is_empty() {
             return Client::decided_meanwhile();

@@ -88,6 +88,7 @@ impl WorkingCopy {
             if let [to] = &targets[..]
                 && !from.0.is_empty()
                 && !to.0.is_empty()
+                && !to.is_within(&from)
                 && is_chosen
                 && self.state.covers(&from)
                 && !from.directories().any(is_implied)

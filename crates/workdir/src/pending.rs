@@ -30,7 +30,8 @@ pub struct Pending {
     pub outcomes: Vec<Outcome>,
     /// The cut at which it was drafted.
     pub drafted_at: Token,
-    pub moves_directory: bool,
+    /// Only earlier releases used this.
+    pub _moves_directory: bool,
     /// Whether it says the copy's recalled edits again.
     pub replaces_recalled: bool,
 }
@@ -73,7 +74,7 @@ impl Pending {
             parcel,
             outcomes,
             drafted_at,
-            moves_directory: false,
+            _moves_directory: false,
             replaces_recalled: false,
         }
     }
@@ -286,7 +287,6 @@ impl WorkingCopy {
             ahead.extend(outcome.edits.iter().filter(|_| !in_tree));
             *apart = Apart { place, moved_from: None, seen, ahead };
         }
-        state.moved_at = pending.moves_directory.then(|| exact.token()).or(state.moved_at);
         let ack = pending.op.map(|op| Ack { op, receipt: Default::default() });
         (state.frontier, state.previous) = (exact.token(), ack.or(state.previous));
         self.note_former(&updates)?;

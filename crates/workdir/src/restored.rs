@@ -13,10 +13,10 @@ impl WorkingCopy {
         client.everything().await?;
         let ((cut, now), mut state) = (client.cut().await?, self.state.clone());
         let mut pending = self.pending()?;
-        let mut parcel =
+        let parcel =
             pending.as_ref().and_then(|it| it.parcel.as_deref()).map(Parcel::from_bytes).transpose()?;
         let drafted_at = pending.as_mut().map(|pending| &mut pending.drafted_at);
-        for token in state.tokens_mut().chain(drafted_at).chain(parcel.as_mut().and_then(Parcel::seen_mut)) {
+        for token in state.tokens_mut().chain(drafted_at) {
             if !cut.covers(&token.packs) {
                 fail!(
                     Invalid,

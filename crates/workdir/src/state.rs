@@ -41,8 +41,8 @@ pub struct State {
     /// Files that a sync wrote conflict markers into, each with the widths of those markers.
     pub marked: BTreeSet<(FileId, usize)>,
     pub missed: Missed,
-    /// The cut just after the last land that moved a directory, if there has been one since the last sync.
-    pub moved_at: Option<Token>,
+    /// Only earlier releases used this.
+    pub _moved_at: Option<Token>,
     pub recalled: Recalled,
     /// Files whose `moved_from` no `ogv mv` gave: a sync took them for moved, as they are like a missing file.
     #[serde(skip)]
@@ -149,7 +149,7 @@ impl State {
 
     /// The names of tokens stay as they are: they need only differ.
     pub fn tokens_mut(&mut self) -> impl Iterator<Item = &mut Token> {
-        let others = self.tokens.values_mut().chain(&mut self.moved_at).chain(&mut self.missed.up_to);
+        let others = self.tokens.values_mut().chain(&mut self.missed.up_to);
         [&mut self.token, &mut self.frontier].into_iter().chain(others)
     }
 

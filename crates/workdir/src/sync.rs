@@ -38,7 +38,7 @@ impl WorkingCopy {
         to: &SyncTo,
         progress: Progress<'_>,
     ) -> Result<(Option<Landed>, Synced)> {
-        let resent = self.resend(client).await?;
+        let (strays, resent) = (self.bring_along()?, self.resend(client).await?);
         match &to.cut {
             Some(cut) => client.observe(cut)?,
             None => drop(client.latest().await?),
@@ -64,6 +64,7 @@ impl WorkingCopy {
         synced.held =
             places.into_iter().filter(|it| self.state.ahead(it.0).is_empty()).map(|it| it.1).collect();
         synced.held.sort();
+        synced.strays.extend(strays);
         // A file that was saved just as it was to be replaced must not stay behind the rest of its change.
         for _ in 0..RETRIES {
             if synced.torn.is_empty() {
@@ -111,8 +112,11 @@ impl WorkingCopy {
             candidates = self.candidates(exact).await?;
         }
         let moves = self.state.moves();
-        let (strays, late) = match to.cut {
-            None => (self.strays(exact, &candidates).await?, self.late_arrivals(&candidates)?),
+        let late = match to.cut {
+            None => {
+                self.find_strays(exact, &candidates).await?;
+                self.late_arrivals(&candidates)?
+            }
             Some(_) => Default::default(),
         };
         if self.adopt_moves(exact, &candidates, &to.merging).await? || self.state.moves() != moves {
@@ -153,7 +157,7 @@ impl WorkingCopy {
         };
         let mut synced = bring().map_err(|cause| with_kept(&kept, cause))?;
         to_merge.extend(self.tidy_merges(&kept));
-        synced.strays = self.bring_along(strays)?;
+        synced.strays = self.bring_along()?;
         synced.strays.extend(late.into_iter().filter(|it| self.tree.has(&it.path) == Ok(true)));
         self.tidy_bases();
         synced.left.extend(left);
@@ -304,7 +308,7 @@ fn plan(
     for (candidate, _) in &verdicts {
         state.set_apart(candidate.file, candidate.here.clone().map(|here| here.1));
     }
-    (state.token, state.missed, state.moved_at) = (cut, Default::default(), None);
+    (state.token, state.missed) = (cut, Default::default());
     for (candidate, verdict) in verdicts {
         let (file, place) = (candidate.file, candidate.here.clone().map(|here| here.1));
         if candidate.decided.is_some() && matches!(verdict, Verdict::Record { .. } | Verdict::Step(_)) {

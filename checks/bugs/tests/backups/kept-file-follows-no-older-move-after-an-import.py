@@ -1,4 +1,3 @@
-# Known issue: After `bundle import` or `accept-loss`, keeping a change that was held for a directory move can put its new file where an older move of that path went. Move it by hand. [wrong answer]
 # Input: `api` was once moved to `attic`, and made anew. Bob's change adds a file there, and is held, as `api` moves to `service` first. That history is imported into an older copy, and his change is kept.
 # Right: the file is in `service`. CONTROL=1 keeps it in the original.
 from rescue import *

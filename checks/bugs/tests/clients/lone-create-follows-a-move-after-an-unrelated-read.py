@@ -1,4 +1,3 @@
-# Known issue: In Python, a lone `create` stays behind in a directory that has moved, if the client has read anything since the move. Land it with an edit of a file that you read there, or move it by hand. [broken promise]
 # Bob reads lib/a, and Ada moves lib to pkg. Bob reads docs/x, which she has edited since, and creates lib/new. CONTROL=1 leaves out that read.
 from single import *
 

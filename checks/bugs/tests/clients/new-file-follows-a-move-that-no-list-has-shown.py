@@ -1,4 +1,3 @@
-# Known issue: Over MCP, a list of a directory further up, or a land in which another file followed a move, counts as seeing every move below it. The agent's next new file there stays in the old directory. Move it by hand. [broken promise]
 # An MCP agent reads. Ada moves app/docs and app/src/lib. The agent lands a new app/docs/new, which follows, with an edit of app/top. It has listed nothing.
 # It then lands an edit of app/src/lib/a with a new app/src/lib/new, which must follow to app/src/pkg. CONTROL=1 leaves its first land out.
 # WAY=list: in place of that land it lists the root, which shows only `app/`.

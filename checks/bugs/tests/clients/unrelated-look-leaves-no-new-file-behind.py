@@ -1,6 +1,6 @@
 # Input: an agent reads lib/a. Ada moves lib to pkg. The agent looks at something unrelated, and lands an edit of lib/a with a new lib/new.
 #   Over MCP it lists or moves another directory. Over HTTP the change's first entry is a file that it read later.
-# Wrong: the edit goes to pkg/a, and the new file stays alone in lib/. Right: it follows, unless the agent has been shown the move.
+# Wrong: the edit goes to pkg/a, and the new file stays alone in lib/. Right: it follows, unless the agent has been shown the move and gives `anew`.
 from desk import Mcp
 from single import *
 
@@ -17,7 +17,7 @@ for way in ["list", "move", "shown", "http"]:
         if way == "move": mcp("move", path=f"{way}/docs", to=f"{way}/manual", message="Rename")
         else: mcp("list", path=way if way == "shown" else f"{way}/docs")
         changes = [{"path": a, "old": "<3>", "new": "import new"}, {"path": new, "content": "x\n"}, {"path": f"{way}/notes/other", "content": "y\n"}]
-        print(mcp("land", message="Add", changes=changes))
+        print(mcp("land", message="Add", changes=changes, anew=way == "shown"))
     repo.latest(); got = [it.path for it in repo.ls(way)]
     if (new if way == "shown" else f"{way}/pkg/new") not in got or (way == "move") != (f"{way}/manual/x" in got): wrong[way] = got
 verdict(not wrong, wrong)

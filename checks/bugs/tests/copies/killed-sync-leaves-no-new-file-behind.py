@@ -1,4 +1,3 @@
-# Known issue: If a sync is killed just as it has moved a directory, your new file in it stays behind, and lands there like any new file. Run `ogv status` after a killed sync, and move it by hand. [broken promise]
 # Ada moves lib to pkg. Bob adds lib/new, and his sync is killed as it is about to move that file. He syncs again, and lands. It needs strace.
 # With CONTROL=1, it is not killed.
 from single import *

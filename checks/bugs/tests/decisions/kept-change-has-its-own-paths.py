@@ -17,7 +17,7 @@ for case in ("back", "new"):
     seen = read(notes)
     A.put(seen, "ann")
     B.land(
-        ogv.move_directory(src, lib) if case == "back" else ogv.create(f"{lib}/a", "new\n"),
+        ogv.move_directory(src, lib) if case == "back" else ogv.create(f"{lib}/a", "new\n", anew=True),
         seen.write("bob\n"),
     )
     decided = C.run("decide", only_conflict("held_change").id, "--keep", "B", "--at", admin().latest())

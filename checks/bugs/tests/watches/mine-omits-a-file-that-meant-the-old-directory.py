@@ -1,4 +1,3 @@
-# Known issue: `conflicts --mine` can list one conflict too many, if a held file's author meant a directory that has moved. Its contenders show that it is not yours. [wrong answer]
 """Input: one node. Cy moves `d` to `f`, and makes `f/new`. Bob has seen that, and makes `d/new` in a change that is held for Ada's edit of `x`.
 Right: Cy's list with `mine` is empty, as no conflict names Cy. CONTROL=1: Cy's new file has another name."""
 
@@ -11,7 +10,7 @@ cy.land(ogv.move_directory("d", "f"), message="move")
 bob.observe(cy.land(ogv.create("f/other" if CONTROL else "f/new", "cy\n"), message="add").token)
 x = bob.read("x")
 ada.land(ada.read("x").write("ada\n"), message="first")
-bob.land(ogv.create("d/new", "bob\n"), x.write("bob\n"), message="add").held or unset("it was not held")
+bob.land(ogv.create("d/new", "bob\n", anew=True), x.write("bob\n"), message="add").held or unset("it was not held")
 cy.latest()
 names = {each.author for it in cy.conflicts() for each in it.contenders}
 names == {"ada", "bob"} or unset(f"the conflict names {names}")

@@ -1,4 +1,3 @@
-# Known issue: A directory move with `--each-file` is not recorded if its process dies just as it is saved, so others' new files stay in the old directory. Send the change again, or run `ogv sync` in that working copy. [broken promise, race]
 """Input: Ada moves a directory with `each_file`. She is killed once it is saved, before she hears that. Bob, who has not seen the move, adds a file there.
 Happens: it lands in the old directory. Right: it follows, or is held. CONTROL=1: she is not killed."""
 

@@ -17,7 +17,7 @@ for change in late:
     for conflict in bob.send(change).conflicts:
         cli("decide", conflict, "--all")
 got = list(tree(repo))
-records = [it for it in repo.log() if it.message.startswith("Record")]
+records = [it for it in repo.log() if it.message == "Move"]
 if got != sorted(f"{to}/{file}" for to in moves.values() for file in ("a", "b", "late")) or len(records) != 1:
     verdict(False, got, records)
 repo.undo(move.op)

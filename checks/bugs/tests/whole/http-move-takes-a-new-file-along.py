@@ -1,6 +1,5 @@
 # Input: a program drafts the move of src to lib over HTTP. Bob adds src/new before it is posted. If the move is held, the program keeps it.
-# Happens: it is held in a conflict that shows no rival and does not name src/new. Keeping it leaves src/new behind, and no result says so.
-# Right: "A directory move takes along any file that is added" while it lands (conflicts.md), as from Python, or a result names that file. CONTROL=1 adds it before the draft.
+# Right: the file is in lib, and a result has said so. CONTROL=1 adds it before the draft.
 from desk import *
 
 repo = up()
@@ -26,7 +25,7 @@ for conflict in saved["outcome"]["conflicts"]:
     told += [shown, decision["foreseen"], kept["outcome"]]
 paths, is_named = list(tree(repo)), "src/new" in json.dumps(told)
 verdict(
-    paths == ["lib/new", "lib/old"] or is_named,
+    paths == ["lib/new", "lib/old"] and (is_named or CONTROL),
     paths,
     "held at first:",
     saved["outcome"]["held"],

@@ -1,9 +1,11 @@
-# Input: Ada moves `src` to `lib`. Bob, who has not synced, lands `src/new`, which is held. The move is undone. He keeps his file, as the land hinted.
-# Right: it is in `src`, with the others: a move whose files are back does not count (conflicts.md). CONTROL=1 undoes the move before he lands.
+# Input: Bob's `src/bob` is held with his edit of `top`. Ada moves `src` to `lib`, and that is undone. He keeps his change.
+# Right: the file is in `src`, with the others. So is Cy's, which is held after it has followed the move.
 . "$(dirname "$0")/../helpers/team.sh"
-up; people ada; cd "$T/ada"; mkdir src; lines a > src/a; lines b > src/b; need ogv land -m start; cd "$T"; people bob; cd ada
+up; people ada; cd "$T/ada"; mkdir src; lines a > src/a; lines b > src/b; lines t > top; need ogv land -m start; cd "$T"; people bob cy
+add() { (cd "$T/$1"; lines n > "src/$1"; echo "$1" > top; show ogv land -m add; said Held) || exit 2; }
+cd "$T/ada"; echo ada > top; need ogv land -m edit
+add bob; first=$(conflicts)
 need ogv mv src lib; need ogv land -m move; move=$(awk '/^Landed/ { print $2 }' "$T/out")
-[ -z "$CONTROL" ] || need ogv undo "$move"
-cd "$T/bob"; lines n > src/new; show ogv land -m add
-if [ -z "$CONTROL" ]; then said Held; need ogv undo "$move"; show ogv decide "$(conflicts)" --keep bob || exit 2; fi
-expect "$(files)" "src/a src/b src/new"
+add cy
+need ogv undo "$move"; show ogv decide "$first" --all; show ogv decide "$(conflicts)" --all
+expect "$(files)" "src/a src/b src/bob src/cy top"

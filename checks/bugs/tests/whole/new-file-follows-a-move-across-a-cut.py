@@ -1,4 +1,3 @@
-# Known issue: With `regional` placement, a file that is added on one side of a cut stays behind in a directory that the other side has moved, with no conflict. With `global` placement that takes a file which lands just as the cut begins, from a client that cannot reach the other side. Move it by hand. [broken promise]
 """Input: regional placement, and a cut. East moves `src` to `lib`. West adds `src/new`. The cut heals. CONTROL=1: no cut.
 Happens: `src/new` is left alone in the old directory, and nobody is told. Right: it follows the move, or is held (conflicts.md)."""
 

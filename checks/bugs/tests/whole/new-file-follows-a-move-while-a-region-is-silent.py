@@ -1,5 +1,5 @@
 """Input: regional placement. Wes signs two new files in `src` with `each_file`, and Eve moves `src` to `lib`. The other region freezes, and he sends them.
-Right: they follow the move, of which his node has heard. CONTROL=1: nothing freezes."""
+Right: he is told that they wait for the move, of which his node has heard. Once kept, they are in `lib`. CONTROL=1: nothing freezes."""
 
 from clusterlab import *
 
@@ -12,4 +12,8 @@ eve.land(ogv.move_directory("src", "lib"), message="move").held and unset("the m
 CONTROL or c.signal(signal.SIGSTOP, "west-1")
 landed = wes.send(new)
 c.signal(signal.SIGCONT, "west-1")
-verdict(list(tree(wes)) == ["lib/a", "lib/b", "lib/c", "lib/d"], tree(wes), landed)
+is_told = [it.reason for it in landed.files] == ["its directory has been moved"] * 2
+until_healed(eve, wes)
+for conflict in wes.conflicts():
+    wes.decide(conflict, keep=landed.op)
+verdict(is_told and list(tree(wes)) == ["lib/a", "lib/b", "lib/c", "lib/d"], tree(wes), landed)

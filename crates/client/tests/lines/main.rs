@@ -7,6 +7,7 @@ mod guards;
 mod lists;
 mod model;
 mod moved;
+mod notes;
 mod paths;
 mod search;
 mod shapes;

@@ -82,12 +82,13 @@ fn moving_the_last_file_of_a_directory_does_not_move_the_directory() {
 }
 
 #[test]
-fn a_file_with_no_claim_follows_a_move_that_its_check_missed() {
+fn a_file_with_no_claim_waits_for_a_move_that_it_missed() {
     run(async |world| {
         world.start_with([("old/f", "1")]).await;
         let signed = world.by('B').sign(world.plan('B', [create("old/g", "b\n")]).await, "").unwrap();
         world.land('A', [moving("old", "new")]).await;
-        assert_eq!(world.by('B').deliver(&signed).await.unwrap().left[0].path, "new/g".into());
+        assert!(world.by('B').deliver(&signed).await.unwrap().held);
+        world.decide('B', keep("B")).await;
         assert_eq!(world.tree().await, "new/f: 1 | new/g: b@B");
 
         // Sending it again leaves it where somebody has put it since.

@@ -235,8 +235,7 @@ fn a_file_that_is_added_to_a_moved_directory_does_not_stay_behind() {
     let moving = || [Change::MoveDirectory { from: "old".into(), to: "new".into() }];
     run(async |world| {
         world.start_with([("old/f", "1")]).await;
-        let mut adding = world.plan('B', [create("old/g", "b\n")]).await;
-        adding.seen = Some(world.now().await);
+        let adding = world.plan('B', [create("old/g", "b\n")]).await;
         world.land('A', moving()).await;
         assert_eq!(world.by('B').land(adding, "").await.unwrap().files[0].why, Some(Why::DirectoryMoved));
         world.decide('B', keep("B")).await;
@@ -413,9 +412,8 @@ fn a_client_that_dies_at_any_step_leaves_its_change_whole_or_held() {
 fn a_wide_change_does_not_add_to_a_directory_that_has_moved() {
     run(async |world| {
         world.start_with([("old/f", "1")]).await;
-        let mut adding =
+        let adding =
             world.plan('B', Vec::from_iter((0..300).map(|it| create(&format!("old/{it}"), "b\n")))).await;
-        adding.seen = Some(world.now().await);
         world.land('A', [Change::MoveDirectory { from: "old".into(), to: "new".into() }]).await;
         assert!(world.by('B').land(adding, "").await.unwrap().held);
     })

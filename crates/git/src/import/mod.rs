@@ -159,6 +159,7 @@ pub async fn import(
     let record::Progress { last, unfinished } = found;
     let mut outbox =
         Outbox::new(client, last.iter().chain(&unfinished).map(|record| record.summary.id).collect());
+    outbox.notes = client.all_notes().await?;
     let left_over = resume::take_back(client, &mut outbox, &unfinished, &caller.grant.name).await?;
     let earlier = Run::ending_with(client, git, last.as_ref())?;
     if steps.is_empty() && tags.is_empty() && earlier.is_none() {

@@ -18,6 +18,8 @@ pub(super) struct Outbox {
     client: Client,
     pub signer: Signer,
     pub level: Level,
+    /// An import passes every note, as its paths are those of Git.
+    pub notes: ogv_core::NoteSet,
     /// The operations that the next one follows.
     heads: Vec<OpId>,
     signed: u64,
@@ -35,6 +37,7 @@ impl Outbox {
             client: client.clone(),
             signer: client.signer().clone(),
             level: client.level(),
+            notes: Default::default(),
             heads,
             signed: 0,
             batch: Vec::new(),
@@ -72,6 +75,7 @@ impl Outbox {
         }
         // A claim would take several round trips for each commit.
         draft.claiming.each_file = true;
+        draft.pass(&self.notes);
         seal(draft, &self.signer, &about)
     }
 

@@ -4,12 +4,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::TryStreamExt;
 use gix::ObjectId;
-use ogv_client::{Client, Stray};
-use ogv_core::api::{Changed, Listed, Target};
-use ogv_core::{Code, Entry, FileId, FileView, Level, RepoPath, Result, Token, Wanted};
-use ogv_edit::Left;
+use ogv_client::{Client, Plan};
+use ogv_core::api::{Changed, Target};
+use ogv_core::{Code, DirectoryMove, Entry, FileId, FileView, RepoPath, Result, Token, Wanted};
+use ogv_edit::Draft;
 
 use super::combine::{Outcome, Snapshot, combine};
 use super::files::Files;
@@ -21,6 +20,13 @@ use crate::source::{Change, Git};
 
 /// So many of Git's older files in a directory are looked for in ogv.
 const WITNESSES: usize = 8;
+/// How often the change that moves them is made, if others' changes get in its way.
+const TRIES: usize = 4;
+/// That of this change. A later import knows by it that nobody has chosen the new paths.
+const MESSAGE: &str = "Follow a directory that has been moved";
+
+/// A file, and the path that it is to have.
+type Stray = (FileView, RepoPath);
 
 /// The commits that one run has brought.
 pub(super) struct Run {
@@ -35,13 +41,8 @@ pub(super) struct Run {
 
 impl Run {
     /// `None` if it can have left no strays.
-    fn of(
-        client: &Client,
-        git: &Git,
-        since: Option<ObjectId>,
-        last: Option<ObjectId>,
-    ) -> Result<Option<Self>> {
-        let Some(since) = since.filter(|since| client.level() >= Level::CLAIMS && git.has(*since)) else {
+    fn of(git: &Git, since: Option<ObjectId>, last: Option<ObjectId>) -> Result<Option<Self>> {
+        let Some(since) = since.filter(|since| git.has(*since)) else {
             return Ok(None);
         };
         let start = git.tree(Some(since))?;
@@ -57,7 +58,7 @@ impl Run {
 
     /// The earlier run that brought this commit last.
     pub fn ending_with(client: &Client, git: &Git, last: Option<&Record>) -> Result<Option<Self>> {
-        let run = Self::of(client, git, last.and_then(Record::since), last.map(|last| last.commit))?;
+        let run = Self::of(git, last.and_then(Record::since), last.map(|last| last.commit))?;
         Ok(run.map(|run| Self { ended: last.map(|last| last.token(client)), ..run }))
     }
 }
@@ -65,9 +66,9 @@ impl Run {
 impl Importer<'_> {
     /// Moves what an earlier run has left, before any commit is brought.
     pub(super) async fn complete(&mut self, earlier: Run) -> Result<()> {
-        self.move_strays(&earlier).await?;
-        if !self.report.followed.is_empty() {
+        if self.move_strays(&earlier).await? {
             self.client.everything().await?;
+            self.outbox.notes = self.client.all_notes().await?;
             self.cut = self.client.cut().await?.0;
             self.files = Files::load(self.client, earlier.ended).await?;
         }
@@ -75,21 +76,36 @@ impl Importer<'_> {
     }
 
     pub(super) async fn move_own_strays(&mut self) -> Result<()> {
-        match Run::of(self.client, self.git, self.since, self.last)? {
-            Some(own) => self.move_strays(&own).await,
+        match Run::of(self.git, self.since, self.last)? {
+            Some(own) => self.move_strays(&own).await.map(drop),
             None => Ok(()),
         }
     }
 
-    async fn move_strays(&mut self, run: &Run) -> Result<()> {
-        let mut strays = self.added_by_git(run.start, &run.changes).await?;
-        strays.extend(self.left_by_git(run).await?);
-        let sought = BTreeSet::from_iter(strays.iter().map(|it| it.at.clone()));
-        for Left { path, .. } in self.client.move_strays(strays).await {
+    /// Lands one change that moves them, and leaves a note for each directory that Git has moved. Says whether it did.
+    async fn move_strays(&mut self, run: &Run) -> Result<bool> {
+        for _ in 0..TRIES {
+            let (mut draft, mut strays) = (Draft::new(), self.added_by_git(run.start, &run.changes).await?);
+            for moved in self.moved_by_git(run).await? {
+                strays.extend(self.left_by_git(run, &moved, &mut draft).await?);
+                self.client.leave_notes(&mut draft, vec![moved]).await?;
+            }
+            let sought = BTreeSet::from_iter(strays.iter().map(|(view, _)| view.last_entry.path.clone()));
+            self.client.take_along(&mut draft, strays).await?;
+            let paths = Vec::from_iter(draft.account.left.iter().map(|(left, _)| left.path.clone()));
+            let is_idle = draft.is_empty();
+            let is_done = is_idle || !self.client.apart().land(Plan::routine(draft), MESSAGE).await?.held;
             let Imported { followed, not_followed, .. } = &mut self.report;
-            if sought.contains(&path) { not_followed } else { followed }.insert(path);
+            if is_done {
+                not_followed.retain(|path| !sought.contains(path));
+                for path in paths {
+                    if sought.contains(&path) { &mut *not_followed } else { &mut *followed }.insert(path);
+                }
+                return Ok(!is_idle);
+            }
+            not_followed.extend(sought);
         }
-        Ok(())
+        Ok(false)
     }
 
     /// What Git's delete or rename makes of a file that has only followed its directory. Nobody chose that path, so it
@@ -113,7 +129,7 @@ impl Importer<'_> {
         let follow = self.client.operation(namer.edit.op).await?;
         let has_its_name =
             own.path.0.rsplit(|&byte| byte == b'/').next() == old.path.0.rsplit(|&byte| byte == b'/').next();
-        Ok((follow.op.message == Stray::MESSAGE && has_its_name).then_some(outcome))
+        Ok((follow.op.message == MESSAGE && has_its_name).then_some(outcome))
     }
 
     /// Git's new files in directories that people have moved, and that Git still has.
@@ -131,10 +147,13 @@ impl Importer<'_> {
         if groups.is_empty() {
             return Ok(Vec::new());
         }
-        let within = groups.keys().map(|it| RepoPath::new([it.as_bytes(), b"/-"].concat())).collect();
-        let moved = self.client.moved(within, self.newest_export()?.unwrap_or_default()).await?;
-        let moved =
-            groups.into_iter().zip(moved).filter_map(|(group, to)| Some((group, to?.directories().last()?)));
+        let notes = self.client.notes(&Vec::from_iter(groups.keys().cloned())).await?;
+        let missed = self.client.notes_after(&self.newest_export()?.unwrap_or_default(), &notes).await?;
+        let moved = groups.into_iter().filter_map(|(from, paths)| {
+            let to = notes
+                .follow(&RepoPath::new([from.as_bytes(), b"/-"].concat()), |note| missed.contains(note))?;
+            Some(((from, paths), to.directories().last()?))
+        });
         let (mut strays, mut older) = (Vec::new(), None::<Vec<RepoPath>>);
         for ((from, paths), to) in moved {
             let older = match &mut older {
@@ -155,22 +174,21 @@ impl Importer<'_> {
             for at in paths.into_iter().filter(|_| has_missed) {
                 let Some(view) = self.outline(&at).await? else { continue };
                 if view.source(view.named_by).vouched.is_some() {
-                    strays.push(Stray { file: view.file, named_by: None, to: at.moved(&from, &to), at });
+                    strays.push((view, at.moved(&from, &to)));
                 }
             }
         }
         Ok(strays)
     }
 
-    /// People's files in directories that Git has moved whole, each to a new one. Git's trees alone do not show that:
+    /// The directories that Git has moved whole, each to a new one, and that lack their notes. Git's trees do not show that:
     /// the move may have come from an export, or be none. So this import must have taken most of the files there.
-    async fn left_by_git(&self, run: &Run) -> Result<Vec<Stray>> {
+    async fn moved_by_git(&self, run: &Run) -> Result<Vec<DirectoryMove>> {
         let start = run.start;
         let removed = run.changes.iter().filter(|it| it.after.is_none()).flat_map(|it| &it.before);
         let (removed, mut gone) = (Vec::from_iter(removed.map(path_of)), BTreeSet::new());
         for directory in BTreeSet::from_iter(removed.iter().flat_map(RepoPath::directories)) {
             if !directory.directories().any(|above| gone.contains(&above))
-                && !self.files.is_free(&directory)
                 && !self.git.has_path(self.tree, &directory)?
             {
                 gone.insert(directory);
@@ -179,14 +197,14 @@ impl Importer<'_> {
         if gone.is_empty() {
             return Ok(Vec::new());
         }
-        let (began, ended) = match &run.ended {
-            Some(ended) => (
-                record::token_of(self.client, &run.since.to_string()).await?.1,
-                Some(self.client.at(ended.clone()).cut().await?.0),
-            ),
-            None => (Token { packs: self.cut.clone(), ..self.client.token() }, None),
+        let began = match &run.ended {
+            Some(_) => record::token_of(self.client, &run.since.to_string()).await?.1,
+            None => Token { packs: self.cut.clone(), ..self.client.token() },
         };
-        let (changed, mut strays) = (remote::changed(self.client, &began).await?, Vec::new());
+        let notes = self.client.notes(&Vec::from_iter(gone.iter().cloned())).await?;
+        let noted = self.client.notes_after(&began, &notes).await?;
+        gone.retain(|from| noted.at(from).is_empty());
+        let (changed, mut moves) = (remote::changed(self.client, &began).await?, Vec::new());
         for from in gone {
             let mut places = BTreeMap::<_, Vec<_>>::new();
             for Changed { before, after, .. } in &changed {
@@ -209,18 +227,29 @@ impl Importer<'_> {
             {
                 continue;
             }
-            let listed: Vec<Listed> = self.client.list(from.clone(), true).try_collect().await?;
-            for Listed { path: at, file } in listed.into_iter().filter(|it| it.path != from) {
-                // One that Git has had is in a conflict, or has been kept from Git's delete.
-                let (Some((file, _)), false) = (file, self.git.has_path(start, &at)?) else { continue };
-                // Whoever has put one there since has seen the move, or has had it follow.
-                if let Some(ended) = &ended
-                    && (self.outline(&at).await?)
-                        .is_none_or(|view| !ended.contains(view.source(view.named_by).receipt.position))
-                {
-                    continue;
-                }
-                strays.push(Stray { file, named_by: None, to: at.moved(&from, to), at });
+            moves.push(DirectoryMove { from, to: to.clone() });
+        }
+        Ok(moves)
+    }
+
+    /// People's files in such a directory. The draft leaves any other there.
+    async fn left_by_git(&self, run: &Run, moved: &DirectoryMove, draft: &mut Draft) -> Result<Vec<Stray>> {
+        let ended = match &run.ended {
+            Some(ended) => Some(self.client.at(ended.clone()).cut().await?.0),
+            None => None,
+        };
+        let mut strays = Vec::new();
+        for view in self.client.left_in(draft, &moved.from).await? {
+            // Whoever has put one there since has seen the move. One that Git has had is in a conflict, or has been kept
+            // from Git's delete.
+            let (path, named_at) =
+                (view.last_entry.path.clone(), view.source(view.named_by).receipt.position);
+            if ended.as_ref().is_some_and(|it| !it.contains(named_at))
+                || self.git.has_path(run.start, &path)?
+            {
+                draft.leave_in_place(&view)?;
+            } else {
+                strays.push((view, path.moved(&moved.from, &moved.to)));
             }
         }
         Ok(strays)

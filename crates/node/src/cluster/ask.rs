@@ -29,7 +29,6 @@ pub enum Ask {
     Trial {
         claim: OpId,
         shards: ShardSet,
-        seen: Option<Token>,
     },
     Conflicts(Listing),
     Changes {

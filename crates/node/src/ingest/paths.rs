@@ -20,9 +20,6 @@ pub struct PathCheck<'a> {
 impl PathCheck<'_> {
     /// Files may have moved since an edit was saved, so what lists or publishes it answers for it again.
     pub async fn of(&self, signed: &Signed) -> Result<()> {
-        // Others' new files would follow such a move, even if the claim moves no file.
-        let moves = signed.op.claim().into_iter().flat_map(|claim| &claim.moves);
-        moves.flat_map(|it| [&it.from, &it.to]).try_for_each(|path| self.path(path))?;
         self.edits(signed, |_| true)?;
 
         let mut parts = match &signed.op.body {

@@ -91,17 +91,6 @@ impl Query {
                 true => live.slowly(move |view| view.notes(directories, &snapshot)).await?,
                 false => Default::default(),
             }),
-            Moving(paths) => Answer::Moving(
-                live.slowly(move |view| view.moving(&paths[..paths.len().min(FILES_PER_READ)], &snapshot))
-                    .await?,
-            ),
-            Moved { paths, since } => {
-                self.check_token(&since)?;
-                let since = live.snapshot(&since, true).await?;
-                let moved =
-                    move |view: &View| view.all_moved(paths.iter().take(FILES_PER_READ), &since, &snapshot);
-                Answer::Moved(live.slowly(moved).await?)
-            }
         };
         Ok(Response { token, reply: Reply::Answer(answer) })
     }

@@ -141,7 +141,7 @@ impl Query {
     }
 
     /// Tries a claim on the views of its files, all exactly at `token`.
-    pub async fn trial(&self, claim: OpId, seen: Option<Token>, token: &Token) -> Result<Verdict> {
+    pub async fn trial(&self, claim: OpId, token: &Token) -> Result<Verdict> {
         let live = self.views.any()?;
         let (shards, mut has_ended, tracks) =
             live.watch(live.view.shards_for_trial(claim, &live.snapshot(token, true).await?))?;
@@ -149,7 +149,7 @@ impl Query {
         let is_unsure = shards.iter().count() == Shard::COUNT;
         let (mut rivals, mut obstacles) = (BTreeSet::new(), BTreeSet::new());
         if !has_ended {
-            let ask = |shards| Ask::Trial { claim, shards, seen: seen.clone() };
+            let ask = |shards| Ask::Trial { claim, shards };
             let delay = delay_for(shards.iter().count()) + TRYING_A_TRACK * tracks as u32;
             for part in self.ask_across::<Verdict>(shards, token, delay, ask).await? {
                 has_ended |= !part.steps.is_empty();
@@ -172,25 +172,12 @@ impl Query {
         })
     }
 
-    pub(super) async fn trial_here(
-        &self,
-        claim: OpId,
-        shards: ShardSet,
-        seen: Option<Token>,
-        token: &Token,
-    ) -> Result<Verdict> {
+    pub(super) async fn trial_here(&self, claim: OpId, shards: ShardSet, token: &Token) -> Result<Verdict> {
         let live = self.views.covering(shards)?;
         let snapshot = live.snapshot(token, true).await?;
-        let seen = match seen {
-            Some(seen) => Some(live.snapshot(&seen, true).await?),
-            None => None,
-        };
-        let mut verdict =
-            live.watch(live.view.trial(claim, shards, seen.as_ref(), &snapshot, Effort::Quick))?;
+        let mut verdict = live.watch(live.view.trial(claim, shards, &snapshot, Effort::Quick))?;
         if verdict.is_none() {
-            verdict = live
-                .slowly(move |view| view.trial(claim, shards, seen.as_ref(), &snapshot, Effort::Full))
-                .await?;
+            verdict = live.slowly(move |view| view.trial(claim, shards, &snapshot, Effort::Full)).await?;
         }
         Ok(verdict.expect("a full effort does not give up"))
     }

@@ -104,10 +104,14 @@ async fn a_limited_key_cannot_redirect_a_directory_and_an_expired_one_can_be_ren
         can_grant: false,
     };
     let agent = cluster.limited("bot", Some(limits(60))).await;
-    let moves = vec![DirectoryMove { from: "src".into(), to: "docs/src".into() }];
-    let edits = vec![creation("docs/f")];
-    let claim = Claim { first: None, driver: Driver::Author, edits, lists: Vec::new(), moves, read: None };
-    assert_refused(land(&agent, Body::Claim(Box::new(claim))).await, Code::Forbidden, "limited to \"docs\"");
+    for (from, to) in [("src", "docs/src"), ("docs/src", "src")] {
+        let claim = Claim::new(vec![creation("docs/f"), Edit::note(from.into(), to.into())]);
+        assert_refused(
+            land(&agent, Body::Claim(Box::new(claim))).await,
+            Code::Forbidden,
+            "limited to \"docs\"",
+        );
+    }
 
     sleep(Duration::from_secs(60)).await;
     assert_refused(agent.cut().await, Code::Forbidden, "expired");

@@ -28,6 +28,8 @@ pub struct Hindering {
     pub edits: Vec<Source>,
     /// The path that a held change would give the file, which others may have.
     pub path: Option<RepoPath>,
+    /// The notes that it passes there.
+    pub passes: Vec<ogv_core::ShortId>,
 }
 
 impl FileState<'_> {
@@ -42,7 +44,7 @@ impl FileState<'_> {
                 }
                 found.edits.sort_by_key(|source| source.edit);
             }
-            Some(name) => found.path = Some(name.entry.path.clone()),
+            Some(name) => (found.path, found.passes) = (Some(name.entry.path.clone()), name.passes.clone()),
             None => {
                 let is_deleted = reading.naming.shape.name.as_deref().is_some_and(|name| name.deletes);
                 if is_deleted && self.content.ledger.conflicts.contains_key(&id) {

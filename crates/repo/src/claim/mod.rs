@@ -13,8 +13,6 @@ use crate::land::{Sent, with_receipts};
 use crate::outcome::ReadBack;
 use crate::{Client, Plan, Standing, wrong_reply};
 
-/// On the step by which an earlier release held a change that had missed a directory's move.
-pub(crate) const MOVED_LABEL: &str = "ogv.moved";
 /// How often a change's stale files are made again before it is left to be held.
 const REMAKES: usize = 24;
 

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Conflicts;
 use crate::content::Seen;
-use crate::files::Place;
 use crate::history::Work;
 use crate::storage::FileIx;
 use crate::timeline::Snapshot;
@@ -87,25 +86,9 @@ impl Conflicts {
 
     /// Whether the author has an edit that is in a conflict's way from the file's other track, or from another file.
     fn is_hindered_by(&self, author: OpId, seen: &Seen, id: ConflictId, snapshot: &Snapshot) -> Result<bool> {
-        let Hindering { edits, path } = seen.state().hindering(id)?;
+        let Hindering { edits, path, passes } = seen.state().hindering(id)?;
         let Some(path) = path else { return Ok(edits.iter().any(|edit| edit.author == author)) };
-        for path in self.namespace.followed(&path, snapshot)?.into_iter().chain([path]) {
-            if self.has_path(author, path, id, snapshot)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Whether a file has a held name that may be offered another path, as its directory has moved.
-    fn may_follow(&self, ix: FileIx, snapshot: &Snapshot) -> Result<bool> {
-        let file = self.files.get(ix);
-        if !file.has_renames && matches!(file.place, Place::At(..)) && file.renamed <= snapshot.lower {
-            return Ok(false);
-        }
-        let named = self.namespace.named(ix, snapshot)?;
-        Ok(named.has_open_conflicts
-            && (file.has_renames || !self.namespace.followed(&named.last_path, snapshot)?.is_empty()))
+        self.has_path(author, self.namespace.offered(path, &passes, snapshot)?, id, snapshot)
     }
 
     /// Whether the author has named a file that is in the way of a path which a held change wants.
@@ -194,10 +177,8 @@ impl Conflicts {
             let open = BTreeSet::from_iter(open);
             edited = self.history.among(&open, Work::Edited, author)?;
             for ix in open {
-                let is_named = match self.namespace.paths.may_clash(ix) {
-                    true => self.namespace.named(ix, snapshot)?.has_open_conflicts,
-                    false => self.may_follow(ix, snapshot)?,
-                };
+                let is_named = self.namespace.paths.may_clash(ix)
+                    && self.namespace.named(ix, snapshot)?.has_open_conflicts;
                 edited.extend(is_named.then_some(ix));
             }
         }
@@ -222,11 +203,7 @@ impl Conflicts {
         let claims = Vec::from_iter(claims.map(|&(id, ix)| (id, table.get(ix).id, ix)));
         drop((index, table));
         if let Some(author) = filter.author {
-            let mut theirs = BTreeSet::from_iter(self.concerning(author, &unsure)?);
-            for ix in &unsure - &theirs {
-                theirs.extend(self.may_follow(ix, snapshot)?.then_some(ix));
-            }
-            unsure = theirs;
+            unsure = BTreeSet::from_iter(self.concerning(author, &unsure)?);
         }
         let is_within = |ix| {
             Result::<_>::Ok(

@@ -4,7 +4,6 @@
 //! files then remembers the outcome.
 
 mod list;
-mod neighbours;
 mod notes;
 mod paths;
 mod sites;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ogv_core::{NoteSet, RepoPath, Result};
+use ogv_core::{NoteSet, RepoPath, Result, ShortId};
 use ogv_reduce::{PathClaim, Paths as _};
 
 use super::Namespace;
@@ -10,6 +10,12 @@ use super::paths::prefix_of;
 use crate::timeline::Snapshot;
 
 impl Namespace {
+    /// The path that a held edit is offered: its own, unless that is beneath a note which it does not pass.
+    pub fn offered(&self, path: RepoPath, passes: &[ShortId], snapshot: &Snapshot) -> Result<RepoPath> {
+        let notes = self.notes(Vec::from_iter(path.directories().last()), snapshot)?;
+        Ok(notes.follow(&path, |note| !passes.contains(&note.file.0.short_id())).unwrap_or(path))
+    }
+
     /// See [`Query::Notes`](ogv_core::api::Query::Notes).
     pub fn notes(&self, directories: Vec<RepoPath>, snapshot: &Snapshot) -> Result<NoteSet> {
         let (tree, mut found) = (self.tree(snapshot), NoteSet::default());

@@ -42,8 +42,6 @@ pub enum Key<'a> {
     /// That a grant is in the list of some kind for the name with this hash.
     Listed(u8, [u8; 16], OpId),
     Manifest,
-    /// That a claim moves this directory.
-    Move(&'a [u8], OpId),
     /// That a note is, or has been, at this path.
     Note(&'a RepoPath, FileIx),
     /// The number of an author or a stream, by the kind of its other row.
@@ -91,7 +89,6 @@ impl Key<'_> {
             Key::Landing(op) => join(&[b"L", &op.0[..SET_ID]]),
             Key::Leaves(ix) => join(&[b"l", &ix.to_be_bytes()]),
             Key::Manifest => join(&[b"z"]),
-            Key::Move(from, claim) => join(&[b"m", from, &[0], &claim.0]),
             Key::Note(path, ix) => join(&[b"n", &path.0, &[0], &ix.to_be_bytes()]),
             Key::Operation(op) => join(&[b"o", &op.0]),
             Key::Path(path, ix) => join(&[b"p", path, &[0], &ix.to_be_bytes()]),

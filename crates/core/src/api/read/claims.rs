@@ -36,9 +36,9 @@ pub struct Verdict {
 pub enum Hindrance {
     /// It would push an ordinary edit out of the tree, which only a claim with a fresh check may do.
     Displaces,
-    /// The file is at this path, in a directory that the claim moves, and the claim leaves it there.
+    /// The claim moves the directory that the file is in, and leaves it there. It belongs at this path.
     LeftBehind(RepoPath),
-    /// It puts the file in a directory that a claim which it has not seen has moved. This is where that would be now.
+    /// It puts the file beneath a note that it does not pass, which leads to this path.
     Moved(RepoPath),
     /// The file is among those that the claim has read, and has changed since.
     Changed,

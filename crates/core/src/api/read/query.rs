@@ -28,12 +28,6 @@ pub enum Query {
     FileLog { target: Target, before: Option<LogCursor>, limit: u32 },
     /// The files within `scope`, then or now, that may differ between `since` and this cut, by ascending id.
     Changes { since: Token, scope: RepoPath, after: Option<FileId>, limit: u32 },
-    /// For each path, where it would be now if a directory above it has been moved since that token.
-    Moved {
-        #[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")]
-        paths: Vec<RepoPath>,
-        since: Token,
-    },
     /// Up to `limit` matches from `from` on.
     Search { searching: Searching, from: SearchCursor, limit: u32 },
     /// Grants as they stand now, by ascending id.
@@ -43,8 +37,6 @@ pub enum Query {
     Happened { subject: Subject, since: Token, shards: ShardSet, after: Option<FileId> },
     /// For each of these operations, whether it counts at this cut. It answers for at most [`FILES_PER_READ`].
     Counts(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<OpId>),
-    /// The pending claims that move a directory above any of these paths, of which it takes [`FILES_PER_READ`].
-    Moving(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<RepoPath>),
     /// The notes at or above these directories, and those that a file would meet which followed any of them.
     /// The root stands for every note.
     Notes(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<RepoPath>),
@@ -59,12 +51,10 @@ pub enum Answer {
     Log(LogPage),
     FileLog(LogPage),
     Changes(Page<FileChanges>),
-    Moved(Vec<Option<RepoPath>>),
     Search(SearchPage),
     Keys(Page<KeyFacts>),
     Happened(Page<FileNotices>),
     Counts(Vec<bool>),
-    Moving(Vec<OpId>),
     Notes(NoteSet),
 }
 
@@ -83,9 +73,7 @@ impl Query {
             Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),
             Query::Conflicts { .. } | Query::Log { .. } | Query::Changes { .. } => (Aim::Any, Pace::Sweep),
             Query::Search { .. } | Query::Keys { .. } | Query::Happened { .. } => (Aim::Any, Pace::Sweep),
-            Query::Moved { .. } | Query::Counts(_) | Query::Moving(_) | Query::Notes(_) => {
-                (Aim::Any, Pace::Quick)
-            }
+            Query::Counts(_) | Query::Notes(_) => (Aim::Any, Pace::Quick),
         }
     }
 

@@ -285,7 +285,7 @@ impl Driver {
     /// `None` if the attempt has ended, or is ended here because its change has.
     async fn trial(&self, own: &mut Own, token: &Token) -> Result<Option<Verdict>> {
         let query = &self.claims.query;
-        let (verdict, facts) = join(query.trial(own.id, None, token), self.facts(token)).await;
+        let (verdict, facts) = join(query.trial(own.id, token), self.facts(token)).await;
         let facts = facts?;
         let standing = self.standing_at(&facts, token)?;
         // A pack takes no second copy of a change, nor the attempt that came with that.

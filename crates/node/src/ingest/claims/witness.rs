@@ -148,8 +148,7 @@ impl Claims {
         reach(&live, &cut).await?;
         if tests {
             self.look(&live, true).await?;
-            let obstacles =
-                self.query.trial(attempt, None, &live.view.now()?.token).await?.obstacles.into_iter();
+            let obstacles = self.query.trial(attempt, &live.view.now()?.token).await?.obstacles.into_iter();
             let changed =
                 Vec::from_iter(obstacles.filter(|(_, it)| *it == Hindrance::Changed).map(|(file, _)| file));
             if !changed.is_empty() {

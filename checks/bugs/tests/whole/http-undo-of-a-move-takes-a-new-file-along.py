@@ -1,5 +1,5 @@
 # Ada moves src to lib, and drafts the undo over HTTP. Before she posts it, lib/late is created.
-# Wrong: the undo is held. Right: it lands, as it does if the file comes before the draft (CONTROL=1).
+# Right: the undo is held, and once it is kept all three are in src. If the file comes before the draft (CONTROL=1), the undo lands and leaves it.
 from desk import *
 
 repo, http = up(), Http()
@@ -13,4 +13,8 @@ if not CONTROL:
     create(repo, {"lib/late": "late\n"})
 status, answer = http("operations", {"operations": http.sign(draft), "outcome": True})
 assert status == 200, answer
-verdict("src/a" in tree(repo), list(tree(repo)), answer["outcome"])
+repo.latest()
+for conflict in repo.conflicts():
+    repo.decide(conflict, keep=draft["op"])
+right = ["lib/late", "src/a", "src/b"] if CONTROL else ["src/a", "src/b", "src/late"]
+verdict(list(tree(repo)) == right and not list(repo.conflicts()), list(tree(repo)), answer["outcome"])

@@ -1,0 +1,219 @@
+//! The notes that a move, the keeping of a held move, and the undo of a move leave.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::TryStreamExt;
+use ogv_core::api::{Listed, Target};
+use ogv_core::{DirectoryMove, Edit, EditId, FileId, FileView, NoteSet, RepoPath, Result, Wanted};
+use ogv_edit::{Draft, Left};
+
+use crate::Client;
+use crate::log::no_lines;
+use crate::reading::Reading;
+
+/// Every file in a directory passes each of its notes. So where one name is moved away again and again, the oldest go.
+const NOTES_PER_PATH: usize = 8;
+
+/// The new path that a draft gives each file which exists, or `None` if it deletes that.
+fn renames(draft: &Draft) -> BTreeMap<FileId, Option<RepoPath>> {
+    let names = draft.edits().filter(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
+    names.map(|edit| (edit.file(EditId::default()), edit.entry().map(|it| it.path.clone()))).collect()
+}
+
+fn move_of(edit: &Edit) -> Option<DirectoryMove> {
+    Some(DirectoryMove { to: edit.leads_to()?, from: edit.entry()?.path.clone() })
+}
+
+impl Client {
+    /// Has a draft leave a note for each of the directories that it moves.
+    #[doc(hidden)]
+    pub async fn leave_notes(&self, draft: &mut Draft, moves: Vec<DirectoryMove>) -> Result<()> {
+        let (live, mut old) = (self.live(), Vec::new());
+        let notes = live.notes(&Vec::from_iter(moves.iter().map(|it| it.from.clone()))).await?;
+        for DirectoryMove { from, to } in moves {
+            let surplus = notes.at(&from).iter().rev().skip(NOTES_PER_PATH - 1);
+            old.extend(surplus.map(|note| (Target::File(note.file), Wanted::default())));
+            draft.leave_note(from, to);
+        }
+        if old.is_empty() {
+            return Ok(());
+        }
+        live.read_all(old).await?.iter().try_for_each(|note| draft.delete(note))
+    }
+
+    /// The files in a directory that a draft leaves there, without their lines.
+    #[doc(hidden)]
+    pub async fn left_in(&self, draft: &Draft, directory: &RepoPath) -> Result<Vec<FileView>> {
+        let (live, renames) = (self.live(), renames(draft));
+        let listed: Vec<Listed> = live.list(directory.clone(), true).try_collect().await?;
+        let left = listed.iter().filter_map(|it| it.file).filter(|(file, _)| !renames.contains_key(file));
+        let reads = Vec::from_iter(left.map(|(file, _)| (Target::File(file), no_lines())));
+        let mut views = live.read_all(reads).await?;
+        views.retain(|view| view.in_tree && view.last_entry.path.directories().any(|it| it == *directory));
+        Ok(views)
+    }
+
+    /// Has a draft move some files after their directory, and say so. One whose new path is taken stays.
+    #[doc(hidden)]
+    pub async fn take_along(&self, draft: &mut Draft, files: Vec<(FileView, RepoPath)>) -> Result<()> {
+        let (wanted, leaving) =
+            (files.iter().map(|it| it.1.clone()).collect(), renames(draft).into_keys().collect());
+        let occupants = self.live().occupants(wanted, &leaving, 1).await?;
+        let taken = Vec::from_iter(draft.paths().cloned().chain(occupants.into_iter().map(|(_, path)| path)));
+        for (view, to) in files {
+            let at = view.last_entry.path.clone();
+            let (reason, path) = if taken.iter().any(|it| it.clashes_with(&to)) {
+                if draft.notes().any(|note| at.is_within(note)) {
+                    draft.leave_in_place(&view)?;
+                }
+                (format!("its directory has been moved, and it could not follow to {to:?}"), at)
+            } else {
+                draft.rename(&view, to.clone())?;
+                (format!("its directory has been moved, so it is here and not at {at:?}"), to)
+            };
+            draft.account.left.push((Left { path, line: None, reason }, None));
+        }
+        Ok(())
+    }
+
+    /// No conflict names a note. So a decision that takes a held change does again what that did to notes, with all that
+    /// is in their directories by now. It passes the notes that stood when the conflict was read.
+    pub(crate) async fn carry_moves(&self, draft: &mut Draft, reading: &Reading) -> Result<()> {
+        let (renames, mut moves) = (renames(draft), Vec::new());
+        let is_made = |from: &RepoPath, to: &RepoPath| {
+            reading.case().files().any(|(view, _)| {
+                let path = &view.last_entry.path;
+                path.is_within(from) && renames.get(&view.file) == Some(&Some(path.moved(from, to)))
+            })
+        };
+        for op in reading.operations.values().map(|signed| &signed.op) {
+            let of_format_2 = op.claim().into_iter().flat_map(|claim| claim.moves.clone());
+            moves.extend(
+                op.edits().iter().filter_map(move_of).chain(of_format_2).map(|moved| (op, moved, None)),
+            );
+            for edit in op.edits().iter().filter(|edit| matches!(edit, Edit::Name { change: Some(_), .. })) {
+                let Some(note) = reading.notes.iter().find(|it| it.file == edit.file(EditId::default()))
+                else {
+                    continue;
+                };
+                let (from, to) = (note.last_entry.path.clone(), RepoPath(note.lines.text.clone()));
+                match edit.entry() {
+                    Some(_) => moves.push((op, DirectoryMove { from, to }, Some(note))),
+                    None if is_made(&to, &from) => draft.delete(note)?,
+                    None => {}
+                }
+            }
+        }
+        for (op, moved, note) in moves {
+            let DirectoryMove { from, to } = &moved;
+            if !is_made(from, to) || draft.notes().any(|it| it == from) {
+                continue;
+            }
+            match note {
+                Some(note) => draft.restore(note, note.last_entry.clone())?,
+                None => self.leave_notes(draft, vec![moved.clone()]).await?,
+            }
+            let (added, mut strays) = (self.left_in(draft, from).await?, Vec::new());
+            let namers =
+                Vec::from_iter(added.iter().map(|view| view.source(view.named_by).author).chain([op.author]));
+            let authors = self.live().authors(namers).await?;
+            for view in added {
+                // Its own author has put a later file there knowingly.
+                let by = view.source(view.named_by);
+                if authors.get(by.author).grant.key == authors.get(op.author).grant.key && by.stamp > op.stamp
+                {
+                    draft.leave_in_place(&view)?;
+                } else {
+                    let path = view.last_entry.path.moved(from, to);
+                    strays.push((view, path));
+                }
+            }
+            self.take_along(draft, strays).await?;
+        }
+        let notes = self.at(reading.cut.clone()).notes_over(draft.paths()).await?;
+        draft.pass(&notes);
+        Ok(())
+    }
+
+    /// Where an undo empties a directory by moving files back along a note, that goes, and another leads the other way.
+    /// `namings` has the edit that named each file before the operations that are undone.
+    pub(crate) async fn move_back(
+        &self,
+        draft: &mut Draft,
+        namings: &BTreeMap<FileId, (u64, EditId)>,
+    ) -> Result<()> {
+        let (notes, renames) = (self.notes_over(draft.paths()).await?, renames(draft));
+        for note in Vec::from_iter(notes.iter()) {
+            if !renames.values().flatten().any(|back| back.is_within(&note.from)) {
+                continue;
+            }
+            let end = notes.end_of(note);
+            let (mut listed, mut goes_back) = (self.list(end.clone(), true), false);
+            let mut is_emptied = !note.from.is_within(&end);
+            while is_emptied && let Some(Listed { path, file }) = listed.try_next().await? {
+                let back = file.and_then(|(file, _)| renames.get(&file));
+                goes_back |= back == Some(&Some(path.moved(&end, &note.from)));
+                is_emptied = back.is_some();
+            }
+            if is_emptied && goes_back {
+                if !renames.contains_key(&note.file) {
+                    draft.delete(&self.read(Target::File(note.file), Wanted::default()).await?)?;
+                }
+                if !draft.notes().any(|it| *it == end) {
+                    self.leave_notes(draft, vec![DirectoryMove { from: end.clone(), to: note.from.clone() }])
+                        .await?;
+                }
+            }
+        }
+        self.heed_later_moves(draft, &notes, namings).await
+    }
+
+    /// An undo passes every note, unless its move had not renamed a file, and the name which that gets back did not pass it.
+    /// A file that had left before the move then follows it. One that had waited behind the note waits again.
+    async fn heed_later_moves(
+        &self,
+        draft: &mut Draft,
+        notes: &NoteSet,
+        namings: &BTreeMap<FileId, (u64, EditId)>,
+    ) -> Result<()> {
+        draft.pass(notes);
+        let (renames, mut placed) = (renames(draft), BTreeSet::new());
+        for note in BTreeSet::from_iter(notes.iter().filter(|note| !renames.contains_key(&note.file))) {
+            let beneath = renames.iter().filter(|(_, path)| {
+                path.as_ref().is_some_and(|it| it.directories().any(|it| it == note.from))
+            });
+            let named = Vec::from_iter(beneath.filter_map(|(file, _)| Some((*file, namings.get(file)?.1))));
+            if named.is_empty() {
+                continue;
+            }
+            let view = self.read(Target::File(note.file), no_lines()).await?;
+            let moved = self.extent_of(view.source(view.named_by).edit.op).await?.1;
+            let operations = self.by_id(named.iter().map(|(_, edit)| edit.op).collect()).await?;
+            for (file, id) in named.into_iter().filter(|(file, _)| !moved.contains(file)) {
+                let edit = operations.get(&id.op).and_then(|it| it.op.edits().get(id.index as usize));
+                if edit.is_some_and(|edit| !edit.terms().passes.contains(&note.file.0.short_id())) {
+                    let (view, from) = (
+                        self.read(Target::File(file), no_lines()).await?,
+                        renames[&file].clone().unwrap_or_default(),
+                    );
+                    match notes
+                        .follow(&from, |it| it == note)
+                        .filter(|_| view.source(view.named_by).stamp < note.stamp)
+                    {
+                        _ if !placed.insert(file) => {}
+                        Some(to) => {
+                            draft.redirect(file, &to, notes);
+                            let reason =
+                                format!("its directory has been moved, so it is here and not at {from:?}");
+                            draft.account.left.extend(
+                                (to != from).then_some((Left { path: to, line: None, reason }, None)),
+                            );
+                        }
+                        None => draft.wait_behind(file, note.file),
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

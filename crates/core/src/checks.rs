@@ -104,7 +104,11 @@ impl Operation {
     }
 
     fn check_edit(&self, edit: &Edit) -> Result<()> {
-        let credited = edit.terms().credits.iter().map(|credit| &credit.lines);
+        // An empty file that is held again has no lines by which to name its author.
+        let is_empty_copy = self.format >= Format::Three
+            && matches!(edit, Edit::Create { content: None, .. })
+            && edit.held_again().is_some();
+        let credited = edit.terms().credits.iter().map(|credit| &credit.lines).filter(|_| !is_empty_copy);
         if (spends(edit).chain(copies(edit)).chain(credited))
             .any(|span| span.count == 0 || span.start.checked_add(span.count).is_none())
             || edit.pieces().any(|piece| matches!(piece, Piece::Text(text) if text.is_empty()))

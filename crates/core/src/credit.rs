@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Edit, EditId, Hash, OpId, Patch, Piece, Receipt, Result, Signed, Source, Span, fail, split_lines,
+    Edit, EditId, Format, Hash, OpId, Operation, Patch, Piece, Receipt, Result, Signed, Source, Span, fail, split_lines,
 };
 
 /// Says that some of the lines which an edit writes were first written by another, in any file.
@@ -69,7 +69,7 @@ fn written(edit: &Edit) -> Vec<(u32, Line)> {
 /// `None` unless all of these lines are among them.
 fn stretch(lines: &[(u32, Line)], start: u32, count: u32) -> Option<&[(u32, Line)]> {
     let from = &lines[lines.partition_point(|(number, _)| *number < start)..];
-    from.get(..count as usize).filter(|all| all.last().is_some_and(|(last, _)| last - start == count - 1))
+    from.get(..count as usize).filter(|all| all.last().is_none_or(|(last, _)| last - start == count - 1))
 }
 
 /// A line that has lost its ending, or half of it, may be given another, by an author who cannot know which it had.
@@ -83,6 +83,16 @@ fn is_same(a: &Line, b: &Line) -> bool {
             (size, hash) == (other_size, other_hash)
         }
         _ => false,
+    }
+}
+
+/// From format 3 on, a credited line may also gain or lose a byte-order mark, which stays at the start of its file.
+fn unmarked(line: &Line, format: Format) -> Line {
+    match line {
+        Line::Text(text) if format >= Format::Three => {
+            Line::Text(text.slice_ref(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)))
+        }
+        line => line.clone(),
     }
 }
 
@@ -140,9 +150,12 @@ impl Edit {
 pub fn check_held_again(edits: &[Edit], writer: &Signed) -> Result<()> {
     for (copy, credit) in edits.iter().filter_map(|edit| Some((edit, edit.held_again()?))) {
         let first = credit.lines.edit;
-        let has_no_more = copy.pieces().map(Piece::line_count).eq([credit.lines.count]);
-        let is_it =
-            |it: &Edit| matches!(it, Edit::Create { .. }) && it.entry() == copy.entry() && has_no_more;
+        let has_no_more = copy.pieces().map(Piece::line_count).sum::<u32>() == credit.lines.count;
+        let is_it = |it: &Edit| {
+            matches!(it, Edit::Create { content, .. } if content.is_none() == (credit.lines.count == 0))
+                && it.entry() == copy.entry()
+                && has_no_more
+        };
         if first.op == writer.id && !writer.op.edits().get(first.index as usize).is_some_and(is_it) {
             fail!(Forbidden, "a new file stands for the edit {first}, which did not create it"; "do not name that edit in `after`");
         }
@@ -154,17 +167,17 @@ pub fn check_held_again(edits: &[Edit], writer: &Signed) -> Result<()> {
 #[derive(Serialize, Deserialize)]
 pub struct Credited {
     /// By the edit that is credited.
-    credits: Vec<(Credit, Vec<Line>)>,
+    credits: Vec<(Credit, (Vec<Line>, Format))>,
 }
 
 impl Credited {
-    pub fn new<'a>(edits: impl IntoIterator<Item = &'a Edit>) -> Self {
+    pub fn new(op: &Operation) -> Self {
         let mut credits = Vec::new();
-        for edit in edits.into_iter().filter(|edit| !edit.terms().credits.is_empty()) {
+        for edit in op.edits().iter().filter(|edit| !edit.terms().credits.is_empty()) {
             let own = written(edit);
             for credit in &edit.terms().credits {
                 let lines = stretch(&own, credit.first, credit.lines.count).unwrap_or_default();
-                credits.push((credit.clone(), lines.iter().map(|(_, line)| line.clone()).collect()));
+                credits.push((credit.clone(), (lines.iter().map(|(_, line)| unmarked(line, op.format)).collect(), op.format)));
             }
         }
         credits.sort_by_key(|(credit, _)| credit.lines.edit);
@@ -215,9 +228,9 @@ impl Credited {
             let id = same_edit[0].0.lines.edit;
             let edit = edit(id.index);
             let theirs = edit.map(written).unwrap_or_default();
-            for (Credit { lines: Span { start, count, .. }, author, vouched, stamp, .. }, own) in same_edit {
+            for (Credit { lines: Span { start, count, .. }, author, vouched, stamp, .. }, (own, format)) in same_edit {
                 let equal = stretch(&theirs, *start, *count).is_some_and(|theirs| {
-                    own.len() == theirs.len() && own.iter().zip(theirs).all(|(a, (_, b))| is_same(a, b))
+                    own.len() == theirs.len() && own.iter().zip(theirs).all(|(a, (_, b))| is_same(a, &unmarked(b, *format)))
                 });
                 let is_first = edit.is_some_and(|edit| !edit.credits_any(*start, *count));
                 if !equal || !is_first || (*author, vouched, *stamp) != signer {

@@ -234,6 +234,13 @@ impl Edit {
         }
     }
 
+    /// The held new file that this brings into the tree, if it is a name edit that both spends and keeps the `Create`.
+    /// Its claim lists that edit, which stays a part of its own change.
+    pub fn adopts(&self) -> Option<FileId> {
+        let Self::Name { file, change: Some(change), keeps, .. } = self else { return None };
+        (change.spends == *file && keeps[..] == [*file]).then_some(FileId(*file))
+    }
+
     /// Every operation that this edit refers to, with repeats. Each must be a parent.
     pub fn referenced(&self) -> Vec<OpId> {
         let mut found: Vec<OpId> = self.blobs().flat_map(|blob| &blob.chunks).copied().collect();

@@ -30,6 +30,8 @@ pub struct Named {
     pub deletes: bool,
     /// With this name the file waits for its path.
     pub waits: bool,
+    /// Whether it [adopts](crate::Edit::adopts) the file.
+    pub adopts: bool,
     /// For a delete, the makers of the live gaps that it had not seen.
     pub unseen: Vec<SourceIx>,
 }

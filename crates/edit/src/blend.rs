@@ -462,14 +462,13 @@ fn stand_in<'a, 'v>(
 }
 
 /// Of the lines that came first in some version of a file, only the one that does so now keeps a byte-order mark.
-/// No credit may cover a line that gains or loses one, so that is the decider's.
 fn mark_once(lines: &mut [Line], firsts: &FxHashSet<LineId>) {
     let Some((first, rest)) = lines.split_first_mut() else { return };
     for line in rest.iter_mut().filter(|line| line.id().is_some_and(|id| firsts.contains(&id))) {
         if let Some(text) = unmarked(&line.text).filter(|text| !text.is_empty()) {
-            *line = Line::new(text.to_vec());
+            *line = line.with_text(text.to_vec());
             if unmarked(&first.text).is_none() {
-                *first = Line::new([BYTE_ORDER_MARK.as_bytes(), &first.text].concat());
+                *first = first.with_text([BYTE_ORDER_MARK.as_bytes(), &first.text].concat());
             }
         }
     }

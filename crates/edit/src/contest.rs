@@ -102,8 +102,10 @@ pub fn chosen_by<'a>(view: &'a FileView, drop: &Contender) -> Option<&'a Contend
     drop.keeps.iter().filter(|_| drop.proposal == Proposal::Drop && !drop.in_tree).find_map(known)
 }
 
+/// The applied edits in the way of the held ones. The name that adopted a file is nobody's work, and does not count.
 pub(crate) fn in_tree(conflict: &Conflict) -> impl Iterator<Item = &Contender> {
-    conflict.contenders.iter().take_while(|each| each.in_tree)
+    let adopts = |each: &Contender| matches!(each.proposal, Proposal::Name(Some(_))) && each.keeps == [0];
+    conflict.contenders.iter().take_while(|each| each.in_tree).filter(move |each| !adopts(each))
 }
 
 /// Whether an applied edit is in the way of its held ones, or of what those are built on.

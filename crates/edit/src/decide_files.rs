@@ -350,15 +350,15 @@ impl Draft {
                     return self.remove_creators_lines(view, &targets);
                 }
             }
-            (Some((_, Some(entry))), _) if is_new => {
+            (Some((edit, Some(entry))), _) if is_new => {
                 holders.iter().try_for_each(|holder| self.rename_by(holder, None, &[]))?;
-                return match merged {
-                    Some(Treatment::Write { merged, .. }) => self.create_merged(entry, view, lines, merged),
-                    _ => {
-                        self.create_from(entry, view, lines);
-                        Ok(())
-                    }
+                let taken = [&content[..], &[edit]].concat();
+                let Some(Treatment::Write { merged, .. }) = merged else {
+                    return self.adopt((contest, conflict), &taken, entry, lines);
                 };
+                let whole = self.whole(merged.clone())?;
+                let lines = self.merged_lines(view, lines, whole.as_ref());
+                return self.adopt((contest, conflict), &taken, entry, &lines);
             }
             // Its lines go with it, whatever the change had made of them.
             (Some((edit, None)), _) => {
@@ -435,7 +435,7 @@ impl Draft {
     }
 
     /// A new file of lines that keep their writers.
-    fn create_from(&mut self, entry: &Entry, from: &FileView, lines: &[Line]) {
+    pub(crate) fn create_from(&mut self, entry: &Entry, from: &FileView, lines: &[Line]) {
         let lines = Vec::from_iter(lines.iter().cloned().map(Line::carried));
         let credits = replacement(from, self.file(from), 0..0, &lines).credits;
         self.receipts
@@ -451,10 +451,14 @@ impl Draft {
         });
     }
 
-    fn create_merged(&mut self, entry: &Entry, from: &FileView, old: &[Line], merged: &Bytes) -> Result<()> {
-        if !has_lines(from, merged) || is_opaque(old) {
-            return self.create(entry.clone(), merged.clone());
-        }
+    /// The lines of a held new file that is merged by hand into `whole`. Those that `old` has keep their writers.
+    fn merged_lines<'a>(&mut self, from: &FileView, old: &[Line<'a>], whole: Option<&'a Piece>) -> Vec<Line<'a>> {
+        let merged = match whole {
+            Some(Piece::Text(text)) if has_lines(from, text) && !is_opaque(old) => &text[..],
+            Some(Piece::Text(text)) => return ogv_core::split_lines(text).map(Line::new).collect(),
+            Some(Piece::Blob(blob)) => return vec![Line { blob: Some(blob), ..Line::new(&[][..]) }],
+            _ => &[],
+        };
         let mut new = Vec::from_iter(ogv_core::split_lines(merged).map(Line::new));
         let (mut from_old, mut from_new) = (0, 0);
         let end = crate::Change { before: old.len()..old.len(), after: new.len()..new.len() };
@@ -463,8 +467,7 @@ impl Draft {
             self.account.remove(from, &old[change.before.clone()]);
             (from_old, from_new) = (change.before.end, change.after.end);
         }
-        self.create_from(entry, from, &new);
-        Ok(())
+        new
     }
 }
 

@@ -33,6 +33,8 @@ pub struct Draft {
     pub(crate) copied: Copied,
     /// Of an undo, what it takes back.
     pub targets: Targets,
+    /// Of an undo, the files in which it leaves lines because others have since changed them.
+    pub rewritten: BTreeSet<FileId>,
     /// Of an undo, the conflicts that it opens again, by the ids that they had.
     pub reopens: BTreeSet<ConflictId>,
     /// Files that may end up in a conflict over their path, because the draft means them to.
@@ -308,6 +310,7 @@ impl Draft {
         self.receipts.extend(other.receipts);
         self.copied.join(&other.copied);
         self.tolerant.extend(other.tolerant);
+        self.not_before = self.not_before.max(other.not_before);
         self.account.join(other.account);
         Ok(())
     }
@@ -398,7 +401,7 @@ impl Draft {
     }
 
     /// A whole file as one piece, or none if it is empty.
-    fn whole(&mut self, bytes: Bytes) -> Result<Option<Piece>> {
+    pub(crate) fn whole(&mut self, bytes: Bytes) -> Result<Option<Piece>> {
         if is_whole(&bytes) { blob_of(&mut self.unchunked, bytes).map(Some) } else { Ok(text_piece(bytes)) }
     }
 }

@@ -1,7 +1,8 @@
 //! Held edits of a new file that a decision has since made anew, as another file: its *heir*.
 //!
-//! A `Create` that has been held can never apply, and nor can what is built on it. The heir has the same lines,
-//! credited to their writers, so those edits are made again between the same two lines.
+//! That is so where it was joined to another file, where its `Create` waited in no claim, and wherever version 0.3 kept
+//! one. A settled `Create` can never apply, and nor can what is built on it. The heir has the same lines, credited to
+//! their writers, so those edits are made again between the same two lines.
 
 use std::collections::BTreeSet;
 

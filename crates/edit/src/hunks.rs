@@ -31,6 +31,8 @@ pub(crate) struct FileDraft {
     pub is_claimed: bool,
     /// For a claim that changes the lines of a file that is not firm: the edit that keeps its name.
     pub keeps_name: Option<Edit>,
+    /// An undo's [mark](Self::mark), for when it changes other files and not this one. It is no reason for a claim.
+    pub place: Option<Edit>,
     /// A claim keeps its name even if it does nothing else to it.
     pub is_occupant: bool,
     /// If its new name leaves it at its path in the tree, the stamp of the name that it has.
@@ -71,6 +73,11 @@ impl FileDraft {
 
     pub fn is_settled(&self, view: &FileView, source: SourceIx, track: TrackKind) -> bool {
         self.settled.contains(&(view.source(source).edit, track))
+    }
+
+    /// Keeps every edit of the draft from settling the file's `Create`.
+    pub fn spare_creation(&mut self, view: &FileView) {
+        self.settled.extend(TrackKind::BOTH.map(|track| (view.file.0, track)));
     }
 
     /// Whether a hunk at these lines would contend with one that the draft has already.
@@ -180,10 +187,10 @@ impl FileDraft {
         });
     }
 
-    /// Adds an edit that changes nothing and contends with nothing, so that an undo has a place in the file's history.
-    pub fn mark(&mut self, view: &FileView) {
+    /// An edit that changes nothing and contends with nothing, so that an undo has a place in the file's history.
+    pub fn mark(&mut self, view: &FileView) -> Edit {
         let (terms, (hunks, settles, keeps)) = (self.begin(view, TrackKind::Content), Default::default());
-        self.edits.push(Edit::Content { file: view.file.0, hunks, settles, keeps, terms });
+        Edit::Content { file: view.file.0, hunks, settles, keeps, terms }
     }
 
     /// The name that the draft gives the file, if it gives one.

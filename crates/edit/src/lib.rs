@@ -4,6 +4,7 @@
 //! [`Draft::seal`] signs them. Nothing here opens a file or a socket, reads a clock or draws a random number.
 
 mod account;
+mod adopt;
 mod agreed;
 mod ahead;
 mod allowance;
@@ -57,6 +58,7 @@ mod waiting_name;
 mod witnesses;
 
 pub use account::{Account, Left, Loss};
+pub use adopt::adopter;
 pub use agreed::{drops_of_removals, forget_dropped};
 pub use ahead::{apply_signed, view_after};
 pub use beside::{changes_beside, first_disturbed};
@@ -83,7 +85,7 @@ pub use seal::{About, Outgoing, Sealed, Signer};
 pub use split::outgrows_an_edit;
 pub use swaps::changes_to_merge;
 pub use targets::{TARGETS_LABEL, TargetPage, Targets, UNDO_KIND};
-pub use undo::{Undone, needs_lines, needs_operations};
+pub use undo::{Undone, first_writers, needs_lines, needs_operations};
 pub use version::is_taken_back;
 pub use voids::Earlier;
 pub use witnesses::witnesses;

@@ -171,6 +171,7 @@ impl Draft {
             Driver::Change(allowance)
         };
         let Claiming { first, mut listed, read, .. } = std::mem::take(&mut self.claiming);
+        listed.extend(self.edits().filter_map(Edit::adopts).map(|file| file.0));
         if let Some(first) = self.take_edits_of_deleted(about.level) {
             // Nothing can build on a staged part.
             let first = first.seal_as(signer, about, if is_claimed { Kind::Claimed } else { Kind::Alone })?;
@@ -316,6 +317,10 @@ impl Draft {
         stages.extend((!chunks.is_empty()).then_some(chunks));
         let mut files = Vec::new();
         let is_kept = |file: &FileDraft| is_claimed && file.is_occupant && file.keeps_name.is_some();
+        if self.edits().next().is_some() {
+            let idle = self.changed.values_mut().filter(|file| file.edits.is_empty());
+            idle.for_each(|file| file.edits.extend(file.place.take()));
+        }
         for mut file in self.changed.into_values().filter(|file| !file.edits.is_empty() || is_kept(file)) {
             if is_claimed {
                 file.fit_for_claim();

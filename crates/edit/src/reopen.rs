@@ -79,7 +79,7 @@ impl Draft {
 fn change_of(signed: &Signed, operations: &BTreeMap<OpId, Signed>) -> Option<Age> {
     let lists_it =
         |it: &&Signed| it.op.claim().is_some_and(|claim| claim.lists.iter().any(|it| it.op == signed.id));
-    signed.age().or_else(|| operations.values().find(lists_it)?.age())
+    signed.age().or_else(|| operations.values().filter(lists_it).filter_map(Signed::age).min())
 }
 
 /// The conflict that the original of `copy` waited in, unless it only waited with another settled edit.
@@ -324,6 +324,8 @@ fn again(view: &FileView, draft: &mut FileDraft, dropped: &Dropped, edit: &Edit)
     match edit {
         Edit::Create { entry, content, .. } => {
             let mut terms = written_again();
+            let of_no_lines = || edit.held_again().cloned().unwrap_or(Credit::new(0, view.source(dropped.source), 0, 0));
+            terms.credits.extend(content.is_none().then(of_no_lines));
             // The first original stands where an edit's copy has the deepest edit, too.
             terms.after.splice(..0, edit.held_again().into_iter().flat_map(|it| [it.lines.edit; 2]));
             Some(Edit::Create { entry: entry.clone(), content: content.clone(), terms })

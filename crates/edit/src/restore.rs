@@ -21,6 +21,8 @@ pub(crate) struct Restored<'a> {
     pub rewrite: Rewrite<'a>,
     /// Each with the edit that stood in the way, if one did.
     pub left: Vec<(Left, Option<Source>)>,
+    /// Whether some of that is left because it has since been changed.
+    pub is_rewritten: bool,
     /// Whether no line remains.
     pub is_emptied: bool,
     /// Whether any line comes back.
@@ -48,6 +50,9 @@ pub(crate) fn gap_makers(view: &FileView) -> Vec<SourceIx> {
     view.gaps.iter().flat_map(|run| std::iter::repeat_n(run.edit, run.count as usize)).collect()
 }
 
+/// A line, what is left there, and the edit that stood in the way.
+type Remark = (Option<u32>, String, Option<SourceIx>);
+
 struct Restoring<'a, 'l> {
     request: Request<'a>,
     ledger: &'l Ledger<'a>,
@@ -66,7 +71,7 @@ struct Restoring<'a, 'l> {
     stays: Vec<bool>,
     /// Which of `ghosts` come back.
     coming: BTreeSet<usize>,
-    left: BTreeSet<(Option<u32>, String, Option<SourceIx>)>,
+    left: BTreeSet<Remark>,
 }
 
 pub(crate) fn restore(request: Request) -> Restored {
@@ -96,7 +101,10 @@ pub(crate) fn restore(request: Request) -> Restored {
     let is_new = |(at, id): &(&usize, &LineId)| {
         is_concerned(id) || wanted_before(id) != Some(true) || was_typed_back.contains(at)
     };
-    work.coming = due.iter().filter(is_new).map(|(&at, _)| at).collect();
+    // The count may meet a displaced undo, or its copy, out of its order.
+    let whenever = Voids::of_all(request.earlier, request.targets);
+    let coming = due.iter().filter(is_new).filter(|(_, id)| !work.is_kept_out(id, &whenever));
+    work.coming = coming.map(|(&at, _)| at).collect();
     for (at, id) in ids(&rewrite.standing).enumerate() {
         let goes = wanted(&id) == Some(false) && (is_concerned(&id) || wanted_before(&id) != Some(false));
         // Such a vote keeps a line out. To take one out that nobody has chosen to be without would lose it.
@@ -119,10 +127,16 @@ pub(crate) fn restore(request: Request) -> Restored {
         |id: &LineId| is_back.contains(id) || ledger.standing.get(id).is_some_and(|&at| work.stays[at]);
     let (mut spared, mut counted_on, mut notes) =
         (BTreeSet::<usize>::new(), BTreeSet::<usize>::new(), Vec::new());
+    let mut is_rewritten = false;
     for Void { hunk, by, .. } in concerned {
         let is_lacking = |id: &&LineId| !is_there(id) && voids.undone_at(id.0.op).is_none();
         let lacking = Vec::from_iter(hunk.old.iter().filter(is_lacking));
-        notes.extend(work.hindrances(hunk, &lacking, *by, &after, |id| wanted(id) == Some(true)));
+        let changed = work.changed_since(hunk, &lacking, *by, &after);
+        if changed.is_empty() {
+            notes.extend(work.staying_out(&lacking, *by, &after, |id| wanted(id) == Some(true)));
+        }
+        is_rewritten |= !changed.is_empty();
+        notes.extend(changed);
     }
     for Void { step, hunk, .. } in &fresh {
         let is_copy = |id: &&LineId| id.0 != step.id && is_there(id);
@@ -188,6 +202,7 @@ pub(crate) fn restore(request: Request) -> Restored {
     Restored {
         rewrite,
         left: left.collect(),
+        is_rewritten,
         is_emptied: coming.is_empty() && !stays.contains(&true),
         brings_back: !coming.is_empty(),
         turns_a_vote,
@@ -223,6 +238,13 @@ impl<'a, 'l> Restoring<'a, 'l> {
     fn last(&self, all: &[usize]) -> usize {
         let moment = |at: &&usize| self.moments.get(&self.ghosts[**at].1.by).unwrap_or(&usize::MAX);
         *all.iter().max_by_key(moment).expect("a line with no ghost has no entry")
+    }
+
+    /// Whether the last to take a line out was an undo of its writer, which still stands.
+    fn is_kept_out(&self, id: &LineId, voids: &Voids) -> bool {
+        let Request { view, earlier, .. } = self.request;
+        let by = view.source(self.ghosts[self.last(&self.ghosts_of[id])].1.by).edit.op;
+        voids.undone_at(by).is_none() && earlier.iter().any(|it| it.ops.contains(&by) && it.targets.contains(&id.0.op))
     }
 
     fn ghost(&self, id: &LineId, is_remover: impl Fn(SourceIx) -> bool) -> Option<usize> {
@@ -410,15 +432,8 @@ impl<'a, 'l> Restoring<'a, 'l> {
         }
     }
 
-    /// Why a void hunk cannot be taken back whole. `lacking` are the lines that it removed and that stay out.
-    fn hindrances(
-        &self,
-        hunk: &Net,
-        lacking: &[&LineId],
-        by: SourceIx,
-        tally: &Tally,
-        is_wanted: impl Fn(&LineId) -> bool,
-    ) -> Vec<(Option<u32>, String, Option<SourceIx>)> {
+    /// Where others have changed the work of a void hunk. `lacking` are the lines that it removed and that stay out.
+    fn changed_since(&self, hunk: &Net, lacking: &[&LineId], by: SourceIx, tally: &Tally) -> Vec<Remark> {
         let remover = |id: &LineId| {
             let by = tally.votes.get(id).filter(|vote| !vote.is_for)?.by?;
             Some(self.ghosts[self.ghost(id, |remover| remover == by)?].1)
@@ -432,7 +447,11 @@ impl<'a, 'l> Restoring<'a, 'l> {
         let told = |gone: &Gone| {
             (Some(gone.at), format!("line {} has since been changed", gone.at + 1), Some(gone.by))
         };
-        let changed = Vec::from_iter(changed.map(told));
+        changed.map(told).collect()
+    }
+
+    /// Why else some lines that a void hunk removed stay out.
+    fn staying_out(&self, lacking: &[&LineId], by: SourceIx, tally: &Tally, is_wanted: impl Fn(&LineId) -> bool) -> Vec<Remark> {
         let stays_out = |id: &&LineId| match (self.ghosts_of.get(*id), tally.votes.get(*id)) {
             (None, vote) => (is_wanted(id) || vote.is_some_and(|it| it.is_inherited)).then(|| {
                 (
@@ -453,6 +472,6 @@ impl<'a, 'l> Restoring<'a, 'l> {
                 is_its_doing.then(|| (Some(gap), reason, vote.and_then(|vote| vote.by)))
             }
         };
-        if changed.is_empty() { lacking.iter().filter_map(stays_out).collect() } else { changed }
+        lacking.iter().filter_map(stays_out).collect()
     }
 }

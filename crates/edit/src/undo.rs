@@ -9,6 +9,7 @@ use ogv_core::{
     Source, SourceIx, Span, Trace, Traced, TrackKind, fail,
 };
 
+use crate::adopt::{adopter, as_never_created};
 use crate::contest::Contest;
 use crate::hunks::require_whole;
 use crate::reopen::{first_original, is_copy, reopened};
@@ -103,6 +104,7 @@ pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iter
         .chain(insertions)
         .chain(held.filter(|_| settled(view, undone).next().is_some()))
         .chain(held_among(view, undone))
+        .chain(adopter(view).filter(|op| undone.contains_key(op)).map(|_| 0))
         .chain(last_return(view));
     let originals = settled(view, undone).flat_map(|(edit, by)| [edit, by]);
     sources.map(|source| view.source(source).edit.op).chain(originals.map(|edit| edit.op))
@@ -131,6 +133,11 @@ pub(crate) fn unseen_by_delete(view: &FileView) -> impl Iterator<Item = SourceIx
     BTreeSet::from_iter(editors.chain(traced.copied())).into_iter().take(NAMED)
 }
 
+/// Of a file that a decision made of held lines, the operations that wrote them.
+pub fn first_writers(view: &FileView) -> impl Iterator<Item = OpId> {
+    view.carried.iter().filter(|it| it.by == 0).map(|it| view.source(it.writer).edit.op)
+}
+
 /// The undone edits that are held.
 fn held_among<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = SourceIx> {
     let held = view.conflicts.iter().flat_map(|it| &it.contenders).filter(|each| !each.in_tree);
@@ -142,6 +149,7 @@ pub fn needs_lines(view: &FileView) -> bool {
     view.trace.as_ref().is_none_or(|trace| {
         let is_moved = |named: &Named| !named.deletes && named.entry.mode == view.last_entry.mode;
         trace.edits.iter().any(|edit| edit.track == TrackKind::Content) || !trace.names.iter().all(is_moved)
+            || trace.names.get(1).is_some_and(|named| named.adopts)
     })
 }
 
@@ -170,6 +178,14 @@ impl Draft {
             require_whole(view)?;
         }
         let Some(trace) = &view.trace else { fail!(Invalid, "the file was read without its trace") };
+        // In an adopted file, to undo the adopter is to undo the creation too.
+        let (chosen, mut undone) = (undone, Cow::Borrowed(undone));
+        let adopter = adopter(view).filter(|op| chosen.contains_key(op) && !chosen.contains_key(&view.file.0.op));
+        if let Some(adopter) = adopter {
+            undone.to_mut().insert(view.file.0.op, chosen[&adopter]);
+            self.targets.entry(view.file).and_modify(|(ops, _)| _ = ops.insert(view.file.0.op));
+        }
+        let undone = &*undone;
         let returns = trace.names.windows(2).filter(|pair| pair[0].deletes && !pair[1].deletes);
         let restorers = returns.map(|pair| view.source(pair[1].source).edit.op).collect();
         let known = view.sources.iter().map(|it| &it.edit.op).chain(earlier.iter().flat_map(|it| &it.ops));
@@ -206,6 +222,7 @@ impl Draft {
         // What stands undone has opened its conflicts again already, unless this drops what that holds. The copy of a
         // new file is another file.
         let drops = view.gaps.is_empty()
+            || adopter.is_some()
             || held_among(view, undone).next().is_some()
             || settled(view, undone).any(|(_, by)| undone.contains_key(&by.op));
         let (before, is_dropped) = (Voids::of_all(earlier, &BTreeSet::new()), |op: &OpId| {
@@ -220,9 +237,14 @@ impl Draft {
                 && edit.is_some_and(|it| it.keeps().is_empty() && it.terms().after.len() < 2)
         };
         let twins = trace.edits.iter().flat_map(|edit| &edit.twins).map(|it| view.source(it.source).edit);
-        let mut closed = Cow::Borrowed(undone);
+        let mut closed = Cow::Borrowed(chosen);
         twins.filter(is_its_own).for_each(|id| _ = closed.to_mut().insert(id.op, id.op));
-        self.open_again(view, &closed, &standing.map(|op| (*op, undone[op])).collect(), operations)?;
+        let mut due = Undone::from_iter(standing.map(|op| (*op, undone[op])));
+        if let Some(whole) = adopter.and_then(|op| due.get(&op).copied()) {
+            let adoption = due.extract_if(.., |_, it| *it == whole).collect();
+            self.open_again(&as_never_created(view), &closed, &adoption, operations)?;
+        }
+        self.open_again(view, &closed, &due, operations)?;
         // The copies of others are not dropped: they made the same change, and have not taken it back.
         for &(applied, copy) in view.quiet_copies.iter().filter(|(_, copy)| undo.is_undone(*copy)) {
             let track = if applied == view.named_by { TrackKind::Name } else { TrackKind::Content };
@@ -274,6 +296,7 @@ impl Draft {
         let Restored {
             mut rewrite,
             mut left,
+            is_rewritten,
             is_emptied,
             brings_back: restores,
             turns_a_vote,
@@ -289,7 +312,6 @@ impl Draft {
         exposed.retain(|_| view.entry.is_some());
         exposed.extend(undo.closed_edits());
         // A file goes with its creator's lines, and so does one that a decision made of them.
-
         let is_uncreated = postponed.contains(&view.file.0.op) && !undo.is_undone(0) && is_emptied;
         left.extend(
             is_uncreated
@@ -297,7 +319,7 @@ impl Draft {
         );
         let is_theirs = is_uncreated
             || undo.is_undone(0)
-            || !rewrite.is_empty() && view.carried.iter().any(|it| it.by == 0);
+            || !rewrite.is_empty() && first_writers(view).any(|op| targets.contains(&op));
         let goes = is_theirs && is_emptied;
         let writer = delete.filter(|_| !goes).and_then(|delete| undo.later_writer(delete));
         left.extend(writer.map(|by| {
@@ -308,6 +330,7 @@ impl Draft {
         }));
         let entry = entry.or(writer.and(view.entry.clone())).filter(|_| !goes);
         let mut took_lines = entry.is_some();
+        self.rewritten.extend((is_rewritten && entry.is_some()).then_some(view.file));
         match entry {
             Some(mut entry) => {
                 let removed = Vec::from_iter(rewrite.removed()?.into_iter().cloned());
@@ -319,7 +342,8 @@ impl Draft {
                         && trace.names.iter().nth_back(1).is_some_and(|it| {
                             it.entry.mode == Mode::Symlink && !undo.stands_undone(it.source)
                         })
-                        && undo.targets.iter().eq([&op(view.named_by)]);
+                        && undo.targets.iter().eq([&op(view.named_by)])
+                        && left.is_empty();
                 let becomes_link = !rewrite.is_empty() || !was_link;
                 if entry.mode == Mode::Symlink && becomes_link && !is_as_left && !rewrite.leaves_a_target() {
                     entry.mode = Mode::File;
@@ -332,7 +356,10 @@ impl Draft {
                 }
                 match rewrite.replacements(self.file(view)) {
                     // Otherwise the line would stay out when its other remover is undone too.
-                    Ok(replacements) if replacements.is_empty() && turns_a_vote => self.file(view).mark(view),
+                    Ok(replacements) if replacements.is_empty() && turns_a_vote => {
+                        let mark = self.file(view).mark(view);
+                        self.file(view).edits.push(mark);
+                    }
                     Ok(replacements) if replacements.is_empty() => {}
                     Ok(replacements) => {
                         self.file(view).replace(view, replacements, &[])?;
@@ -411,6 +438,9 @@ impl Draft {
         }
         if let Some(listed) = self.targets.get_mut(&view.file).filter(|_| took_lines) {
             *listed = (&listed.0 | &postponed, true);
+            if view.in_tree && !view.last_entry.is_note() && !listed.0.is_empty() && self.file(view).edits.is_empty() {
+                self.file(view).place = Some(self.file(view).mark(view));
+            }
         }
         Ok(())
     }
@@ -596,7 +626,9 @@ impl<'a> Undo<'a> {
 
     /// The path and the mode, each as the last change that stays left it; or else the delete that stays.
     fn name(&self, left: &mut Vec<(Left, Option<Source>)>) -> (Option<Entry>, Option<&'a Named>) {
-        let Some((first, later)) = self.trace.names.split_first() else {
+        // An adopted file has never been in the tree under the name that it was created with.
+        let first = self.trace.names.iter().position(|named| named.adopts).unwrap_or(0);
+        let Some((first, later)) = self.trace.names[first..].split_first() else {
             return (self.view.entry.clone(), None);
         };
         let covered = self.void_names();

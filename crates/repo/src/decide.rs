@@ -107,6 +107,7 @@ impl Client {
         plan.draft.undos.extend(known.undos);
         plan.draft.moved.extend(self.moved_lines(&reading, &decision).await?);
         plan.decide(reading.clone(), decision)?;
+        self.refuse_awaited_path(&reading, &plan.draft).await?;
         self.carry_moves(&mut plan.draft, &reading).await?;
         plan.decides.last_mut().expect("it has been added").edits = plan.draft.edits().count();
         Ok(())
@@ -217,7 +218,7 @@ impl Client {
 
     /// A deleted file's lines may live on in another, as when two at one path were joined. It cannot then come back.
     async fn refuse_doubling(&self, reading: &Reading, draft: &Draft) -> Result<()> {
-        let named = draft.edits().filter(|edit| matches!(edit, Edit::Name { .. }) && edit.entry().is_some());
+        let named = draft.edits().filter(|edit| matches!(edit, Edit::Name { .. }) && edit.entry().is_some() && edit.adopts().is_none());
         let named = BTreeSet::from_iter(named.map(|edit| edit.file(EditId::default())));
         for (view, _) in
             reading.case().files().filter(|(view, _)| view.entry.is_none() && named.contains(&view.file))
@@ -243,6 +244,30 @@ impl Client {
                     "this would restore {:?}, whose lines are in {:?} now", view.last_entry.path, heir.last_entry.path;
                     "drop what is held and make it again there, or first undo {}", view.source(view.named_by).edit.op.short()
                 );
+            }
+        }
+        Ok(())
+    }
+
+    /// A path that a held change frees for one of its files would go to a firm file that has waited for it longer.
+    async fn refuse_awaited_path(&self, reading: &Reading, draft: &Draft) -> Result<()> {
+        let is_change = open(&reading.view, reading.id)?.change.is_some();
+        let given = draft.edits().filter_map(|edit| Some((&edit.entry()?.path, edit.file(EditId::default()))));
+        let given = BTreeMap::from_iter(given.filter(|(_, file)| is_change && !draft.tolerant.contains(file)));
+        for holder in [&reading.view].into_iter().chain(&reading.others).filter(|view| view.in_tree) {
+            let path = &holder.last_entry.path;
+            if given.get(path).is_none_or(|file| *file == holder.file) {
+                continue;
+            }
+            let waits = |it: &FileView| lacks_its_path(it) && it.firm && it.last_entry.path == *path && !draft.changes(it.file);
+            let mut conflicts = self.live().open_conflicts(ConflictFilter { scope: path.clone(), ..ConflictFilter::default() });
+            while let Some(open) = conflicts.try_next().await? {
+                if open.files.iter().any(waits) {
+                    fail!(
+                        Ambiguous, "the change needs the path {path:?}, for which another file waits in conflict {}", open.id.short();
+                        "decide that conflict first"
+                    );
+                }
             }
         }
         Ok(())
@@ -548,7 +573,10 @@ impl Plan {
     fn refuse_restoring_at(&self, taken: &RepoPath) -> Result<()> {
         let named = self.draft.edits().filter_map(|it| Some((it.file(EditId::default()), &it.entry()?.path)));
         let clashing = BTreeMap::from_iter(named.filter(|(_, path)| path.clashes_with(taken)));
-        let creates_under = |it: &Edit| matches!(it, Edit::Create { entry, .. } if entry.path.is_within(taken) && entry.path != *taken);
+        let creates_under = |it: &Edit| {
+            (matches!(it, Edit::Create { .. }) || it.adopts().is_some())
+                && it.entry().is_some_and(|entry| entry.path.is_within(taken) && entry.path != *taken)
+        };
         if !self.decides.is_empty() && self.draft.edits().any(creates_under) {
             fail!(
                 Ambiguous, "the change needs a directory at {taken:?}, and this would leave a file there";
@@ -557,8 +585,11 @@ impl Plan {
         }
         for Deciding { reading, .. } in &self.decides {
             let is_among_others = reading.case().files().nth(1).is_some();
+            // Keeping all spares a file that the change replaces, and then the new one waits beside it.
+            let is_spared = reading.case().files().any(|(view, _)| view.in_tree && view.last_entry.path == *taken);
             for (view, _) in reading.case().files().filter(|(view, _)| view.entry.is_none()) {
                 if let Some(path) = clashing.get(&view.file)
+                    && !(is_spared && view.gaps.is_empty())
                     && (is_among_others || !taken.is_within(path))
                 {
                     fail!(

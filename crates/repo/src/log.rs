@@ -134,7 +134,7 @@ impl Client {
         let (signed, receipt) = self.operations(&[self.find(prefix).await?]).await?.remove(0);
         let grant = if let Body::Genesis { .. } = signed.op.body { signed.id } else { signed.op.author };
         let parts = Vec::from_iter(
-            self.by_id(crate::whole::parts_of(&signed).into_iter().collect()).await?.into_values(),
+            self.with_parts([signed.clone()]).await?.into_values().filter(|part| part.id != signed.id),
         );
         let files = Vec::from_iter(parts.iter().chain([&signed]).flat_map(|each| each.op.files(each.id)));
         let path_of = |(place, file)| {

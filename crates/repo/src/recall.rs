@@ -110,12 +110,18 @@ impl Client {
         Ok(self.outlines(edits.keys().copied()).await?.iter().any(is_renamed))
     }
 
-    /// Of the held new files among these, each that a decision has kept, and that is now at another path than its own:
-    /// that one, and the other.
+    /// Of the held new files among these, each that a decision has kept, and that is now at another path than one that
+    /// it has had: that one, and the other.
     pub async fn kept_elsewhere(&self, files: Vec<FileId>) -> Result<Vec<(RepoPath, RepoPath)>> {
-        let read = |file: FileId| (Target::File(file), Wanted { fates: vec![file.0.op], ..no_lines() });
-        let mut decided = BTreeMap::<_, Vec<_>>::new();
+        let read = |file: FileId| {
+            let (fates, conflicts) = (vec![file.0.op], WantedConflicts::Undoing(vec![file.0.op]));
+            (Target::File(file), Wanted { fates, conflicts, ..no_lines() })
+        };
+        let (mut decided, mut moved) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for view in self.read_all(files.into_iter().map(read).collect()).await? {
+            let (names, now) = (view.trace.iter().flat_map(|trace| &trace.names), &view.last_entry.path);
+            let former = names.map(|named| &named.entry.path).filter(|path| view.in_tree && *path != now);
+            moved.extend(BTreeSet::from_iter(former).into_iter().map(|path| (path.clone(), now.clone())));
             if let Some((_, Fate::Settled(by))) = view.fates.iter().find(|(edit, _)| *edit == view.file.0) {
                 decided.entry(by.op).or_default().push((view.file, view.last_entry.path));
             }
@@ -147,7 +153,7 @@ impl Client {
         }
         let kept = paths.into_iter().zip(self.read_all(heirs).await?);
         let elsewhere = kept.filter(|(path, heir)| heir.in_tree && heir.last_entry.path != *path);
-        Ok(elsewhere.map(|(path, heir)| (path, heir.last_entry.path)).collect())
+        Ok(elsewhere.map(|(path, heir)| (path, heir.last_entry.path)).chain(moved).collect())
     }
 
     /// Has a land drop the held edits that it replaces in the very call that saves it, so that no cut has both. That

@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::TryStreamExt;
 use ogv_core::api::{Filter, OpKind, Summary};
 use ogv_core::filing::{Tag, conflict_id};
-use ogv_core::{Body, Code, Edit, Fate, FileId, FileView, Kind, OpId, RepoPath, Result, Signed, fail};
-use ogv_edit::{Draft, Left, UNDO_LABEL, needs_operations};
+use ogv_core::{Body, Code, Edit, Fate, FileId, FileView, Format, Kind, OpId, RepoPath, Result, Signed, fail};
+use ogv_edit::{Draft, Left, UNDO_LABEL, adopter, first_writers, needs_operations};
 use serde::Serialize;
 
 use crate::outcome::files_of;
-use crate::whole::id_of;
+use crate::undos::Undos;
+use crate::whole::{Whole, id_of};
 use crate::{Client, Landed, Plan};
 
 /// Files, and operations, that are in memory at once.
@@ -61,9 +62,9 @@ impl Chosen {
             return;
         }
         self.add_stamp(signed.op.stamp);
-        let is_decision = signed.op.edits().iter().any(|edit| !edit.settles().is_empty());
+        let is_decision = signed.op.edits().iter().any(|edit| !edit.settles().is_empty() || edit.adopts().is_some());
         for (file, edit) in files_of(signed).zip(signed.op.edits()) {
-            self.add_file(file, signed.id, matches!(edit, Edit::Name { .. }) && edit.entry().is_some());
+            self.add_file(file, signed.id, matches!(edit, Edit::Name { .. }) && edit.entry().is_some() && edit.adopts().is_none());
             if let Some(entry) = edit.entry().filter(|_| is_decision) {
                 self.named.entry(entry.path.clone()).or_default().insert(file);
             }
@@ -114,12 +115,14 @@ impl Client {
     }
 
     /// If the change is an undo that held others' changes again, those go too, but only if all else is as it was.
+    /// It splits a change to several files only if `paths` ask for a part.
     async fn undoing_change(&self, op: OpId, paths: &[RepoPath]) -> Result<Plan> {
         let change = self.change_of(op).await?;
         let with = async |mut chosen: Chosen| {
             change.operations.iter().for_each(|signed| chosen.add(signed, change.id));
             self.undoing(chosen, paths, &change.id.short()).await
         };
+        let mut is_held = false;
         if let Some(first) = change.operations.first()
             && let Some(mark) = first.op.labels.get(UNDO_LABEL)
         {
@@ -127,12 +130,44 @@ impl Client {
             let mut marked: Vec<Summary> =
                 self.log(Filter { labels, ..Filter::default() }).try_collect().await?;
             marked.retain(|summary| summary.author == first.op.author);
+            let is_own = |id| change.operations.iter().any(|it| it.id == id);
+            let wide = marked.iter().filter(|it| it.files.len() > 1 && !is_own(it.id));
+            let copies = BTreeSet::from_iter(wide.map(|it| it.id));
             let whole = with(self.choose_logged(marked).await?).await?;
             if whole.draft.account.left.is_empty() {
                 return Ok(whole);
             }
+            is_held = whole.draft.edits().flat_map(Edit::settles).any(|it| copies.contains(&it.op));
         }
-        with(Chosen::default()).await
+        let plan = with(Chosen::default()).await?;
+        if paths.is_empty() && (splits(&change, &plan.draft) || is_held && !plan.draft.account.left.is_empty()) {
+            fail!(
+                Ambiguous, "this would take back only part of a change to several files:{}", self.listing(&plan.draft).await?;
+                "{}, or take back the rest by naming paths, such as `.`",
+ if is_held { "decide it in its conflict" } else { "undo those later edits first" }
+            );
+        }
+        Ok(plan)
+    }
+
+    /// What an undo has to leave, a row for each.
+    async fn listing(&self, draft: &Draft) -> Result<String> {
+        let left = self.accounted(&draft.account).await?.left;
+        Ok(left.iter().take(LISTED).map(|it| format!("\n  {}: {}", it.path, it.reason)).collect())
+    }
+
+    /// Format 1 applied a stale edit even to a deleted file, and its undos do not say what they made of that.
+    async fn refuse_old_redos(&self, view: &FileView, chosen: &[OpId], undos: &Undos) -> Result<()> {
+        let mut pairs = view.trace.iter().flat_map(|trace| trace.names.windows(2));
+        let is_restored = pairs.any(|it| it[0].deletes && !it[1].deletes);
+        let redone = self.by_id(chosen.iter().copied().filter(|&op| is_restored && undos.has(op)).collect()).await?;
+        if let Some(old) = redone.values().find(|it| it.op.format == Format::One) {
+            fail!(
+                Invalid, "{} is an undo from feature level 0, which cannot be undone in {:?}, a restored file", old.id.short(), view.last_entry.path;
+                "name its other paths, and take that file's lines from `ogv log -p`"
+            );
+        }
+        Ok(())
     }
 
     async fn choose_passing(&self, filter: Filter) -> Result<Chosen> {
@@ -154,9 +189,10 @@ impl Client {
                 .flat_map(|head| crate::whole::parts_of(head).into_iter().map(|it| (it, id_of(head))));
             let wholes = BTreeMap::from_iter(parts);
             for signed in self.with_parts(heads.into_values()).await?.values() {
-                chosen.add(signed, wholes.get(&signed.id).copied().unwrap_or(id_of(signed)));
+                let whole = wholes.get(&signed.id).copied().filter(|_| signed.op.claim().is_none());
+                chosen.add(signed, whole.unwrap_or(id_of(signed)));
+                chosen.ops.extend(whole.map(|whole| (signed.id, whole)));
             }
-            chosen.ops.extend(wholes);
         }
         for Summary { id, files, stamp, .. } in plain {
             chosen.add_stamp(stamp);
@@ -235,25 +271,28 @@ impl Client {
         let mut copies = BTreeMap::<FileId, ogv_edit::Undone>::new();
         // The edit that had named each file before the chosen operations, with its stamp.
         let mut namings = BTreeMap::new();
-        let mut planned = BTreeMap::new();
+        let (mut planned, mut unmet) = (BTreeMap::new(), paths.to_vec());
         while !todo.is_empty() {
             let files = todo.split_off(todo.len().saturating_sub(BATCH));
             let reads = files
                 .iter()
                 .map(|file| (*file, chosen.files[file].clone(), chosen.only_moved.get(file) != Some(&true)));
-            let views = client.within(client.traces(reads.collect()).await?, paths, since).await?;
+            let views = client.within(client.traces(reads.collect()).await?, paths, since, &mut unmet).await?;
             let fuller = client.with_histories(&views, &chosen.ops, &undos).await?;
             let needed = fuller.iter().flat_map(|(view, _)| needs_operations(view, &chosen.ops));
             let operations = client.with_claims(client.by_id(needed.collect()).await?).await?;
             for (view, earlier) in &fuller {
+                client.refuse_old_redos(view, &chosen.files[&view.file], &undos).await?;
                 let made_room = displaced
                     .get(&view.file)
                     .filter(|(_, paths)| paths.iter().any(|it| it.clashes_with(&view.last_entry.path)));
                 let undone =
                     made_room.map(|(undone, _)| undone).or(copies.get(&view.file)).unwrap_or(&chosen.ops);
-                let targets = chosen.files[&view.file].iter().filter(|op| undone.contains_key(op));
+                let own = &chosen.files[&view.file];
+                let targets = own.iter().copied().chain(first_writers(view).filter(|_| own.is_empty()));
+                let targets = targets.filter(|op| undone.contains_key(op));
                 planned.insert(view.file, view.last_entry.path.clone());
-                draft.targets.insert(view.file, (targets.copied().collect(), false));
+                draft.targets.insert(view.file, (targets.collect(), false));
                 draft.undo_after(view, undone, earlier, &operations)?;
                 draft.account.removed.retain(|_| !view.last_entry.is_note());
                 removed.insert(view.file, std::mem::take(&mut draft.account.removed));
@@ -275,7 +314,7 @@ impl Client {
                 views.iter().filter(|view| settler(view).is_some()).flat_map(|view| undos.ops_in(view.file));
             let takers = views
                 .iter()
-                .flat_map(|view| taker(view, &chosen).into_iter().chain(movers(view)).chain(placers(view)))
+                .flat_map(|view| taker(view, &chosen).into_iter().chain(movers(view)).chain(placers(view)).chain(adopter(view).filter(|_| chosen.ops.contains_key(&view.file.0.op))))
                 .chain(reopeners);
             let takers = BTreeSet::from_iter(
                 takers.filter(|&it| !chosen.ops.contains_key(&it) && decisions.insert(it)),
@@ -330,6 +369,12 @@ impl Client {
                 planned.clear();
             }
         }
+        if let Some(path) = unmet.first() {
+            fail!(
+                Invalid, "{path:?} is not the path of anything that {what} changed";
+                "check the path, and undo one operation at a time"
+            );
+        }
         // A decision gave the path to another file, and undoing it sets the two against each other again.
         let restored = draft.edits().filter(|edit| matches!(edit, Edit::Name { .. }));
         let contending = Vec::from_iter(restored.filter_map(|edit| {
@@ -346,10 +391,7 @@ impl Client {
         removed.retain(|&file, _| draft.changes(file));
         draft.account.removed = removed.into_values().flatten().collect();
         if draft.is_empty() {
-            let left = self.accounted(&draft.account).await?.left;
-            let listed = String::from_iter(
-                left.iter().take(LISTED).map(|it| format!("\n  {}: {}", it.path, it.reason)),
-            );
+            let listed = self.listing(&draft).await?;
             fail!(Invalid, "nothing is left to undo: it was undone or replaced already{listed}"; "blame shows who has the lines now");
         }
         draft.weigh(&client.by_id(draft.to_weigh(self.level())).await?);
@@ -415,35 +457,45 @@ impl Client {
     }
 
     /// The files that are within `paths`, or have been at some time `since`. With no paths, all of them.
+    /// It takes each path that has a file out of `unmet`.
     async fn within(
         &self,
         mut views: Vec<FileView>,
         paths: &[RepoPath],
         since: u64,
+        unmet: &mut Vec<RepoPath>,
     ) -> Result<Vec<FileView>> {
         let is_within = |path: &RepoPath| paths.is_empty() || paths.iter().any(|it| path.is_within(it));
-        let (inside, outside): (Vec<_>, Vec<_>) = views.iter().partition(|it| is_within(&it.last_entry.path));
-        let mut inside = BTreeSet::from_iter(inside.iter().map(|view| view.file));
-        let renamed = outside.iter().filter(|view| view.source(view.named_by).stamp >= since);
+        let inside = views.iter().filter(|view| is_within(&view.last_entry.path));
+        let mut inside = BTreeSet::from_iter(inside.map(|view| view.file));
+        unmet.retain(|path| !views.iter().any(|view| view.last_entry.path.is_within(path)));
+        let renamed = views.iter().filter(|view| view.source(view.named_by).stamp >= since);
+        let renamed = renamed.filter(|view| !unmet.is_empty() || !inside.contains(&view.file));
         let mut namings = Vec::from_iter(renamed.map(|view| (view.file, view.source(view.named_by).edit)));
         while !namings.is_empty() {
             let operations = self.by_id(namings.iter().map(|(_, edit)| edit.op).collect()).await?;
             for (file, id) in std::mem::take(&mut namings) {
                 let op = &operations[&id.op].op;
-                match op.edits().get(id.index as usize) {
-                    Some(edit) if edit.entry().is_some_and(|it| is_within(&it.path)) => {
-                        _ = inside.insert(file)
-                    }
-                    Some(Edit::Name { change: Some(change), .. }) if op.stamp >= since => {
-                        namings.push((file, change.spends))
-                    }
-                    _ => {}
+                let edit = op.edits().get(id.index as usize);
+                if let Some(entry) = edit.and_then(Edit::entry).filter(|it| is_within(&it.path)) {
+                    inside.insert(file);
+                    unmet.retain(|path| !entry.path.is_within(path));
+                }
+                if let Some(Edit::Name { change: Some(change), .. }) = edit.filter(|_| op.stamp >= since) {
+                    namings.push((file, change.spends));
                 }
             }
         }
         views.retain(|view| inside.contains(&view.file));
         Ok(views)
     }
+}
+
+/// Whether an undo would take a change out of one file, and leave it in another that has since been rewritten.
+fn splits(change: &Whole, undo: &Draft) -> bool {
+    let files = BTreeSet::from_iter(change.operations.iter().filter(|it| it.op.is_claimed()).flat_map(files_of));
+    let is_apart = |file: FileId| undo.rewritten.iter().any(|other| *other != file);
+    files.len() > 1 && undo.files().any(is_apart)
 }
 
 /// The operation that may have carried the lines of a file into another, if the chosen ones wrote in it.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{Body, OpId, Result, Signed};
+use ogv_core::{Body, Edit, OpId, Result, Signed};
 
 use crate::Client;
 
@@ -13,7 +13,7 @@ pub(crate) struct Whole {
     pub operations: Vec<Signed>,
 }
 
-/// The operations whose edits this one lists or publishes.
+/// The operations whose edits this one lists or publishes. A decision lists the new files that it adopts, too.
 pub(crate) fn parts_of(signed: &Signed) -> Vec<OpId> {
     match &signed.op.body {
         Body::Publish(parts) => parts.clone(),
@@ -45,7 +45,11 @@ impl Client {
         let head = match signed.op.body {
             Body::Step { claim, .. } => Some(claim),
             Body::Staged(_) => self.set(op).await?.and_then(|set| Some(set.steps.first()?.1)),
-            Body::Part(_) => self.set(op).await?.and_then(|set| set.claims.first().copied()),
+            Body::Part(_) => {
+                // A decision that adopts its files lists it too, and is younger than its own change.
+                let claims = self.set(op).await?.into_iter().flat_map(|set| set.claims);
+                return Ok(self.by_id(claims.collect()).await?.into_values().min_by_key(Signed::age).unwrap_or(signed));
+            }
             _ => None,
         };
         match head {
@@ -66,7 +70,7 @@ impl Client {
         Ok(Whole { id, operations: self.with_parts(attempts.chain([head])).await?.into_values().collect() })
     }
 
-    /// Some operations, and all that they list or publish.
+    /// Some operations, and all that they list or publish, but for the changes whose files they adopt.
     pub(crate) async fn with_parts(
         &self,
         heads: impl IntoIterator<Item = Signed>,
@@ -74,7 +78,14 @@ impl Client {
         let mut found = BTreeMap::from_iter(heads.into_iter().map(|signed| (signed.id, signed)));
         let parts =
             BTreeSet::from_iter(found.values().flat_map(parts_of).filter(|part| !found.contains_key(part)));
-        found.extend(self.by_id(parts).await?);
+        let (parts, mut own) = (self.by_id(parts).await?, BTreeSet::new());
+        for head in found.values() {
+            let listed = BTreeSet::from_iter(parts_of(head));
+            let all = listed.iter().filter_map(|op| parts.get(op).or(found.get(op))).chain([head]);
+            let adopted = all.flat_map(|it| it.op.edits()).filter_map(Edit::adopts).map(|file| file.0.op);
+            own.extend(&listed - &adopted.collect());
+        }
+        found.extend(parts.into_iter().filter(|(op, _)| own.contains(op)));
         Ok(found)
     }
 

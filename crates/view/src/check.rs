@@ -193,6 +193,10 @@ fn held_with(checking: &Checking, stale: &[Held]) -> Vec<Held> {
 }
 
 fn meets_unseen(seen: &Seen, checking: &Checking, track: TrackKind, edit: &Edit) -> Result<bool> {
+    // These edits need a `Create` that applies only with their claim, so only its trial can judge them.
+    if checking.is_claimed && checking.edits.iter().any(|(_, edit)| edit.adopts().is_some()) {
+        return Ok(false);
+    }
     let (reduced, archive) = seen.track(track);
     if reduced.contests(edit, archive)? {
         return Ok(true);

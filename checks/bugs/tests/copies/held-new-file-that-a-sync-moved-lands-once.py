@@ -1,4 +1,3 @@
-# Known issue: If a sync takes your held new file along with its directory, and the change is then kept and the file moved again, your next land adds it a second time. Delete your copy of it. [wrong answer]
 # Bob's change with a new lib/new is held. lib moves to pkg, and his `sync --merge` takes the file along. The change is kept, and Ada
 # renames the file (WAY=dir: moves pkg again). Bob syncs and lands. It must be there once. CONTROL=1: lib does not move.
 from single import *

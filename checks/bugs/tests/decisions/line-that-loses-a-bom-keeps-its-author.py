@@ -1,4 +1,3 @@
-# Known issue: If two people each add a first line to a file with a byte-order mark, keeping all credits the second of those lines to the decider. `ogv log -p` has its writer. [wrong answer]
 """Input: A and B each add a line at the top of a file with a byte-order mark, and C keeps all.
 Right: B's line is still B's.
 """

@@ -1,4 +1,3 @@
-# Known issue: Keeping a held change that deletes a file and creates another there is not saved while a third file waits for that path. Decide the path first. [broken promise]
 # Input: B and C each replace `g` by a new file, and are held by A's edit. All is kept of B's, so its file waits for the path. D keeps C's. CONTROL=1: B's is dropped.
 # Wrong: the decision is neither saved nor refused. Right: it is saved, or refused with a reason.
 from story import *

@@ -1,4 +1,3 @@
-# Known issue: If a held change's new file is kept and added to, and the change and then the addition are undone, the file goes, and redoing the change leaves it deleted. Undo the addition's undo first. [wrong answer]
 # Input: B's change to `f`, which also creates `h`, is held and kept. A adds a line to `h`. The change is undone, and then A's edit. The first undo is undone. CONTROL=1: the change is not held.
 # Wrong: `h` stays deleted, as the result says. Right: it has B's line.
 from story import *

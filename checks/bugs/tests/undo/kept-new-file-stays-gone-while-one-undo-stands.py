@@ -1,4 +1,3 @@
-# Known issue: If a held change's new file is kept and the change is undone twice, undoing the first undo brings the file back although the second stands. Delete it again. [wrong answer]
 # Input: B's change to `f`, which also creates `h`, is held and kept. It is undone, and B is then undone too. The first undo is undone. CONTROL=1: the change is not held.
 # Wrong: `h` is back. Right: it stays gone.
 from story import *

@@ -1,4 +1,3 @@
-# Known issue: At level 0, if an edit of a deleted file is redone and the delete is undone for the second time, undoing that redo deletes the whole file in silence. Undo that, or raise the level. [wrong answer]
 # A redone edit is held by a redone delete. The delete is undone anew, and then the redo of the edit. Right: the file stays, as 1 2.
 from story import *
 

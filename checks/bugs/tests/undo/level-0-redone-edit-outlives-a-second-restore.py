@@ -1,4 +1,3 @@
-# Known issue: At level 0, if undos restore and delete a file twice after an edit of it was undone and redone, redoing the first restore leaves that edit's lines out. `ogv log -p` has them. Raise the level. [lost work]
 # A redone edit is held by a redone delete. The delete is undone anew, that is undone, and the first restore is redone. Right: the edit is in the tree or held.
 from story import *
 

@@ -1,4 +1,3 @@
-# Known issue: At level 0, undoing the restore of a deleted file can bring back a line whose edit was undone, redone and undone again. Delete it, or raise the level. [wrong answer]
 # An edit of a deleted file is undone, the file restored and deleted again by undos, the edit redone, the restore redone, the edit undone again, and the restore undone. Right: the undone line is not in the tree.
 from story import *
 

@@ -1,4 +1,3 @@
-# Known issue: If a line's writer is undone twice and the cluster's clock is then set back, a merge by hand that puts the line back counts as the older, so undoing a later removal leaves the line out. Add it again. [wrong answer]
 # Input: A is undone, and undone again while the clock is 20 s ahead. It is set right. A merge by hand puts A's line back, B removes it, and that is undone.
 # Wrong: the line stays out, in silence. Right: it returns. CONTROL=1 leaves the clock alone. Needs `faketime`.
 from story import *

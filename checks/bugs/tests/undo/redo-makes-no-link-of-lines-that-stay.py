@@ -1,4 +1,3 @@
-# Known issue: If making a file a link is undone, redone and undone, and its author is then undone too, undoing the third undo makes a link of the file's old lines. Undo that. [wrong answer]
 # Input: A makes `f` a link and edits `g`. The link is undone three times over. A is undone, and then the third undo. CONTROL=1: A is not undone.
 # Wrong: `f` is a link that holds a document. Right: it is a regular file, or a link to its target.
 from story import *

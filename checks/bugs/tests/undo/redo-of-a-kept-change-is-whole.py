@@ -1,4 +1,3 @@
-# Known issue: If the keeping of a held change is undone, and a line that came back is rewritten, undoing that undo brings the change back only in its other files. The result names what it left. Land that part again. [broken promise]
 # Input: one node, no fault. A held change to f0 and f1 is kept, that decision is undone, Cy rewrites the line in f1 that came back, and the undo is undone.
 # Happens: the change's line is in f0, and its line of f1 is neither in the tree nor held under its name. The result names what it left.
 # Right, by promise 21 to the letter: both or neither. CONTROL=1: Cy rewrites nothing.
@@ -16,6 +15,11 @@ kept = ada.decide(ada.conflicts()[0], keep=held.op)
 undone = ada.undo(kept.op)
 cy.observe(undone.token)
 CONTROL or ada.observe(cy.land(cy.read("f1").write("cy1\ncy2\n"), message="cy").token)
-redone = ada.undo(undone.op)
+try:
+    said = ada.undo(undone.op).left
+except ogv.Error as refusal:
+    if CONTROL or refusal.code != "ambiguous":
+        raise
+    said = refusal
 t = tree(ada)
-verdict(("ada0" in t["f0"]) == ("ada1" in t["f1"]), f"{t}, left {redone.left}, conflicts {listed(ada)}")
+verdict(("ada0" in t["f0"]) == ("ada1" in t["f1"]), f"{t}, {said}, conflicts {listed(ada)}")

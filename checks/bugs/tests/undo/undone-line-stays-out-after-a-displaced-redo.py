@@ -1,4 +1,3 @@
-# Known issue: If a stale edit pushes an undo and its redo into a conflict, and they are undone, held again and merged by hand, undoing the first can bring back a line whose writer stands undone. Delete it again. [wrong answer]
 # Input: A's line is undone and redone, and B's stale edit displaces both. A is undone again. The first undo is dropped and held again, and a merge by hand closes the conflict. The first undo is then undone.
 # Wrong: `a` is back. Right: it stays out, as the second undo of A stands.
 from story import *

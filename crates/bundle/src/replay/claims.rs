@@ -22,7 +22,8 @@ enum OfClaim {
     Itself {
         claimant: Claimant,
         age: Age,
-        lists: Vec<Listing>,
+        /// Each with the listing as it was signed, if that may be of new files which the claim adopts.
+ lists: Vec<(Listing, Option<Listing>)>,
     },
     Step {
         op: OpId,
@@ -41,7 +42,7 @@ enum OfEdits {
         author: OpId,
         age: Age,
         edits: Range<u32>,
-        steps: BTreeSet<Step>,
+        steps: BTreeSet<Step>, adopted: Option<Listing>,
     },
 }
 
@@ -70,7 +71,7 @@ impl Claims {
             // A change must have the right to what it lists, though only its attempts put that anywhere.
             let is_change = claim.driver.kind() == ogv_core::ClaimKind::Change;
             let lists = claim.lists.iter().copied().chain(first).chain([own]);
-            let lists = lists.map(|it| if is_change { Listing { count: 0, ..it } } else { it }).collect();
+            let lists = lists.map(|it| (if is_change { Listing { count: 0, ..it } } else { it }, op.may_adopt_from(it.op).then_some(it))).collect();
             let itself = OfClaim::Itself { claimant: op.claimant(), age: claim.age(op.stamp, *id), lists };
             self.claims.push(&id.0, &codec::encode(&itself))?;
         }
@@ -109,13 +110,14 @@ fn gather_steps(claim: OpId, said: Values, authors: &Authors, edits: &Spill) -> 
     let (_, age, lists) = itself.expect("only a claim may have steps");
     let steps =
         BTreeSet::from_iter(signed.into_iter().map(|(.., step)| step).filter(|&step| step != Step::Renew));
-    lists.into_iter().try_for_each(|Listing { op, start, count }| {
+    lists.into_iter().try_for_each(|(Listing { op, start, count }, adopted)| {
         let listed = OfEdits::Listed {
             claim,
             author: claimant.author,
             age,
             edits: start..start + count,
             steps: steps.clone(),
+ adopted,
         };
         edits.push(&op.0, &codec::encode(&listed))
     })
@@ -130,14 +132,17 @@ fn tell_files(
 ) -> Result<()> {
     let (mut claimant, mut files) = (UNCLAIMED, Vec::new());
     for each in said {
-        let (claim, author, age, edits, steps) = match codec::decode(&each?)? {
-            OfEdits::Listed { claim, author, age, edits, steps } => (claim, author, age, edits, steps),
+        let (claim, author, age, edits, steps, adopted) = match codec::decode(&each?)? {
+            OfEdits::Listed { claim, author, age, edits, steps, adopted } => (claim, author, age, edits, steps, adopted),
             OfEdits::Itself(its_claimant, its_files) => {
                 (claimant, files) = (its_claimant, its_files);
                 continue;
             }
         };
-        authors.grant(author, claim)?.0.permits_listing(author, &claimant).map_err(about(claim))?;
+        let creates = |index: u32| files.get(index as usize).is_some_and(|(file, _)| file.0 == EditId { op, index });
+        if !adopted.is_some_and(|it| (it.start..it.start + it.count).all(creates)) {
+            authors.grant(author, claim)?.0.permits_listing(author, &claimant).map_err(about(claim))?;
+        }
         let mut listed = BTreeMap::<FileId, Vec<(TrackKind, EditId)>>::new();
         for (index, (file, is_on)) in edits.map_while(|index| Some((index, files.get(index as usize)?))) {
             let tracks = TrackKind::BOTH.into_iter().zip(is_on).filter(|(_, is_on)| **is_on);

@@ -33,7 +33,7 @@ impl Credits {
     }
 
     pub fn push(&self, signed: &Signed) -> Result<()> {
-        let credited = Credited::new(signed.op.edits());
+        let credited = Credited::new(&signed.op);
         credited
             .by_edit()
             .try_for_each(|(edit, it)| self.by_edit.push(&key_of(edit), &codec::encode(&Said::Credits(it))))

@@ -438,6 +438,9 @@ impl Play {
             Err(error) if error.message.starts_with("two different files of the change claim") => {
                 return if is_fresh { self.part_files(step, conflict, how, &error).await } else { Ok(()) };
             }
+            Err(error) if error.message.starts_with("the change needs the path") => {
+                return if is_fresh { self.decide_first(step, &error).await } else { Ok(()) };
+            }
             plan => plan.map_err(|error| format!("a listed conflict cannot be decided: {error}"))?,
         };
         let landed = self.land(step, plan).await?;
@@ -475,6 +478,16 @@ impl Play {
             &(&(&after.in_tree() - &was) - &written) - &shown(conflict).into_iter().chain(deleted).collect();
         require!(invented.is_empty(), "a decision brought back {invented:?}, which it did not show");
         Ok(())
+    }
+
+    /// Decides the conflict over a path that a refusal names. The other must still drain.
+    async fn decide_first(&mut self, step: &Step, refusal: &Error) -> Verdict {
+        let state = self.state();
+        let mut over_paths = state.conflicts.iter().filter(|it| it.kind == ConflictKind::PathTaken);
+        match over_paths.find(|it| refusal.message.contains(&it.id.short())) {
+            Some(named) => Box::pin(self.decide(step, named, &How::Drop)).await,
+            None => Err(format!("a listed conflict cannot be decided: {refusal}")),
+        }
     }
 
     /// A whole change cannot be kept while another file has the path of one that it restores. This moves that file, as
@@ -565,7 +578,13 @@ impl Play {
         let targets = (0..self.model.records.len()).filter(|&at| is_target(&self.model.records[at]));
         let mut taking =
             Taking { targets: targets.collect(), is_fresh: before.token == read.token, ..Taking::default() };
-        let landed = match reader.plan_undo(&undo).await {
+        let mut plan = reader.plan_undo(&undo).await;
+        if plan.as_ref().is_err_and(|error| error.message.starts_with("this would take back only part")) {
+            plan = reader.plan_undo(&Undo { paths: vec![RepoPath::default()], ..undo.clone() }).await;
+            let is_partial = plan.as_ref().is_ok_and(|plan| !plan.draft.account.left.is_empty());
+            require!(is_partial, "an undo was refused as partial, and is not");
+        }
+        let landed = match plan {
             // It is not in the cut that was read, or the author has done nothing.
             Err(error) if error.code == Code::NotFound && (!taking.is_fresh || taking.targets.is_empty()) => {
                 return Ok(None);

@@ -2,6 +2,7 @@
 
 mod account;
 mod actions;
+mod adoption;
 mod decisions;
 mod guards;
 mod lists;

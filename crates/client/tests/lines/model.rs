@@ -76,6 +76,8 @@ pub struct Model {
     pub files: BTreeMap<FileId, (BTreeSet<RepoPath>, Words)>,
     /// Each line with each that has been below it.
     pub orders: BTreeSet<(Line, Line)>,
+    /// Those that `orders` has lost, because a decision was to give one of the two its place.
+    pub former_orders: BTreeSet<(Line, Line)>,
 }
 
 /// All that a reader can see at one cut.
@@ -216,7 +218,7 @@ impl Model {
         // An equal edit may have put the same word in the tree, so such a line is told by its origin.
         let is_equal = |line: &Line| state.offered.contains(line) && self.writers[&line.0].len() > 1;
         let waits = |line: &Line| waiting.contains(&line.0) || is_equal(line);
-        self.orders.retain(|(a, b)| !waits(a) && !waits(b));
+        self.former_orders.extend(self.orders.extract_if(.., |(a, b)| waits(a) || waits(b)));
         for record in &mut self.records {
             // A decision may put a line back while its file is out of the tree.
             for view in state.deleted.iter().filter(|view| !record.deleted.contains(&view.file)) {

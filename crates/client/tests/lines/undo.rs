@@ -1089,3 +1089,19 @@ fn an_undo_that_only_repeated_a_drop_still_counts() {
         })
     }
 }
+
+#[test]
+fn a_line_that_gains_or_loses_a_byte_order_mark_keeps_its_writer_and_can_be_undone() {
+    for (base, ours) in [("\u{feff}1", "\u{feff}a"), ("1 2", "a 2"), ("", "\u{feff}a")] {
+        run(async |world| {
+            let [f] = world.start_with([("f", base)]).await;
+            world.land('A', [put(&f, ours)]).await;
+            world.land('B', [splice(&f, 0..f.total_lines.min(1), "\u{feff}b")]).await;
+            let kept = world.decide('C', Choice::All).await;
+            assert_eq!(world.text("f").await.rfind('\u{feff}'), Some(0));
+            assert!(!world.writers("f").await.contains(&"C"));
+            world.undo(kept.op).await;
+            assert_eq!(world.text("f").await, lines(ours));
+        })
+    }
+}

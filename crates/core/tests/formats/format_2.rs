@@ -186,7 +186,7 @@ fn a_credit_holds_only_for_the_first_writer_of_the_same_lines() {
         .unwrap()
     };
     let check =
-        |op: &Signed, writer: &Signed| Credited::new(op.op.edits()).check(writer).map_err(|error| error.code);
+        |op: &Signed, writer: &Signed| Credited::new(&op.op).check(writer).map_err(|error| error.code);
     let both = Credit::new(1, &source(&writer), 0, 2);
     for text in ["w\nx\ny", "w\nx\ny\n", "w\nx\ny\r\nz", "w\nx\r\ny"] {
         assert_eq!(check(&crediting(text, both.clone()), &writer), Ok(()));

@@ -2,6 +2,7 @@
 //! `claims` then drives a change to its end.
 
 mod admit;
+mod adoption;
 mod claims;
 mod copies;
 mod earlier;

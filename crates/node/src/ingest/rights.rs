@@ -1,6 +1,6 @@
 //! Whether an operation's author may make it, given all else that the repository holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -10,6 +10,7 @@ use ogv_core::{Age, Body, ClaimKind, Claimant, Code, Credited, Error, Level, OpI
 use ogv_core::{PublicKey, Raise, Result, Signed, Step, Token, error, fail};
 
 use crate::cluster::{PeerCall, Peers};
+use crate::ingest::adoption::AdoptionCheck;
 use crate::ingest::copies::check_copies;
 use crate::ingest::keys::Keys;
 use crate::ingest::paths::PathCheck;
@@ -104,8 +105,16 @@ impl Rights {
                     claim.lists.iter().map(|it| it.op).chain(claim.first.map(|age| age.first)),
                 );
                 earlier.dedup();
+                let mut foreign = BTreeSet::new();
                 for op in earlier {
-                    author.grant.permits_listing(author.id, &self.claimant(op, context).await?)?;
+                    let claimant = self.claimant(op, context).await?;
+                    match author.grant.permits_listing(author.id, &claimant) {
+                        Err(_) if claimant.is_claimed && signed.op.may_adopt_from(op) => _ = foreign.insert(op),
+                        permitted => permitted?,
+                    }
+                }
+                if !foreign.is_empty() && !context.is_import {
+                    Box::pin(AdoptionCheck { query: &self.query, context }.of(signed, foreign)).await?;
                 }
                 if let Some(age) = claim.first.filter(|_| !context.is_import) {
                     self.check_first(age, context).await?;
@@ -206,7 +215,7 @@ impl Rights {
     }
 
     async fn check_credits(&self, signed: &Arc<Signed>, context: Context<'_>) -> Result<()> {
-        let credited = Credited::new(signed.op.edits());
+        let credited = Credited::new(&signed.op);
         let (beside, mut stored): (Vec<_>, Vec<_>) =
             credited.writers().into_iter().partition(|id| context.beside.contains_key(id));
         let check = |writer: &Signed| {

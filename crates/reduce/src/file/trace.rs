@@ -38,7 +38,7 @@ struct Ghost {
     is_replaced: bool,
     /// What replaced it still comes next, so an insertion goes above it.
     sticks: bool,
-    /// The line is back with another ending. This stays just above it, for an undo that restores the ending.
+    /// The line is back with another ending or mark. This stays just above it, for an undo that restores that.
     is_form: bool,
 }
 
@@ -85,12 +85,13 @@ impl Reading<'_> {
                 }
             }
             let source = sources.of(&mut self.names, at)?;
+            let adopts = record.shape.keeps[..] == [CREATE] && record.shape.spends.iter().all(|it| it.edit == CREATE);
             trace.names.push(Named {
                 source,
                 entry: name.entry.clone(),
                 deletes: name.deletes,
                 waits: record.waits_for_its_path(),
-                unseen,
+                adopts, unseen,
             });
             match record.shape.spends.first() {
                 Some(slot) if at >= first_name => at = slot.edit,
@@ -277,6 +278,14 @@ impl Reader<'_> {
         Ok(count)
     }
 
+    /// Whether two versions of one line agree in having a newline, and in having a byte-order mark.
+    fn have_one_form(&mut self, a: Line, b: Line) -> Result<bool> {
+        let mut is_marked = |Line { origin: (edit, start), .. }| {
+            self.text(Span { edit, start, count: 1 }).map(|text| text.starts_with("\u{feff}".as_bytes()))
+        };
+        Ok(a.ending == b.ending && (a.origin == b.origin || is_marked(a)? == is_marked(b)?))
+    }
+
     pub fn identify(&mut self, Line { origin: (edit, number), .. }: Line) -> Result<LineId> {
         let header = self.header(edit)?;
         Ok(match header.writers(number..number + 1).next() {
@@ -426,12 +435,14 @@ impl Follower {
         let (own, older): (Vec<_>, Vec<_>) =
             moved.iter().map(|(_, it)| it).zip(0..).partition(|(it, _)| it.by == edit);
         let places: Map<_, _> = older.into_iter().chain(own).map(|(it, at)| (it.id, at)).collect();
-        // Each line that comes back: its place in `moved`, the gap before it, and its ending.
-        let mut back = Vec::<(usize, usize, Ending)>::new();
+        // Each line that comes back: its place in `moved`, the gap before it, and whether it has the same bytes.
+        let mut back = Vec::<(usize, usize, bool)>::new();
         for gap in 0..hunk.lines {
             let line = record.shape.line_after(edit, hunk.first_gap + gap).expect("a hunk has its lines");
             let id = reader.identify(line)?;
-            back.extend(places.get(&id).map(|&at| (at, gap as usize, line.ending)));
+            if let Some(&at) = places.get(&id) {
+                back.push((at, gap as usize, reader.have_one_form(line, moved[at].1.line)?));
+            }
             if self.followed.contains(&id) {
                 self.visit_remover(reader, record, line)?;
             }
@@ -464,7 +475,7 @@ impl Follower {
                 .get(next)
                 .filter(|(place, ..)| *place == at || ghost.is_form && ids[*place] == ghost.id)
             {
-                Some(&(place, _, ending)) if place == at && ending == ghost.line.ending => {}
+                Some(&(place, _, true)) if place == at => {}
                 Some(&(_, gap, _)) => rest.push((gap, Ghost { sticks: true, is_form: true, ..ghost })),
                 None => {
                     ghost.is_replaced &= ghost.by != edit || news[next] > 0;

@@ -6,4 +6,5 @@ A, B, C = start("ABC", stored="edit-held-again-returns-with-its-file")
 redo = "ce74030cad05"
 scene("a" in held())
 said = C.undo(redo)["said"]
-verdict("a" in text("f").split() + held(), said)
+words = [] if "feature level 0" in said else text("f").split()
+verdict("a" in words + held(), said)

@@ -766,6 +766,7 @@ fn an_undo_stands_although_an_equal_edit_did_its_work() {
         let equal = world.land('A', [put(&f, "1")]).await;
         world.clock.fetch_add(5, std::sync::atomic::Ordering::Relaxed);
         world.race(world.by('C'), late).await.unwrap();
+        world.decide('C', Choice::Drop).await;
         world.land('D', [put(&world.read("f").await, "1 d")]).await;
         _ = world.undo_author("A").await;
         assert!(equal.saved && world.open().await.is_empty());
@@ -830,17 +831,18 @@ fn a_held_removal_and_its_undo_bring_back_no_line_that_is_undone() {
 fn an_undo_stands_although_a_delete_has_not_seen_it() {
     run(async |world| {
         let [f] = world.start_with([("f", "1")]).await;
-        world.land('B', [put(&f, "1 b")]).await;
-        let delete = world.land('B', [to(&f, Wish::Delete)]).await;
+        let edit = world.plan('B', [put(&f, "1 b")]).await;
+        world.land('B', [to(&f, Wish::Delete)]).await;
+        world.race(world.by('B'), edit).await.unwrap();
         let late =
             world.by('C').plan_decision(&world.only_conflict().await.seen, Choice::Drop).await.unwrap();
         world.clock.fetch_add(500, std::sync::atomic::Ordering::Relaxed);
-        world.undo_author("B").await.unwrap();
+        let undo = world.undo_author("B").await.unwrap();
         world.clock.fetch_sub(400, std::sync::atomic::Ordering::Relaxed);
-        world.race(world.by('C'), late).await.unwrap();
-        assert_eq!(world.tree().await, "");
-        world.undo(world.undo(delete.op).await.op).await;
-        assert_eq!(world.tree().await, "");
+        assert!(!world.race(world.by('C'), late).await.unwrap().saved);
+        assert_eq!(world.tree().await, "f: 1");
+        world.undo(world.undo(undo.op).await.op).await;
+        assert_eq!((&world.tree().await[..], world.open().await.len()), ("f: 1", 0));
     })
 }
 
@@ -1059,6 +1061,7 @@ fn an_undo_that_only_repeated_another_counts_in_the_files_that_it_left_alone() {
             let equal = world.by('C').plan_undo(&equal).await.unwrap();
             world.undo_author("A").await.unwrap();
             world.race(world.by('C'), equal).await.unwrap();
+            world.decide('C', Choice::Drop).await;
             world.land('B', [put(&world.read("f").await, "1 b")]).await;
             let redo = Undo { op: Some(first.to_string()), ..Undo::default() };
             world.now().await;

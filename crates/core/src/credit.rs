@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Edit, EditId, Format, Hash, OpId, Operation, Patch, Piece, Receipt, Result, Signed, Source, Span, fail, split_lines,
+    Edit, EditId, Format, Hash, OpId, Operation, Patch, Piece, Receipt, Result, Signed, Source, Span, fail,
+    split_lines,
 };
 
 /// Says that some of the lines which an edit writes were first written by another, in any file.
@@ -177,7 +178,10 @@ impl Credited {
             let own = written(edit);
             for credit in &edit.terms().credits {
                 let lines = stretch(&own, credit.first, credit.lines.count).unwrap_or_default();
-                credits.push((credit.clone(), (lines.iter().map(|(_, line)| unmarked(line, op.format)).collect(), op.format)));
+                credits.push((
+                    credit.clone(),
+                    (lines.iter().map(|(_, line)| unmarked(line, op.format)).collect(), op.format),
+                ));
             }
         }
         credits.sort_by_key(|(credit, _)| credit.lines.edit);
@@ -228,9 +232,12 @@ impl Credited {
             let id = same_edit[0].0.lines.edit;
             let edit = edit(id.index);
             let theirs = edit.map(written).unwrap_or_default();
-            for (Credit { lines: Span { start, count, .. }, author, vouched, stamp, .. }, (own, format)) in same_edit {
+            for (Credit { lines: Span { start, count, .. }, author, vouched, stamp, .. }, (own, format)) in
+                same_edit
+            {
                 let equal = stretch(&theirs, *start, *count).is_some_and(|theirs| {
-                    own.len() == theirs.len() && own.iter().zip(theirs).all(|(a, (_, b))| is_same(a, &unmarked(b, *format)))
+                    own.len() == theirs.len()
+                        && own.iter().zip(theirs).all(|(a, (_, b))| is_same(a, &unmarked(b, *format)))
                 });
                 let is_first = edit.is_some_and(|edit| !edit.credits_any(*start, *count));
                 if !equal || !is_first || (*author, vouched, *stamp) != signer {

@@ -192,7 +192,8 @@ pub struct Claimant {
 impl Operation {
     /// Whether it is a claim that may list the new files of `op` whoever wrote them, in order to [adopt](Edit::adopts) them.
     pub fn may_adopt_from(&self, op: OpId) -> bool {
-        self.format >= crate::Format::Three && self.claim().is_some_and(|claim| claim.first.is_none_or(|age| age.first != op))
+        self.format >= crate::Format::Three
+            && self.claim().is_some_and(|claim| claim.first.is_none_or(|age| age.first != op))
     }
 
     pub fn claimant(&self) -> Claimant {

@@ -27,7 +27,8 @@ impl Draft {
             return Ok(());
         };
         let created = &as_created(view, creation)?;
-        let [content, names] = [TrackKind::Content, TrackKind::Name].map(|it| Vec::from_iter(on(it).map(|each| each.source)));
+        let [content, names] =
+            [TrackKind::Content, TrackKind::Name].map(|it| Vec::from_iter(on(it).map(|each| each.source)));
         let (file, mut rewrite) = (self.file(view), Rewrite::new(created));
         file.spare_creation(view);
         rewrite.set(&(0..created.total_lines), lines)?;
@@ -51,7 +52,8 @@ impl Draft {
 fn as_created(view: &FileView, creation: &Contender) -> Result<FileView> {
     let lines = require_sides(creation)?[0].lines.clone();
     let total_lines = lines.origins.iter().map(|run| run.count).sum::<u32>();
-    let (gaps, entry) = (vec![Span { edit: 0, start: 0, count: total_lines + 1 }], Some(view.last_entry.clone()));
+    let (gaps, entry) =
+        (vec![Span { edit: 0, start: 0, count: total_lines + 1 }], Some(view.last_entry.clone()));
     Ok(FileView { lines, total_lines, gaps, entry, ..view.clone() })
 }
 

@@ -21,7 +21,7 @@ pub struct Case<'a> {
     pub others: &'a [FileView],
     /// The operations of the held contenders. Only a held delete needs its own.
     pub operations: &'a BTreeMap<OpId, Signed>,
-    /// For a new file that an earlier decision has made anew, the file that it has become, which is among `others`.
+    /// For a file that an earlier decision has made anew or joined to another, the file that it has become, which is among `others`.
     pub heirs: &'a BTreeMap<FileId, FileId>,
     /// If given, any other held contender stays open.
     pub covered: Option<&'a BTreeSet<EditId>>,

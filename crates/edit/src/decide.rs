@@ -193,6 +193,20 @@ impl Draft {
     ) -> Result<()> {
         let (view, contest) = (case.view, Contest::new(case.view, self.file(case.view)));
         let held = case.held(&contest, conflict);
+        if let Some(heir) = case.heir(view) {
+            let is_taken = |each: &&Contender| match decision {
+                Decision::Keep(edit) => view.source(each.source).edit == *edit,
+                other => *other == Decision::All,
+            };
+            let taken = Vec::from_iter(with_text(view, &held, false).into_iter().filter(is_taken));
+            if !taken.is_empty() {
+                return self.apart(|draft| {
+                    draft.take_into_joined(heir, view, &taken, &contest.carried(&taken))?;
+                    draft.drop_all(view, &held, &[]);
+                    Ok(())
+                });
+            }
+        }
         let treatment = match (decision, case.merged(view, decision)?) {
             (Decision::Keep(edit), _) => match find_contender(view, &conflict.contenders, *edit) {
                 Ok(kept) if !kept.in_tree => return self.keep_held(&contest, conflict, &held, kept),

@@ -286,7 +286,10 @@ impl Draft {
         if is_new && conflict.behind.iter().any(|each| each.source == 0) {
             fail!(Ambiguous, "another held change creates {:?}", view.last_entry.path; "decide that one first");
         }
-        if let Some(heir) = case.heir(view) {
+        if let Some(heir) = case.heir(view).filter(|_| !is_new && merged.is_none()) {
+            return self.take_into_joined(heir, view, &current, &contest.carried(&content));
+        }
+        if let Some(heir) = case.heir(view).filter(|_| is_new) {
             if heir.entry.is_none() && !matches!(name, Some((_, None))) {
                 fail!(Ambiguous, "{:?} has been deleted since it was kept", heir.last_entry.path; "undo that, or drop the change");
             }
@@ -452,7 +455,12 @@ impl Draft {
     }
 
     /// The lines of a held new file that is merged by hand into `whole`. Those that `old` has keep their writers.
-    fn merged_lines<'a>(&mut self, from: &FileView, old: &[Line<'a>], whole: Option<&'a Piece>) -> Vec<Line<'a>> {
+    fn merged_lines<'a>(
+        &mut self,
+        from: &FileView,
+        old: &[Line<'a>],
+        whole: Option<&'a Piece>,
+    ) -> Vec<Line<'a>> {
         let merged = match whole {
             Some(Piece::Text(text)) if has_lines(from, text) && !is_opaque(old) => &text[..],
             Some(Piece::Text(text)) => return ogv_core::split_lines(text).map(Line::new).collect(),

@@ -3,17 +3,20 @@
 //! That is so where it was joined to another file, where its `Create` waited in no claim, and wherever version 0.3 kept
 //! one. A settled `Create` can never apply, and nor can what is built on it. The heir has the same lines, credited to
 //! their writers, so those edits are made again between the same two lines.
+//!
+//! A file that was in the tree has an heir too, if a decision has joined it to another and deleted it.
 
 use std::collections::BTreeSet;
 
 use ogv_core::{Contender, FileView, Result, fail};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::contest::{require_sides, sides};
+use crate::contest::{ends, require_sides, sides};
 use crate::hunks::require_whole;
 use crate::line::{Line, ids, lines_of};
 use crate::rewrite::Rewrite;
-use crate::{Case, Draft, Left};
+use crate::version::versions_of;
+use crate::{Case, Draft, Left, diff};
 
 impl Draft {
     /// Carries out a held `delete` of `view`. If the heir has lines that the deleter had not seen, as when the file was
@@ -41,7 +44,53 @@ impl Draft {
         self.replace(heir, replacements, &[])
     }
 
-    /// Makes in `heir` the changes of some content edits of `view`.
+    /// Makes in `heir` the changes of some content edits of `view`, which was joined to it. `settled` has them, and
+    /// the open edits under them.
+    pub(crate) fn take_into_joined(
+        &mut self,
+        heir: &FileView,
+        view: &FileView,
+        edits: &[&Contender],
+        settled: &[&Contender],
+    ) -> Result<()> {
+        let (mut rewrite, old) = (Rewrite::new(heir), Rewrite::new(view));
+        let places = FxHashMap::from_iter(ids(&rewrite.standing).zip(0u32..));
+        let place = |at: usize| places.get(&old.standing.get(at)?.id()?).copied();
+        for version in versions_of(view, &ends(edits), |_| true)? {
+            let is_intact = ids(old.now(&version.at)?).eq(ids(&version.base));
+            let own = FxHashSet::from_iter(ids(&version.base));
+            for change in diff(ids(&version.base), ids(&version.lines)) {
+                let (first, count) =
+                    (version.at.start as usize + change.before.start, change.before.len() as u32);
+                let below_the_last = || Some(place(first.checked_sub(1).filter(|_| count == 0)?)? + 1);
+                let is_whole =
+                    |start: &u32| (0..count).all(|it| place(first + it as usize) == Some(start + it));
+                let new = &version.lines[change.after];
+                let is_new = ids(new).all(|id| own.contains(&id) || !places.contains_key(&id));
+                let Some(start) =
+                    below_the_last().or(place(first)).filter(|it| is_intact && is_new && is_whole(it))
+                else {
+                    fail!(
+                        Ambiguous, "the lines of the deleted {:?} are in {:?} now, and have changed", view.last_entry.path, heir.last_entry.path;
+                        "drop what is held, and make it again there"
+                    );
+                };
+                rewrite.put(start..start + count, new.iter().cloned().map(Line::carried).collect());
+            }
+        }
+        self.account.remove(heir, &Vec::from_iter(rewrite.removed()?.into_iter().cloned()));
+        self.file(heir).leaves_a_target = Some(rewrite.leaves_a_target());
+        let replacements = rewrite.replacements(self.file(heir))?;
+        self.replace(heir, replacements, &[])?;
+        for each in settled {
+            self.file(view).is_claimed |= each.claimed;
+            // Keeping an edit twice says that it was taken.
+            self.file(view).drop_edit(view, each.track, each.source, &[0, 0]);
+        }
+        self.fit_link(heir)
+    }
+
+    /// Makes in `heir` the changes of some content edits of `view`, a new file.
     pub(crate) fn take_into(&mut self, heir: &FileView, view: &FileView, edits: &[&Contender]) -> Result<()> {
         require_whole(heir)?;
         let mut rewrite = Rewrite::new(heir);

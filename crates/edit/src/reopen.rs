@@ -324,7 +324,8 @@ fn again(view: &FileView, draft: &mut FileDraft, dropped: &Dropped, edit: &Edit)
     match edit {
         Edit::Create { entry, content, .. } => {
             let mut terms = written_again();
-            let of_no_lines = || edit.held_again().cloned().unwrap_or(Credit::new(0, view.source(dropped.source), 0, 0));
+            let of_no_lines =
+                || edit.held_again().cloned().unwrap_or(Credit::new(0, view.source(dropped.source), 0, 0));
             terms.credits.extend(content.is_none().then(of_no_lines));
             // The first original stands where an edit's copy has the deepest edit, too.
             terms.after.splice(..0, edit.held_again().into_iter().flat_map(|it| [it.lines.edit; 2]));

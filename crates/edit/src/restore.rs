@@ -244,7 +244,8 @@ impl<'a, 'l> Restoring<'a, 'l> {
     fn is_kept_out(&self, id: &LineId, voids: &Voids) -> bool {
         let Request { view, earlier, .. } = self.request;
         let by = view.source(self.ghosts[self.last(&self.ghosts_of[id])].1.by).edit.op;
-        voids.undone_at(by).is_none() && earlier.iter().any(|it| it.ops.contains(&by) && it.targets.contains(&id.0.op))
+        voids.undone_at(by).is_none()
+            && earlier.iter().any(|it| it.ops.contains(&by) && it.targets.contains(&id.0.op))
     }
 
     fn ghost(&self, id: &LineId, is_remover: impl Fn(SourceIx) -> bool) -> Option<usize> {
@@ -451,7 +452,13 @@ impl<'a, 'l> Restoring<'a, 'l> {
     }
 
     /// Why else some lines that a void hunk removed stay out.
-    fn staying_out(&self, lacking: &[&LineId], by: SourceIx, tally: &Tally, is_wanted: impl Fn(&LineId) -> bool) -> Vec<Remark> {
+    fn staying_out(
+        &self,
+        lacking: &[&LineId],
+        by: SourceIx,
+        tally: &Tally,
+        is_wanted: impl Fn(&LineId) -> bool,
+    ) -> Vec<Remark> {
         let stays_out = |id: &&LineId| match (self.ghosts_of.get(*id), tally.votes.get(*id)) {
             (None, vote) => (is_wanted(id) || vote.is_some_and(|it| it.is_inherited)).then(|| {
                 (

@@ -148,7 +148,8 @@ fn held_among<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item 
 pub fn needs_lines(view: &FileView) -> bool {
     view.trace.as_ref().is_none_or(|trace| {
         let is_moved = |named: &Named| !named.deletes && named.entry.mode == view.last_entry.mode;
-        trace.edits.iter().any(|edit| edit.track == TrackKind::Content) || !trace.names.iter().all(is_moved)
+        trace.edits.iter().any(|edit| edit.track == TrackKind::Content)
+            || !trace.names.iter().all(is_moved)
             || trace.names.get(1).is_some_and(|named| named.adopts)
     })
 }
@@ -180,7 +181,8 @@ impl Draft {
         let Some(trace) = &view.trace else { fail!(Invalid, "the file was read without its trace") };
         // In an adopted file, to undo the adopter is to undo the creation too.
         let (chosen, mut undone) = (undone, Cow::Borrowed(undone));
-        let adopter = adopter(view).filter(|op| chosen.contains_key(op) && !chosen.contains_key(&view.file.0.op));
+        let adopter =
+            adopter(view).filter(|op| chosen.contains_key(op) && !chosen.contains_key(&view.file.0.op));
         if let Some(adopter) = adopter {
             undone.to_mut().insert(view.file.0.op, chosen[&adopter]);
             self.targets.entry(view.file).and_modify(|(ops, _)| _ = ops.insert(view.file.0.op));
@@ -438,7 +440,11 @@ impl Draft {
         }
         if let Some(listed) = self.targets.get_mut(&view.file).filter(|_| took_lines) {
             *listed = (&listed.0 | &postponed, true);
-            if view.in_tree && !view.last_entry.is_note() && !listed.0.is_empty() && self.file(view).edits.is_empty() {
+            if view.in_tree
+                && !view.last_entry.is_note()
+                && !listed.0.is_empty()
+                && self.file(view).edits.is_empty()
+            {
                 self.file(view).place = Some(self.file(view).mark(view));
             }
         }

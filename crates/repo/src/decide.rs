@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use ogv_core::api::{ConflictFilter, Target};
 use ogv_core::{
-    Code, Conflict, ConflictId, Edit, EditId, FileId, FileView, Level, Lines, OpId, Proposal, RepoPath,
-    Result, Side, Source, Wanted, WantedConflicts, fail,
+    Code, Conflict, ConflictId, Edit, EditId, FileId, FileView, Lines, OpId, Proposal, RepoPath, Result,
+    Side, Source, Wanted, WantedConflicts, fail,
 };
 use ogv_edit::predict::items;
 use ogv_edit::{
@@ -17,7 +17,6 @@ use ogv_edit::{
 };
 
 use crate::landed::lacks_its_path;
-use crate::outcome::files_of;
 use crate::reading::{HOLDERS, Reading, open};
 use crate::trace::Tracer;
 use crate::unseen::parties;
@@ -218,27 +217,14 @@ impl Client {
 
     /// A deleted file's lines may live on in another, as when two at one path were joined. It cannot then come back.
     async fn refuse_doubling(&self, reading: &Reading, draft: &Draft) -> Result<()> {
-        let named = draft.edits().filter(|edit| matches!(edit, Edit::Name { .. }) && edit.entry().is_some() && edit.adopts().is_none());
+        let named = draft.edits().filter(|edit| {
+            matches!(edit, Edit::Name { .. }) && edit.entry().is_some() && edit.adopts().is_none()
+        });
         let named = BTreeSet::from_iter(named.map(|edit| edit.file(EditId::default())));
         for (view, _) in
             reading.case().files().filter(|(view, _)| view.entry.is_none() && named.contains(&view.file))
         {
-            let deleting = self.change_of(view.source(view.named_by).edit.op).await?.operations;
-            let edits = deleting.iter().flat_map(|signed| files_of(signed).zip(signed.op.edits()));
-            let heirs = edits.filter(|(file, edit)| *file != view.file && !edit.terms().credits.is_empty());
-            let reads = BTreeSet::from_iter(heirs.map(|(file, _)| file)).into_iter();
-            let heirs =
-                self.read_all(reads.map(|file| (Target::File(file), Wanted::default())).collect()).await?;
-            let lines = |it: &FileView| {
-                BTreeSet::from_iter(
-                    items(&it.lines.origins).map(|(writer, number)| (it.source(writer).edit, number)),
-                )
-            };
-            if let Some(heir) = heirs.iter().find(|heir| {
-                heir.in_tree
-                    && heir.last_entry.path != view.last_entry.path
-                    && !lines(heir).is_disjoint(&lines(view))
-            }) {
+            if let Some(heir) = self.joined_to(view).await? {
                 fail!(
                     Ambiguous,
                     "this would restore {:?}, whose lines are in {:?} now", view.last_entry.path, heir.last_entry.path;
@@ -252,15 +238,21 @@ impl Client {
     /// A path that a held change frees for one of its files would go to a firm file that has waited for it longer.
     async fn refuse_awaited_path(&self, reading: &Reading, draft: &Draft) -> Result<()> {
         let is_change = open(&reading.view, reading.id)?.change.is_some();
-        let given = draft.edits().filter_map(|edit| Some((&edit.entry()?.path, edit.file(EditId::default()))));
-        let given = BTreeMap::from_iter(given.filter(|(_, file)| is_change && !draft.tolerant.contains(file)));
+        let given =
+            draft.edits().filter_map(|edit| Some((&edit.entry()?.path, edit.file(EditId::default()))));
+        let given =
+            BTreeMap::from_iter(given.filter(|(_, file)| is_change && !draft.tolerant.contains(file)));
         for holder in [&reading.view].into_iter().chain(&reading.others).filter(|view| view.in_tree) {
             let path = &holder.last_entry.path;
             if given.get(path).is_none_or(|file| *file == holder.file) {
                 continue;
             }
-            let waits = |it: &FileView| lacks_its_path(it) && it.firm && it.last_entry.path == *path && !draft.changes(it.file);
-            let mut conflicts = self.live().open_conflicts(ConflictFilter { scope: path.clone(), ..ConflictFilter::default() });
+            let waits = |it: &FileView| {
+                lacks_its_path(it) && it.firm && it.last_entry.path == *path && !draft.changes(it.file)
+            };
+            let mut conflicts = self
+                .live()
+                .open_conflicts(ConflictFilter { scope: path.clone(), ..ConflictFilter::default() });
             while let Some(open) = conflicts.try_next().await? {
                 if open.files.iter().any(waits) {
                     fail!(
@@ -276,7 +268,7 @@ impl Client {
     /// A file that is only given another mode keeps its path, although another waits for that.
     pub(crate) async fn keep_paths(&self, draft: &mut Draft) -> Result<()> {
         let restated = Vec::from_iter(draft.restated().map(|(file, path)| (file, path.clone())));
-        let Some((_, first)) = restated.first().filter(|_| self.level() >= Level::CLAIMS) else {
+        let Some((_, first)) = restated.first() else {
             return Ok(());
         };
         let has_all = |scope: &RepoPath| restated.iter().all(|(_, path)| path.is_within(scope));
@@ -586,7 +578,8 @@ impl Plan {
         for Deciding { reading, .. } in &self.decides {
             let is_among_others = reading.case().files().nth(1).is_some();
             // Keeping all spares a file that the change replaces, and then the new one waits beside it.
-            let is_spared = reading.case().files().any(|(view, _)| view.in_tree && view.last_entry.path == *taken);
+            let is_spared =
+                reading.case().files().any(|(view, _)| view.in_tree && view.last_entry.path == *taken);
             for (view, _) in reading.case().files().filter(|(view, _)| view.entry.is_none()) {
                 if let Some(path) = clashing.get(&view.file)
                     && !(is_spared && view.gaps.is_empty())

@@ -169,6 +169,13 @@ impl Decision {
         let kept = Vec::from_iter(kept);
         match edit {
             Edit::Name { change: None, .. } => true,
+            // It was made again in the file that its own has been joined to.
+            _ if here.iter().any(|made| {
+                made.keeps() == [file.0; 2] && made.settles().iter().any(|it| own.contains(&it.op))
+            }) =>
+            {
+                true
+            }
             Edit::Name { .. } => here.iter().chain(&kept).any(|made| name_of(made) == name_of(edit)),
             Edit::Content { hunks, .. } if edit.pieces().next().is_none() => {
                 let is_gone = |hunk| kept.iter().flat_map(|it| it.hunks()).any(|it| removes_all_of(it, hunk));

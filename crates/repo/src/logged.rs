@@ -171,7 +171,10 @@ impl Client {
             .filter(|it| !it.last_entry.is_note())
             .map(|it| (it.file, it.last_entry.path))
             .collect();
-        let decides = all.values().flat_map(|it| it.op.edits()).any(|edit| !edit.settles().is_empty() || edit.adopts().is_some());
+        let decides = all
+            .values()
+            .flat_map(|it| it.op.edits())
+            .any(|edit| !edit.settles().is_empty() || edit.adopts().is_some());
         Ok(Summary { kind: if decides { OpKind::Decision } else { OpKind::Edits }, ..summary })
     }
 

@@ -10,6 +10,7 @@ use ogv_core::{
     ConflictId, ConflictKind, Edit, Fate, FileId, FileView, Mode, OpId, RepoPath, Result, Signed, Token,
 };
 use ogv_core::{TrackKind, Wanted, WantedConflicts, fail};
+use ogv_edit::predict::items;
 use ogv_edit::{Case, held_name};
 
 use crate::Client;
@@ -123,11 +124,22 @@ impl Client {
             None => reading.others = self.other_files(&reading.view, id).await?,
         }
         Box::pin(self.read_past_note(&mut reading)).await?;
-        let mut retyped = BTreeMap::new();
-        for (view, _) in reading.case().files() {
+        let (mut retyped, mut joined) = (BTreeMap::new(), Vec::new());
+        for (view, conflict) in reading.case().files() {
+            if conflict.kind.track() == Some(TrackKind::Content)
+                || conflict.change.is_some() && held_name(view, id).is_none()
+            {
+                joined.extend(self.joined_to(view).await?.map(|heir| (view.file, heir)));
+            }
             retyped.extend(self.retyping(view, id).await?.map(|found| (view.file, found)));
         }
         reading.retyped = retyped;
+        for (file, heir) in joined {
+            if [&reading.view].into_iter().chain(&reading.others).all(|view| view.file != heir.file) {
+                reading.heirs.insert(file, heir.file);
+                reading.others.push(heir);
+            }
+        }
         Ok(reading)
     }
 
@@ -242,6 +254,38 @@ impl Client {
             .find(|(_, edit)| has_its_lines(edit))
             .or_else(|| edits().find(|(_, edit)| has_its_path(edit)));
         Ok(heir.map(|(file, _)| file))
+    }
+
+    /// The other files into which the change that deleted this one carried lines.
+    pub(crate) async fn carriers(&self, view: &FileView) -> Result<BTreeSet<FileId>> {
+        if view.entry.is_some() || view.gaps.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let deleting = self.change_of(view.source(view.named_by).edit.op).await?.operations;
+        let edits = deleting.iter().flat_map(|signed| files_of(signed).zip(signed.op.edits()));
+        let carrying = edits.filter(|(file, edit)| *file != view.file && !edit.terms().credits.is_empty());
+        Ok(carrying.map(|(file, _)| file).collect())
+    }
+
+    /// The file at another path in which a deleted one's lines live on, as when a decision has joined the two.
+    pub(crate) async fn joined_to(&self, view: &FileView) -> Result<Option<FileView>> {
+        let reads =
+            self.carriers(view).await?.into_iter().map(|file| (Target::File(file), Wanted::default()));
+        let lines = |it: &FileView| {
+            BTreeSet::from_iter(
+                items(&it.lines.origins).map(|(writer, number)| (it.source(writer).edit, number)),
+            )
+        };
+        let has_them = |heir: &FileView| {
+            heir.in_tree
+                && heir.last_entry.path != view.last_entry.path
+                && !lines(heir).is_disjoint(&lines(view))
+        };
+        Ok(if reads.len() == 0 {
+            None
+        } else {
+            self.read_all(reads.collect()).await?.into_iter().find(has_them)
+        })
     }
 
     /// A change of type is two edits, on two tracks, and only the one to the lines is a contender.

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::TryStreamExt;
 use ogv_core::api::{Filter, OpKind, Summary};
 use ogv_core::filing::{Tag, conflict_id};
-use ogv_core::{Body, Code, Edit, Fate, FileId, FileView, Format, Kind, OpId, RepoPath, Result, Signed, fail};
+use ogv_core::{
+    Body, Code, Edit, Fate, FileId, FileView, Format, Kind, OpId, RepoPath, Result, Signed, fail,
+};
 use ogv_edit::{Draft, Left, UNDO_LABEL, adopter, first_writers, needs_operations};
 use serde::Serialize;
 
@@ -62,9 +64,14 @@ impl Chosen {
             return;
         }
         self.add_stamp(signed.op.stamp);
-        let is_decision = signed.op.edits().iter().any(|edit| !edit.settles().is_empty() || edit.adopts().is_some());
+        let is_decision =
+            signed.op.edits().iter().any(|edit| !edit.settles().is_empty() || edit.adopts().is_some());
         for (file, edit) in files_of(signed).zip(signed.op.edits()) {
-            self.add_file(file, signed.id, matches!(edit, Edit::Name { .. }) && edit.entry().is_some() && edit.adopts().is_none());
+            self.add_file(
+                file,
+                signed.id,
+                matches!(edit, Edit::Name { .. }) && edit.entry().is_some() && edit.adopts().is_none(),
+            );
             if let Some(entry) = edit.entry().filter(|_| is_decision) {
                 self.named.entry(entry.path.clone()).or_default().insert(file);
             }
@@ -123,7 +130,7 @@ impl Client {
             self.undoing(chosen, paths, &change.id.short()).await
         };
         let mut is_held = false;
-        if let Some(first) = change.operations.first()
+        if let Some(first) = change.operations.iter().find(|it| it.id == change.id)
             && let Some(mark) = first.op.labels.get(UNDO_LABEL)
         {
             let labels = BTreeMap::from([(UNDO_LABEL.into(), mark.clone())]);
@@ -140,12 +147,14 @@ impl Client {
             is_held = whole.draft.edits().flat_map(Edit::settles).any(|it| copies.contains(&it.op));
         }
         let plan = with(Chosen::default()).await?;
-        if paths.is_empty() && (splits(&change, &plan.draft) || is_held && !plan.draft.account.left.is_empty()) {
+        if paths.is_empty()
+            && (splits(&change, &plan.draft) || is_held && !plan.draft.account.left.is_empty())
+        {
             fail!(
-                Ambiguous, "this would take back only part of a change to several files:{}", self.listing(&plan.draft).await?;
-                "{}, or take back the rest by naming paths, such as `.`",
- if is_held { "decide it in its conflict" } else { "undo those later edits first" }
-            );
+                           Ambiguous, "this would take back only part of a change to several files:{}", self.listing(&plan.draft).await?;
+                           "{}, or take back the rest by naming paths, such as `.`",
+            if is_held { "decide it in its conflict" } else { "undo those later edits first" }
+                       );
         }
         Ok(plan)
     }
@@ -160,7 +169,8 @@ impl Client {
     async fn refuse_old_redos(&self, view: &FileView, chosen: &[OpId], undos: &Undos) -> Result<()> {
         let mut pairs = view.trace.iter().flat_map(|trace| trace.names.windows(2));
         let is_restored = pairs.any(|it| it[0].deletes && !it[1].deletes);
-        let redone = self.by_id(chosen.iter().copied().filter(|&op| is_restored && undos.has(op)).collect()).await?;
+        let redone =
+            self.by_id(chosen.iter().copied().filter(|&op| is_restored && undos.has(op)).collect()).await?;
         if let Some(old) = redone.values().find(|it| it.op.format == Format::One) {
             fail!(
                 Invalid, "{} is an undo from feature level 0, which cannot be undone in {:?}, a restored file", old.id.short(), view.last_entry.path;
@@ -267,7 +277,8 @@ impl Client {
         // For each file that a decision deleted as it took a chosen one: the chosen operations and that decision, and the
         // paths that it gave.
         let mut displaced = BTreeMap::<FileId, (ogv_edit::Undone, Vec<RepoPath>)>::new();
-        // For each copy of a chosen new file that an undo has made: the chosen operations and that undo's.
+        // For each copy of a chosen new file that an undo has made: the chosen operations and that undo's. Likewise for a
+        // file in which a decision has made chosen edits again.
         let mut copies = BTreeMap::<FileId, ogv_edit::Undone>::new();
         // The edit that had named each file before the chosen operations, with its stamp.
         let mut namings = BTreeMap::new();
@@ -277,7 +288,8 @@ impl Client {
             let reads = files
                 .iter()
                 .map(|file| (*file, chosen.files[file].clone(), chosen.only_moved.get(file) != Some(&true)));
-            let views = client.within(client.traces(reads.collect()).await?, paths, since, &mut unmet).await?;
+            let views =
+                client.within(client.traces(reads.collect()).await?, paths, since, &mut unmet).await?;
             let fuller = client.with_histories(&views, &chosen.ops, &undos).await?;
             let needed = fuller.iter().flat_map(|(view, _)| needs_operations(view, &chosen.ops));
             let operations = client.with_claims(client.by_id(needed.collect()).await?).await?;
@@ -301,6 +313,13 @@ impl Client {
                 namings.extend(named.map(|source| (view.file, (source.stamp, source.edit))));
                 in_place.extend(view.entry.is_some().then_some(view.file));
             }
+            for view in &views {
+                for (file, decision) in client.taken_elsewhere(view, &chosen.ops).await? {
+                    todo.extend((!chosen.files.contains_key(&file)).then_some(file));
+                    chosen.add_file(file, decision, false);
+                    copies.entry(file).or_insert_with(|| chosen.ops.clone()).insert(decision, decision);
+                }
+            }
             // An undo holds a dropped new file again as another file, with its lines credited to their writer.
             let dropped = views.iter().filter(|view| settler(view).is_some());
             let dropped = BTreeSet::from_iter(dropped.map(|view| view.last_entry.path.clone()));
@@ -314,7 +333,13 @@ impl Client {
                 views.iter().filter(|view| settler(view).is_some()).flat_map(|view| undos.ops_in(view.file));
             let takers = views
                 .iter()
-                .flat_map(|view| taker(view, &chosen).into_iter().chain(movers(view)).chain(placers(view)).chain(adopter(view).filter(|_| chosen.ops.contains_key(&view.file.0.op))))
+                .flat_map(|view| {
+                    taker(view, &chosen)
+                        .into_iter()
+                        .chain(movers(view))
+                        .chain(placers(view))
+                        .chain(adopter(view).filter(|_| chosen.ops.contains_key(&view.file.0.op)))
+                })
                 .chain(reopeners);
             let takers = BTreeSet::from_iter(
                 takers.filter(|&it| !chosen.ops.contains_key(&it) && decisions.insert(it)),
@@ -396,6 +421,28 @@ impl Client {
         }
         draft.weigh(&client.by_id(draft.to_weigh(self.level())).await?);
         Ok(Plan { summary: format!("Undo {what}"), is_undo: true, ..draft.into() })
+    }
+
+    /// The decisions that took only `chosen` edits of a deleted file, each with the file that it had been joined to.
+    async fn taken_elsewhere(
+        &self,
+        view: &FileView,
+        chosen: &ogv_edit::Undone,
+    ) -> Result<Vec<(FileId, OpId)>> {
+        let fates = view.fates.iter().filter(|_| view.entry.is_none());
+        let settlers =
+            fates.filter_map(|(_, fate)| if let Fate::Settled(by) = fate { Some(by.op) } else { None });
+        let mut found = Vec::new();
+        for (id, decision) in self.by_id(settlers.collect()).await? {
+            let taking = decision.op.edits().iter().filter(|edit| edit.keeps() == [view.file.0; 2]);
+            let taken = Vec::from_iter(taking.flat_map(Edit::settles));
+            if !taken.is_empty() && taken.iter().all(|edit| chosen.contains_key(&edit.op)) {
+                found.extend(
+                    (&self.carriers(view).await? & &decision.op.files(id)).into_iter().map(|file| (file, id)),
+                );
+            }
+        }
+        Ok(found)
     }
 
     /// Leaves each file whose old path another has taken where it is, rather than have the whole undo held for it.
@@ -493,7 +540,8 @@ impl Client {
 
 /// Whether an undo would take a change out of one file, and leave it in another that has since been rewritten.
 fn splits(change: &Whole, undo: &Draft) -> bool {
-    let files = BTreeSet::from_iter(change.operations.iter().filter(|it| it.op.is_claimed()).flat_map(files_of));
+    let files =
+        BTreeSet::from_iter(change.operations.iter().filter(|it| it.op.is_claimed()).flat_map(files_of));
     let is_apart = |file: FileId| undo.rewritten.iter().any(|other| *other != file);
     files.len() > 1 && undo.files().any(is_apart)
 }

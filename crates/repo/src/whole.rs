@@ -48,7 +48,12 @@ impl Client {
             Body::Part(_) => {
                 // A decision that adopts its files lists it too, and is younger than its own change.
                 let claims = self.set(op).await?.into_iter().flat_map(|set| set.claims);
-                return Ok(self.by_id(claims.collect()).await?.into_values().min_by_key(Signed::age).unwrap_or(signed));
+                return Ok(self
+                    .by_id(claims.collect())
+                    .await?
+                    .into_values()
+                    .min_by_key(Signed::age)
+                    .unwrap_or(signed));
             }
             _ => None,
         };

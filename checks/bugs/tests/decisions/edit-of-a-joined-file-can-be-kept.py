@@ -1,4 +1,3 @@
-# Known issue: A held edit cannot be kept once `--all` has joined its file to another. Drop it and make it again there, or undo that join. [broken promise]
 """Input: B's move of `f` to a path that is taken is decided with `--all`, which joins the two files. C's stale edit of `f` is then kept.
 Right: C's line is in the joined file, and no line is there twice. CONTROL=1: B's move is dropped.
 """

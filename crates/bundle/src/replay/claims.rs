@@ -23,7 +23,7 @@ enum OfClaim {
         claimant: Claimant,
         age: Age,
         /// Each with the listing as it was signed, if that may be of new files which the claim adopts.
- lists: Vec<(Listing, Option<Listing>)>,
+        lists: Vec<(Listing, Option<Listing>)>,
     },
     Step {
         op: OpId,
@@ -42,7 +42,8 @@ enum OfEdits {
         author: OpId,
         age: Age,
         edits: Range<u32>,
-        steps: BTreeSet<Step>, adopted: Option<Listing>,
+        steps: BTreeSet<Step>,
+        adopted: Option<Listing>,
     },
 }
 
@@ -71,7 +72,14 @@ impl Claims {
             // A change must have the right to what it lists, though only its attempts put that anywhere.
             let is_change = claim.driver.kind() == ogv_core::ClaimKind::Change;
             let lists = claim.lists.iter().copied().chain(first).chain([own]);
-            let lists = lists.map(|it| (if is_change { Listing { count: 0, ..it } } else { it }, op.may_adopt_from(it.op).then_some(it))).collect();
+            let lists = lists
+                .map(|it| {
+                    (
+                        if is_change { Listing { count: 0, ..it } } else { it },
+                        op.may_adopt_from(it.op).then_some(it),
+                    )
+                })
+                .collect();
             let itself = OfClaim::Itself { claimant: op.claimant(), age: claim.age(op.stamp, *id), lists };
             self.claims.push(&id.0, &codec::encode(&itself))?;
         }
@@ -117,7 +125,7 @@ fn gather_steps(claim: OpId, said: Values, authors: &Authors, edits: &Spill) -> 
             age,
             edits: start..start + count,
             steps: steps.clone(),
- adopted,
+            adopted,
         };
         edits.push(&op.0, &codec::encode(&listed))
     })
@@ -133,13 +141,16 @@ fn tell_files(
     let (mut claimant, mut files) = (UNCLAIMED, Vec::new());
     for each in said {
         let (claim, author, age, edits, steps, adopted) = match codec::decode(&each?)? {
-            OfEdits::Listed { claim, author, age, edits, steps, adopted } => (claim, author, age, edits, steps, adopted),
+            OfEdits::Listed { claim, author, age, edits, steps, adopted } => {
+                (claim, author, age, edits, steps, adopted)
+            }
             OfEdits::Itself(its_claimant, its_files) => {
                 (claimant, files) = (its_claimant, its_files);
                 continue;
             }
         };
-        let creates = |index: u32| files.get(index as usize).is_some_and(|(file, _)| file.0 == EditId { op, index });
+        let creates =
+            |index: u32| files.get(index as usize).is_some_and(|(file, _)| file.0 == EditId { op, index });
         if !adopted.is_some_and(|it| (it.start..it.start + it.count).all(creates)) {
             authors.grant(author, claim)?.0.permits_listing(author, &claimant).map_err(about(claim))?;
         }

@@ -76,9 +76,11 @@ fn no_key_lands_a_part_of_anothers_change() {
             assert_eq!(error.code, Code::Forbidden);
             error.message
         };
-        let only_the_file = refusal(whole.stamp, &|it| it.edits.retain(|edit| edit.adopts() == Some(new))).await;
+        let only_the_file =
+            refusal(whole.stamp, &|it| it.edits.retain(|edit| edit.adopts() == Some(new))).await;
         assert!(only_the_file.contains("only part of the held change"), "{only_the_file}");
-        let other_edits = refusal(whole.stamp, &|it| it.lists = vec![Listing { op: held.op, start: 0, count: 2 }]).await;
+        let other_edits =
+            refusal(whole.stamp, &|it| it.lists = vec![Listing { op: held.op, start: 0, count: 2 }]).await;
         assert!(other_edits.contains("edits of another key"), "{other_edits}");
         let backdated = refusal(whole.stamp - 1000, &|_| {}).await;
         assert!(backdated.contains("no older change"), "{backdated}");
@@ -94,7 +96,7 @@ fn an_undo_splits_a_change_only_if_paths_ask_for_that() {
         world.land('D', [put(&world.read("f").await, "d")]).await;
         let undo = |paths: &[&str]| Undo {
             op: Some(kept.op.to_string()),
-            paths: paths.iter().map(|it| RepoPath::as_typed(it)).collect(),
+            paths: paths.iter().map(RepoPath::as_typed).collect(),
             ..Undo::default()
         };
         let d = world.by('D');
@@ -103,4 +105,26 @@ fn an_undo_splits_a_change_only_if_paths_ask_for_that() {
         d.land(d.plan_undo(&undo(&["."])).await.unwrap(), "").await.unwrap();
         assert_eq!(world.tree().await, "f: d@D");
     })
+}
+
+#[test]
+fn a_held_edit_follows_its_file_into_the_one_that_it_was_joined_to() {
+    for (edited, joined) in [("1 c 3", "1 c@C 3"), ("c 1 2 3", "c@C 1 2 3"), ("1 3", "1 3")] {
+        run(async |world| {
+            let [f, g] = world.start_with([("f", "1 2 3"), ("g", "1")]).await;
+            let late = world.plan('B', [to(&f, Wish::Move("new".into())), put(&g, "b")]).await;
+            world.land('A', [create("new", lines("a"))]).await;
+            assert!(world.by('B').land(late, "").await.unwrap().held);
+            world.decide('A', ogv_client::Choice::All).await;
+            let edit = world.land('C', [put(&f, edited)]).await;
+            world.decide('A', keep("C")).await;
+            assert_eq!(world.tree().await, format!("g: b@B | new: a@A {joined}"));
+            assert!(!world.by('C').outcome(edit.op).await.unwrap().is_dropped());
+
+            let undone = world.undo(edit.op).await;
+            assert_eq!((&world.tree().await[..], world.open().await.len()), ("g: b@B | new: a@A 1 2 3", 0));
+            world.undo(undone.op).await;
+            assert_eq!(world.tree().await, format!("g: b@B | new: a@A {joined}"));
+        })
+    }
 }

@@ -131,7 +131,13 @@ async fn play(world: World, is_finished: bool, moves: &[Move], history: &mut His
             }
             Move::Undo(back) => {
                 let Some(&(target, _)) = history.ops.iter().rev().cycle().nth(*back) else { continue };
-                let plan = who.plan_undo(&Undo { op: Some(target.to_string()), paths: vec![RepoPath::default()], ..Undo::default() }).await;
+                let plan = who
+                    .plan_undo(&Undo {
+                        op: Some(target.to_string()),
+                        paths: vec![RepoPath::default()],
+                        ..Undo::default()
+                    })
+                    .await;
                 if plan.is_err() && !history.would_change(target) {
                     continue;
                 }

@@ -828,7 +828,7 @@ fn a_held_removal_and_its_undo_bring_back_no_line_that_is_undone() {
 }
 
 #[test]
-fn an_undo_stands_although_a_delete_has_not_seen_it() {
+fn an_undo_stands_against_a_late_delete_that_has_not_seen_it() {
     run(async |world| {
         let [f] = world.start_with([("f", "1")]).await;
         let edit = world.plan('B', [put(&f, "1 b")]).await;

@@ -165,14 +165,18 @@ impl Model {
         let is_fixed = |line: &Line| !moved.contains(line) && !placed.contains(&line.0);
         // Nor for one that returns from between two lines which a decision has since put the other way round.
         let standing = before.files.iter().flat_map(|view| pairs(view));
-        let swapped = Vec::from_iter(standing.map(|(a, b)| (b, a)).filter(|it| self.former_orders.contains(it)));
+        let swapped =
+            Vec::from_iter(standing.map(|(a, b)| (b, a)).filter(|it| self.former_orders.contains(it)));
         let has_no_place = |line: &Line, beside: &Line| {
             let mut around = swapped.iter().filter(|(above, below)| above == beside || below == beside);
-            !was.contains(&line.0) && around.any(|(above, below)| is_reversed(line, above) && is_reversed(below, line))
+            !was.contains(&line.0)
+                && around.any(|(above, below)| is_reversed(line, above) && is_reversed(below, line))
         };
         for (a, b) in after.files.iter().flat_map(|view| pairs(view)) {
             require!(
-                !(is_fixed(&a) && is_fixed(&b) && is_reversed(&a, &b)) || has_no_place(&a, &b) || has_no_place(&b, &a),
+                !(is_fixed(&a) && is_fixed(&b) && is_reversed(&a, &b))
+                    || has_no_place(&a, &b)
+                    || has_no_place(&b, &a),
                 "an undo swapped two lines: {} and {}",
                 a.0,
                 b.0

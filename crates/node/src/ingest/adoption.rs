@@ -26,9 +26,13 @@ impl AdoptionCheck<'_> {
         };
         signed.op.edits().iter().for_each(&mut note);
         let parts = claim.lists.iter().map(|it| it.op).filter(|op| !foreign.contains(op));
-        self.each(parts.collect(), |part| numbered(part).filter(|it| claim.lists(it.0)).for_each(|it| note(it.1))).await?;
+        self.each(parts.collect(), |part| {
+            numbered(part).filter(|it| claim.lists(it.0)).for_each(|it| note(it.1))
+        })
+        .await?;
         let listed = claim.lists.iter().filter(|it| foreign.contains(&it.op));
-        let mut listed = listed.flat_map(|it| (it.start..it.start + it.count).map(|index| EditId { op: it.op, index }));
+        let mut listed =
+            listed.flat_map(|it| (it.start..it.start + it.count).map(|index| EditId { op: it.op, index }));
         if let Some(edit) = listed.find(|edit| !adopted.contains(edit)) {
             fail!(Forbidden, "a key may not claim the edits of another key, such as {edit}"; "decide their conflict");
         }
@@ -37,7 +41,9 @@ impl AdoptionCheck<'_> {
         for op in foreign {
             match self.claims_of(op).await?.into_values().min() {
                 Some(change) if change < age => changes.insert(change),
-                _ => fail!(Forbidden, "the claim adopts a file of {op}, which is in no older change"; "decide its conflict"),
+                _ => {
+                    fail!(Forbidden, "the claim adopts a file of {op}, which is in no older change"; "decide its conflict")
+                }
             };
         }
         for change in changes {
@@ -78,7 +84,8 @@ impl AdoptionCheck<'_> {
     /// The edits of all the attempts at a change and of their parts, each with its file.
     async fn edits_of(&self, change: Age) -> Result<BTreeMap<EditId, FileId>> {
         let attempts = self.claims_of(change.first).await?.into_iter().filter(|(_, age)| *age == change);
-        let (attempts, mut parts, mut edits) = (BTreeSet::from_iter(attempts.map(|it| it.0)), BTreeSet::new(), BTreeMap::new());
+        let (attempts, mut parts, mut edits) =
+            (BTreeSet::from_iter(attempts.map(|it| it.0)), BTreeSet::new(), BTreeMap::new());
         let mut note = |signed: &Signed| edits.extend(numbered(signed).map(|(id, edit)| (id, edit.file(id))));
         let with_parts = |attempt: &Signed| {
             note(attempt);
@@ -91,7 +98,8 @@ impl AdoptionCheck<'_> {
 
     /// A change may be too large to hold in memory.
     async fn each(&self, ops: BTreeSet<OpId>, mut visit: impl FnMut(&Signed)) -> Result<()> {
-        let (beside, mut stored): (Vec<_>, Vec<_>) = ops.into_iter().partition(|op| self.context.beside.contains_key(op));
+        let (beside, mut stored): (Vec<_>, Vec<_>) =
+            ops.into_iter().partition(|op| self.context.beside.contains_key(op));
         beside.iter().for_each(|op| visit(&self.context.beside[op]));
         while !stored.is_empty() {
             let fetched = fetch(self.query, &stored, self.context).await?;
@@ -113,7 +121,9 @@ impl AdoptionCheck<'_> {
             rest = &rest[answers.len()..];
             for answer in answers {
                 match answer {
-                    Ok(FileAnswer::View(view) | FileAnswer::Image { head: view, .. }) => fates.extend(view.fates),
+                    Ok(FileAnswer::View(view) | FileAnswer::Image { head: view, .. }) => {
+                        fates.extend(view.fates)
+                    }
                     // An edit may name what is no file.
                     Err(error) if error.code == ogv_core::Code::NotFound => {}
                     Err(error) => return Err(error),

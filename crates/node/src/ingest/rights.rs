@@ -109,7 +109,9 @@ impl Rights {
                 for op in earlier {
                     let claimant = self.claimant(op, context).await?;
                     match author.grant.permits_listing(author.id, &claimant) {
-                        Err(_) if claimant.is_claimed && signed.op.may_adopt_from(op) => _ = foreign.insert(op),
+                        Err(_) if claimant.is_claimed && signed.op.may_adopt_from(op) => {
+                            _ = foreign.insert(op)
+                        }
                         permitted => permitted?,
                     }
                 }

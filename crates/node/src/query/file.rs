@@ -97,7 +97,12 @@ impl Query {
     }
 
     /// At least the first of some files of any shards, for this node's own use.
-    pub async fn some_files(&self, any: &LiveView, token: &Token, readings: &[Reading]) -> Result<Vec<Result<FileAnswer>>> {
+    pub async fn some_files(
+        &self,
+        any: &LiveView,
+        token: &Token,
+        readings: &[Reading],
+    ) -> Result<Vec<Result<FileAnswer>>> {
         let request = Request { token: token.clone(), exact: false, call: ogv_core::api::Call::Latest };
         Ok(self.many_files(any, &request, &readings[..readings.len().min(FILES_PER_READ)], false).await?.1)
     }

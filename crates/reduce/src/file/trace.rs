@@ -85,13 +85,15 @@ impl Reading<'_> {
                 }
             }
             let source = sources.of(&mut self.names, at)?;
-            let adopts = record.shape.keeps[..] == [CREATE] && record.shape.spends.iter().all(|it| it.edit == CREATE);
+            let adopts =
+                record.shape.keeps[..] == [CREATE] && record.shape.spends.iter().all(|it| it.edit == CREATE);
             trace.names.push(Named {
                 source,
                 entry: name.entry.clone(),
                 deletes: name.deletes,
                 waits: record.waits_for_its_path(),
-                adopts, unseen,
+                adopts,
+                unseen,
             });
             match record.shape.spends.first() {
                 Some(slot) if at >= first_name => at = slot.edit,

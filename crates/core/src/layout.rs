@@ -181,7 +181,7 @@ impl Layout {
         self.rescuers().first().copied()
     }
 
-    fn note(&mut self, name: String) {
+    pub(crate) fn note(&mut self, name: String) {
         let region = self.nodes[0].region.clone();
         self.nodes.push(NodeInfo { name, region, address: REMOVED.into(), shards: ShardSet::default() });
     }

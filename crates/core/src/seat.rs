@@ -85,7 +85,8 @@ impl Layout {
             let groups = seats.map(|seats| Group { seats: seats.into(), copies: Vec::new(), retired: false });
             self.groups.extend(Vec::from_iter(groups));
         }
-        regions.iter().for_each(|ids| self.place_copies(ids));
+        // Whether a group has only one holder abroad shows once each region has its own.
+        regions.iter().chain(&regions).for_each(|ids| self.place_copies(ids));
     }
 
     pub(crate) fn pack_work(&self, id: NodeId) -> usize {
@@ -93,14 +94,18 @@ impl Layout {
         COPY_WORK * copies + SEAT_WORK * usize::from(self.takes_writes(id))
     }
 
-    /// Gives each group that a region lacks to the one of its `nodes` that keeps the fewest packs.
+    /// Gives each group that a region lacks to the one of its `nodes` that keeps the fewest packs. A group that one
+    /// region can write to alone gets two holders elsewhere, so that no write waits for a single node.
     fn place_copies(&mut self, nodes: &[NodeId]) {
         for index in 0..self.groups.len() {
-            if !self.groups[index].holders().any(|holder| nodes.contains(&holder)) {
+            let group = &self.groups[index];
+            let abroad = Vec::from_iter(self.holders_abroad(group));
+            let has_the_only = matches!(&abroad[..], [only] if nodes.contains(only));
+            if has_the_only || !group.holders().any(|holder| nodes.contains(&holder)) {
                 let kept = |&id: &NodeId| {
                     self.groups.iter().filter(|it| it.holders().any(|holder| holder == id)).count()
                 };
-                let emptiest = nodes.iter().copied().min_by_key(kept);
+                let emptiest = nodes.iter().copied().filter(|id| !abroad.contains(id)).min_by_key(kept);
                 self.groups[index].copies.extend(emptiest);
             }
         }

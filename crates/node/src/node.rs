@@ -146,6 +146,7 @@ impl Node {
         tokio::spawn(balancer.clone().run(agreement.clone(), node_key(&secret), tuning.absence));
         let service = Arc::new(Service {
             peers: peers.clone(),
+            abroad: Default::default(),
             failed_detours: Default::default(),
             agreement,
             balancer,

@@ -19,8 +19,14 @@ impl TestServer {
         let (dir, admin) = (tempfile::tempdir()?, SecretKey::from_seed(rand::random()));
         let hosts = Host::local(1, &Host::regions(1), None)?;
         let (origin, name) = (Origin::New("admin".into()), hosts[0].name.clone());
-        let founding =
-            Founding { origin, key: admin.clone(), placement: Placement::Global, hosts, local: false };
+        let founding = Founding {
+            origin,
+            key: admin.clone(),
+            placement: Placement::Global,
+            outlive: Default::default(),
+            hosts,
+            local: false,
+        };
         let cluster = ClusterDir::found(dir.path(), founding).await?;
         let server = Server::start(Config::load(&cluster.folder(&name))?).await?;
         server.serving().await;

@@ -1,4 +1,3 @@
-# Known issue: With `global` placement, a cluster of two regions, or one that has grown to three, acknowledges writes within one region, and loses the newest if that is destroyed. `cluster status` warns of it, and names the way out. [lost work, race]
 # Input: a cluster of one region is given two more, and rebalanced. A write is acknowledged while those hear nothing. The first region is then destroyed, and started empty.
 # Right: the write is there, or was not acknowledged. CONTROL=1 plans all three regions from the start.
 from storelab import *

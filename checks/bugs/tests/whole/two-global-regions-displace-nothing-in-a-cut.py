@@ -5,7 +5,7 @@ Right: with `global` placement, a stale edit is held or refused, and pushes noth
 
 from clusterlab import *
 
-c = Cluster("--nodes", "6", "--regions", "2")
+c = Cluster("--nodes", "6", "--regions", "2", "--outlive", "machine")
 paths = [f"f{n}" for n in range(4)]
 c.fill({path: "old\n" for path in paths})
 ada, bob = c.client("ada", "east-1", timeout=10), c.client("bob", "west-1", timeout=10)

@@ -35,7 +35,14 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let dir = tempfile::Builder::new().prefix("ogv-demo-").tempdir()?;
     let home = Home(dir.path().join("home"));
     let (origin, hosts) = (Origin::New("ada".into()), Host::local(3, &Host::regions(3), None)?);
-    let founding = Founding { origin, key: home.key()?, placement: Placement::Global, hosts, local: true };
+    let founding = Founding {
+        origin,
+        key: home.key()?,
+        placement: Placement::Global,
+        outlive: Default::default(),
+        hosts,
+        local: true,
+    };
     let cluster = ClusterDir::found(&dir.path().join("cluster"), founding).await?;
     let mut demo = Demo { cluster: &cluster, out: (!cx.json).then(|| cx.out()) };
     let shown = tokio::select! {

@@ -179,3 +179,10 @@ fn no_shard_is_served_by_the_seats_of_one_group_alone() {
         }
     }
 }
+
+#[test]
+fn a_group_that_one_region_can_write_to_alone_has_two_holders_elsewhere() {
+    assert_eq!(groups(Placement::Global, "ababab", ""), ["aba+b", "bab+a"]);
+    assert_eq!(groups(Placement::Global, "aaa", "bb"), ["aaa+bb"]);
+    assert_eq!(groups(Placement::Global, "aaa", "bbcc"), ["aaa+bc"]);
+}

@@ -80,6 +80,8 @@ pub enum PeerCall {
     },
     /// What this node is doing with each of these attempts of its own.
     Stages(Vec<OpId>),
+    /// Answered once its disk has these packs.
+    Synced(Cut),
     /// How long each other seat of its group has not called it. It fails if its own packs are not being saved.
     Silences,
     /// Whether this pack of the node's own has been saved for so long.

@@ -24,6 +24,8 @@ pub struct Topology {
     pub signed: Arc<SignedLayout>,
     /// The layout's, which every call is checked against.
     pub rescuer: Option<ogv_core::PublicKey>,
+    /// See [`Layout::awaited_holders`].
+    pub awaited_holders: Vec<Vec<NodeId>>,
     /// Tells apart two layouts with one version, which the first release could make.
     pub hash: u32,
     /// Each node's shards before shards were last moved. It serves those until their new nodes are ready.
@@ -60,6 +62,7 @@ impl Topology {
             me,
             hash: u32::from_le_bytes(layout.hash().0.as_chunks().0[0]),
             envoys: layout.regions().iter().filter_map(envoy).collect(),
+            awaited_holders: layout.awaited_holders(),
             former,
             nearest: nearest.into(),
             shards: Vec::new(),

@@ -1,6 +1,7 @@
 //! An operation's way in. `admit` takes it through `parents`, `rights` and `staleness`, and `packer` seals it.
 //! `claims` then drives a change to its end.
 
+mod abroad;
 mod admit;
 mod adoption;
 mod claims;
@@ -18,6 +19,7 @@ mod staleness;
 mod throttle;
 mod tuning;
 
+pub use abroad::Abroad;
 pub use admit::Admission;
 pub use claims::{Claims, Stage};
 pub use keys::Keys;

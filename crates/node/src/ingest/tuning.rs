@@ -21,3 +21,5 @@ pub const SILENCES_WAIT: Duration = Duration::from_secs(1);
 pub const LAST_SEAL: Duration = Duration::from_secs(3);
 /// An operation that is younger has been sent by one call, whose client knows of all its copies.
 pub const FIRST_CALL: Duration = Duration::from_secs(1);
+/// How long another region is waited for that must have a write.
+pub const ABROAD_WAIT: Duration = Duration::from_millis(2500);

@@ -36,6 +36,7 @@ pub struct Service {
     pub feeds: Arc<Feeds>,
     pub query: Arc<Query>,
     pub keys: Arc<Keys>,
+    pub abroad: crate::ingest::Abroad,
     pub admission: Admission,
     pub scheduler: Arc<Scheduler>,
     pub auditor: Arc<Auditor>,

@@ -83,6 +83,7 @@ impl Service {
             PeerCall::Stages(attempts) => reply(Ok(self.claims.stages(&attempts))),
             PeerCall::Taking(op, expired) => reply(Ok(self.peers.intents.note_taking(op, expired))),
             PeerCall::Refusing(ops) => reply(Ok(self.peers.intents.note_refusals(ops))),
+            PeerCall::Synced(packs) => reply(self.store.synced(&packs).await),
             PeerCall::Silences => reply(self.store.silences()),
             PeerCall::GetLayout => reply(Ok(self.membership.layout())),
             PeerCall::PutLayout(layout) => reply(self.membership.adopt(*layout).await),

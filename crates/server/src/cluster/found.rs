@@ -32,6 +32,7 @@ pub struct Founding {
     /// Signs the first layout, and the genesis of a new repository.
     pub key: SecretKey,
     pub placement: Placement,
+    pub outlive: ogv_core::Outlive,
     pub hosts: Vec<Host>,
     /// Whether `cluster up` will run the nodes.
     pub local: bool,
@@ -68,7 +69,10 @@ impl ClusterDir {
     }
 }
 
-async fn build(path: &Path, Founding { origin, key, placement, hosts, local }: Founding) -> Result<()> {
+async fn build(
+    path: &Path,
+    Founding { origin, key, placement, outlive, hosts, local }: Founding,
+) -> Result<()> {
     files::make_private_directory(&path.join(NODES))?;
     if hosts.is_empty() || hosts.len() > usize::from(u16::MAX) {
         fail!(Invalid, "a cluster has from 1 to {} nodes; list them, one on each line", u16::MAX);
@@ -90,6 +94,7 @@ async fn build(path: &Path, Founding { origin, key, placement, hosts, local }: F
         }
         Origin::Bundle(bundle) => restore(&path.join(NODES), &mut layout, &bundle).await?,
     }
+    layout.set_outlive(outlive);
     // After a restore this key may not be the first admin's. The nodes then ask for `ogv cluster upgrade`.
     let (secret, first) = (Hash(rand::random()), Signed::decode(layout.genesis.clone())?);
     let grant = Body::Grant(ogv_node::node_grant(&secret.0));

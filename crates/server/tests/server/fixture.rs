@@ -22,7 +22,14 @@ impl Fixture {
         let (dir, key) = (tempfile::tempdir().unwrap(), SecretKey::from_seed([1; 32]));
         let hosts = Host::local(nodes, &Host::regions(regions), None).unwrap();
         let (origin, placement) = (Origin::New("admin".into()), Placement::Global);
-        let founding = Founding { origin, key: key.clone(), placement, hosts, local: false };
+        let founding = Founding {
+            origin,
+            key: key.clone(),
+            placement,
+            outlive: Default::default(),
+            hosts,
+            local: false,
+        };
         let cluster = ClusterDir::found(dir.path(), founding).await.unwrap();
         let mut servers = Vec::new();
         for node in cluster.nodes() {

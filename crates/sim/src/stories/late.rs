@@ -2,7 +2,7 @@
 
 use ogv_client::{Change, Parcel, Wish};
 use ogv_core::api::Saving;
-use ogv_core::{Level, Shard};
+use ogv_core::{Level, Outlive, Shard};
 
 use super::*;
 use crate::scenario::found_at;
@@ -205,12 +205,44 @@ fn an_edit_that_is_saved_late_stays_if_another_copy_has_landed() {
 }
 
 #[test]
-fn of_two_regions_with_global_placement_only_one_writes_in_a_cut() {
-    let (mut world, clients) = start(6, 2, Placement::Global);
-    let edits = [0, 1].map(|side| world.sign(side, &clients[side], &["f"], "new"));
-    world.cut_off("r1");
-    world.run_for(2000);
-    assert_eq!([0, 1].map(|side| world.post(side, &clients[side], &edits[side])), [true, false]);
+fn of_two_regions_with_global_placement_at_most_one_writes_in_a_cut() {
+    for (outlive, writes) in [(Outlive::Region, [false, false]), (Outlive::Machine, [true, false])] {
+        let (mut world, clients) = start(6, 2, Placement::Global);
+        let mut layout = ogv_core::Layout { version: 2, ..world.layout().clone() };
+        layout.set_outlive(outlive);
+        let (admin, layout) = (clients[0].clone(), layout.sign(&world.admin));
+        world.wait(0, async move { Ok(admin.set_layout(layout).await?) });
+        let edits = [0, 1].map(|side| world.sign(side, &clients[side], &["f"], "new"));
+        world.cut_off("r1");
+        world.run_for(2000);
+        assert_eq!([0, 1].map(|side| world.post(side, &clients[side], &edits[side])), writes);
+    }
+}
+
+#[test]
+fn of_two_regions_neither_acknowledges_what_the_other_lacks() {
+    for (side, other) in [(0, "r1"), (1, "r0")] {
+        let (mut world, clients) = start(6, 2, Placement::Global);
+        // Each writes to the group that has most of its seats there.
+        let client = clients[side].on_node(world.layout().groups[side].seats[0]);
+        let edit = world.sign(side, &client, &["new"], "new");
+        world.cut_off(other);
+        assert!(!world.post(side, &client, &edit));
+        world.come_back();
+        assert!(!world.deliver(side, &client, &edit));
+    }
+}
+
+#[test]
+fn two_regions_write_on_without_any_one_node() {
+    for node in 0..6 {
+        let (mut world, clients) = start(6, 2, Placement::Global);
+        world.kill(NodeId(node)).unwrap();
+        for side in [0, 1].into_iter().filter(|&side| side != usize::from(node)) {
+            let edit = world.sign(side, &clients[side], &["f"], ["one", "other"][side]);
+            assert!(!world.deliver(side, &clients[side], &edit));
+        }
+    }
 }
 
 /// Node 0 is cut off at each moment from before it takes a stale edit until after it has sealed the `Hold`.

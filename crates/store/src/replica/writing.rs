@@ -57,6 +57,10 @@ impl Replica {
             && self.own.unsaved_bytes < self.tuning.window_bytes)
     }
 
+    pub fn reaches_any(&self, holders: &[NodeId], now: Duration) -> bool {
+        self.links.iter().any(|link| holders.contains(&link.node) && link.is_reachable(now))
+    }
+
     /// Whether this seat has heard from no majority for so long.
     pub fn has_lacked_majority(&self, time: Duration, now: Duration) -> bool {
         let heard = self.links.iter().filter(|link| link.seated && now < link.answered_at + time);

@@ -65,6 +65,8 @@ pub struct Store {
 
 struct State {
     layout: Arc<Layout>,
+    /// By group. See [`Layout::awaited_holders`].
+    abroad: Vec<Vec<NodeId>>,
     random: u64,
     /// What is on the disk and belongs to no replica. `None` until the logs have been recovered.
     unclaimed: Option<Catalog>,
@@ -158,6 +160,7 @@ impl Store {
         let mut rng = StdRng::seed_from_u64(seed);
         let stream = StreamId::new(me, rng.r#gen());
         let state = State {
+            abroad: layout.awaited_holders(),
             layout,
             random: rng.r#gen(),
             unclaimed: None,
@@ -241,7 +244,7 @@ impl Store {
 
     pub fn set_layout(&self, layout: Arc<Layout>) {
         let mut state = self.state.lock();
-        state.layout = layout;
+        (state.abroad, state.layout) = (layout.awaited_holders(), layout);
         self.join_groups(&mut state);
     }
 
@@ -369,7 +372,16 @@ impl Store {
         if let Some(cause) = state.alarms.get(&Trouble::Write(self.stream)) {
             fail!(Unavailable, "this node takes no writes, as {cause}");
         }
-        state.seat()?.1.may_seal(self.started.elapsed())
+        let ((group, replica), now) = (state.seat()?, self.started.elapsed());
+        let (has_room, abroad) = (replica.may_seal(now)?, &state.abroad[usize::from(group)]);
+        if !abroad.is_empty() && !abroad.contains(&self.stream.writer()) && !replica.reaches_any(abroad, now)
+        {
+            fail!(
+                NoMajority, "a write must reach a second region, and none answers";
+                "bring it back, or accept the risk with `ogv cluster outlive machine`"
+            );
+        }
+        Ok(has_room)
     }
 
     /// Seals the next pack of [`Store::stream`]. Call it from one task, after [`Store::writable`].
@@ -421,6 +433,20 @@ impl Store {
                 NoMajority,
                 "a majority of the replica group has not confirmed the write. It may still land; send it again"
             ),
+        }
+    }
+
+    /// Waits until this node's disk has these packs.
+    pub async fn synced(&self, packs: &Cut) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let written = self.written.notified();
+            if packs.iter().all(|last| self.state.lock().kept(last.stream).end.packs >= last.number) {
+                return Ok(());
+            }
+            if timeout_at(deadline, written).await.is_err() {
+                fail!(Unavailable, "this node has not copied those packs yet");
+            }
         }
     }
 

@@ -8,12 +8,12 @@ use std::time::Duration;
 use anyhow::Result;
 use ogv_client::Client;
 use ogv_core::api::{Health, NodeStatus, Target};
-use ogv_core::{Layout, NodeId, SecretKey, Shard, SignedLayout, Wanted, fail};
+use ogv_core::{Layout, NodeId, Outlive, SecretKey, Shard, SignedLayout, Wanted, fail};
 use ogv_server::{ClusterDir, Config, Host, check_distinct, node_named};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::{connect, local, plan};
+use super::{connect, local, outlive, plan};
 use crate::context::Context;
 use crate::output;
 
@@ -38,6 +38,9 @@ pub struct Add {
     /// Add this many to a cluster on this machine, and start them
     #[arg(long, conflicts_with = "hosts", value_parser = clap::value_parser!(u16).range(1..))]
     nodes: Option<u16>,
+    /// What an acknowledged write must outlive. A second region of `global` placement needs this choice
+    #[arg(long, value_parser = outlive::choices())]
+    outlive: Option<Outlive>,
 }
 
 /// Share each region's files out among its nodes
@@ -120,7 +123,7 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
         shares
             .filter(|(node, _)| !old.regions().contains(&node.region))
             .for_each(|(node, shared)| *node = shared);
-        Ok(())
+        outlive::grow(layout, &old, args.outlive)
     })
     .await?;
     let unwritten = hosts.iter().filter(|host| is_new(host) || !cluster.has_folder(&host.name));
@@ -135,6 +138,7 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
         cluster.adopt(layout, &[])?;
     }
     hand_over(&cluster, &hosts, cx).await?;
+    outlive::explain(&cluster.layout.layout);
     output::hint("once the new nodes are ready, `ogv cluster rebalance` gives them their share of the work");
     Ok(())
 }
@@ -145,6 +149,9 @@ async fn seat_ready(client: &Client, is_free: impl Fn(&Layout, NodeId) -> bool) 
     let is_ready = |id| statuses.iter().any(|it| it.node == id && it.health == Health::Ready);
     change(client, Force::default(), |layout| {
         layout.open_groups(|id| is_ready(id) && is_free(&old.layout, id));
+        if layout.outlive() == Outlive::Growing && old.layout.members().all(is_ready) {
+            layout.set_outlive(Outlive::Region);
+        }
         Ok(())
     })
     .await
@@ -227,7 +234,7 @@ pub async fn rebalance(args: Rebalance, cx: &Context) -> Result<()> {
     wanted.spread_shards_with(&drained, &hot);
     wanted.check()?;
     move_shards(&client, &wanted, &[], cx).await?;
-    super::warn_of_groups_in_one_region(&wanted);
+    outlive::explain(&wanted);
     let value = json!({"layout_version": client.cluster().layout().layout.version});
     cx.print(&value, |out| Ok(writeln!(out, "Every node serves its share.")?))
 }

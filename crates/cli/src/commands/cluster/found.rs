@@ -19,6 +19,9 @@ pub struct FirstRun {
     /// Start from a bundle, with its history, keys and tags
     #[arg(long, value_name = "FILE")]
     restore: Option<PathBuf>,
+    /// With global placement on two regions, what an acknowledged write must outlive
+    #[arg(long, value_parser = super::outlive::choices(), default_value = "region")]
+    outlive: ogv_core::Outlive,
 }
 
 pub fn placements() -> impl TypedValueParser<Value = Placement> {
@@ -46,9 +49,11 @@ impl FirstRun {
             Some(bundle) => Origin::Bundle(bundle),
             None => Origin::New(self.name.or_else(user).unwrap_or("admin".into())),
         };
-        let cluster =
-            ClusterDir::found(dir, Founding { origin, key: cx.secret_key()?, placement, hosts, local })
-                .await?;
+        let cluster = ClusterDir::found(
+            dir,
+            Founding { origin, key: cx.secret_key()?, placement, outlive: self.outlive, hosts, local },
+        )
+        .await?;
         if bar.take().is_some() {
             output::hint(format!(
                 "once it runs, `ogv cluster upgrade {}` grants the new nodes their key",
@@ -56,13 +61,13 @@ impl FirstRun {
             ));
         }
         let layout = &cluster.layout.layout;
-        if layout.nodes.len() > 1 && layout.groups.iter().any(|group| group.seats.len() < 3) {
+        if layout.members().count() > 1 && layout.groups.iter().any(|group| group.seats.len() < 3) {
             output::hint(
                 "a replica group has fewer than three seats, so it cannot go on without one; \
                  that takes three nodes, and with regional placement three in each region",
             );
         }
-        super::warn_of_groups_in_one_region(layout);
+        super::outlive::explain(layout);
         Ok(cluster)
     }
 }

@@ -4,6 +4,7 @@ mod change;
 mod found;
 mod local;
 mod loss;
+mod outlive;
 mod plan;
 mod rescue;
 mod status;
@@ -16,12 +17,10 @@ use anyhow::Result;
 pub use found::FirstRun;
 pub use local::PATIENCE;
 use ogv_client::{Client, Home};
-use ogv_core::{Layout, Placement};
 use ogv_server::ClusterDir;
 pub use upgrade::upgrade_served;
 
 use crate::context::Context;
-use crate::output;
 
 /// Start, watch and change a cluster of nodes
 #[derive(clap::Args)]
@@ -59,6 +58,7 @@ enum Command {
     Retire(change::Retire),
     Replace(change::Replace),
     Remove(change::Remove),
+    Outlive(outlive::Args),
     Upgrade(upgrade::Args),
     AcceptLoss(loss::Args),
 }
@@ -75,30 +75,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Command::Rebalance(args) => change::rebalance(args, cx).await,
         Command::Retire(args) => change::retire(args, cx).await,
         Command::Remove(args) => change::remove(args, cx).await,
+        Command::Outlive(args) => outlive::run(args, cx).await,
         Command::Upgrade(args) => upgrade::run(args, cx).await,
         Command::AcceptLoss(args) => loss::run(args, cx).await,
         Command::Replace(args) => change::replace(args, cx).await,
-    }
-}
-
-/// With `global` placement a write should outlive any one region. Seats never move, so a group's may not.
-fn warn_of_groups_in_one_region(layout: &Layout) {
-    let regions = layout.regions();
-    if layout.placement != Placement::Global || regions.len() < 2 {
-        return;
-    }
-    let cure = match regions.len() {
-        2 => "it takes three regions to avoid that",
-        _ => "add a node to each region that has none without a seat, `rebalance`, and `retire` that group",
-    };
-    for (index, group) in layout.groups.iter().enumerate().filter(|(_, group)| !group.retired) {
-        let seats_in =
-            |region| group.seats.iter().filter(|&&seat| layout.node(seat).region == region).count();
-        if let Some(region) = regions.iter().find(|region| seats_in(region.as_str()) >= group.majority()) {
-            output::warn(&format!(
-                "group {index} has most of its seats in {region:?}, so its newest writes are lost if that region is destroyed; {cure}"
-            ));
-        }
     }
 }
 

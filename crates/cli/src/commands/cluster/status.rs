@@ -5,24 +5,34 @@ use std::path::PathBuf;
 use anyhow::Result;
 use indicatif::HumanBytes;
 use ogv_core::api::{Health, NodeStatus};
-use ogv_core::{Layout, NodeId};
+use ogv_core::{Layout, NodeId, fail};
 use serde_json::json;
 
 use crate::context::Context;
 use crate::output::{Out, Safe, style};
 
 /// Show each node's health, lag and alarms
+///
+/// It exits with 0 if any node answers, unless you give `--check`.
 #[derive(clap::Args)]
 pub struct Args {
     /// A cluster's directory [default: the cluster at --url]
     dir: Option<PathBuf>,
+    /// Fail unless every node is ready and has no alarm
+    #[arg(long)]
+    check: bool,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = super::connect(args.dir.as_deref(), cx).await?;
     let (layout, mut statuses) = (&client.cluster().layout().layout, client.status().await?);
     statuses.retain(|status| usize::from(status.node.0) < layout.nodes.len());
-    super::warn_of_groups_in_one_region(layout);
+    super::outlive::explain(layout);
+    let unwell = statuses.iter().filter(|it| it.health != Health::Ready || !it.alarms.is_empty());
+    let unwell = Vec::from_iter(unwell.map(|it| &*layout.node(it.node).name));
+    if args.check && !unwell.is_empty() {
+        fail!(Unavailable, "these nodes are not ready, or have alarms: {}", unwell.join(", "); "leave out `--check` to see more");
+    }
     let hubs = hubs_of_leaves(layout);
     let described = statuses.iter().map(|status| {
         let node = layout.node(status.node);
@@ -34,7 +44,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "follows": hubs.get(&status.node).map(|&hub| &layout.node(hub).name),
         })
     });
-    let value = json!({"placement": layout.placement, "layout_version": layout.version, "nodes": Vec::from_iter(described)});
+    let value = json!({"placement": layout.placement, "outlives": super::outlive::in_force(layout), "layout_version": layout.version, "nodes": Vec::from_iter(described)});
     cx.print(&value, |out| table(out, layout, &statuses))
 }
 

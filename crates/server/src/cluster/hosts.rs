@@ -89,12 +89,13 @@ impl Host {
         let mut free = (ports.iter().map(|port| format!("127.0.0.1:{port}")))
             .filter(|address| existing.iter().all(|node| node.address != *address))
             .filter(|address| reserve(address).is_ok());
+        let name = |index: usize| format!("{}-{}", regions[index % regions.len()], index / regions.len() + 1);
         let host = |index: usize| {
-            let (region, rank) = (&regions[index % regions.len()], index / regions.len() + 1);
             let address = free.next().context("this machine has too few free ports")?;
-            Host::new(&format!("{region}-{rank}"), region, &address, Some("127.0.0.1:0"))
+            Host::new(&name(index), &regions[index % regions.len()], &address, Some("127.0.0.1:0"))
         };
-        (existing.len()..existing.len() + count).map(host).collect()
+        let is_new = |&index: &usize| existing.iter().all(|node| node.name != name(index));
+        (0..).filter(is_new).take(count).map(host).collect()
     }
 
     pub fn entries(hosts: &[Host]) -> impl Iterator<Item = (String, String, String)> {

@@ -96,6 +96,48 @@ fn an_edit_that_is_saved_late_gives_way_to_one_that_has_landed_meanwhile() {
 }
 
 #[test]
+fn an_edit_that_is_saved_late_needs_no_hold_if_its_rival_was_signed_later() {
+    for paths in [&["f"], &["new"]] {
+        let (mut world, clients) = start(3, 3, Placement::Global);
+        let late = world.sign(0, &clients[0], paths, "late");
+        world.cut_off("r0");
+        assert!(!world.post(0, &clients[0], &late));
+        let landed = world.sign(1, &clients[1], paths, "landed");
+        assert!(!world.deliver(1, &clients[1], &landed));
+        world.run_for(8000);
+        world.come_back();
+        assert_eq!(world.text(0, &clients[0], paths[0]), "landed\n");
+        assert!(world.deliver(1, &clients[1], &late));
+        assert_eq!([0, 1, 2].map(|node| world.metric(node, "holds_total")), [0.0; 3]);
+    }
+}
+
+/// The edit on top was checked in the moment for which the late one was in the tree.
+#[test]
+fn a_late_edit_gives_way_again_when_one_that_is_built_on_it_brings_it_back() {
+    let (mut world, clients) = start(3, 3, Placement::Global);
+    let [late, landed] = ["late", "landed"].map(|text| world.sign(0, &clients[0], &["f"], text));
+    let (client, under) = (clients[0].clone(), late.clone());
+    let ahead =
+        world.wait(0, async move { Ok(ogv_edit::view_after(&client.read_path("f").await?, &under.sealed)?) });
+    world.cut_off("r0");
+    assert!(!world.post(0, &clients[0], &late) && !world.deliver(1, &clients[1], &landed));
+    world.run_for(8000);
+    world.network.blocked.clear();
+    assert!(world.run_until(10_000, |world| world.metric(1, "holds_total") > 0.0));
+    world.run_for(500);
+    let client = clients[1].clone();
+    world.wait(1, async move {
+        let mut draft = Draft::new();
+        draft.write(&ahead, "on top\n")?;
+        let ops = client.seal(draft, "")?.submissions().concat();
+        Ok(client.save(Saving { ops, checked_ms_ago: Some(0), ..Saving::default() }).await.remove(0)?)
+    });
+    world.run_for(1000);
+    assert_eq!(world.text(1, &clients[1], "f"), "landed\n");
+}
+
+#[test]
 fn a_late_edit_of_a_list_gives_way_unless_both_add_entries() {
     for (texts, kept) in [
         (["late", "landed"], vec!["landed"]),
@@ -186,7 +228,9 @@ fn a_hub_that_wakes_seals_no_edit_that_was_handed_to_it_before() {
             leaf.latest().await?;
             Ok(leaf.has(&"f".into()).await?)
         });
-        assert!(!is_saved, "{time} ms");
+        // Once it has refused that copy, the hub may be sent the edit to check for itself.
+        let acknowledged = [0, 1].map(|node| world.metric(node, "acknowledged_total") > 0.0);
+        assert_eq!(acknowledged, [is_saved, false], "{time} ms");
     }
 }
 

@@ -7,7 +7,7 @@ from clusterlab import *
 confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 c.fill({"f": numbers(9)})
-ada, cy, bob = c.client("ada"), c.client("cy"), c.client("bob", "west-1")
+ada, cy, bob = c.client("ada"), c.client("cy", "west-1"), c.client("bob")
 ada.land(ada.read("f").replace("<2>", "ada"), message="ada")
 for reader in (bob, cy):
     until(lambda it=reader: "ada" in tree(it).get("f", ""), 30) or unset("her line has not arrived")

@@ -289,7 +289,7 @@ impl Script<'_> {
         let listing = |it: &mut Self| {
             Ok(Listing { op: it.claimed()?.id, start: it.short()?, count: it.short()?.max(1) })
         };
-        let moving = |it: &mut Self| Ok(DirectoryMove { from: it.path()?, to: it.path()? });
+        let moving = |it: &mut Self| Ok(Edit::note(it.path()?, it.path()?));
         let reading = |it: &mut Self| Ok(Basis { cut: it.token()?.packs, paths: it.some(Self::path)? });
         Ok(Claim {
             first: self.list(Self::claimed)?.pop().and_then(|earlier| earlier.age()),
@@ -298,9 +298,9 @@ impl Script<'_> {
                 1..4 => Driver::Change(Default::default()),
                 _ => Driver::Author,
             },
-            edits: self.some(Self::edit)?,
+            edits: [self.some(Self::edit)?, self.list(moving)?].concat(),
             lists: self.list(listing)?,
-            moves: self.list(moving)?,
+            moves: Vec::new(),
             read: self.list(reading)?.pop(),
         })
     }

@@ -140,7 +140,11 @@ impl Client {
         let (change, notes) = (self.change_of(op).await?, Notes::default());
         let mut read_back = ReadBack::new(change.id, &change.operations, &notes);
         read_back.obstacles = Box::pin(self.missed_moves(&change.operations)).await?;
-        self.outcome_now(read_back).await
+        let mut landed = self.outcome_now(read_back).await?;
+        if landed.met.iter().any(|it| it.kind == ConflictKind::HeldChange) && !self.is_exact() {
+            landed.left.extend(Box::pin(self.left_behind(&change.operations)).await?);
+        }
+        Ok(landed)
     }
 
     /// Waits until no open conflict names a saved change, and gives its outcome then.

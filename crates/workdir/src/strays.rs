@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_client::{Client, Succession};
 use ogv_core::api::Target;
-use ogv_core::{DirectoryMove, FileId, Note, NoteSet, RepoPath, Result, Token, Wanted};
+use ogv_core::{
+    DirectoryMove, FileId, FileView, Note, NoteSet, RepoPath, Result, Token, Wanted, WantedConflicts,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -128,6 +130,30 @@ impl WorkingCopy {
         };
         let strays = Vec::from_iter(new.iter().map(Change::path).filter_map(stray));
         if strays.is_empty() { Ok(()) } else { self.home.write(FILE, &seal(&(exact.token(), strays))) }
+    }
+
+    /// The files that a sync is about to take away, as they have missed a move and wait behind its note.
+    pub(crate) async fn waiting(
+        exact: &Client,
+        candidates: &BTreeMap<FileId, Candidate>,
+    ) -> Result<Vec<Skipped>> {
+        let gone = candidates.values().filter(|it| it.entry.is_none() && it.elsewhere.is_none());
+        let mut gone = Vec::from_iter(gone.filter_map(|it| Some((it.file, &it.here.as_ref()?.1))));
+        let notes = exact.notes_over(gone.iter().map(|it| it.1)).await?;
+        gone.retain(|(_, path)| notes.above(path).next().is_some());
+        if gone.is_empty() {
+            return Ok(Vec::new());
+        }
+        let wanted = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
+        let reads = Vec::from_iter(gone.iter().map(|(file, _)| (Target::File(*file), wanted.clone())));
+        let tell = |view: FileView| {
+            let id = view.conflicts.iter().find(|it| ogv_edit::note_in(it).is_some())?.id.short();
+            let reason = format!(
+                "it has missed its directory's move, and waits in a conflict; `ogv decide {id} --all` moves it there"
+            );
+            Some(Skipped { path: view.last_entry.path, reason })
+        };
+        Ok(exact.read_each(reads).await?.into_iter().flatten().filter_map(tell).collect())
     }
 
     /// The files that a sync is about to put in directories which the user has moved, and has not landed.

@@ -112,6 +112,7 @@ impl WorkingCopy {
             candidates = self.candidates(exact).await?;
         }
         let moves = self.state.moves();
+        let waiting = Self::waiting(exact, &candidates).await?;
         let late = match to.cut {
             None => {
                 self.find_strays(exact, &candidates).await?;
@@ -158,6 +159,7 @@ impl WorkingCopy {
         let mut synced = bring().map_err(|cause| with_kept(&kept, cause))?;
         to_merge.extend(self.tidy_merges(&kept));
         synced.strays = self.bring_along()?;
+        synced.strays.extend(waiting);
         synced.strays.extend(late.into_iter().filter(|it| self.tree.has(&it.path) == Ok(true)));
         self.tidy_bases();
         synced.left.extend(left);

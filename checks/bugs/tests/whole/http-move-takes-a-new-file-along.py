@@ -23,7 +23,7 @@ for conflict in saved["outcome"]["conflicts"]:
     )
     assert status == 200
     told += [shown, decision["foreseen"], kept["outcome"]]
-paths, is_named = list(tree(repo)), "src/new" in json.dumps(told)
+paths, is_named = list(tree(repo)), all("src/new" in json.dumps(it) for it in (told[0], told[1:]))
 verdict(
     paths == ["lib/new", "lib/old"] and (is_named or CONTROL),
     paths,

@@ -1,4 +1,4 @@
-# Ada moves src to lib, and drafts the undo over HTTP. Before she posts it, lib/late is created.
+# Ada moves src to lib, and drafts the undo over HTTP. Before she posts it, Bob creates lib/late.
 # Right: the undo is held, and once it is kept all three are in src. If the file comes before the draft (CONTROL=1), the undo lands and leaves it.
 from desk import *
 
@@ -10,7 +10,7 @@ if CONTROL:
 status, draft = http("drafts", {"message": "Undo", "undo": {"op": str(moved.op)}})
 assert status == 200, draft
 if not CONTROL:
-    create(repo, {"lib/late": "late\n"})
+    create(agent(repo, "bob"), {"lib/late": "late\n"})
 status, answer = http("operations", {"operations": http.sign(draft), "outcome": True})
 assert status == 200, answer
 repo.latest()

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{Hindrance, Target};
 use ogv_core::{FileId, FileView, Note, Proposal, RepoPath, Result, Signed, Wanted};
-use ogv_edit::{held_name, note_in};
+use ogv_edit::{Draft, Left, held_name, note_in};
 
 use crate::Client;
 use crate::outcome::files_of;
@@ -77,6 +77,23 @@ impl Client {
         view.sources.push(holder.source(holder.named_by).clone());
         reading.others = vec![holder];
         Ok(())
+    }
+
+    /// The files that a held change would leave in the directories which it moves. Its conflict does not name them.
+    pub(crate) async fn left_behind(&self, operations: &[Signed]) -> Result<Vec<Left>> {
+        let (own, mut left) = (BTreeSet::from_iter(operations.iter().flat_map(files_of)), Vec::new());
+        for edit in Vec::from_iter(operations.iter().flat_map(|signed| signed.op.edits())) {
+            let (Some(note), Some(to)) = (edit.entry(), edit.leads_to()) else { continue };
+            let reason = format!("the move lacks it, so keep that to take it along to {to:?}");
+            let files = self.left_in(&Draft::new(), &note.path).await?.into_iter();
+            let missed = files.filter(|view| !own.contains(&view.file));
+            left.extend(missed.map(|view| Left {
+                path: view.last_entry.path,
+                line: None,
+                reason: reason.clone(),
+            }));
+        }
+        Ok(left)
     }
 
     /// The files that a claimed change puts beneath notes which it does not pass.

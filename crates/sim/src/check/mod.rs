@@ -171,6 +171,10 @@ impl<'a> Truth<'a> {
                     ensure!(is_true, "Causal: {source:?} has a false receipt");
                 }
                 same(&comparable(view), &comparable(&self.repository(&cut)?.read(target, wanted)?))?;
+                if view.last_entry.is_note() {
+                    ensure!(view.open_conflicts == 0, "Same: a conflict names the note {:?}", view.file);
+                    return Ok(());
+                }
                 self.check_nothing_dropped(view, wanted, &cut)
             }
             // Without an exact token the file may have gone from its path since, but an id is for good.

@@ -24,7 +24,8 @@ pub(crate) struct Surroundings {
     ends_last_line: bool,
     /// The file was text, and the edit makes it binary or a blob.
     ends_text: bool,
-    newline: &'static [u8],
+    /// How its lines end, if it is text.
+    newline: Option<&'static [u8]>,
 }
 
 impl Surroundings {
@@ -58,7 +59,7 @@ impl Surroundings {
             ends_text: was_text
                 && is_whole
                 && !pieces().all(|it| is_text(it) || matches!(it, Piece::Copy(_))),
-            newline: memchr::memrchr(b'\n', old).and_then(|at| ending(&old[..=at])).unwrap_or(b"\n"),
+            newline: was_text.then(|| memchr::memrchr(b'\n', old).and_then(|at| ending(&old[..=at])).unwrap_or(b"\n")),
         }
     }
 }
@@ -74,7 +75,8 @@ impl Draft {
         self.changed.values().any(|file| file.only_inserts() || file.ends_text())
     }
 
-    /// Makes an entry of each edit that only adds lines to a list. Each of those lines gets a newline.
+    /// Makes an entry of each edit that only adds lines to a list. Any line that is written in a list gets
+    /// its newline, since one that lacks it would stand below the entries that others add after it.
     pub fn enter_lists(&mut self, is_list: impl Fn(&RepoPath) -> bool) -> Result<()> {
         // To end a line beforehand would break the change's own condition.
         let may_end_lines = self.claiming.read.is_none();
@@ -149,6 +151,11 @@ impl FileDraft {
         let Edit::Content { file, hunks, keeps, terms, .. } = edit else { return };
         let deepest = terms.after.clone();
         terms.after.extend(above.into_iter().filter(|maker| !deepest.contains(maker)));
+        if let Some((Piece::Text(text), newline)) = hunks.last_mut().and_then(|it| it.lines.last_mut()).zip(newline)
+            && !text.ends_with(b"\n")
+        {
+            *text = finished(text, newline).into();
+        }
         let Some(last) = hunks.last_mut().filter(|_| is_entry) else { return };
         if ends_last_line {
             let hunks = vec![Hunk { spends: last.spends.clone(), lines: vec![last.lines.remove(0)] }];
@@ -159,11 +166,6 @@ impl FileDraft {
                 Some(Edit::Content { file: *file, hunks, settles: Vec::new(), keeps: Vec::new(), terms });
             let end = last.spends.last().expect("it spends two gaps");
             last.spends = vec![Span { start: end.start + end.count - 1, count: 1, ..*end }];
-        }
-        if let Some(Piece::Text(text)) = last.lines.last_mut()
-            && !text.ends_with(b"\n")
-        {
-            *text = finished(text, newline).into();
         }
         // It waits for no edit that it stands beside.
         keeps.clear();

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use crate::agent::{Agent, excuse};
 use crate::history::Landing;
 
-/// `.ogvrules` names it, so that it keeps every entry.
+/// `.ogvrules` names it, so that its insertions are entries.
 pub const LIST: &str = "CHANGES";
 pub const FIRST_FILES: [&str; 6] = ["hot", "src/a", "src/b", "src/c", "lib/a", LIST];
 /// Few, so that users clash over them.
@@ -107,7 +107,7 @@ impl User {
         Change::To(view.clone(), Wish::Splice(start..end, self.agent.new_lines(count).into()))
     }
 
-    /// Edits up to `most` files, and perhaps adds an entry to the list.
+    /// Edits up to `most` files, and perhaps the list, mostly by an entry.
     async fn edit(&mut self, most: usize) -> Result<()> {
         let (count, began) = (most.min(2 + self.roll(2)), self.agent.client.token().packs);
         let mut changes = Vec::from_iter(self.read_some(count).await?.iter().map(|view| self.splice(view)));
@@ -115,7 +115,12 @@ impl User {
             && let Some(list) = self.agent.read(Target::Path(LIST.into()), None).await?
         {
             changes.truncate(most - 1);
-            changes.push(Change::To(Arc::new(list), Wish::Splice(1..1, self.agent.new_lines(1).into())));
+            let (end, list) = (list.total_lines, Arc::new(list));
+            let at = [end.min(1), end][self.roll(2)];
+            changes.push(match self.roll(4) {
+                0 => self.splice(&list),
+                _ => Change::To(list, Wish::Splice(at..at, self.agent.new_lines(1).into())),
+            });
         }
         let Some(mut plan) = self.plan(changes).await? else { return Ok(()) };
         match self.roll(10) {

@@ -70,8 +70,6 @@ struct Play {
     states: Vec<Arc<State>>,
     ending: &'static str,
     knows_ending: bool,
-    /// `.ogvrules` names every file, so none can become a link.
-    are_lists: bool,
     words: usize,
     /// The last change, to be made again.
     last: Option<(Vec<Change>, Record)>,
@@ -88,7 +86,8 @@ impl Play {
             let rules = world.admin.plan(vec![create(".ogvrules", "*=all\n")]).await;
             world.admin.land(rules.unwrap(), "").await.unwrap();
         }
-        let (model, states, last, before_last, story) = Default::default();
+        let model = Model { are_lists, ..Model::default() };
+        let (states, last, before_last, story) = Default::default();
         let ending = if endings & 1 == 0 { "\n" } else { "\r\n" };
         let mut play = Self {
             world,
@@ -96,7 +95,6 @@ impl Play {
             states,
             ending,
             knows_ending: true,
-            are_lists,
             words: 0,
             last,
             seen: 0,
@@ -274,7 +272,7 @@ impl Play {
                     new.clear();
                     changes.push(to(Wish::Delete));
                 }
-                Deed::Link if self.are_lists => continue,
+                Deed::Link if self.model.are_lists => continue,
                 _ if is_link || matches!(deed, Deed::Link) => {
                     new = self.fresh(1);
                     let links = matches!(deed, Deed::Link);
@@ -646,7 +644,7 @@ impl Play {
         // The newline that an entry gives a list's last line is an operation of its own.
         let is_restored = |earlier: &State| {
             let (mut was, is) = (earlier.tree(&left), after.tree(&left));
-            for (old, new) in was.iter_mut().zip(&is).filter(|_| self.are_lists) {
+            for (old, new) in was.iter_mut().zip(&is).filter(|_| self.model.are_lists) {
                 old.1 = if matches!(new.1.strip_prefix(&old.1[..]), Some(b"\n" | b"\r\n")) {
                     new.1
                 } else {

@@ -78,6 +78,8 @@ pub struct Model {
     pub orders: BTreeSet<(Line, Line)>,
     /// Those that `orders` has lost, because a decision was to give one of the two its place.
     pub former_orders: BTreeSet<(Line, Line)>,
+    /// `.ogvrules` names every file.
+    pub are_lists: bool,
 }
 
 /// All that a reader can see at one cut.
@@ -211,7 +213,7 @@ impl Model {
         };
         for view in state.files.iter().map(|view| &**view).chain(&state.deleted) {
             note(view.file, &view.last_entry.path, words(&view.lines.text));
-            self.orders.extend(pairs(view));
+            self.orders.extend(pairs(view, self.are_lists));
         }
         // It is for a decision to give a held line its place.
         let waiting = &state.held().flat_map(new_lines).collect::<Words>() - &state.in_tree();

@@ -164,7 +164,7 @@ impl Model {
             BTreeSet::from_iter(self.orders.iter().filter(|(a, b)| is_reversed(a, b)).map(|(a, _)| a));
         let is_fixed = |line: &Line| !moved.contains(line) && !placed.contains(&line.0);
         // Nor for one that returns from between two lines which a decision has since put the other way round.
-        let standing = before.files.iter().flat_map(|view| pairs(view));
+        let standing = before.files.iter().flat_map(|view| pairs(view, self.are_lists));
         let swapped =
             Vec::from_iter(standing.map(|(a, b)| (b, a)).filter(|it| self.former_orders.contains(it)));
         let has_no_place = |line: &Line, beside: &Line| {
@@ -172,7 +172,7 @@ impl Model {
             !was.contains(&line.0)
                 && around.any(|(above, below)| is_reversed(line, above) && is_reversed(below, line))
         };
-        for (a, b) in after.files.iter().flat_map(|view| pairs(view)) {
+        for (a, b) in after.files.iter().flat_map(|view| pairs(view, self.are_lists)) {
             require!(
                 !(is_fixed(&a) && is_fixed(&b) && is_reversed(&a, &b))
                     || has_no_place(&a, &b)
@@ -196,9 +196,11 @@ pub fn lines_in(view: &FileView, lines: &Lines) -> Vec<Line> {
     lines.map(|(word, (source, number))| (word, view.source(source).edit, number)).collect()
 }
 
-/// Each line of a file with each that is below it.
-pub fn pairs(view: &FileView) -> Vec<(Line, Line)> {
-    let lines = lines_in(view, &view.lines);
+/// Each line of a file with each that is below it. In a list, one that lacks its newline has no place: it stands last,
+/// even below entries that belong after it.
+pub fn pairs(view: &FileView, is_list: bool) -> Vec<(Line, Line)> {
+    let mut lines = lines_in(view, &view.lines);
+    lines.pop_if(|_| is_list && !view.lines.text.ends_with(b"\n"));
     let below = |at: usize| lines[at + 1..].iter().map(move |b| (at, b));
     (0..lines.len()).flat_map(below).map(|(at, b)| (lines[at].clone(), b.clone())).collect()
 }

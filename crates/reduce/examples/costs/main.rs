@@ -1,11 +1,12 @@
-//! Times format 2, images and crowded files on one core, and checks each file against the definition.
+//! Times format 2, images, crowded files and busy lists on one core, and checks each file against the definition.
 //!
-//! `cargo run --release -p ogv-reduce --example costs [formats|images|conflicts]`
+//! `cargo run --release -p ogv-reduce --example costs [formats|images|conflicts|lists]`
 
 mod conflicts;
 mod file;
 mod formats;
 mod images;
+mod lists;
 
 use std::hint::black_box;
 use std::time::Instant;
@@ -25,8 +26,8 @@ fn median(times: impl IntoIterator<Item = f64>) -> f64 {
 
 fn main() {
     let wanted = std::env::args().nth(1);
-    let parts: [(&str, fn()); 3] =
-        [("formats", formats::run), ("images", images::run), ("conflicts", conflicts::run)];
+    let parts: [(&str, fn()); 4] =
+        [("formats", formats::run), ("images", images::run), ("conflicts", conflicts::run), ("lists", lists::run)];
     for (_, run) in parts.iter().filter(|(name, _)| wanted.as_ref().is_none_or(|wanted| wanted == name)) {
         run();
     }

@@ -14,7 +14,7 @@ use super::Reading;
 use super::reader::{Reader, Sources};
 use crate::track::Lookup;
 use crate::track::record::{CREATE, Ending, Hunk, Line, Record, Ref, extend_spans};
-use crate::track::weave::stands_before;
+use crate::track::weave::{in_a_row, stands_before};
 use crate::{Map, Set};
 
 /// How often lines may be moved on, in all.
@@ -356,12 +356,15 @@ impl Follower {
         let (removed, last) = (reader.removed_by(&record, hunk)?, hunk.lines as usize);
         // Each with the new gap that it goes to, unless a line comes back.
         let (mut moved, count) = (Vec::<(usize, Ghost)>::new(), removed.len());
+        // Those below an entry that the hunk has spared stay below it, and not with the hunk's own lines.
+        let above_entry = if reader.track.is_woven() && last > 0 { in_a_row(reader, &removed)? } else { count };
         let spent = record.shape.spends_of(hunk).iter();
         for (at, gap) in
             spent.flat_map(|it| (it.start..it.start + it.count).map(|gap| (it.edit, gap))).enumerate()
         {
             let place = |ghost: &Ghost| match at {
                 _ if count == 0 => usize::from(ghost.sticks) * last,
+                _ if at >= above_entry => last,
                 _ if count == last => at,
                 _ => usize::from(at == count) * last,
             };
@@ -370,7 +373,7 @@ impl Follower {
                 let sticks = if at == count {
                     ghost.sticks
                 } else {
-                    last > 0 && (ghost.sticks || at > 0 && count != last)
+                    last > 0 && at < above_entry && (ghost.sticks || at > 0 && count != last)
                 };
                 let index = moved.len() - reader.passes(&ghost, moved[floor..].iter().map(|(_, it)| it))?;
                 let place = moved.get(index).map_or(place(&ghost), |(place, _)| *place);
@@ -385,7 +388,7 @@ impl Follower {
                     id: reader.identify(line)?,
                     by: edit,
                     is_replaced: last > 0,
-                    sticks: last > 0,
+                    sticks: last > 0 && at < above_entry,
                     is_form: false,
                 };
                 moved.push((place(&ghost), ghost));
@@ -412,11 +415,14 @@ impl Follower {
             };
             let gap = (edit, hunk.first_gap + group[0].0 as u32);
             let above = record.shape.line_before(edit, gap.1).filter(|_| gap.1 > hunk.first_gap);
-            let placed = |ghost: Ghost| Ghost { near: above.unwrap_or(ghost.near), ..ghost };
-            self.ghosts
-                .entry(gap)
-                .or_default()
-                .extend((0..group.len()).filter(is_kept).map(|at| placed(group[at].1)));
+            for mut ghost in (0..group.len()).filter(is_kept).map(|at| group[at].1) {
+                if let Some(above) = above.filter(|_| reader.track.is_woven())
+                    && stands_before(reader, ghost.near, above)?
+                {
+                    ghost.near = above;
+                }
+                self.ghosts.entry(gap).or_default().push(ghost);
+            }
             if is_followed.contains(&true) {
                 self.visit_spender(reader, gap)?;
             }

@@ -13,7 +13,7 @@ use super::reader::Reader;
 use crate::track::Lookup;
 use crate::track::record::{CREATE, Record, Ref};
 use crate::track::runs::{NONE, Run, Runs};
-use crate::track::weave::Weave;
+use crate::track::weave::{Weave, Woven};
 
 /// Weaving a hunk costs about as much as laying out this many runs.
 const STEPS_FOR_A_HUNK: usize = 16;
@@ -32,11 +32,19 @@ impl Lookup for Version<'_, '_> {
     }
 }
 
-impl Weave for Version<'_, '_> {
+impl Woven for Reader<'_> {
+    fn runs(&self) -> &Runs {
+        &self.track.runs
+    }
+}
+
+impl Woven for Version<'_, '_> {
     fn runs(&self) -> &Runs {
         self.runs
     }
+}
 
+impl Weave for Version<'_, '_> {
     fn replace(&mut self, old: &[Span<Ref>], new: Vec<Run>) -> Result<()> {
         self.runs.replace(old, &new).expect("the gaps stand in a row");
         Ok(())

@@ -29,10 +29,13 @@ struct Hanging {
     key: Key,
 }
 
-/// Some runs that are kept in that order.
-pub(crate) trait Weave: Lookup + Sized {
+/// Some runs that are in that order.
+pub(crate) trait Woven: Lookup + Sized {
     fn runs(&self) -> &Runs;
+}
 
+/// The same, to be changed.
+pub(crate) trait Weave: Woven {
     /// As [`Runs::replace`]. The gaps stand in a row.
     fn replace(&mut self, old: &[Span<Ref>], new: Vec<Run>) -> Result<()>;
 
@@ -107,7 +110,7 @@ fn put_in(weave: &mut impl Weave, gaps: Span<Ref>) -> Result<()> {
 }
 
 /// How many of the file's lines stand before one that is not in it.
-fn place_of(weave: &mut impl Weave, line: Line) -> Result<u64> {
+fn place_of(weave: &mut impl Woven, line: Line) -> Result<u64> {
     let mut whole = weave.runs().line_count();
     if line.ending != Ending::Whole {
         return Ok(whole);
@@ -144,6 +147,23 @@ fn place_of(weave: &mut impl Weave, line: Line) -> Result<u64> {
     Ok(if is_above { anchor - between } else { anchor + 1 + between })
 }
 
+/// Of the lines that a hunk has removed, how many stood in a row from the first, with none of the file's between them.
+pub(crate) fn in_a_row(weave: &mut impl Woven, removed: &[Line]) -> Result<usize> {
+    let [first, _, ..] = *removed else { return Ok(removed.len()) };
+    let top = hanging(weave, Some(first))?;
+    let count = first_not(1..removed.len() as u64, |index| {
+        let Some(at) = place_of(weave, removed[index as usize])?.checked_sub(1) else { return Ok(true) };
+        // What has taken their place hangs on the first.
+        let above = line_at(weave, at)?;
+        let mut holder = hanging(weave, Some(above))?;
+        while holder.turn > top.turn {
+            holder = hanging(weave, holder.on)?;
+        }
+        Ok(holder.line == top.line || stands_before(weave, above, first)?)
+    })?;
+    Ok(count as usize)
+}
+
 /// The first number for which `holds` does not, or the end. It holds for all before that one, and none after.
 fn first_not(mut among: Range<u64>, mut holds: impl FnMut(u64) -> Result<bool>) -> Result<u64> {
     while !among.is_empty() {
@@ -153,7 +173,7 @@ fn first_not(mut among: Range<u64>, mut holds: impl FnMut(u64) -> Result<bool>) 
     Ok(among.start)
 }
 
-fn line_at(weave: &mut impl Weave, at: u64) -> Result<Line> {
+fn line_at(weave: &mut impl Woven, at: u64) -> Result<Line> {
     let Run { maker, gap, .. } = weave.runs().rest_from(at);
     Ok(weave.record(maker)?.shape.line_after(maker, gap).expect("the file has that line"))
 }

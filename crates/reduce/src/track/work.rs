@@ -10,7 +10,7 @@ use super::record::{CREATE, Class, Ending, Header, Hunk, Rank, Record, Ref, Shap
 use super::records::Group;
 use super::runs::{NONE, Run, Runs};
 use super::spending::Spent;
-use super::weave::Weave;
+use super::weave::{Weave, Woven};
 use super::{Lookup, Track, form};
 use crate::{Archive, lent_depth, source_of};
 
@@ -54,11 +54,13 @@ impl Lookup for Work<'_> {
     }
 }
 
-impl Weave for Work<'_> {
+impl Woven for Work<'_> {
     fn runs(&self) -> &Runs {
         &self.track.runs
     }
+}
 
+impl Weave for Work<'_> {
     fn replace(&mut self, old: &[Span<Ref>], new: Vec<Run>) -> Result<()> {
         self.scratch = new;
         self.splice(old)

@@ -1,15 +1,17 @@
 //! Building on one's own changes, on a version of the file that the tree does not have.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
-use ogv_core::{Edit, EditId, FileView, Piece, Result, Signed, fail};
+use ogv_core::{Edit, EditId, FileView, Piece, Result, Signed, Source, Span, fail};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::draft::has_lines;
 use crate::hunks::require_whole;
 use crate::line::{ids, join, lines_of};
-use crate::predict::{apply, items, places};
+use crate::predict::{apply_edit, items, places, source_of};
 use crate::replacement::Replacement;
 use crate::{Draft, Sealed, outgrows_an_edit};
 
@@ -30,10 +32,50 @@ pub fn view_after(view: &FileView, sealed: &Sealed) -> Result<FileView> {
 
 /// Applies one edit to the view of its whole file. If it does not fit, the view is unchanged.
 pub fn apply_signed(view: &mut FileView, signed: &Signed, index: u32) -> Result<()> {
-    let edit = &signed.op.edits()[index as usize];
+    apply_from(view, source_of(signed, index), &signed.op.edits()[index as usize])
+}
+
+/// The same, in a view that lacks the edits which `absent` gives. An entry needs none of them, so it goes where their
+/// lines would be.
+pub fn apply_without<'a>(
+    view: &mut FileView,
+    signed: &Signed,
+    index: u32,
+    absent: impl Fn(EditId) -> Option<&'a Edit>,
+) -> Result<()> {
+    let mut edit = Cow::Borrowed(&signed.op.edits()[index as usize]);
+    if edit.is_entry()
+        && let Edit::Content { hunks, .. } = edit.to_mut()
+    {
+        for gap in hunks.iter_mut().flat_map(|hunk| &mut hunk.spends) {
+            while let Some(earlier) = absent(gap.edit).and_then(|maker| replaced_by(maker, gap.start)) {
+                *gap = earlier;
+            }
+        }
+    }
+    apply_from(view, source_of(signed, index), &edit)
+}
+
+/// The gap that stood in place of one that `maker` has made.
+fn replaced_by(maker: &Edit, mut gap: u32) -> Option<Span> {
+    for hunk in maker.hunks() {
+        let lines = hunk.lines.iter().map(Piece::line_count).sum::<u32>();
+        if gap <= lines {
+            let (first, last) = (hunk.spends.first()?, hunk.spends.last()?);
+            let span = if gap < lines { *first } else { Span { start: last.start + last.count - 1, ..*last } };
+            return Some(Span { count: 1, ..span });
+        }
+        gap -= lines + 1;
+    }
+    None
+}
+
+fn apply_from(view: &mut FileView, source: Source, edit: &Edit) -> Result<()> {
     let is_renamed =
         matches!(edit, Edit::Name { change: Some(it), .. } if it.spends != view.source(view.named_by).edit);
-    let Some(places) = places(view, edit.hunks()).filter(|_| !is_renamed) else {
+    let is_unfinished = view.lines.text.last().is_some_and(|&byte| byte != b'\n');
+    let runs_on = |at: &Range<usize>| edit.is_entry() && is_unfinished && at.start == view.total_lines as usize;
+    let Some(places) = places(view, edit.hunks()).filter(|it| !is_renamed && !it.iter().any(runs_on)) else {
         fail!(Invalid, "the change was made against another version of {:?}", view.last_entry.path);
     };
     let old = if places.is_empty() { Vec::new() } else { lines_of(view, &view.lines) };
@@ -61,7 +103,7 @@ pub fn apply_signed(view: &mut FileView, signed: &Signed, index: u32) -> Result<
         }
     }
     text.extend(join(&old[done..]));
-    apply(view, signed, index, &text.into());
+    apply_edit(view, source, edit, &text.into());
     Ok(())
 }
 

@@ -60,7 +60,7 @@ mod witnesses;
 pub use account::{Account, Left, Loss};
 pub use adopt::adopter;
 pub use agreed::{drops_of_removals, forget_dropped};
-pub use ahead::{apply_signed, view_after};
+pub use ahead::{apply_signed, apply_without, view_after};
 pub use beside::{changes_beside, first_disturbed};
 pub use case::{Case, Implied, held_name, other_files};
 pub use check::Why;

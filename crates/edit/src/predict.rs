@@ -56,7 +56,11 @@ pub fn created(id: EditId, edit: &Edit) -> Option<FileView> {
 
 /// Applies an edit that was drafted on this view. `text` is what its hunks were meant to give.
 pub fn apply(view: &mut FileView, signed: &Signed, index: u32, text: &Bytes) {
-    let (own, edit) = (add_source(view, source_of(signed, index)), &signed.op.edits()[index as usize]);
+    apply_edit(view, source_of(signed, index), &signed.op.edits()[index as usize], text);
+}
+
+pub(crate) fn apply_edit(view: &mut FileView, source: Source, edit: &Edit, text: &Bytes) {
+    let own = add_source(view, source);
     match edit {
         Edit::Content { hunks, settles, .. } => {
             view.deepest_content = own;

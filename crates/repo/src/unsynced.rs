@@ -14,7 +14,7 @@ use ogv_core::{
     ConflictKind, EditId, Entry, Fate, FileId, FileView, Hash, Level, OpId, RepoPath, Result, Signed, Token,
     TrackKind, Wanted, WantedConflicts, error, fail,
 };
-use ogv_edit::{Draft, Sealed, apply_signed, diff_lines, is_binary, predict};
+use ogv_edit::{Draft, Sealed, apply_without, diff_lines, is_binary, predict};
 use rustc_hash::FxHashMap;
 
 use crate::{Client, HeldEdits, Parcel, Plan};
@@ -227,9 +227,11 @@ impl Lineage {
         let mut view = seen.ok_or_else(|| error!(Corrupt, "a file of this copy has no known version"))?;
         // An edit that may be held lends its depth only to one that spends from it.
         let deepest = (view.deepest_content, view.deepest_name);
+        let mut absent = BTreeMap::new();
         for (id, op) in edits {
-            if left_out.contains(id) || apply_signed(&mut view, op, id.index).is_err() {
+            if left_out.contains(id) || apply_without(&mut view, op, id.index, |it| absent.get(&it).copied()).is_err() {
                 left_out.insert(*id);
+                absent.insert(*id, &op.op.edits()[id.index as usize]);
             }
         }
         (view.deepest_content, view.deepest_name) = deepest;

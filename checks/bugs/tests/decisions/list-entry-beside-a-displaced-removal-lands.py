@@ -1,13 +1,13 @@
-"""Input: regional placement, `*.list=all`, and a cut. Bob (west) rewrites the last entry, with another file. Ada (east) removes it, and Cy then appends an entry.
-Happens: at the heal Ada's removal is displaced, and Cy's plain insertion is held with it, for good.
-Right: a node keeps Cy's entry. CONTROL=1: Ada removes nothing."""
+"""Input: regional placement, `*.list=all`, and a cut. Bob (east) rewrites the last entry, with another file. Ada (west) removes it, and Cy then appends an entry.
+Without the fix: at the heal Ada's removal is displaced, and Cy's plain insertion is held with it, for good.
+Right: Cy's entry stays. CONTROL=1: Ada removes nothing."""
 
 from clusterlab import *
 
 confine()
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 c.fill({".ogvrules": "*.list=all\n", "a.list": "one\ntwo\n", "x": "old\n"})
-ada, cy, bob = c.client("ada"), c.client("cy"), c.client("bob", "west-1")
+ada, cy, bob = c.client("ada", "west-1"), c.client("cy", "west-1"), c.client("bob")
 ada.latest(), cy.latest(), bob.latest()
 c.admin("cut", "west")
 until_apart(ada, bob)

@@ -1,6 +1,6 @@
 """Input: three regions, default placement, no fault, `CHANGELOG=all`. For 30 s each of 30 agents lands, about every second, a change to a file of its own
 with an entry at the end of the list. Nothing but the list is shared.
-Happens: some changes take 10 s, and end held whole, for good, for the list alone.
+Without the fix: some changes take 10 s, and end held whole, for good, for the list alone.
 Right: every change lands. CONTROL=1: each agent has a list of its own."""
 
 import random

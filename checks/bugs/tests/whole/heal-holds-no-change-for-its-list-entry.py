@@ -1,6 +1,6 @@
-# Input: regional placement, `*.list=all`, and a cut. On each side four agents append to lists, four times to each of six, half of the time with a new file of their own.
+# Input: regional placement, `*.list=all`, and a cut. On each side four agents append to lists, four times to each of six, in east half of the time with a new file of their own.
 # Nobody removes or replaces anything, and nothing but the list is shared. The cut heals.
-# Happens: changes that had landed are held for good, for the list alone. Right: all entries and files are in the tree. CONTROL=1: no cut.
+# Without the fix: changes that had landed are held for good, for the list alone. Right: all entries and files are in the tree. CONTROL=1: no cut.
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -19,11 +19,11 @@ landed, start = {}, threading.Barrier(8)
 
 def work(n):
     agent = agents[n]
-    agent.land(ogv.create(f"warm{n}a", "x\n"), ogv.create(f"warm{n}b", "x\n"), message="warm")  # The first claim in a cut waits.
+    n % 2 or agent.land(ogv.create(f"warm{n}a", "x\n"), ogv.create(f"warm{n}b", "x\n"), message="warm")  # The first claim in a cut waits.
     start.wait()
     for k in range(24):
         start.wait(60)
-        word, several = f"w{n}x{k}", random.random() < 0.5
+        word, several = f"w{n}x{k}", n % 2 == 0 and random.random() < 0.5
         got = agent.land(agent.read(f"{k // 4}.list").append(word + "\n"), *[ogv.create(word, "x\n")] * several, message="m")
         landed[word] = several, got.held
 

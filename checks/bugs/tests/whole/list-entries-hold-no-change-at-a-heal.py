@@ -1,6 +1,6 @@
-"""Input: regional placement, `CHANGELOG=all`, and a cut. Ada (east) and Bob (west) each `land` a change to a file of their own, with an entry in the list.
+"""Input: regional placement, `CHANGELOG=all`, and a cut. Ada (east) and Bob (west) each `land` a change to a file of their own, with an entry in the list. West takes his only file by file.
 Without the fix: at the heal Bob's or Ada's whole change leaves the tree, with every later change that added an entry on that side.
-Right: "Such an insertion does not hold up a change to several files", and every entry is kept with no bot.
+Right: every file and every entry is in the tree.
 CONTROL=1: they call `sign` and `send`, which read the rules."""
 
 from clusterlab import *
@@ -15,7 +15,8 @@ c.admin("cut", "west")
 until_apart(ada, bob)
 for repo, name in zip([ada, bob] * 2, names):
     edits = repo.read(name).write("new\n"), repo.read("CHANGELOG").append(f"{name}\n")
-    if (repo.send(repo.sign(*edits, message=name)) if CONTROL else repo.land(*edits, message=name)).held:
+    how = {"message": name, "each_file": repo is bob}
+    if (repo.send(repo.sign(*edits, **how)) if CONTROL else repo.land(*edits, **how)).held:
         unset("a change was held during the cut")
 c.admin("heal")
 until_healed(ada)

@@ -62,7 +62,8 @@ fn replaced_by(maker: &Edit, mut gap: u32) -> Option<Span> {
         let lines = hunk.lines.iter().map(Piece::line_count).sum::<u32>();
         if gap <= lines {
             let (first, last) = (hunk.spends.first()?, hunk.spends.last()?);
-            let span = if gap < lines { *first } else { Span { start: last.start + last.count - 1, ..*last } };
+            let span =
+                if gap < lines { *first } else { Span { start: last.start + last.count - 1, ..*last } };
             return Some(Span { count: 1, ..span });
         }
         gap -= lines + 1;
@@ -74,7 +75,8 @@ fn apply_from(view: &mut FileView, source: Source, edit: &Edit) -> Result<()> {
     let is_renamed =
         matches!(edit, Edit::Name { change: Some(it), .. } if it.spends != view.source(view.named_by).edit);
     let is_unfinished = view.lines.text.last().is_some_and(|&byte| byte != b'\n');
-    let runs_on = |at: &Range<usize>| edit.is_entry() && is_unfinished && at.start == view.total_lines as usize;
+    let runs_on =
+        |at: &Range<usize>| edit.is_entry() && is_unfinished && at.start == view.total_lines as usize;
     let Some(places) = places(view, edit.hunks()).filter(|it| !is_renamed && !it.iter().any(runs_on)) else {
         fail!(Invalid, "the change was made against another version of {:?}", view.last_entry.path);
     };

@@ -59,7 +59,8 @@ impl Surroundings {
             ends_text: was_text
                 && is_whole
                 && !pieces().all(|it| is_text(it) || matches!(it, Piece::Copy(_))),
-            newline: was_text.then(|| memchr::memrchr(b'\n', old).and_then(|at| ending(&old[..=at])).unwrap_or(b"\n")),
+            newline: was_text
+                .then(|| memchr::memrchr(b'\n', old).and_then(|at| ending(&old[..=at])).unwrap_or(b"\n")),
         }
     }
 }
@@ -151,7 +152,8 @@ impl FileDraft {
         let Edit::Content { file, hunks, keeps, terms, .. } = edit else { return };
         let deepest = terms.after.clone();
         terms.after.extend(above.into_iter().filter(|maker| !deepest.contains(maker)));
-        if let Some((Piece::Text(text), newline)) = hunks.last_mut().and_then(|it| it.lines.last_mut()).zip(newline)
+        if let Some((Piece::Text(text), newline)) =
+            hunks.last_mut().and_then(|it| it.lines.last_mut()).zip(newline)
             && !text.ends_with(b"\n")
         {
             *text = finished(text, newline).into();

@@ -229,7 +229,9 @@ impl Lineage {
         let deepest = (view.deepest_content, view.deepest_name);
         let mut absent = BTreeMap::new();
         for (id, op) in edits {
-            if left_out.contains(id) || apply_without(&mut view, op, id.index, |it| absent.get(&it).copied()).is_err() {
+            if left_out.contains(id)
+                || apply_without(&mut view, op, id.index, |it| absent.get(&it).copied()).is_err()
+            {
                 left_out.insert(*id);
                 absent.insert(*id, &op.op.edits()[id.index as usize]);
             }

@@ -1,5 +1,5 @@
 """Input: regional placement, `CHANGELOG=all`, and a cut. Bob (east) changes `x`, with an entry. Ada (west) sends a signed change to the same line, with a stale entry.
-Cy (west) lands an entry of his own just above hers. After the heal she sends hers again.
+Cy (west) lands an entry of his own at the same place. After the heal she sends hers again.
 Right: her change is refused in the cut, and then held whole. The others' entries stay. Keeping her change adds hers once."""
 
 from clusterlab import *
@@ -17,7 +17,7 @@ until_apart(ada, bob)
 bob.land(*(bob.read(path).append("bob\n") for path in ("x", "CHANGELOG")), message="bob")
 with contextlib.suppress(ogv.Error):
     verdict(False, "west took her change:", ada.send(change))
-cy.land(change.applied_to(log).splice(1, 1, "cy\n"), message="cy").held and verdict(False, "Cy's entry is held")
+cy.land(log.append("cy\n"), message="cy").held and verdict(False, "Cy's entry is held")
 c.admin("heal")
 until_healed(ada, bob)
 ada.send(change).held or verdict(False, "both changes have landed", tree(ada))

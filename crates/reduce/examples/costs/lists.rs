@@ -8,7 +8,9 @@ use crate::file::{File, receipt, text};
 use crate::timed;
 
 pub fn run() {
-    println!("| Place | Entries | On the track, µs | On the image, µs | Left to the track | Beside a line that is gone, µs |");
+    println!(
+        "| Place | Entries | On the track, µs | On the image, µs | Left to the track | Beside a line that is gone, µs |"
+    );
     println!("|{}", "---|".repeat(6));
     for is_at_top in [false, true] {
         [2_000, 20_000, 100_000].into_iter().for_each(|entries| add_entries(entries, is_at_top));
@@ -48,7 +50,8 @@ fn add_entries(entries: u32, is_at_top: bool) {
         }
     }
     assert_eq!(image.content(), Some(file.content.content()));
-    let [rewrite, late] = [file.rewrite(1..2), entry(&mut file, 1)].map(|edit| Patch { format: Format::Three, ..file.patch(1, edit) });
+    let [rewrite, late] = [file.rewrite(1..2), entry(&mut file, 1)]
+        .map(|edit| Patch { format: Format::Three, ..file.patch(1, edit) });
     file.add(&rewrite);
     let searching = file.add(&late);
     file.check();

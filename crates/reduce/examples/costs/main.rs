@@ -26,8 +26,12 @@ fn median(times: impl IntoIterator<Item = f64>) -> f64 {
 
 fn main() {
     let wanted = std::env::args().nth(1);
-    let parts: [(&str, fn()); 4] =
-        [("formats", formats::run), ("images", images::run), ("conflicts", conflicts::run), ("lists", lists::run)];
+    let parts: [(&str, fn()); 4] = [
+        ("formats", formats::run),
+        ("images", images::run),
+        ("conflicts", conflicts::run),
+        ("lists", lists::run),
+    ];
     for (_, run) in parts.iter().filter(|(name, _)| wanted.as_ref().is_none_or(|wanted| wanted == name)) {
         run();
     }

@@ -357,7 +357,8 @@ impl Follower {
         // Each with the new gap that it goes to, unless a line comes back.
         let (mut moved, count) = (Vec::<(usize, Ghost)>::new(), removed.len());
         // Those below an entry that the hunk has spared stay below it, and not with the hunk's own lines.
-        let above_entry = if reader.track.is_woven() && last > 0 { in_a_row(reader, &removed)? } else { count };
+        let above_entry =
+            if reader.track.is_woven() && last > 0 { in_a_row(reader, &removed)? } else { count };
         let spent = record.shape.spends_of(hunk).iter();
         for (at, gap) in
             spent.flat_map(|it| (it.start..it.start + it.count).map(|gap| (it.edit, gap))).enumerate()

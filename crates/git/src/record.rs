@@ -27,6 +27,11 @@ const SINCE: &str = "git.since";
 /// On the operations by which the tree visits a tagged commit, and returns. It is `there` on the one that leaves the
 /// tree as that commit has it.
 const VISIT: &str = "git.visit";
+/// On that one: the commits before it that the tagged one does not descend from, as ranges of their numbers. A long
+/// list goes on in further labels, whose keys start with this one's.
+const LACKS: &str = "git.lacks";
+/// The author's date in seconds, if it is not the commit's.
+const AUTHORED: &str = "git.authored";
 
 /// On a held edit of a file's lines: the two blobs that it is the difference of.
 const HELD: &str = "git.held";
@@ -67,11 +72,14 @@ pub(crate) fn about(commit: &Commit, number: u64, exact: bool) -> About {
     if (&committer.name, &committer.email) != (&author.name, &author.email) {
         label("git.committer", &format!("{} <{}>", committer.name, committer.email));
     }
+    if author.seconds != committer.seconds {
+        label(AUTHORED, &author.seconds.to_string());
+    }
     if commit.parents.len() > 1 {
         label("git.parents", &Vec::from_iter(commit.parents.iter().map(ObjectId::to_string)).join(" "));
     }
     About {
-        stamp: u64::try_from(author.seconds).unwrap_or(0).saturating_mul(1000),
+        stamp: u64::try_from(committer.seconds).unwrap_or(0).saturating_mul(1000),
         message: clip(commit.message.trim_end_matches('\n'), limits::MESSAGE_BYTES),
         labels,
         vouched: Some(name(author)),
@@ -122,6 +130,15 @@ pub(crate) fn about_visit(
     About { stamp, message, labels, vouched: Some(signer.into()), ..About::default() }
 }
 
+/// `numbers` are ascending.
+pub(crate) fn labels_of_lacked(numbers: &[u64]) -> Labels {
+    const RANGES: usize = 48;
+    let ranges = numbers.chunk_by(|a, b| a + 1 == *b).map(|run| format!("{}-{}", run[0], run[run.len() - 1]));
+    let key = |at| if at == 0 { LACKS.into() } else { format!("{LACKS}.{at}") };
+    let ranges = Vec::from_iter(ranges);
+    (0..limits::LABELS - 8).map(key).zip(ranges.chunks(RANGES).map(|some| some.join(" "))).collect()
+}
+
 /// Git allows an empty name, and control characters in one. An operation does not.
 fn name(person: &Person) -> String {
     let names = [&person.name, &person.email].map(|name| name.replace(char::is_control, " "));
@@ -145,6 +162,13 @@ pub(crate) fn is_visit(labels: &BTreeMap<String, String>) -> bool {
 
 pub(crate) fn email_of(op: &Summary) -> Option<&str> {
     op.labels.get(EMAIL).filter(|_| op.vouched.is_some()).map(String::as_str)
+}
+
+/// When its author wrote it, in milliseconds.
+pub(crate) fn date_of(op: &Summary) -> u64 {
+    let seconds =
+        op.labels.get(AUTHORED).filter(|_| op.vouched.is_some()).and_then(|it| it.parse::<u64>().ok());
+    seconds.map_or(op.stamp, |it| it.saturating_mul(1000))
 }
 
 impl Record {

@@ -46,6 +46,7 @@ mod search;
 pub mod secrets;
 mod seen;
 mod setbacks;
+mod side_tags;
 mod signing;
 mod tags;
 mod told;

@@ -112,9 +112,10 @@ impl Client {
             up_to,
             by_date: false,
         };
+        let log = self.indexed_by_ancestry(filter.clone()).await?;
         let log = match after {
-            Some(op) => going_on(self.indexed(filter.clone()), op, &filter.up_to).await?,
-            None => self.indexed(filter),
+            Some(op) => going_on(log, op, &filter.up_to).await?,
+            None => log,
         };
         let is_wanted = move |op: &Summary| with_carriers || op.kind != carrier;
         let credited = log.try_filter(move |op| future::ready(is_wanted(op))).map_ok(move |op| {

@@ -5,7 +5,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, future};
 use ogv_client::{Client, Logged, Search, Telling, ToldEdit};
 use ogv_core::RepoPath;
-use ogv_core::api::OpKind;
+use ogv_core::api::{Filter, OpKind};
 use regex::RegexBuilder;
 use serde_json::{Value, json};
 
@@ -18,6 +18,8 @@ use crate::session::hint_if_absent;
 
 /// Of an operation's files, those that are named.
 const FILES_SHOWN: usize = 5;
+/// Of the newest imported operations, those that a hint looks at.
+const IMPORTS_SEARCHED: usize = 1000;
 
 /// List operations, newest first; for a file, across its renames
 #[derive(clap::Args)]
@@ -106,6 +108,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         out.json(&json!({"operations": listed, "token": client.token().to_string()}))?;
     }
     out.finish()?;
+    if let Some(since) = args.since
+        && has_older_imports(client, since).await?
+    {
+        hint(
+            "some commits were imported since then with older dates; to list all that came in, give the time to `--from`",
+        );
+    }
     if is_empty && args.limit != Some(0) {
         if is_filtered {
             hint("no operation passes the filters; names and labels must match exactly");
@@ -113,6 +122,14 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         hint_if_absent(client, &scope).await?;
     }
     Ok(())
+}
+
+/// Whether an import has, from `since` on, brought a commit that was made before then.
+async fn has_older_imports(client: &Client, since: u64) -> Result<bool> {
+    let imported =
+        client.log(Filter { labels: [("git.import".into(), "1".into())].into(), ..Filter::default() });
+    let recent = imported.take(IMPORTS_SEARCHED).try_take_while(|op| future::ok(op.listed.time >= since));
+    Ok(recent.try_any(|op| future::ready(op.stamp < since)).await?)
 }
 
 /// With its edits within `scope`, if they are wanted. A grant or a tag has no message, so people are shown what it does.

@@ -286,7 +286,7 @@ impl Writer<'_> {
             authors.get(last.author).sponsor.iter().map(|sponsor| format!("Ogv-Sponsor: {sponsor}\n")),
         );
         message.extend(group.ops.iter().map(|op| format!("{OP}{}\n", op.id)));
-        Ok((signature(&author, record::email_of(last), last.stamp), message))
+        Ok((signature(&author, record::email_of(last), record::date_of(last)), message))
     }
 
     /// Who wrote most of the lines that a decision brings in. Git's blame will give all of them to one author.

@@ -33,6 +33,7 @@ use futures::TryStreamExt;
 use gix::ObjectId;
 use ogv_client::{Client, Listing};
 use ogv_core::{Cut, Error, RepoPath, Result, Token, fail};
+use rustc_hash::FxHashMap;
 
 use self::ancestry::{Ancestry, Tracing};
 use self::files::Files;
@@ -119,6 +120,8 @@ struct Importer<'a> {
     tree: ObjectId,
     /// Of the last commit, or the last visit to one.
     number: u64,
+    /// Those of all commits, if any is to be visited. One that an interrupted import brought too has several.
+    numbers: FxHashMap<ObjectId, Vec<u64>>,
     /// The exports that have been passed over, until the next commit that is imported. None descends from another.
     passed: Vec<(ObjectId, Option<Token>)>,
     /// The cut of the newest export that this import has met.
@@ -229,6 +232,7 @@ impl<'a> Importer<'a> {
             last,
             tree: git.tree(last)?,
             number: resumed.as_ref().map_or(0, |last| last.number),
+            numbers: FxHashMap::default(),
             passed: Vec::new(),
             export: None,
             export_cut: None,
@@ -243,11 +247,14 @@ impl<'a> Importer<'a> {
     }
 
     /// The tagged commits that have no cut unless the tree visits them. It visits none while it holds people's work.
-    async fn visits(&self, tags: &Tags, steps: &[Step]) -> Result<BTreeSet<ObjectId>> {
+    async fn visits(&mut self, tags: &Tags, steps: &[Step]) -> Result<BTreeSet<ObjectId>> {
         let mut visits = BTreeSet::from_iter(tags.keys().copied());
         steps.iter().filter(|step| step.exact).for_each(|step| _ = visits.remove(&step.commit));
         if !visits.is_empty() && self.last.is_some() {
             let records = record::records(self.client).await?;
+            for record in records.iter().filter(|record| !record.is_visit()) {
+                self.numbers.entry(record.commit).or_default().push(record.number);
+            }
             records
                 .iter()
                 .filter(|record| record.has_tree())
@@ -278,6 +285,9 @@ impl<'a> Importer<'a> {
                 hint: error.hint.clone().or(Some("run it again to go on".into())),
                 ..error
             })?;
+            if !visits.is_empty() || !due.is_empty() {
+                self.numbers.entry(step.commit).or_default().push(self.number);
+            }
             due.extend(visits.take(&step.commit));
             if self.last == Some(step.commit) {
                 self.visit(&std::mem::take(&mut due), signer).await?;

@@ -3,7 +3,7 @@
 //! A side commit's tree is never in the one line of history. So after its merge the tree *visits* it, for the length
 //! of one pack, and returns. Every line is copied or credited on the way, so nothing is different afterwards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gix::ObjectId;
@@ -73,7 +73,7 @@ impl Importer<'_> {
         for &id in commits.iter().chain([&home]) {
             let commit = self.git.commit(id)?;
             self.number += 1;
-            let [about, part] = [true, false].map(|is_last| {
+            let [mut about, part] = [true, false].map(|is_last| {
                 self.outbox.at_level(record::about_visit(
                     &commit,
                     self.number,
@@ -82,11 +82,28 @@ impl Importer<'_> {
                     stamp,
                 ))
             });
+            about.labels.extend(record::labels_of_lacked(&self.lacked_by(id, home)?));
             self.tracing = Tracing::of(self.ancestry.blames(Some(id)));
             self.exact_commit(&commit, true, &about, &part).await?;
             self.ancestry.release(id);
         }
         Ok(())
+    }
+
+    /// The numbers, ascending, of the commits that `home` has and its ancestor `tagged` lacks.
+    fn lacked_by(&self, tagged: ObjectId, home: ObjectId) -> Result<Vec<u64>> {
+        let numbers = |commit| self.numbers.get(&commit).into_iter().flatten().copied();
+        let key = |commit| (numbers(commit).max(), commit);
+        // Each with whether the tagged one has it. A commit's number is above its parents'.
+        let (mut todo, mut lacked) =
+            (BTreeMap::from([(key(home), false), (key(tagged), true)]), BTreeSet::new());
+        while todo.values().any(|has_it| !has_it)
+            && let Some(((_, commit), has_it)) = todo.pop_last()
+        {
+            lacked.extend(numbers(commit).filter(|_| !has_it));
+            self.git.parents(commit)?.into_iter().for_each(|it| *todo.entry(key(it)).or_default() |= has_it);
+        }
+        Ok(lacked.into_iter().collect())
     }
 }
 

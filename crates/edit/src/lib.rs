@@ -80,7 +80,7 @@ pub use parts::{Claiming, UNDO_LABEL};
 pub use redos::reversals;
 pub use reorder::outlives_a_removal;
 pub use routine::{Routine, is_routine_attempt};
-pub use scaffold::without_change;
+pub use scaffold::{SCAFFOLD_LABEL, without_change};
 pub use seal::{About, Outgoing, Sealed, Signer};
 pub use split::outgrows_an_edit;
 pub use swaps::changes_to_merge;

@@ -11,6 +11,9 @@ use crate::line::{Line, join};
 use crate::merge::overlay;
 use crate::{About, Draft, Sealed, Signer};
 
+/// Marks a scaffold, so that a log can leave it out.
+pub const SCAFFOLD_LABEL: &str = "ogv.scaffold";
+
 impl Draft {
     /// Signs its change to one file's lines as a scaffold, whose conflict will have `rival` in the tree. `None` if the
     /// change is too large for one edit.
@@ -22,7 +25,9 @@ impl Draft {
                 *settles = vec![rival];
             }
         }
-        Ok(Some(self.seal_parts(signer, about)?).filter(|sealed| sealed.edits().count() == 1))
+        let mut about = about.clone();
+        about.labels.insert(SCAFFOLD_LABEL.into(), "true".into());
+        Ok(Some(self.seal_parts(signer, &about)?).filter(|sealed| sealed.edits().count() == 1))
     }
 }
 

@@ -117,7 +117,7 @@ impl Client {
             Some(op) => going_on(log, op, &filter.up_to).await?,
             None => log,
         };
-        let is_wanted = move |op: &Summary| with_carriers || op.kind != carrier;
+        let is_wanted = move |op: &Summary| with_carriers || op.kind != carrier && !is_scaffold(op);
         let credited = log.try_filter(move |op| future::ready(is_wanted(op))).map_ok(move |op| {
             // A file's own log has a claim that lists it in a part.
             let is_elsewhere =
@@ -185,6 +185,11 @@ impl Client {
         let credit = Credit::new(id, self.authors([author]).await?.get(author), vouched.as_deref(), stamp);
         Ok(Logged { credit, kind, message, labels, parents, files, withdrawn: false })
     }
+}
+
+/// It only gives a held edit its base, and is never in the tree.
+pub(crate) fn is_scaffold(op: &Summary) -> bool {
+    op.kind == OpKind::Staged && op.vouched.is_some() && op.labels.contains_key(ogv_edit::SCAFFOLD_LABEL)
 }
 
 /// What comes after `op` in a log that starts with the pack at which it is listed. It need not be in that log.

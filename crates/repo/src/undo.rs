@@ -231,7 +231,7 @@ impl Client {
             while let Some(summary) = log.try_next().await? {
                 // An import's own steps, such as its visits to tags, have no author in Git, and are nobody's work.
                 let has = |label| summary.vouched.is_some() && summary.labels.contains_key(label);
-                if has("git.import") && !has("git.email") {
+                if has("git.import") && !has("git.email") || crate::logged::is_scaffold(&summary) {
                     continue;
                 }
                 // What an importer has vouched for is its author's work, and not the importer's.

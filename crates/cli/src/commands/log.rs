@@ -112,7 +112,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         && has_older_imports(client, since).await?
     {
         hint(
-            "some commits were imported since then with older dates; to list all that came in, give the time to `--from`",
+            "some commits were imported since then with older dates; to list all that came in, give `--from` a token or a tag",
         );
     }
     if is_empty && args.limit != Some(0) {

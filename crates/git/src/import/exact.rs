@@ -104,6 +104,16 @@ impl Importer<'_> {
         after: Option<&Version>,
         about: &About,
     ) -> Result<(usize, Successor)> {
+        let file = &self.stretch.files[&id];
+        // People have chosen their own file over Git's, so its next version contends for the path afresh.
+        if let Some(new) = after
+            .filter(|new| file.in_git() != Some(new) && new.entry.path == file.start.view.last_entry.path)
+            && self.winner_over(&file.start.view).await?.is_some()
+        {
+            let mut rival = Draft::new();
+            rival.create(new.entry.clone(), self.git.blob(new.blob)?)?;
+            return Ok((0, self.send_held(id, path_of(new), rival, about).await?));
+        }
         let mut held = self.held_in(id).await?;
         let lines = match after {
             Some(after) => self.meet_lines(draft, (id, after), held.as_mut(), about).await?,
@@ -312,22 +322,29 @@ impl Importer<'_> {
     /// See [`rival::draft`].
     async fn send_rival(&mut self, id: FileId, versions: &[Snapshot; 2], about: &About) -> Result<Successor> {
         self.outbox.settle().await?;
-        let mut draft = rival::draft(self.client, id, self.exported_cut().await?.as_ref(), versions).await?;
-        let path = versions.iter().flatten().last().map(|(entry, _)| entry.path.clone());
+        let draft = rival::draft(self.client, id, self.exported_cut().await?.as_ref(), versions).await?;
+        let path = versions.iter().flatten().last().expect("they differ").0.path.clone();
         if draft.is_empty() {
-            self.report.not_deleted.extend(path.filter(|_| versions[1].is_none()));
+            self.report.not_deleted.extend(versions[1].is_none().then_some(path));
             return Ok(None);
         }
-        self.report.clashes.extend(path);
+        self.send_held(id, path, draft, about).await
+    }
+
+    async fn send_held(
+        &mut self,
+        id: FileId,
+        path: RepoPath,
+        mut draft: Draft,
+        about: &About,
+    ) -> Result<Successor> {
+        self.report.clashes.insert(path);
         self.stretch.files.get_mut(&id).expect("it was touched").is_contested = true;
-        let mut about = about.clone();
-        if draft.edits().any(|edit| matches!(edit, Edit::Create { .. })) {
-            // A new file must not win its path by Git's date, which may be older than the file that it meets.
-            about.stamp = self.client.cluster().now();
-        } else {
+        // A node holds a new file whose path is taken.
+        if !draft.edits().any(|edit| matches!(edit, Edit::Create { .. })) {
             draft.wait(id);
         }
-        let sealed = rival::seal(draft, &self.outbox.signer, &about)?;
+        let sealed = rival::seal(draft, &self.outbox.signer, about)?;
         let successor = sealed.created().next().map(|(path, file)| (file, path.clone()));
         self.outbox.beside(sealed).await.map(|()| successor)
     }

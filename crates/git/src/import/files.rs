@@ -97,6 +97,10 @@ impl Files {
             && path.directories().chain([path.clone()]).all(|above| !self.standing.contains_key(&above))
     }
 
+    pub fn standing_at(&self, path: &RepoPath) -> Option<FileId> {
+        self.standing.get(path).copied()
+    }
+
     pub fn path(&self, file: FileId) -> Option<&RepoPath> {
         self.paths.get(&file)
     }

@@ -170,7 +170,7 @@ impl Importer<'_> {
         if !clashing.is_empty() {
             let rival = match last_writer(&file.start.view, &clashing, past) {
                 Some(writer) => writer,
-                None => past.last_decision().await?.unwrap_or(id.0),
+                None => past.last_word().await?.unwrap_or(id.0),
             };
             let mut scaffold = Draft::new();
             lines::splice(&mut scaffold, &view, &base, clashing)?;

@@ -195,6 +195,13 @@ impl Importer<'_> {
             Err(error) if error.code == Code::NotFound => return Ok(None),
             view => (view?, self.git.blob(gits.blob)?),
         };
+        if let Some(winner) = self.winner_over(&view).await? {
+            // The decision may have put its lines in the file that has the path.
+            let own = BTreeSet::from_iter(view.authors(&view.lines).map(|writer| writer.edit));
+            let is_heir =
+                holds(&winner, &bytes) || winner.authors(&winner.lines).any(|it| own.contains(&it.edit));
+            return Ok(Some(if is_heir { winner.file } else { file }));
+        }
         Ok(match standing {
             _ if view.gaps.is_empty() && view.open_conflicts == 0 => {
                 let occupant = self.files.occupant(&gits.entry.path);
@@ -209,6 +216,20 @@ impl Importer<'_> {
             }
             _ => Some(file),
         })
+    }
+
+    /// The file that has a deleted one's last path, if a decision between the two is what deleted that.
+    pub(super) async fn winner_over(&self, view: &FileView) -> Result<Option<FileView>> {
+        let (deleter, occupant) = (view.source(view.named_by), self.files.standing_at(&view.last_entry.path));
+        let is_deleted = view.entry.is_none() && !view.gaps.is_empty() && deleter.vouched.is_none();
+        let Some(occupant) = occupant.filter(|it| is_deleted && it.0.op != deleter.edit.op) else {
+            return Ok(None);
+        };
+        let decision = self.client.operation(deleter.edit.op).await?;
+        if !decision.op.files(decision.id).contains(&occupant) {
+            return Ok(None);
+        }
+        remote::view(self.client, occupant).await.map(Some)
     }
 
     /// Whether the decision on a held new file with these bytes has left the `occupant` of its path without them.

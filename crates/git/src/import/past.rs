@@ -107,11 +107,11 @@ impl<'a> Past<'a> {
         Ok(())
     }
 
-    /// People's last decision on the file's lines.
-    pub async fn last_decision(&self) -> Result<Option<EditId>> {
-        let decisions =
-            self.history().await?.iter().filter(|op| op.vouched.is_none() && op.kind == OpKind::Decision);
-        let ids = Vec::from_iter(decisions.map(|op| op.id).take(RECENT));
+    /// People's last decision on the file's lines, or else their last edit of those.
+    pub async fn last_word(&self) -> Result<Option<EditId>> {
+        let peoples = self.history().await?.iter().filter(|op| op.vouched.is_none());
+        let decisions = peoples.clone().filter(|op| op.kind == OpKind::Decision);
+        let ids = Vec::from_iter(decisions.take(RECENT).chain(peoples.take(RECENT)).map(|op| op.id));
         let wanted = Wanted { lines: Some(0..0), fates: ids.clone(), ..Wanted::default() };
         let fates = self.client.read(Target::File(self.file), wanted).await?.fates;
         Ok(self.client.operations(&ids).await?.iter().find_map(|(signed, _)| {

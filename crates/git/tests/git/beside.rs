@@ -288,3 +288,47 @@ async fn both_sides_entries_in_a_list_land() {
     let done = world.import(world.commit("ben", &[base], &tree(&files("a b ben")))).await;
     assert_eq!((done.clashes.len(), &*world.blame("list").await), (0, "a@ana b@ana mine@admin ben@ben"));
 }
+
+#[tokio::test]
+async fn a_commit_finds_gits_lines_in_the_file_that_they_were_joined_to() {
+    let (world, base) = imported(&[("other", "x")]).await;
+    world.create("f", "mine").await;
+    let tip = import_each(&world, base, &[("ben", "a b c")]).await;
+    let conflict =
+        world.client.conflict_page(&Default::default(), None, 1).await.unwrap().conflicts.remove(0);
+    world.client.choose(&conflict.seen, ogv_client::Choice::All, "Join").await.unwrap();
+    import_each(&world, tip, &[("cy", "a cy c")]).await;
+    assert_eq!(world.conflicts().await, [""; 0]);
+    assert_eq!(world.blame("f").await, "mine@admin a@ben cy@cy c@ben");
+}
+
+#[tokio::test]
+async fn a_commit_replaces_a_chain_that_an_earlier_release_held() {
+    let (world, base) = imported(&[("f", "a b c d e")]).await;
+    let (mut view, mut tip) = (world.client.read_path("f").await.unwrap(), base);
+    world.write("f", "mine b c d e").await;
+    // Each was built on the last, and named no blobs.
+    for (number, words) in [(2, "one b c d ben"), (3, "two b c d ben")] {
+        tip = world.commit("ben", &[tip], &tree(&[("f", words)]));
+        let labels = [
+            ("import", "1".into()),
+            ("exact", "true".into()),
+            ("number", number.to_string()),
+            ("commit", tip.to_string()),
+        ];
+        let labels = labels.map(|(key, value)| (format!("git.{key}"), value)).into();
+        let (mut draft, about) =
+            (Draft::new(), ogv_edit::About { labels, vouched: Some("ben".into()), ..world.client.about("") });
+        draft.write(&view, lines(words)).unwrap();
+        draft.wait(view.file);
+        let sealed = draft.seal(world.client.signer(), &about).unwrap();
+        view = ogv_edit::view_after(&view, &sealed).unwrap();
+        let saving = ogv_core::api::Saving { ops: sealed.submissions().concat(), ..Default::default() };
+        world.client.save(saving).await.remove(0).unwrap();
+    }
+    assert_eq!(world.conflicts().await, ["f: admin ben ben"]);
+    import_each(&world, tip, &[("cy", "three b c d ben")]).await;
+    assert_eq!(world.conflicts().await, ["f: admin cy"]);
+    decide_all(&world, Decision::All).await;
+    assert_eq!(world.blame("f").await, "mine@admin three@cy b@ana c@ana d@ana ben@ben");
+}

@@ -106,8 +106,12 @@ async fn list_own(run: &Run, who: usize) -> Result<()> {
     let listing = agent.client.list_conflicts(Listing { author: Some(agent.grant()), ..Listing::default() });
     let listed: Vec<Conflict> = run.timed(Timing::OwnConflicts, listing.try_collect()).await?;
     let is_whole = |conflict: &&Conflict| conflict.contenders.len() == conflict.total as usize;
-    if listed.iter().filter(is_whole).any(|conflict| !conflict.names(agent.grant())) {
-        run.slice().note_wrong("a list of one's own conflicts has someone else's".into());
+    if let Some(other) = listed.iter().filter(is_whole).find(|conflict| !conflict.names(agent.grant())) {
+        let Conflict { kind, path, seen, .. } = other;
+        run.slice().note_wrong(format!(
+            "a list of one's own conflicts has someone else's: {} in {path}, {seen:?}",
+            kind.name()
+        ));
     }
     Ok(())
 }

@@ -51,7 +51,7 @@ pub use crate::record::{Count, Record, Timing};
 use crate::record::{Ending, Header, Line, RECORD_FORMAT};
 use crate::run::Run;
 use crate::setup::{Staff, Survey};
-pub use crate::summary::{Figures, Moment, Questions, Step, Summary, Window};
+pub use crate::summary::{Figures, Kind, Moment, Questions, Step, Summary, Window};
 use crate::watch::Reporter;
 
 /// How long a client retries one request: longer than the cuts and restarts that a run should ride out.

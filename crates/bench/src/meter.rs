@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ogv_core::NodeId;
-use ogv_core::api::NodeStatus;
+use ogv_core::api::{CallFigures, NodeStatus};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,9 @@ pub fn own_cpu_seconds() -> f64 {
 pub struct Usage {
     /// How much each counter rose.
     pub counters: BTreeMap<String, f64>,
+    /// The calls that ended, by kind.
+    #[serde(default)]
+    pub calls: BTreeMap<String, CallFigures>,
     pub peak_memory_bytes: f64,
     pub peak_node_memory_bytes: f64,
     pub disk_bytes_before: f64,
@@ -34,13 +37,14 @@ pub struct Usage {
 #[derive(Default)]
 pub struct Meter {
     last: BTreeMap<NodeId, BTreeMap<String, f64>>,
+    last_calls: BTreeMap<NodeId, BTreeMap<String, CallFigures>>,
     pub usage: Usage,
 }
 
 impl Meter {
     pub fn sample(&mut self, nodes: Vec<NodeStatus>) {
         let first = self.last.is_empty();
-        for NodeStatus { node, metrics, alarms, .. } in
+        for NodeStatus { node, metrics, calls, alarms, .. } in
             nodes.into_iter().filter(|node| !node.metrics.is_empty())
         {
             if let Some(last) = self.last.get(&node) {
@@ -49,7 +53,13 @@ impl Meter {
                     let before = last.get(name).filter(|_| !restarted).unwrap_or(&0.0);
                     *self.usage.counters.entry(name.clone()).or_default() += now - before;
                 }
+                let mut last = self.last_calls.remove(&node).filter(|_| !restarted).unwrap_or_default();
+                for (kind, now) in &calls {
+                    let before = last.remove(kind).unwrap_or_default();
+                    self.usage.calls.entry(kind.clone()).or_default().add_rise(&before, now);
+                }
             }
+            self.last_calls.insert(node, calls);
             self.last.insert(node, metrics);
             for alarm in alarms {
                 if self.usage.alarms.len() < 8 && !self.usage.alarms.contains(&alarm) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use ogv_core::api::CallFigures;
 use ogv_core::{Digests, Result, fail};
 use serde::Serialize;
 
@@ -133,8 +134,41 @@ pub struct Servers {
     pub calls_per_op: f64,
     pub received_bytes_per_op: f64,
     pub sent_bytes_per_op: f64,
+    /// Each kind of call, the costliest first.
+    pub kinds: Vec<Kind>,
     #[serde(flatten)]
     pub usage: Usage,
+}
+
+/// The calls of one kind, on all nodes together.
+#[derive(Debug, Serialize)]
+pub struct Kind {
+    pub kind: String,
+    /// For each landed operation.
+    pub calls_per_op: f64,
+    pub cpu_us_per_op: f64,
+    /// From arrival to answer, rounded up to a bound of the nodes' histograms.
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub put_off: u64,
+    pub failed: u64,
+}
+
+impl Kind {
+    fn all(calls: &BTreeMap<String, CallFigures>, landed: f64) -> Vec<Self> {
+        let mut all = Vec::from_iter(calls.iter().filter(|(_, it)| it.calls() > 0));
+        all.sort_by_key(|(_, it)| std::cmp::Reverse(it.cpu_micros));
+        let kind = |(kind, it): (&String, &CallFigures)| Self {
+            kind: kind.clone(),
+            calls_per_op: it.calls() as f64 / landed,
+            cpu_us_per_op: it.cpu_micros as f64 / landed,
+            p50_ms: it.quantile_micros(0.5) as f64 / 1000.0,
+            p99_ms: it.quantile_micros(0.99) as f64 / 1000.0,
+            put_off: it.put_off,
+            failed: it.failed,
+        };
+        all.into_iter().map(kind).collect()
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -222,6 +256,7 @@ impl Summary {
                 calls_per_op: rise(meter::CALLS) / landed,
                 received_bytes_per_op: rise(meter::RECEIVED) / landed,
                 sent_bytes_per_op: rise(meter::SENT) / landed,
+                kinds: Kind::all(&usage.calls, landed),
                 usage,
             }
         });

@@ -1,5 +1,6 @@
 //! What a node asks of its disk. [`RealDisk`] is a directory; [`MemoryDisk`] is for tests, and loses writes.
 
+mod account;
 mod memory;
 mod real;
 mod threads;
@@ -7,10 +8,11 @@ mod threads;
 use std::io;
 use std::sync::Arc;
 
+pub use account::Account;
 use futures::future::BoxFuture;
 pub use memory::{DiskFaults, MemoryDisk};
 pub use real::{RealDisk, make_directories, sync_name};
-pub use threads::{background, blocking};
+pub use threads::{background, blocking, is_repeatable};
 
 /// Names are relative, with `/` between their parts. Directories are made as needed.
 pub trait Disk: Send + Sync {

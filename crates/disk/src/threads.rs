@@ -5,6 +5,8 @@ use std::sync::LazyLock;
 
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
+use crate::Account;
+
 /// Such a thread gets a tenth of the time of one that answers requests, when both want a core.
 const NICENESS: i32 = 10;
 
@@ -26,10 +28,20 @@ pub async fn background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'st
     run_on(|| BACKGROUND.handle().clone(), work).await
 }
 
+/// Whether all work runs on this one thread. Nothing may then depend on how long it really takes.
+pub fn is_repeatable() -> bool {
+    Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
+}
+
 async fn run_on<T: Send + 'static>(pool: fn() -> Handle, work: impl FnOnce() -> T + Send + 'static) -> T {
-    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+    if is_repeatable() {
         return work();
     }
+    let account = Account::current();
+    let work = move || match account {
+        Some(account) => account.charge(work),
+        None => work(),
+    };
     match pool().spawn_blocking(work).await {
         Ok(value) => value,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),

@@ -15,6 +15,7 @@
 //! | `health` | Status and self-audit |
 //! | `rpc` | Takes calls from connections to the part that answers them |
 
+mod census;
 mod clock;
 mod cluster;
 mod duties;

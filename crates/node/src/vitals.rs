@@ -7,6 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::census::Census;
+
 /// An alarm stays up until the view serves again, and for at least this long, so that someone sees it.
 const ALARM_TIME: Duration = Duration::from_secs(600);
 const ALARMS: usize = 8;
@@ -46,6 +48,7 @@ macro_rules! vitals {
             /// Those that this node has accepted.
             pub peer_connections: Counter,
             pub client_connections: Counter,
+            pub calls: Census,
             alarms: Mutex<VecDeque<(Instant, String)>>,
         }
 

@@ -1,5 +1,6 @@
 //! Health and Prometheus metrics over plain HTTP. It needs no key, so it shows only numbers.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,9 +9,12 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
-use ogv_core::api::{Health, NodeStatus};
+use ogv_core::api::{CallFigures, Health, NodeStatus};
 use ogv_node::Node;
+use prometheus_client::collector::Collector;
 use prometheus_client::encoding::text::encode;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -75,7 +79,48 @@ fn metrics(status: &NodeStatus) -> String {
             None => registry.register(name, name.replace('_', " "), ConstGauge::new(value)),
         }
     }
+    registry.register_collector(Box::new(Calls(status.calls.clone())));
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string takes any text");
     text
+}
+
+#[derive(Debug)]
+struct Calls(BTreeMap<String, CallFigures>);
+
+impl Collector for Calls {
+    fn encode(&self, mut out: DescriptorEncoder) -> std::fmt::Result {
+        let seconds = |micros: u64| micros as f64 / 1e6;
+        let kinds = || self.0.iter().map(|(kind, figures)| (("kind", kind.as_str()), figures));
+        let mut counts =
+            out.encode_descriptor("calls", "Calls that have ended.", None, MetricType::Counter)?;
+        for (kind, it) in kinds() {
+            for (outcome, count) in [
+                ("answered", it.answered.iter().sum()),
+                ("put_off", it.put_off),
+                ("failed", it.failed),
+                ("abandoned", it.abandoned),
+            ] {
+                ConstCounter::new(count).encode(counts.encode_family(&[kind, ("outcome", outcome)])?)?;
+            }
+        }
+        let mut cpu =
+            out.encode_descriptor("call_cpu_seconds", "Processor time.", None, MetricType::Counter)?;
+        for (kind, it) in kinds() {
+            ConstCounter::new(seconds(it.cpu_micros)).encode(cpu.encode_family(&[kind])?)?;
+        }
+        let mut times =
+            out.encode_descriptor("call_seconds", "From arrival to answer.", None, MetricType::Histogram)?;
+        for (kind, it) in kinds() {
+            let bounds = CallFigures::BOUNDS_MICROS.map(seconds).into_iter().chain([f64::MAX]);
+            let (buckets, count) = (Vec::from_iter(bounds.zip(it.answered)), it.answered.iter().sum());
+            times.encode_family(&[kind])?.encode_histogram::<NoLabelSet>(
+                seconds(it.micros),
+                count,
+                &buckets,
+                None,
+            )?;
+        }
+        Ok(())
+    }
 }

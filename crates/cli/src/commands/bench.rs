@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result, bail};
-use ogv_bench::{Backlog, Questions, Summary, Watcher};
+use ogv_bench::{Backlog, Kind, Questions, Summary, Watcher};
 use ogv_bench::{Bench, Beside, Count, Event, Figures, Options, Percentiles, Record, Shape, Share};
 use ogv_bundle::Part;
 use serde_json::json;
@@ -232,6 +232,17 @@ fn show(summary: &Summary, out: &mut Out) -> Result<()> {
     }
     for (timing, times) in &whole.times {
         row(out, timing.words(), times)?;
+    }
+    if let Some(servers) = &summary.servers {
+        writeln!(
+            out,
+            "\n{:20}{:>10}{:>14}{:>9}{:>9}{:>9}{:>9}",
+            "Calls to nodes", "per op", "CPU µs per op", "p50 ms", "p99 ms", "put off", "failed"
+        )?;
+        for Kind { kind, calls_per_op, cpu_us_per_op, p50_ms, p99_ms, put_off, failed } in &servers.kinds {
+            write!(out, "{kind:20}{calls_per_op:>10.3}{cpu_us_per_op:>14.1}")?;
+            writeln!(out, "{p50_ms:>9}{p99_ms:>9}{put_off:>9}{failed:>9}")?;
+        }
     }
     let count = |what| whole.counts.get(&what).copied().unwrap_or(0);
     let (held, decisions) = (count(Count::Held), count(Count::Decisions) + count(Count::RivalDecisions));

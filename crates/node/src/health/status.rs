@@ -89,6 +89,7 @@ impl Status {
             lag,
             alarms,
             metrics,
+            calls: self.vitals.calls.figures(),
         }
     }
 
@@ -104,6 +105,7 @@ impl Status {
                 lag: 0,
                 alarms: Vec::new(),
                 metrics: BTreeMap::new(),
+                calls: BTreeMap::new(),
             })
         });
         let statuses = stream::iter(Vec::from_iter(statuses)).buffer_unordered(ASKED);

@@ -1,5 +1,6 @@
 //! Answers to clients' calls: here if this node can, and otherwise from another.
 
+use std::pin::pin;
 use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,11 +9,11 @@ use futures::future::BoxFuture;
 use ogv_core::api::{Call, Pace, Query, Reply, Request, Response, Saved, Saving, Target, Welcome};
 use ogv_core::{Code, NodeId, OpId, PublicKey, Result, Shard, SignedLayout, Token, error, fail};
 use ogv_net::Need;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::cluster::Mover;
 use crate::feed::Wait;
-use crate::rpc::Service;
+use crate::rpc::{Service, kinds};
 use crate::scheduler::{Permit, Start};
 use crate::views::LiveView;
 use crate::work::sized;
@@ -38,6 +39,13 @@ impl Caller {
 impl Service {
     /// Answers for a key that the caller has proved.
     pub async fn answer(&self, key: PublicKey, request: Request) -> Result<Response> {
+        let entry = self.vitals.calls.begin(kinds::of_call(&request.call, request.exact), Instant::now());
+        let answer = entry.charge(pin!(self.answer_in_turn(key, request))).await;
+        entry.end(kinds::ending(&answer));
+        answer
+    }
+
+    async fn answer_in_turn(&self, key: PublicKey, request: Request) -> Result<Response> {
         let _permit = self.permit(key, from_ref(&request.call))?;
         let (Start::After(pause) | Start::Later(pause)) =
             self.scheduler.schedule(&request.call, Duration::ZERO, Duration::ZERO);

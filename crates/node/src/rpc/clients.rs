@@ -1,5 +1,6 @@
 //! A client's connection, and the chains of calls that come on it.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +13,8 @@ use ogv_net::{Connection, Gate};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::reply;
-use crate::rpc::Service;
 use crate::rpc::answer::Caller;
+use crate::rpc::{Service, kinds};
 use crate::scheduler::{Permit, Start};
 
 /// One client's connection.
@@ -93,6 +94,10 @@ impl Service {
             }
             Proof::Ticket(_) => fail!(BadSignature, "the ticket does not prove the key {key}"),
         };
+        if let (Frame(_, chain), Err(error)) = (&frame, &permit) {
+            let kind = kinds::of_call(&chain.calls[0], chain.exact);
+            self.vitals.calls.begin(kind, Instant::now()).end(kinds::failure(error));
+        }
         Ok((frame, permit?))
     }
 
@@ -114,11 +119,15 @@ impl Service {
             if let Call::Save(saving) = &mut call {
                 saving.note_attempt(is_repeat, approach.waited_ms);
             }
+            let (kind, is_first) = (kinds::of_call(&call, exact), replies.is_empty());
+            let entry = self.vitals.calls.begin(kind, if is_first { arrived } else { Instant::now() });
             let request = Request { token: token.clone(), exact, call };
-            let answer = match replies.is_empty() {
-                true => Ok(self.receive(caller, approach, request, arrived).await?),
-                false => self.answer_or_forward(caller, request).await,
+            let answer = match is_first {
+                true => entry.charge(pin!(self.receive(caller, approach, request, arrived))).await,
+                false => entry.charge(pin!(self.answer_or_forward(caller, request))).await,
             };
+            entry.end(kinds::ending(&answer));
+            let answer = if is_first { Ok(answer?) } else { answer };
             let reply = answer.map(|response| {
                 token = response.token;
                 response.reply

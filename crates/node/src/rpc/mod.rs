@@ -3,6 +3,7 @@
 mod answer;
 mod clients;
 mod forward;
+mod kinds;
 mod level;
 mod losses;
 mod peers;

@@ -1,15 +1,17 @@
 //! Gives each call from another node to the part that answers it.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use ogv_core::{Code, Error, NodeId, codec};
 use ogv_net::{Connection, Need};
+use tokio::time::Instant;
 
 use crate::cluster::{Loopback, PeerCall, reply};
 use crate::feed::is_feed_link;
-use crate::rpc::Service;
+use crate::rpc::{Service, kinds};
 
 impl Service {
     pub async fn serve_peer(self: &Arc<Self>, mut connection: Connection) {
@@ -29,18 +31,30 @@ impl Service {
         Box::pin(async move {
             match codec::decode::<(NodeId, NodeId, PeerCall)>(&message) {
                 Ok((from, to, call)) if to == self.peers.me => {
-                    let is_large = matches!(call, PeerCall::Fetch(_) | PeerCall::Contents { .. });
-                    let room =
-                        OptionFuture::from(is_large.then(|| self.scheduler.room_for_answer(Need::Part)));
-                    match room.await.transpose() {
-                        Ok(_room) => self.scheduler.count(self.handle(from, call).await),
-                        Err(error) => reply::<()>(Err(error)),
+                    let kind = kinds::of_peer_call(&call);
+                    let work = pin!(self.handle_within_memory(from, call));
+                    // What a node asks itself is part of another call.
+                    if from == to {
+                        return work.await;
                     }
+                    let entry = self.vitals.calls.begin(kind, Instant::now());
+                    let answer = entry.charge(work).await;
+                    entry.end(kinds::ending_of_bytes(&answer));
+                    answer
                 }
                 Ok(_) => reply::<()>(Err(Error::new(Code::Unavailable, "another node has this address now"))),
                 Err(error) => reply::<()>(Err(error)),
             }
         })
+    }
+
+    async fn handle_within_memory(&self, from: NodeId, call: PeerCall) -> Bytes {
+        let is_large = matches!(call, PeerCall::Fetch(_) | PeerCall::Contents { .. });
+        let room = OptionFuture::from(is_large.then(|| self.scheduler.room_for_answer(Need::Part)));
+        match room.await.transpose() {
+            Ok(_room) => self.scheduler.count(self.handle(from, call).await),
+            Err(error) => reply::<()>(Err(error)),
+        }
     }
 
     async fn handle(&self, from: NodeId, call: PeerCall) -> Bytes {

@@ -217,6 +217,14 @@ fn the_monitor_shows_health_and_every_metric_that_an_alert_uses() {
     {
         assert!(metrics.contains(&format!("\n{name} ")), "{name} is not in {metrics}");
     }
+    for series in [
+        r#"ogv_calls_total{kind="peer_store",outcome="answered"} "#,
+        r#"ogv_call_cpu_seconds_total{kind="peer_store"} "#,
+        r#"ogv_call_seconds_bucket{le="+Inf",kind="peer_store"} "#,
+    ] {
+        let value = metrics.lines().find_map(|line| line.strip_prefix(series)?.parse::<f64>().ok());
+        assert!(value > Some(0.0), "{series} has counted nothing in {metrics}");
+    }
     let log = fs::read_to_string(cluster.nodes[0].dir.with_file_name("node.log")).unwrap();
     let first: Value = serde_json::from_str(log.lines().next().unwrap()).unwrap();
     assert_eq!(first["level"], "INFO");

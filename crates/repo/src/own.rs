@@ -47,7 +47,7 @@ impl Client {
     }
 
     /// The notices of one answer, and the cut up to which its shards are heard then. A node that has not been heard
-    /// before may have forgotten some, or may have met the packs in another order, so its first news is worked out.
+    /// before may have forgotten some, or may have met the packs in another order, so what it had already is worked out.
     async fn without_gap(
         &self,
         author: OpId,
@@ -55,8 +55,7 @@ impl Client {
         heard: Notices,
     ) -> Result<(Vec<api::Notice>, Token)> {
         self.take_in(&heard)?;
-        let is_known = from.place.map(|(view, _)| view) == heard.cursor.place.map(|(view, _)| view);
-        if heard.is_complete && (is_known || heard.notices.is_empty()) {
+        if heard.is_complete && (!heard.is_by_token || heard.notices.is_empty()) {
             return Ok((heard.notices, heard.cursor.since));
         }
         self.observe(&from.since)?;
@@ -139,7 +138,7 @@ impl Client {
     async fn by_change(&self, mut notices: Vec<Notice>) -> Result<Vec<Notice>> {
         let whole = |(place, op)| {
             let client = self.clone();
-            async move { Ok(vec![(place, (op, client.whole_of(op).await?))]) }
+            async move { Ok(vec![(place, (op, client.whole_of_edits(op).await?))]) }
         };
         let ops = BTreeSet::from_iter(notices.iter().map(|notice| notice.op)).into_iter();
         let wholes = BTreeMap::from_iter(in_order(ops.enumerate().map(whole).collect()).await?);

@@ -35,6 +35,19 @@ impl Client {
         Ok(id_of(&self.head_of(op).await?))
     }
 
+    /// As [`Client::whole_of`], for an operation that has edits. It fetches none, as one may have a megabyte.
+    pub(crate) async fn whole_of_edits(&self, op: OpId) -> Result<OpId> {
+        let Some(set) = self.set(op).await? else { return Ok(op) };
+        Ok(match (set.age, set.claims.first()) {
+            (Some(age), _) => age.first,
+            _ if !set.claimant.is_claimed => set.steps.first().map_or(op, |(_, publish)| *publish),
+            (None, Some(&claim)) => {
+                self.set(claim).await?.and_then(|it| it.age).map_or(claim, |age| age.first)
+            }
+            (None, None) => op,
+        })
+    }
+
     /// An operation that is no part and no step: `op` itself, or one that lists it or that it follows.
     async fn head_of(&self, op: OpId) -> Result<Signed> {
         self.head_with(self.operation(op).await?).await

@@ -254,6 +254,12 @@ impl View {
         let pending = match filter.pending_before {
             0 => conflicts::Pending::Claims(Vec::new()),
             _ if *is_exact => conflicts::Pending::Files(self.files_pending(filter, snapshot)?),
+            // The claims that were pending at the cut are found by id, so no other changed file need be looked at.
+            _ if filter.ids.is_some()
+                && let Some(files) = self.sets.files_pending(filter, snapshot)? =>
+            {
+                conflicts::Pending::Files(files)
+            }
             _ => conflicts::Pending::Claims(self.claims_pending(filter)?),
         };
         self.conflicts.list(listing, &pending, snapshot)

@@ -148,6 +148,7 @@ impl Query {
                     shards,
                     cursor: NoticeCursor { since, place: Some((id, number)) },
                     is_complete,
+                    is_by_token: next.is_none(),
                 });
             }
             next = Some(number);

@@ -184,8 +184,12 @@ impl Conflicts {
         }
         let (table, index) = (self.files.read(), self.index.lock());
         let is_asked = |ix: FileIx| shards.contains(Shard::of_file(table.get(ix).id));
-        // A claim that has been voided since the cut is pending no more, and not yet in the index.
-        let unsure = if is_exact { index.unsure_at(snapshot) } else { index.queue.files().collect() };
+        let unsure = match pending {
+            _ if is_exact => index.unsure_at(snapshot),
+            Pending::Files(_) => index.queue.behind(snapshot.upper).collect(),
+            // A claim that has been voided since the cut is pending no more, and not yet in the index.
+            Pending::Claims(_) => index.queue.files().collect(),
+        };
         let (pending, claims) = match pending {
             Pending::Files(files) => (&files[..], &[][..]),
             Pending::Claims(claims) => (&[][..], &claims[..]),

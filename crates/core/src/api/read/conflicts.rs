@@ -73,6 +73,9 @@ pub struct Notices {
     /// If not, the node has forgotten some notices, and [`Query::Happened`](super::Query::Happened) must make up
     /// for them.
     pub is_complete: bool,
+    /// Whether these were picked by the cursor's token, for want of a place. They may then repeat or contradict what
+    /// another node has told, which met the packs in another order.
+    pub is_by_token: bool,
 }
 
 /// A file that was looked at, with its notices, of which there may be none.

@@ -19,13 +19,26 @@ pub async fn hedged<C, T, F>(
 where
     F: Future<Output = Result<T>>,
 {
-    hedged_by(candidates, |candidate| (attempt(candidate), tokio::time::sleep(delay))).await
+    try_each(candidates, |candidate| (attempt(candidate), tokio::time::sleep(delay)), None).await
 }
 
-/// As [`hedged`], but each attempt comes with a future that ends when it is overdue.
-pub async fn hedged_by<C, T, F, O>(
+/// As [`hedged`], but each attempt comes with a future that ends when it is overdue. And `Overloaded` is no reason to
+/// try the next, which would only spread the overload: unless another attempt is running, it is final.
+pub fn hedged_by<C, T, F, O>(
+    candidates: impl IntoIterator<Item = C>,
+    attempt: impl FnMut(C) -> (F, O),
+) -> impl Future<Output = Result<T>>
+where
+    F: Future<Output = Result<T>>,
+    O: Future<Output = ()>,
+{
+    try_each(candidates, attempt, Some(Code::Overloaded))
+}
+
+async fn try_each<C, T, F, O>(
     candidates: impl IntoIterator<Item = C>,
     mut attempt: impl FnMut(C) -> (F, O),
+    stays_at: Option<Code>,
 ) -> Result<T>
 where
     F: Future<Output = Result<T>>,
@@ -47,6 +60,7 @@ where
             None => poll_fn(|cx| next_ended(&mut running, cx)).await,
         };
         match outcome {
+            Some(Err(error)) if Some(error.code) == stays_at && running.is_empty() => return Err(error),
             Some(Err(error)) if error.retryable() || error.code == Code::Untrusted => {
                 failure = failure.filter(|earlier| earlier.code != Code::Unavailable).or(Some(error));
             }

@@ -28,10 +28,10 @@ pub use link::Link;
 pub use pause::pause_until;
 pub use pulse::Pulse;
 pub use rpc::Rpc;
-pub use serve::{Caller, serve, serve_polls};
+pub use serve::{Caller, serve, serve_callers};
 pub use shaped::{Condition, Shaped};
 pub use tls::{Accepted, Acceptor, RELEASE, Tls, TlsStream};
-pub use tuning::HEDGE_DELAY;
+pub use tuning::{HEDGE_DELAY, OVERLOAD_PATIENCE};
 pub use url::Url;
 
 fn unavailable(message: impl Into<String>) -> ogv_core::Error {

@@ -82,12 +82,12 @@ impl Rpc {
         self.send(request, spacing, false).await
     }
 
-    /// The same for a call that waits for something to happen. If it is abandoned, the other end is told.
-    pub async fn poll(&self, request: Bytes, spacing: Duration) -> Result<Bytes> {
+    /// The same for a read that may take long. If it is abandoned, the other end is told.
+    pub async fn call_or_cancel(&self, request: Bytes, spacing: Duration) -> Result<Bytes> {
         self.send(request, spacing, true).await
     }
 
-    async fn send(&self, request: Bytes, spacing: Duration, is_poll: bool) -> Result<Bytes> {
+    async fn send(&self, request: Bytes, spacing: Duration, cancels: bool) -> Result<Bytes> {
         if request.len() > BODY_BYTES {
             fail!(TooLarge, "a request has {} bytes, and the limit is {BODY_BYTES}; split it", request.len());
         }
@@ -103,7 +103,7 @@ impl Rpc {
             calls.waiting.insert(number, answer);
             (number, number == calls.answered + 1 && !calls.must_ping)
         };
-        let forget = ForgetOnDrop { rpc: &self.0, number, is_poll };
+        let forget = ForgetOnDrop { rpc: &self.0, number, cancels };
         turn.send((number, request, spacing));
         if first {
             self.0.called.notify_one();
@@ -204,12 +204,12 @@ impl Drop for Handle {
 struct ForgetOnDrop<'a> {
     rpc: &'a Handle,
     number: u64,
-    is_poll: bool,
+    cancels: bool,
 }
 
 impl Drop for ForgetOnDrop<'_> {
     fn drop(&mut self) {
-        if self.rpc.calls.lock().waiting.remove(&self.number).is_some() && self.is_poll {
+        if self.rpc.calls.lock().waiting.remove(&self.number).is_some() && self.cancels {
             let ping = Bytes::copy_from_slice(&self.number.to_le_bytes());
             self.rpc.outgoing.try_send((HEARTBEAT, ping, Duration::ZERO)).ok();
         }

@@ -30,7 +30,7 @@ struct Shared {
     wrote: AtomicBool,
     hang_up: Notify,
     /// By call. Dropping one says that its caller has gone.
-    polls: Mutex<FxHashMap<u64, oneshot::Sender<()>>>,
+    callers: Mutex<FxHashMap<u64, oneshot::Sender<()>>>,
 }
 
 /// Whoever has made one call.
@@ -40,10 +40,10 @@ pub struct Caller<'a> {
 }
 
 impl Caller<'_> {
-    /// Ends once the caller has abandoned its [poll](crate::Rpc::poll), or its connection has ended.
+    /// Ends once the caller has [cancelled](crate::Rpc::call_or_cancel) its call, or its connection has ended.
     pub fn gone(&self) -> impl Future<Output = ()> + use<> {
         let (present, gone) = oneshot::channel();
-        self.shared.polls.lock().insert(self.number, present);
+        self.shared.callers.lock().insert(self.number, present);
         let entry = Entry(self.shared.clone(), self.number);
         gone.map(move |_| drop(entry))
     }
@@ -53,7 +53,7 @@ struct Entry(Arc<Shared>, u64);
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        self.0.polls.lock().remove(&self.1);
+        self.0.callers.lock().remove(&self.1);
     }
 }
 
@@ -63,24 +63,24 @@ pub async fn serve<F>(connection: Connection, handler: impl Fn(Bytes) -> F)
 where
     F: Future<Output = Bytes> + Send + 'static,
 {
-    serve_polls(connection, move |request, _| handler(request)).await
+    serve_callers(connection, move |request, _| handler(request)).await
 }
 
 /// As [`serve`], for a handler that can end its wait when a caller has gone.
-pub async fn serve_polls<F>(connection: Connection, handler: impl Fn(Bytes, Caller) -> F)
+pub async fn serve_callers<F>(connection: Connection, handler: impl Fn(Bytes, Caller) -> F)
 where
     F: Future<Output = Bytes> + Send + 'static,
 {
     let Connection { sender, receiver, .. } = connection;
     let (answers, queue) = mpsc::unbounded_channel();
-    let (unread, wrote, hang_up, polls) = Default::default();
+    let (unread, wrote, hang_up, callers) = Default::default();
     let shared = Arc::new(Shared {
         budget: Arc::new(Semaphore::new(CONNECTION_BYTES)),
         answers,
         unread,
         wrote,
         hang_up,
-        polls,
+        callers,
     });
     let (activity, gate, mut waiting) =
         (receiver.activity.clone(), receiver.gate.clone(), Waiting(VecDeque::new()));
@@ -91,7 +91,7 @@ where
         _ = beat(&activity, &gate, &shared) => {}
         _ = run_requests(receiver, handler, &mut waiting, &shared) => {}
     }
-    shared.polls.lock().clear();
+    shared.callers.lock().clear();
     waiting.start(REQUESTS);
 }
 
@@ -119,7 +119,7 @@ where
         };
         let number = request.try_get_u64_le().ok()?;
         if number == HEARTBEAT {
-            request.try_get_u64_le().ok().map(|abandoned| shared.polls.lock().remove(&abandoned));
+            request.try_get_u64_le().ok().map(|abandoned| shared.callers.lock().remove(&abandoned));
             shared.show_life(ALIVE);
             continue;
         }

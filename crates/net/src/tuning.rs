@@ -27,6 +27,8 @@ pub const PING_SPACING: Duration = Duration::from_millis(10);
 pub const CALL_QUEUE: usize = 1024;
 /// The silence after which a call is also sent elsewhere.
 pub const HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// How much longer a call is left to a node that shows life, if overload explains why it is late.
+pub const OVERLOAD_PATIENCE: Duration = Duration::from_secs(8);
 
 /// How long calls fail at once after a failure to connect.
 pub const BACK_OFF: Duration = Duration::from_millis(100);

@@ -31,6 +31,8 @@ pub enum Ending {
     /// Because of overload.
     PutOff,
     Failed,
+    /// Its caller has gone.
+    Abandoned,
 }
 
 /// One call, which is counted when this is dropped.
@@ -39,8 +41,7 @@ pub struct Entry {
     arrived: Instant,
     /// With how many calls it stands for.
     account: Option<(Account, u64)>,
-    /// `None` if its caller has gone.
-    ending: Option<Ending>,
+    ending: Ending,
 }
 
 impl Census {
@@ -52,7 +53,12 @@ impl Census {
             ..ALL_CHARGED => Some(1),
             number => number.is_multiple_of(SAMPLED).then_some(SAMPLED),
         };
-        Entry { kind, arrived, account: weight.map(|weight| (Account::default(), weight)), ending: None }
+        Entry {
+            kind,
+            arrived,
+            account: weight.map(|weight| (Account::default(), weight)),
+            ending: Ending::Abandoned,
+        }
     }
 
     pub fn figures(&self) -> BTreeMap<String, CallFigures> {
@@ -70,7 +76,7 @@ impl Entry {
     }
 
     pub fn end(mut self, ending: Ending) {
-        self.ending = Some(ending);
+        self.ending = ending;
     }
 }
 
@@ -78,13 +84,13 @@ impl Drop for Entry {
     fn drop(&mut self) {
         let (micros, mut figures) = (self.arrived.elapsed().as_micros() as u64, self.kind.figures.lock());
         match self.ending {
-            Some(Ending::Answered) => {
+            Ending::Answered => {
                 figures.answered[CallFigures::BOUNDS_MICROS.partition_point(|&bound| bound < micros)] += 1;
                 figures.micros += micros;
             }
-            Some(Ending::PutOff) => figures.put_off += 1,
-            Some(Ending::Failed) => figures.failed += 1,
-            None => figures.abandoned += 1,
+            Ending::PutOff => figures.put_off += 1,
+            Ending::Failed => figures.failed += 1,
+            Ending::Abandoned => figures.abandoned += 1,
         }
         if let Some((account, weight)) = &self.account {
             figures.cpu_micros += weight * account.sum().as_micros() as u64;

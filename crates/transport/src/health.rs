@@ -111,8 +111,8 @@ impl Health {
     }
 }
 
-/// Keeps hedges against nodes that are slow but answering to one read in twenty, as more would turn
-/// an overload into a collapse. Hedges against silent nodes are free.
+/// Keeps hedges against nodes that are slow but answering, and quick retries at overloaded ones, to one call in twenty,
+/// as more would turn an overload into a collapse. Hedges against silent nodes are free.
 pub(crate) struct HedgeBudget(AtomicU32);
 
 impl HedgeBudget {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use ogv_core::api::Pace;
-use ogv_net::{HEDGE_DELAY, Link, Rpc};
+use ogv_net::{HEDGE_DELAY, Link, OVERLOAD_PATIENCE, Rpc};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::health::HedgeBudget;
@@ -94,7 +94,7 @@ impl Watch<'_> {
     }
 
     /// A second copy of a write is stored twice, so it goes only if the node has stopped saving. A read may also
-    /// leave a node that is slow, unless that is from overload.
+    /// leave a node that is slow. Neither soon leaves one that has said that it is overloaded.
     async fn slow(&self) {
         let is_write = self.bytes_saved.is_some();
         let patience = match self.pace {
@@ -108,10 +108,12 @@ impl Watch<'_> {
         let deadline = due + LONG_DELAY;
         loop {
             sleep_until(due).await;
-            if !was_paused(due) && !self.is_transferring() && (due >= deadline || self.may_leave(is_write)) {
+            let is_excused = self.peer.is_overloaded() && due < deadline + OVERLOAD_PATIENCE;
+            let stays = is_excused || was_paused(due) || self.is_transferring();
+            if !stays && (due >= deadline || self.may_leave(is_write)) {
                 return;
             }
-            due = Instant::now() + WATCH;
+            due = Instant::now() + if is_excused { HEDGE_DELAY } else { WATCH };
         }
     }
 
@@ -119,9 +121,6 @@ impl Watch<'_> {
         let health = if is_write { &self.peer.writes } else { &self.peer.reads };
         // A node that still answers reads is most likely waiting for another region, as would the next.
         let is_waiting = is_write && self.peer.reads.silence(self.sent) < HEDGE_DELAY / 2;
-        if self.peer.delay(MEMORY).is_some() {
-            return false;
-        }
         if health.silence(self.sent) >= HEDGE_DELAY * (1 + u32::from(is_waiting)) {
             if self.pace <= Pace::Round {
                 health.suspect();

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::health::Health;
-use crate::tuning::{BULK_BYTES, BULK_FILES, CALL_PING, POLL_PING, SMALL_FRAME};
+use crate::tuning::{BULK_BYTES, BULK_FILES, CALL_PING, OVERLOAD_MEMORY, POLL_PING, SMALL_FRAME};
 
 /// A key, and the ticket that it has been given.
 pub(crate) struct Bearer {
@@ -38,8 +38,8 @@ pub(crate) struct Peer {
     /// Kept apart from writes, because a node with a stalled disk or group still answers reads.
     pub(crate) reads: Health,
     pub(crate) writes: Health,
-    /// How long it last said that new work must wait, and when.
-    delay: Mutex<Option<(Duration, Instant)>>,
+    /// Until when it is taken to be overloaded, unless it says otherwise.
+    overloaded: Mutex<Option<Instant>>,
 }
 
 pub(crate) struct Line {
@@ -63,7 +63,7 @@ impl Bearer {
 impl Peer {
     pub(crate) fn new(link: Link) -> Arc<Self> {
         let line = |link| Line { link, proved: Mutex::default() };
-        let (first_key, is_shared, reads, writes, delay) = Default::default();
+        let (first_key, is_shared, reads, writes, overloaded) = Default::default();
         Arc::new(Self {
             bulk: line(link.twin()),
             usual: line(link),
@@ -71,7 +71,7 @@ impl Peer {
             is_shared,
             reads,
             writes,
-            delay,
+            overloaded,
         })
     }
 
@@ -79,13 +79,12 @@ impl Peer {
         &self.usual.link
     }
 
-    /// Its admission delay, unless that is older than `age`.
-    pub(crate) fn delay(&self, age: Duration) -> Option<Duration> {
-        self.delay.lock().filter(|(_, heard)| heard.elapsed() < age).map(|(delay, _)| delay)
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.overloaded.lock().is_some_and(|until| Instant::now() < until)
     }
 
-    pub(crate) fn note_delay(&self, delay: Duration) {
-        *self.delay.lock() = Some((delay, Instant::now()));
+    pub(crate) fn note_load(&self, is_overloaded: bool) {
+        *self.overloaded.lock() = is_overloaded.then(|| Instant::now() + OVERLOAD_MEMORY);
     }
 
     /// When a large call or answer last made progress.
@@ -115,9 +114,9 @@ impl Line {
         let between_pings = patience_for_poll(chain).unwrap_or(CALL_PING);
         let send = async |frame| -> Result<Answers> {
             let mut call = pin!(async {
-                match patience_for_poll(chain) {
-                    Some(_) => rpc.poll(frame, spacing).await,
-                    None => rpc.call_spaced(frame, spacing).await,
+                match chain.calls.iter().all(Call::is_long_read) {
+                    true => rpc.call_or_cancel(frame, spacing).await,
+                    false => rpc.call_spaced(frame, spacing).await,
                 }
             });
             // An unanswered ping makes the link try a new connection.

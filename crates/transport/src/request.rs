@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, TryFutureExt};
-use ogv_core::api::{Aim, Answers, Approach, Call, Chain, News, Pace, Reply, Request, Response};
+use ogv_core::api::{Aim, Answers, Approach, Call, Chain, Pace, Reply, Request, Response};
 use ogv_core::{Code, Error, NodeId, Placement, Result, Token, fail};
 use ogv_net::hedged_by;
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use crate::overdue::Watch;
 use crate::peer::{Attempt, Peer, bytes_saved, patience_for_poll};
 use crate::retry::Retry;
 use crate::routes::{Route, Routes, Turn};
-use crate::tuning::{FRESH_DELAY, LAYOUT_AGE, MEMORY, SMALL_WRITE, WATCH, WORTH_A_DETOUR};
+use crate::tuning::{LAYOUT_AGE, SMALL_WRITE, WATCH};
 use crate::{Client, wrong_reply};
 
 /// What decides where a chain goes, and how long it is waited for.
@@ -87,7 +87,7 @@ impl Client {
 
     async fn keep_sending(&self, chain: &Chain, retry: &mut Retry) -> Result<Answers> {
         loop {
-            if retry.rounds > 0 {
+            if retry.rounds > 0 && !retry.has_met_overload() {
                 self.refresh_layout();
             }
             let outcome = match &self.answerer {
@@ -108,10 +108,10 @@ impl Client {
         self.cluster.0.random.lock().r#gen()
     }
 
-    /// Tries each suitable node once. A node's `Later` ends the round, as to try the next would spread the load.
+    /// Tries each suitable node once. `Later` or `Overloaded` ends the round, as to try the next would spread the load.
     async fn round(&self, chain: &Chain, retry: &Retry) -> Result<Answers> {
         let (routes, plan) = (&self.cluster.routes(), self.plan(chain));
-        let (mut nodes, avoid) = match self.node {
+        let (nodes, avoid) = match self.node {
             Some(NodeId(node)) if usize::from(node) >= routes.peers.len() => {
                 fail!(NotFound, "the cluster has no node {node}"; "its status lists those that it has")
             }
@@ -122,12 +122,6 @@ impl Client {
                 Turn { round: retry.rounds, ..self.turn },
             ),
         };
-        if chain.calls.first().is_some_and(Call::is_new_work)
-            && let Some(delay) = self.avoid_delay(routes, &mut nodes, retry)
-        {
-            let replies = vec![Ok(Reply::Later { waited_ms: delay.as_millis() as u32 })];
-            return Ok(Answers { token: Token::default(), replies, news: News::default(), ticket: None });
-        }
         let (nodes, hedges) = (&nodes, &self.cluster.0.hedges);
         let is_home = |node| routes.is_in(node, self.turn.region);
         let trials = &Mutex::new(vec![Trial::Unasked; nodes.len()]);
@@ -139,7 +133,9 @@ impl Client {
             Trial::Failed => false,
         };
         let is_regional = routes.layout.layout.placement == Placement::Regional;
-        hedges.earn();
+        if retry.last.is_none() {
+            hedges.earn();
+        }
         let attempt = |rank: usize| {
             let (node, sent) = (nodes[rank], Instant::now());
             let peer = routes.peer(node);
@@ -170,7 +166,13 @@ impl Client {
                 let attempt = Attempt { approach, is_repeat: false, avoid };
                 let answers = self.attempt(peer, plan, attempt, chain, retry).await?;
                 let copies = retry.copies.count();
-                if plan.pace == Pace::Quick {
+                if let Some(delay) = admission_delay(&answers) {
+                    // An earlier node may still answer in that time.
+                    let is_asked = |trial: &Trial| matches!(trial, Trial::Asked);
+                    while retry.began.elapsed() < delay && trials.lock()[..rank].iter().any(is_asked) {
+                        sleep(WATCH).await;
+                    }
+                } else if plan.pace == Pace::Quick {
                     routes.note_round_trip(node, sent.elapsed());
                 }
                 // Both sides of a cut give up on each other, and the one whose token is taken keeps the client.
@@ -209,21 +211,6 @@ impl Client {
         Ok(())
     }
 
-    /// If the first node has a long admission delay and another has none, puts that one first. Otherwise gives the
-    /// delay, if it is sure to be asked.
-    fn avoid_delay(&self, routes: &Routes, nodes: &mut [NodeId], retry: &Retry) -> Option<Duration> {
-        let delay =
-            routes.peer(nodes[0]).delay(FRESH_DELAY).filter(|&delay| delay > retry.began.elapsed())?;
-        // By client, so that the reads for one edit choose alike.
-        let patience = WORTH_A_DETOUR.mul_f64(1.0 + 2.0 * self.turn.lot());
-        let has_room = |peer: &Peer| peer.delay(3 * MEMORY).is_none() && !peer.reads.is_suspect();
-        match nodes.iter().position(|&node| has_room(routes.peer(node))) {
-            Some(other) if delay > patience && retry.last.is_none() => nodes[..=other].rotate_right(1),
-            _ => return Some(delay),
-        }
-        None
-    }
-
     async fn attempt(
         &self,
         peer: &Peer,
@@ -241,7 +228,18 @@ impl Client {
             let outcome = line.call(&rpc, &self.session.bearer, attempt, chain, member.spacing()).await;
             retry.copies.end(outcome, plan.bytes_saved.is_some(), attempt.is_repeat)
         };
-        let outcome = outcome.await.and_then(unless_all_must_retry);
+        let outcome = outcome.await;
+        match &outcome {
+            Ok(answers) => peer.note_load(answers.news.is_overloaded || admission_delay(answers).is_some()),
+            Err(error) if error.code == Code::Overloaded => peer.note_load(true),
+            Err(_) => {}
+        }
+        let outcome = outcome.and_then(unless_all_must_retry);
+        // A node that is down says nothing of the load, whatever it last said.
+        let has_cost = outcome.as_ref().is_err_and(|it| it.retryable() && it.code != Code::Unavailable);
+        if has_cost && peer.is_overloaded() && !self.cluster.0.hedges.spend() {
+            retry.exceed_budget();
+        }
         let health = if plan.bytes_saved.is_some() { &peer.writes } else { &peer.reads };
         match &outcome {
             Err(error) if error.code == Code::NoMajority => peer.writes.suspect(),
@@ -267,7 +265,8 @@ impl Client {
         }
         let (answers, took) = (outcome?, sent.elapsed());
         match (admission_delay(&answers), plan.bytes_saved) {
-            (Some(delay), _) if chain.calls[0].is_new_work() => peer.note_delay(delay),
+            // It may have waited to get in, which says nothing of how soon a ping is answered.
+            _ if answers.news.is_overloaded && chain.calls[0].is_new_work(chain.exact) => {}
             (None, Some(..=SMALL_WRITE)) if plan.pace == Pace::Round => health.note_latency(took),
             (None, None) if plan.pace == Pace::Quick => health.note_latency(took),
             _ => {}
@@ -323,7 +322,8 @@ pub(crate) fn admission_delay(answers: &Answers) -> Option<Duration> {
     }
 }
 
-/// A node that took none of a batch has failed, so that another is tried.
+/// A node that took none of a batch has failed, so that another is tried. If its store is what cannot keep up, that
+/// is a fault of its disk or its group.
 fn unless_all_must_retry(answers: Answers) -> Result<Answers> {
     fn failure<T>(outcomes: &[Result<T>]) -> Option<&Error> {
         let all = outcomes.iter().all(|outcome| outcome.as_ref().is_err_and(Error::retryable));
@@ -334,6 +334,9 @@ fn unless_all_must_retry(answers: Answers) -> Result<Answers> {
         _ => None,
     };
     match failed {
+        Some(error) if error.code == Code::Overloaded => {
+            Err(Error { code: Code::NoMajority, ..error.clone() })
+        }
         Some(error) => Err(error.clone()),
         None => Ok(answers),
     }

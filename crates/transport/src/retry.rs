@@ -1,7 +1,7 @@
 //! A call's deadline, and the pauses between its rounds.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use ogv_core::api::{Answers, Reply, Saved};
@@ -10,11 +10,12 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::tuning::{GRANT_TRAVEL, TRANSFER_GAP};
 
-/// The longest pause between two rounds, on average.
+/// The first and the longest pause between two rounds, on average.
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const PAUSE: Duration = Duration::from_millis(400);
-/// After `Overloaded` it may grow to this, in a call whose timeout has room for so many.
+/// In an overload it may grow to this, in a call whose timeout has room for so many.
 const OVERLOAD_PAUSE: Duration = Duration::from_secs(10);
-const PAUSES_PER_TIMEOUT: u32 = 100;
+const PAUSES_PER_TIMEOUT: u32 = 15;
 
 pub(crate) struct Retry {
     pub(crate) began: Instant,
@@ -22,6 +23,8 @@ pub(crate) struct Retry {
     pub(crate) rounds: usize,
     pub(crate) last: Option<Error>,
     pub(crate) copies: Copies,
+    /// An overloaded node has failed it in this round, and the process has no quick retries left.
+    is_over_budget: AtomicBool,
 }
 
 /// How many copies of a chain a node may have acted on.
@@ -93,7 +96,16 @@ impl Retry {
             rounds: 0,
             last: None,
             copies: Copies::default(),
+            is_over_budget: false.into(),
         }
+    }
+
+    pub(crate) fn has_met_overload(&self) -> bool {
+        self.last.as_ref().is_some_and(|error| error.code == Code::Overloaded)
+    }
+
+    pub(crate) fn exceed_budget(&self) {
+        self.is_over_budget.store(true, Relaxed);
     }
 
     /// Ends `work` at the deadline, unless a large message was `transferred` in part a moment ago: a slow link is
@@ -134,11 +146,13 @@ impl Retry {
     /// Waits before the next round, or gives `error` back if there is to be none.
     pub(crate) async fn pause(&mut self, error: Error, chance: f64) -> Result<()> {
         // Those who never give up would keep an overloaded node so, if they did not ask less and less often.
-        let longest = match error.code {
-            Code::Overloaded => (self.timeout / PAUSES_PER_TIMEOUT).clamp(PAUSE, OVERLOAD_PAUSE),
-            _ => PAUSE,
+        let long = (self.timeout / PAUSES_PER_TIMEOUT).clamp(PAUSE, OVERLOAD_PAUSE);
+        let (first, longest) = match error.code {
+            _ if self.is_over_budget.swap(false, Relaxed) => (PAUSE, long),
+            Code::Overloaded => (FIRST_PAUSE, long),
+            _ => (FIRST_PAUSE, PAUSE),
         };
-        let pause = Duration::from_millis(20 << self.rounds.min(10)).min(longest).mul_f64(0.5 + chance);
+        let pause = (first * (1 << self.rounds.min(10))).min(longest).mul_f64(0.5 + chance);
         let patience = match error.code {
             Code::UnknownKey => self.timeout.min(GRANT_TRAVEL),
             code if code.retryable() => self.timeout,

@@ -26,15 +26,13 @@ pub const SUSPICION: Duration = Duration::from_secs(2);
 pub const PROBE: Duration = Duration::from_millis(100);
 /// Clients return over this long to a node that was away, as it has to fill its cache.
 pub const RETURN: Duration = Duration::from_secs(5);
-/// How long it is believed that a node is slow or busy.
+/// How long it is believed that a node is slow.
 pub const MEMORY: Duration = Duration::from_secs(1);
 /// Between two looks at a node that holds a call for long.
 pub const WATCH: Duration = Duration::from_millis(25);
 
-/// A node's admission delay is waited out without asking it again, if it is this fresh.
-pub const FRESH_DELAY: Duration = Duration::from_millis(100);
-/// A call goes to a node that has no admission delay, rather than wait 1 to 3 times this for the first.
-pub const WORTH_A_DETOUR: Duration = Duration::from_millis(60);
+/// How long a node's word that it is overloaded is believed. It covers the longest wait that a node asks for.
+pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(12);
 /// The largest write whose time says how busy its node is.
 pub const SMALL_WRITE: usize = 16 << 10;
 /// The least time between two fetches of the layout.

@@ -262,23 +262,50 @@ async fn an_overloaded_cluster_is_not_sent_everything_twice() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_toll_is_waited_out_unless_another_node_has_none() {
+async fn a_call_that_is_put_off_comes_back_to_its_node_when_it_was_told_to() {
     let (script, client) = Script::start().await;
     script.moods.lock()[4] = Mood::Overloaded;
-    let (began, read) = (Instant::now(), || client.call(read_in(255)));
+    let began = Instant::now();
+    client.call(read_in(255)).await.unwrap();
+    assert_eq!((script.asked(), began.elapsed().as_millis()), (vec![4, 4], 1001));
+
     let after = async |ms| {
         sleep(Duration::from_millis(ms)).await;
-        read().await.unwrap();
+        client.call(read_in(255)).await.unwrap();
     };
-    tokio::join!(biased; after(0), after(10));
-    assert_eq!((script.asked(), began.elapsed().as_millis()), (vec![4, 5, 4], 1001));
-
-    *script.moods.lock() = [Mood::Overloaded; 6];
     join_all((0..1000).map(after)).await;
-    let sent = script.asked().len();
-    assert!(sent < 1030, "1,000 calls were sent {sent} times");
+    assert_eq!(script.asked(), [4; 2000]);
     let hasty = client.with_timeout(Duration::from_millis(500));
     assert_eq!(hasty.call(read_in(255)).await.unwrap_err().code, Code::Overloaded);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_is_refused_for_overload_goes_nowhere_else_and_comes_less_and_less_often() {
+    let (script, client) = Script::start().await;
+    script.moods.lock()[4] = Mood::Refusing(Code::Overloaded);
+    let outcomes = join_all((0..1000).map(|_| client.call(read_in(255)))).await;
+    assert!(outcomes.iter().all(|it| it.as_ref().is_err_and(|error| error.code == Code::Overloaded)));
+    let asked = script.asked();
+    assert!(asked.iter().all(|&node| node == 4) && asked.len() < 18_000, "{} were sent", asked.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overloaded_node_that_falls_silent_is_left_as_soon_as_any_other() {
+    let mut stalls = Vec::new();
+    for mood in [Mood::Well, Mood::Overloaded] {
+        let (script, client) = Script::start().await;
+        let network = Shaped::new(Arc::new(script.clone()));
+        let (key, addresses) = (client.signer().key.clone(), ["1".into()]);
+        let client =
+            Client::connect(Arc::new(network.clone()), &addresses, key, Options::default()).await.unwrap();
+        script.moods.lock()[4] = mood;
+        client.call(read_in(255)).await.unwrap();
+        network.set("4", Condition { cut: true, ..Condition::default() });
+        let began = Instant::now();
+        client.call(read_in(255)).await.unwrap();
+        stalls.push(began.elapsed().as_millis());
+    }
+    assert!(stalls[0] == stalls[1] && stalls[1] < 100, "{stalls:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -193,12 +193,17 @@ impl Call {
         }
     }
 
+    /// Whether it changes nothing and may take long, so that it is worth calling off when nobody waits for it.
+    pub fn is_long_read(&self) -> bool {
+        self.aim().1 >= Pace::Sweep && !matches!(self, Call::SetLayout(_))
+    }
+
     /// What an overloaded node puts off first. Writes, read-backs and the reads for a decision finish
     /// something, and the later they are, the more edits collide.
-    pub fn is_new_work(&self) -> bool {
+    pub fn is_new_work(&self, exact: bool) -> bool {
         use Call::*;
         match self {
-            Query(query) => query.is_new_work(),
+            Query(query) => query.is_new_work(exact),
             _ => matches!(
                 self,
                 List { .. } | Contents { .. } | Changed { .. } | History { .. } | Scan { .. } | Packs { .. }
@@ -231,7 +236,7 @@ pub enum Reply {
     Tags(Page<Tagged>),
     Digest(Digests),
     Status(Vec<NodeStatus>),
-    /// To any frame's request: the node is overloaded, and takes this one once it has waited so long in all.
+    /// To any frame's request: the node is overloaded, and this one is to be sent again once it has waited so long in all.
     Later {
         waited_ms: u32,
     },

@@ -80,6 +80,8 @@ pub struct News {
     /// The repository's feature level.
     pub level: u32,
     pub layout_version: u64,
+    /// The node is slow because it has too much to do, so a call that is late should not be sent elsewhere too.
+    pub is_overloaded: bool,
 }
 
 /// How a request came to a node, which decides whether it is taken now. It changes no answer.

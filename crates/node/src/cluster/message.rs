@@ -92,6 +92,18 @@ pub enum PeerCall {
     Refusing(Vec<OpId>),
 }
 
+impl PeerCall {
+    /// See [`Call::is_long_read`](ogv_core::api::Call::is_long_read).
+    pub fn is_long_read(&self) -> bool {
+        match self {
+            Self::Answer { request, .. } => request.call.is_long_read(),
+            Self::Contents { .. } => true,
+            Self::Ask(_, ask) => matches!(ask, Ask::Conflicts(_) | Ask::Happened { .. } | Ask::Grep(_)),
+            _ => false,
+        }
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FeedRequest {
     pub group: usize,

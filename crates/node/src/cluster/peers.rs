@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use ogv_core::{NodeId, Result, codec, fail};
-use ogv_net::{HEDGE_DELAY, Link, Network, Rpc, hedged_by};
+use ogv_net::{HEDGE_DELAY, Link, Network, OVERLOAD_PATIENCE, Rpc, hedged_by};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::message::PeerCall;
 use crate::cluster::topology::Topology;
+use crate::scheduler::errand;
 use crate::vitals::Counter;
 
 /// The silence after which a call that may take long anywhere is also sent elsewhere.
@@ -184,7 +185,8 @@ impl Peers {
         rpc.and_then(|rpc| rpc.transferred()).is_some_and(|last| last.elapsed() < TRANSFER_GAP)
     }
 
-    /// Ends when a call to `node` should go elsewhere too: after `delay`, or sooner if the node has stopped.
+    /// Ends when a call to `node` should go elsewhere too: after `delay`, or sooner if the node has stopped. A long
+    /// read on an overloaded node is given more time.
     pub async fn overdue(&self, node: NodeId, delay: Duration) {
         let stopped = async {
             let mut pause = LATE + self.distance(node);
@@ -195,7 +197,10 @@ impl Peers {
                 pause *= 2;
             }
         };
-        timeout(delay, stopped).await.ok();
+        let mut stopped = std::pin::pin!(stopped);
+        if timeout(delay, &mut stopped).await.is_err() && errand::is_overloaded() {
+            timeout(OVERLOAD_PATIENCE, stopped).await.ok();
+        }
     }
 
     fn send<T: DeserializeOwned>(
@@ -205,7 +210,11 @@ impl Peers {
         call: &PeerCall,
     ) -> impl Future<Output = Result<T>> + use<T> {
         let answer = self.send_bytes(to, lane, call);
-        async move { codec::decode::<Result<T>>(&answer.await?)? }
+        async move {
+            let answer = answer.await?;
+            errand::keep_part(answer.len())?;
+            codec::decode::<Result<T>>(&answer)?
+        }
     }
 
     fn send_bytes(
@@ -225,7 +234,13 @@ impl Peers {
             .clone();
         let message = codec::encode(&(self.me, to, call));
         self.sent_bytes.add(message.len());
-        async move { link.call(message.into()).await }
+        let is_long_read = call.is_long_read();
+        async move {
+            match is_long_read {
+                true => link.rpc().await?.call_or_cancel(message.into(), Duration::ZERO).await,
+                false => link.call(message.into()).await,
+            }
+        }
     }
 }
 
@@ -266,7 +281,9 @@ impl Peers {
             let Some(node) = self.loopback.get().and_then(Weak::upgrade) else {
                 fail!(Unavailable, "this node is stopping"; "ask another");
             };
-            return codec::decode(&node.call_self(codec::encode(&(to, to, call)).into()).await)?;
+            let answer = node.call_self(codec::encode(&(to, to, call)).into()).await;
+            errand::keep_part(answer.len())?;
+            return codec::decode(&answer)?;
         }
         self.send(to, lane, call).await
     }

@@ -134,7 +134,7 @@ impl Query {
                 Reply::Tags(live.view.catalog().tags(name.as_deref(), after, page(1000), snapshot))
             }
             Call::List { scope, recursive, after, limit } => {
-                let _turn = if recursive { Some(live.turn(Work::Checkout).await?) } else { None };
+                let _turn = if recursive { Some(live.turn_with_room(Work::Checkout).await?) } else { None };
                 Reply::List(
                     live.slowly(move |view| view.list(&scope, recursive, after.as_ref(), page(limit), &at))
                         .await?,

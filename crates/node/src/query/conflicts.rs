@@ -73,7 +73,8 @@ impl Query {
 
     pub(super) async fn conflicts_here(&self, listing: Listing, token: &Token) -> Result<Page<OpenConflict>> {
         let live = self.views.covering(listing.shards)?;
-        let (snapshot, _turn) = (live.snapshot(token, true).await?, live.turn(Work::List).await?);
+        let work = if listing.filter.ids.is_some() { Work::Find } else { Work::List };
+        let (snapshot, _turn) = (live.snapshot(token, true).await?, live.turn_with_room(work).await?);
         live.materialise_by(&snapshot).await?;
         live.slowly(move |view| view.conflicts(&listing, &snapshot)).await
     }
@@ -101,6 +102,7 @@ impl Query {
     ) -> Result<Page<FileNotices>> {
         let live = self.views.covering(shards)?;
         let cuts = [live.snapshot(&since, true).await?, live.snapshot(token, true).await?];
+        let _turn = live.turn(Work::CatchUp).await?;
         let (whose, between) = (subject.clone(), cuts.clone());
         let files = live.slowly(move |view| view.files_with_news(&whose, shards, after, between.each_ref()));
         let Page { items: files, more } = Page::of(files.await?, FILES_PER_CATCH_UP as usize);
@@ -113,7 +115,6 @@ impl Query {
             let page = Page::of(files.into_iter().map(look).collect::<Result<_>>()?, usize::MAX);
             Ok(Page { more: more || page.more, ..page })
         };
-        let _turn = live.turn(Work::CatchUp).await?;
         live.gently(look).await
     }
 

@@ -131,7 +131,9 @@ impl Query {
                 awaited.retain(|set| *set != shards);
                 match outcome {
                     Ok(part) => drop(cover.parts.insert(shards, part)),
-                    Err(error) if error.retryable() => failure = Some(error),
+                    Err(error) if error.retryable() && error.code != Code::Overloaded => {
+                        failure = Some(error)
+                    }
                     Err(error) => return Err(error),
                 }
                 if let Some(parts) = cover.take(&splits[..=index]) {
@@ -189,10 +191,11 @@ impl Query {
     pub async fn contents(&self, files: &[FileId], snapshot: &Snapshot) -> Result<Vec<Content>> {
         let (topology, files) = (self.peers.topology(), &files[..files.len().min(FILES_PER_CALL)]);
         let own = topology.layout().node(self.peers.me).shards;
-        if files.iter().all(|&file| own.contains(Shard::of_file(file)))
-            && let Ok(contents) = self.contents_here(files.to_vec(), &snapshot.token).await
-        {
-            return Ok(contents);
+        if files.iter().all(|&file| own.contains(Shard::of_file(file))) {
+            match self.contents_here(files.to_vec(), &snapshot.token).await {
+                Err(error) if error.code != Code::Overloaded => {}
+                contents => return contents,
+            }
         }
         let routes = files.iter().map(|&file| topology.serving(Shard::of_file(file))).collect();
         let ask = |indexes: &[usize]| PeerCall::Contents {
@@ -205,7 +208,7 @@ impl Query {
     pub async fn contents_here(&self, files: Vec<FileId>, token: &Token) -> Result<Vec<Content>> {
         let live = self.views.covering(files.iter().map(|&file| Shard::of_file(file)).collect())?;
         let snapshot = live.snapshot(token, true).await?;
-        let _turn = live.turn(Work::Checkout).await?;
+        let _turn = live.turn_with_room(Work::Checkout).await?;
         live.gently(move |view| {
             up_to_answer_size(files.iter().map(|&file| view.content(file, &snapshot)), content_bytes)
         })

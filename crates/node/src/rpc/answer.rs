@@ -8,13 +8,13 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use ogv_core::api::{Call, Pace, Query, Reply, Request, Response, Saved, Saving, Target, Welcome};
 use ogv_core::{Code, NodeId, OpId, PublicKey, Result, Shard, SignedLayout, Token, error, fail};
-use ogv_net::Need;
-use tokio::time::{Instant, timeout};
+use ogv_net::{Lease, Need};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Mover;
 use crate::feed::Wait;
 use crate::rpc::{Service, kinds};
-use crate::scheduler::{Permit, Start};
+use crate::scheduler::{ComeBack, Permit};
 use crate::views::LiveView;
 use crate::work::sized;
 
@@ -46,15 +46,44 @@ impl Service {
     }
 
     async fn answer_in_turn(&self, key: PublicKey, request: Request) -> Result<Response> {
-        let _permit = self.permit(key, from_ref(&request.call))?;
-        let (Start::After(pause) | Start::Later(pause)) =
-            self.scheduler.schedule(&request.call, Duration::ZERO, Duration::ZERO);
-        self.answer_after(pause, Caller::new(key), request).await
+        let (began, mut request) = (Instant::now(), request);
+        let (_permit, _place) = loop {
+            let permit = self.permit(key, from_ref(&request.call), request.exact)?;
+            match self.scheduler.enter(&request.call, request.exact, began.elapsed()).await {
+                Ok(place) => break (permit, place),
+                Err(ComeBack(pause)) => {
+                    self.vitals.overloads.add(1);
+                    let _memory = permit.out_of_window();
+                    Box::pin(sleep(pause)).await;
+                }
+            }
+        };
+        if let Call::Save(saving) = &mut request.call {
+            saving.note_attempt(false, began.elapsed().as_millis() as u32);
+        }
+        let (is_long, answer) =
+            (request.call.is_long_read(), self.answer_or_forward(Caller::new(key), request));
+        if is_long { self.scheduler.run_errand(std::future::pending(), answer).await } else { answer.await }
     }
 
-    pub(super) fn permit(&self, key: PublicKey, calls: &[Call]) -> Result<Permit> {
+    pub(super) fn permit(&self, key: PublicKey, calls: &[Call], exact: bool) -> Result<Permit> {
         self.vitals.requests.add(1);
-        self.scheduler.admit(key, calls).inspect_err(|_| self.vitals.overloads.add(1))
+        self.scheduler.admit(key, calls, exact).inspect_err(|_| self.vitals.overloads.add(1))
+    }
+
+    /// The memory for a large answer. Those that wait for a turn lease theirs once they have it, and those that only
+    /// gather parts count each as it comes.
+    async fn room_for(&self, call: &Call) -> Result<Option<Lease>> {
+        let is_large = match call {
+            Call::Query(Query::Conflicts { .. } | Query::Happened { .. })
+            | Call::List { recursive: true, .. }
+            | Call::Contents { .. }
+            | Call::Operations { .. }
+            | Call::Status
+            | Call::SetLayout(_) => false,
+            _ => call.aim().1 == Pace::Sweep,
+        };
+        Ok(if is_large { Some(self.scheduler.room_for_answer(Need::Bulk).await?) } else { None })
     }
 
     pub(super) async fn answer_for_peer(
@@ -63,7 +92,7 @@ impl Service {
         request: Request,
         hops: u8,
     ) -> Result<Response> {
-        let _permit = self.permit(key, from_ref(&request.call))?;
+        let _permit = self.permit(key, from_ref(&request.call), request.exact)?;
         self.answer_or_forward(Caller { hops, ..Caller::new(key) }, request).await
     }
 
@@ -114,10 +143,7 @@ impl Service {
                 Ok(Response { token: request.token.clone(), reply: Reply::Shards(shards) })
             }
             Call::Query(query) => {
-                // Thousands of watchers may wait for their turns at once, and must not hold what decisions need.
-                let is_large = query.aim().1 == Pace::Sweep && !matches!(query, Query::Happened { .. });
-                let _room =
-                    if is_large { Some(self.scheduler.room_for_answer(Need::Bulk).await?) } else { None };
+                let _room = self.room_for(&request.call).await?;
                 self.query.answer(live, request, query).await
             }
             _ => Box::pin(self.answer_rarer(live, caller, request)).await,
@@ -159,9 +185,7 @@ impl Service {
             timeout(LONGEST_WAIT, live.until(|cut| !known.covers(cut))).await.ok();
         }
         let moment = live.snapshot(&request.token, request.exact && !is_wait).await?;
-        let is_large =
-            request.call.aim().1 == Pace::Sweep && !matches!(request.call, Call::Status | Call::SetLayout(_));
-        let _room = if is_large { Some(self.scheduler.room_for_answer(Need::Bulk).await?) } else { None };
+        let _room = self.room_for(&request.call).await?;
         let reply = match &request.call {
             Call::Wait => Reply::Done,
             Call::Status => Reply::Status(self.status.of_cluster().await),

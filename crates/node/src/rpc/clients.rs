@@ -5,17 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
 use ogv_core::api::{Aim, Pace, Response, Ticket};
 use ogv_core::api::{Answers, Approach, Call, Chain, Envelope, Frame, News, Proof, Reply, Request};
 use ogv_core::{PublicKey, Purpose, Result, Shard, Signature, Token, codec, error, fail};
 use ogv_net::{Connection, Gate};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::cluster::reply;
 use crate::rpc::answer::Caller;
 use crate::rpc::{Service, kinds};
-use crate::scheduler::{Permit, Start};
+use crate::scheduler::{ComeBack, Permit, Queue};
 
 /// One client's connection.
 struct Session {
@@ -48,21 +47,27 @@ impl Service {
         let _open = self.vitals.client_connections.open();
         let (binding, gate) = (connection.binding, connection.gate());
         let session = Arc::new(Session { binding, gate });
-        ogv_net::serve_polls(connection, |frame, caller| {
+        ogv_net::serve_callers(connection, |frame, caller| {
             // Taken on arrival, so that requests which wait for a thread are counted too.
             let (taken, arrived) = (self.take(&session, &frame), Instant::now());
             let (service, session) = (self.clone(), session.clone());
-            let only_waits = |chain: &Chain| chain.calls.iter().all(|call| call.aim().1 == Pace::Poll);
-            let gone = matches!(&taken, Ok((Frame(_, chain), _)) if only_waits(chain)).then(|| caller.gone());
+            let is_long = |chain: &Chain| chain.calls.iter().all(Call::is_long_read);
+            let gone = matches!(&taken, Ok((Frame(_, chain), _)) if is_long(chain)).then(|| caller.gone());
             async move {
                 let is_read = taken.as_ref().is_ok_and(|(frame, _)| only_reads(frame));
                 let answer = match taken {
                     Ok((Frame(envelope, chain), _permit)) => {
-                        tokio::select! {
-                            biased;
-                            Some(()) = OptionFuture::from(gone) => reply::<()>(Err(error!(Unavailable, "the call was abandoned"))),
-                            answers = service.answer_chain(&session, envelope, chain, arrived) => reply(answers),
-                        }
+                        let only_waits = chain.calls.iter().all(|call| call.aim().1 == Pace::Poll);
+                        let answers = pin!(service.answer_chain(&session, envelope, chain, arrived));
+                        reply(match gone {
+                            Some(gone) if only_waits => tokio::select! {
+                                biased;
+                                () = gone => Err(error!(Unavailable, "the call was abandoned")),
+                                answers = answers => answers,
+                            },
+                            Some(gone) => service.scheduler.run_errand(gone, answers).await,
+                            None => answers.await,
+                        })
                     }
                     Err(error) => reply::<()>(Err(error)),
                 };
@@ -81,16 +86,16 @@ impl Service {
         self.vitals.client_bytes_received.add(frame.len());
         // Until a key is proved, all strangers share one allowance.
         let (frame, stranger) = (codec::decode(frame)?, PublicKey::default());
-        let Frame(Envelope { key, proof, .. }, Chain { calls, .. }) = &frame;
+        let Frame(Envelope { key, proof, .. }, Chain { calls, exact, .. }) = &frame;
         session.gate.expect_pings();
         if !(1..=Chain::CALLS).contains(&calls.len()) {
             fail!(Malformed, "a chain has 1 to {} calls", Chain::CALLS);
         }
         let permit = match proof {
-            Proof::Signature(_) => self.permit(stranger, calls),
+            Proof::Signature(_) => self.permit(stranger, calls, *exact),
             Proof::Ticket(Ticket(ticket)) if self.tickets.ticket(*key) == *ticket => {
                 session.gate.open();
-                self.permit(*key, calls)
+                self.permit(*key, calls, *exact)
             }
             Proof::Ticket(_) => fail!(BadSignature, "the ticket does not prove the key {key}"),
         };
@@ -151,6 +156,7 @@ impl Service {
             clock: self.clock.now(),
             level: self.level().0.into(),
             layout_version: self.peers.topology().layout().version,
+            is_overloaded: self.scheduler.is_overloaded(),
         }
     }
 
@@ -169,15 +175,14 @@ impl Service {
                 fail!(Unavailable, "this node has fallen behind"; "ask another");
             }
         }
-        let pause = match self.scheduler.schedule(
-            &request.call,
-            arrived.elapsed(),
-            Duration::from_millis(approach.waited_ms.into()),
-        ) {
-            Start::After(pause) => pause,
-            Start::Later(delay) => {
+        self.scheduler.note_wait(Queue::Connection, arrived.elapsed());
+        let waited = || Duration::from_millis(approach.waited_ms.into()) + arrived.elapsed();
+        let _place = match self.scheduler.enter(&request.call, request.exact, waited()).await {
+            Ok(place) => place,
+            Err(ComeBack(pause)) => {
                 self.vitals.overloads.add(1);
-                let reply = Reply::Later { waited_ms: delay.as_millis() as u32 };
+                let reply =
+                    Reply::Later { waited_ms: (waited() + pause).as_millis().try_into().unwrap_or(u32::MAX) };
                 return Ok(Response { token: Token::default(), reply });
             }
         };
@@ -185,28 +190,7 @@ impl Service {
         if approach.has_choice && caller.avoid.is_none() && quick_shard(&request.call).is_some() {
             caller.hops = 0;
         }
-        self.answer_after(pause, caller, request).await
-    }
-
-    pub(super) async fn answer_after(
-        &self,
-        pause: Duration,
-        caller: Caller,
-        request: Request,
-    ) -> Result<Response> {
-        if !pause.is_zero() {
-            Box::pin(sleep(pause)).await;
-        }
-        let began = self.is_plain_read(&request).then(Instant::now);
-        let answer = self.answer_or_forward(caller, request).await;
-        began.inspect(|began| self.scheduler.note_service(began.elapsed()));
-        answer
-    }
-
-    /// Such a read waits for nothing but this node's own threads and disk, so its time shows their queues.
-    fn is_plain_read(&self, request: &Request) -> bool {
-        let live = quick_shard(&request.call).and_then(|shard| self.views.serving(shard).ok());
-        request.call.is_new_work() && live.is_some_and(|live| live.view.cut().covers(&request.token.packs))
+        self.answer_or_forward(caller, request).await
     }
 }
 

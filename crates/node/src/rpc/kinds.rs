@@ -5,6 +5,7 @@ use ogv_core::{Code, Error, Result, WantedConflicts, codec};
 
 use crate::census::Ending;
 use crate::cluster::{Ask, PeerCall};
+use crate::scheduler::errand;
 
 pub fn of_call(call: &Call, exact: bool) -> &'static str {
     match call {
@@ -89,5 +90,9 @@ pub fn ending_of_bytes(answer: &bytes::Bytes) -> Ending {
 }
 
 pub fn failure(error: &Error) -> Ending {
-    if error.code == Code::Overloaded { Ending::PutOff } else { Ending::Failed }
+    match error.code {
+        _ if errand::is_abandoned() => Ending::Abandoned,
+        Code::Overloaded => Ending::PutOff,
+        _ => Ending::Failed,
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use ogv_core::{Code, Error, NodeId, codec};
-use ogv_net::{Connection, Need};
+use ogv_net::{Caller, Connection, Need};
 use tokio::time::Instant;
 
 use crate::cluster::{Loopback, PeerCall, reply};
@@ -20,16 +20,19 @@ impl Service {
         if let Some(from) = is_feed_link(&first, self.peers.me) {
             return self.feeds.serve_link(from, connection).await;
         }
-        ogv_net::serve(connection, |message| {
-            let (peers, answer) = (self.peers.clone(), self.clone().handle_message(message));
+        ogv_net::serve_callers(connection, |message, caller| {
+            let (peers, answer) = (self.peers.clone(), self.clone().handle_message(message, Some(caller)));
             answer.inspect(move |answer| peers.sent_bytes.add(answer.len()))
         })
         .await;
     }
 
-    fn handle_message(self: Arc<Self>, message: Bytes) -> BoxFuture<'static, Bytes> {
+    fn handle_message(self: Arc<Self>, message: Bytes, caller: Option<Caller>) -> BoxFuture<'static, Bytes> {
+        let decoded = codec::decode::<(NodeId, NodeId, PeerCall)>(&message);
+        let is_long_read = decoded.as_ref().is_ok_and(|(.., call)| call.is_long_read());
+        let gone = caller.filter(|_| is_long_read).map(|caller| caller.gone());
         Box::pin(async move {
-            match codec::decode::<(NodeId, NodeId, PeerCall)>(&message) {
+            match decoded {
                 Ok((from, to, call)) if to == self.peers.me => {
                     let kind = kinds::of_peer_call(&call);
                     let work = pin!(self.handle_within_memory(from, call));
@@ -38,9 +41,15 @@ impl Service {
                         return work.await;
                     }
                     let entry = self.vitals.calls.begin(kind, Instant::now());
-                    let answer = entry.charge(work).await;
-                    entry.end(kinds::ending_of_bytes(&answer));
-                    answer
+                    let counted = async {
+                        let answer = entry.charge(work).await;
+                        entry.end(kinds::ending_of_bytes(&answer));
+                        answer
+                    };
+                    match gone {
+                        Some(gone) => self.scheduler.run_errand(gone, counted).await,
+                        None => counted.await,
+                    }
                 }
                 Ok(_) => reply::<()>(Err(Error::new(Code::Unavailable, "another node has this address now"))),
                 Err(error) => reply::<()>(Err(error)),
@@ -49,7 +58,7 @@ impl Service {
     }
 
     async fn handle_within_memory(&self, from: NodeId, call: PeerCall) -> Bytes {
-        let is_large = matches!(call, PeerCall::Fetch(_) | PeerCall::Contents { .. });
+        let is_large = matches!(call, PeerCall::Fetch(_));
         let room = OptionFuture::from(is_large.then(|| self.scheduler.room_for_answer(Need::Part)));
         match room.await.transpose() {
             Ok(_room) => self.scheduler.count(self.handle(from, call).await),
@@ -107,6 +116,6 @@ impl Service {
 
 impl Loopback for Service {
     fn call_self(self: Arc<Self>, message: Bytes) -> BoxFuture<'static, Bytes> {
-        self.handle_message(message)
+        self.handle_message(message, None)
     }
 }

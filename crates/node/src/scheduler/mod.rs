@@ -1,12 +1,13 @@
-//! Decides which work is taken now: by the memory that it needs, by its key's share, and by the queue for a thread.
+//! Decides which work is taken now: by the memory that it needs, by its key's share, and by the work in hand.
 
-mod delay;
+mod door;
+pub mod errand;
 mod shares;
 mod tuning;
 mod turns;
+mod window;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,11 +17,13 @@ use ogv_net::{Budget, Lease, Need};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::scheduler::delay::AdmissionDelay;
+use crate::scheduler::door::Door;
+pub use crate::scheduler::door::{ComeBack, Place};
 use crate::scheduler::shares::{Share, Shares};
 use crate::scheduler::tuning::*;
 use crate::scheduler::turns::Turns;
 pub use crate::scheduler::turns::{Turn, Work};
+pub use crate::scheduler::window::Queue;
 
 pub struct Scheduler {
     pub budget: Arc<Budget>,
@@ -28,9 +31,9 @@ pub struct Scheduler {
     full_room: usize,
     turns: Turns,
     shares: Arc<Shares>,
-    delay: AdmissionDelay,
-    /// How long a task that became ready lately waited for a thread, in microseconds.
-    thread_wait: AtomicU64,
+    /// Kept apart, so that no write is refused because its key has long reads that wait for their turns.
+    shares_of_sweeps: Arc<Shares>,
+    door: Arc<Door>,
     arrived: Notify,
 }
 
@@ -38,27 +41,27 @@ pub struct Scheduler {
 pub struct Permit {
     _share: Share,
     _lease: Lease,
+    _place: Option<Place>,
 }
 
-/// When a call may begin.
-pub enum Start {
-    /// After this pause, which is usually none.
-    After(Duration),
-    /// When its client sends it again, having waited so long in all.
-    Later(Duration),
+impl Permit {
+    /// For a request that waits here because it has no client to wait at.
+    pub fn out_of_window(self) -> Self {
+        Self { _place: None, ..self }
+    }
 }
 
 impl Scheduler {
     /// For work that may take `bytes` of memory.
     pub fn start(bytes: usize, cores: usize) -> Arc<Self> {
-        let (shares, delay, thread_wait, arrived) = Default::default();
+        let (shares, shares_of_sweeps, arrived) = Default::default();
         let scheduler = Arc::new(Self {
             budget: Budget::new(bytes),
             full_room: bytes,
             turns: Turns::new(cores),
             shares,
-            delay,
-            thread_wait,
+            shares_of_sweeps,
+            door: Door::new(cores),
             arrived,
         });
         tokio::spawn(scheduler.clone().keep_probing());
@@ -66,30 +69,41 @@ impl Scheduler {
     }
 
     /// Takes a request in hand, or refuses it at once.
-    pub fn admit(&self, key: PublicKey, calls: &[Call]) -> Result<Permit> {
+    pub fn admit(&self, key: PublicKey, calls: &[Call], exact: bool) -> Result<Permit> {
         let bytes: usize = calls.iter().map(bytes_in_hand).sum();
         // A sweep takes its memory when it runs. If those that wait held it, they would leave no room for any to run.
-        let sweeps = calls.iter().filter(|call| matches!(call.aim().1, Pace::Sweep | Pace::Survey)).count();
-        let weight = bytes + sweeps * SWEEP_BYTES;
-        let share = self.shares.take(key, weight, self.budget.room() / 2).ok_or_else(overloaded)?;
+        let (shares, weight) = match calls.iter().all(|it| matches!(it.aim().1, Pace::Sweep | Pace::Survey)) {
+            true => (&self.shares_of_sweeps, calls.len() * SWEEP_BYTES),
+            false => (&self.shares, bytes),
+        };
+        let share = shares.take(key, weight, self.budget.room() / 2).ok_or_else(overloaded)?;
         let lease = self.budget.try_lease(Need::Small, bytes).ok_or_else(overloaded)?;
-        Ok(Permit { _share: share, _lease: lease })
+        let has_begun = calls.first().is_some_and(|it| !it.is_new_work(exact) && it.aim().1 <= Pace::Sweep);
+        Ok(Permit { _share: share, _lease: lease, _place: has_begun.then(|| self.door.place()) })
     }
 
-    /// For a call that has been `queued` here, and had `waited` at its client before.
-    pub fn schedule(&self, call: &Call, queued: Duration, waited: Duration) -> Start {
+    /// Returns when a call may begin, which has `waited` at its client before. The result is kept while it runs.
+    pub async fn enter(
+        &self,
+        call: &Call,
+        exact: bool,
+        waited: Duration,
+    ) -> std::result::Result<Option<Place>, ComeBack> {
         self.arrived.notify_one();
-        self.delay.note(queued, Duration::from_micros(self.thread_wait.load(Relaxed)));
-        let delay = self.delay.for_call(call);
-        match delay.saturating_sub(queued + waited) {
-            left if left > LONGEST_HOLD => Start::Later(delay),
-            left => Start::After(left),
+        if call.submissions().is_some() {
+            self.door.enter_to_write()?;
         }
+        if !call.is_new_work(exact) {
+            return Ok(None);
+        }
+        self.door.enter(waited).await?;
+        // Sweeps take turns by class, and a queue for those must not keep out all else.
+        Ok((call.aim().1 == Pace::Quick).then(|| self.door.place()))
     }
 
-    /// Notes the time of a read that waited for nothing but this node's threads and disk.
-    pub fn note_service(&self, time: Duration) {
-        self.delay.note_service(time);
+    /// Notes how long something has waited for the processor.
+    pub fn note_wait(&self, queue: Queue, time: Duration) {
+        self.door.note(queue, time);
     }
 
     /// Waits until `work` may run. It may for as long as the result is kept.
@@ -128,15 +142,21 @@ impl Scheduler {
         }
     }
 
-    /// How long new work must have waited.
-    pub fn delay(&self) -> Duration {
-        self.delay.level()
+    pub fn is_overloaded(&self) -> bool {
+        self.door.window().is_some()
     }
 
-    pub fn metrics(&self) -> [(&'static str, f64); 4] {
+    /// How long new work that is put off has to wait.
+    pub fn delay(&self) -> Duration {
+        self.door.delay()
+    }
+
+    pub fn metrics(&self) -> [(&'static str, f64); 6] {
         [
             ("requests_in_hand", self.shares.requests() as f64),
-            ("toll_seconds", self.delay.level().as_secs_f64()),
+            ("toll_seconds", self.delay().as_secs_f64()),
+            ("queue_seconds", self.door.queue_delay().as_secs_f64()),
+            ("admission_window", self.door.window().unwrap_or(0) as f64),
             ("work_bytes", self.budget.used() as f64),
             ("work_limit_bytes", self.budget.room() as f64),
         ]
@@ -148,7 +168,10 @@ impl Scheduler {
             self.arrived.notified().await;
             let due = Instant::now() + PROBE;
             sleep_until(due).await;
-            self.thread_wait.store(due.elapsed().as_micros() as u64, Relaxed);
+            self.door.note(Queue::Thread, due.elapsed());
+            if self.door.tick() {
+                self.arrived.notify_one();
+            }
         }
     }
 }
@@ -172,8 +195,23 @@ async fn thousands_of_waiting_sweeps_leave_room_for_one_to_run() {
     let admit = |client: u16| {
         let mut key = PublicKey([0; 32]);
         key.0[..2].copy_from_slice(&client.to_le_bytes());
-        scheduler.admit(key, &[Call::Status])
+        scheduler.admit(key, &[Call::Status], false)
     };
     let _waiting = Vec::from_iter((0..5000).map(admit));
     assert!(scheduler.room_for_answer(Need::Bulk).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_whose_sweeps_are_refused_may_still_write() {
+    let (scheduler, key) = (Scheduler::start(512 << 20, 1), PublicKey([1; 32]));
+    let _waiting = Vec::from_iter(std::iter::from_fn(|| scheduler.admit(key, &[Call::Status], false).ok()));
+    assert!(scheduler.admit(key, &[Call::Save(Default::default())], false).is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_whose_caller_has_gone_gives_up_its_place_in_the_queue() {
+    let (scheduler, second) = (Scheduler::start(512 << 20, 1), Duration::from_secs(1));
+    let _taken = scheduler.turn(Work::Checkout).await.unwrap();
+    let waiting = scheduler.run_errand(tokio::time::sleep(second), scheduler.turn(Work::Checkout));
+    assert!(timeout(2 * second, waiting).await.unwrap().is_err());
 }

@@ -1,11 +1,12 @@
 //! The scheduler's sizes and periods.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// What a small request takes while it is in hand, in bytes, and what one takes that only waits.
 pub const REQUEST_BYTES: usize = 8 << 10;
 pub const POLL_BYTES: usize = 4 << 10;
-/// A call that goes through many files counts for this much of its key's share.
+/// A call that goes through many files counts for this much of its key's share of such calls.
 pub const SWEEP_BYTES: usize = 256 << 10;
 /// While it runs, it may hold a full answer twice: as items, and encoded.
 pub const SWEEP_WORK_BYTES: usize = 20 << 20;
@@ -15,8 +16,6 @@ pub const ROOM_WAIT: Duration = Duration::from_secs(5);
 pub const COUNTED_ANSWER_BYTES: usize = 16 << 10;
 /// One of this size is refused if there is no room for it.
 pub const REFUSED_ANSWER_BYTES: usize = 1 << 20;
-/// A request that has no more than this left of its admission delay waits here, which costs less than coming again.
-pub const LONGEST_HOLD: Duration = Duration::from_millis(40);
 /// While requests come, the wait for a thread is measured this often.
 pub const PROBE: Duration = Duration::from_millis(10);
 
@@ -29,26 +28,36 @@ pub const STAGING_BYTES: usize = 4 << 20;
 pub const FILE_LANES: usize = 64;
 pub const FILE_WAIT: Duration = Duration::from_secs(1);
 
-/// How often the admission delay is steered.
-pub const TICK: Duration = Duration::from_millis(50);
-/// The wait in the queue that it aims for, in seconds. About as much again is spent unseen, in the socket.
-pub const TARGET: f64 = 0.015;
-/// There is no admission delay until the wait has mostly been above it for this long, so a hiccup costs none.
-pub const ONSET: Duration = Duration::from_secs(1);
-/// Fewer requests in hand than this are not a queue, however slow each is, as with a cold disk.
-pub const SHORT_QUEUE: f64 = 48.0;
-/// The same for requests that wait for a thread, where the disk plays no part.
-pub const SHORT_THREAD_QUEUE: f64 = 6.0;
-/// Requests come in bursts, so the wait is averaged over about this many seconds.
+/// How often the window is steered.
+pub const TICK: Duration = Duration::from_millis(100);
+/// The time in the queues that it aims for, in seconds.
+pub const TARGET: f64 = 0.020;
+/// There is no window until that has mostly been exceeded for this long, so a hiccup makes nobody wait.
+pub const ONSET: Duration = Duration::from_millis(800);
+/// And none once it has not been full for this long.
+pub const CALM: Duration = Duration::from_secs(2);
+/// Fewer calls in hand than this are not the cause of a queue.
+pub const LEAST_WINDOW: f64 = 16.0;
+/// Requests come in bursts, so the time in the queues is averaged over about this many seconds.
 pub const SMOOTHING: f64 = 0.1;
-/// How fast the admission delay moves for each second that the wait is off the target. Much more would swing, as the write and
-/// the read-back come a round trip after the reads that were let in.
-pub const GAIN: f64 = 12.0;
-/// The share of the admission delay that goes each second while there is no queue.
-pub const RELIEF: f64 = 0.5;
-/// A few requests that were caught by a paused thread are not a queue either.
-pub const LONGEST_SAMPLE: Duration = Duration::from_millis(60);
-/// The longest admission delay.
-pub const HIGHEST: Duration = Duration::from_secs(10);
-/// Work that finishes something pays only what is above this.
-pub const HEAD_START: Duration = Duration::from_secs(3);
+/// The most that the window grows or shrinks in a tick, as a share of it. Much more would swing, as read-backs and
+/// decisions come some round trips after the reads that were let in.
+pub const GAIN: f64 = 0.15;
+/// A few calls that were caught by a paused thread are not a queue either.
+pub const LONGEST_SAMPLE: Duration = Duration::from_millis(100);
+pub const FEWEST_SAMPLES: f64 = 3.0;
+/// New work counts in the window for this long after it is let in. A read ends at once, and its write is yet to come.
+pub const FOLLOW_UP: Duration = Duration::from_millis(25);
+/// Writes are put off once so many windows are in hand, and at least so many calls.
+pub const WRITE_WINDOWS: usize = 4;
+pub const LEAST_WRITES: usize = 512;
+
+/// New work waits at the door for as long as it has waited before, within these bounds. A client that has not been
+/// told of the overload would take more than the first for a fault.
+pub const HOLD: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(1);
+/// The rate at which it gets in is averaged over about this many seconds.
+pub const RATE_SMOOTHING: f64 = 1.0;
+/// However few get in, so many a second are told to come back. To refuse them again takes a fiftieth of the time.
+pub const RETURNS_PER_CORE: f64 = 200.0;
+/// Nobody is told to wait for longer.
+pub const LONGEST_DELAY: Duration = Duration::from_secs(10);

@@ -6,6 +6,7 @@ use ogv_core::{Result, fail};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use crate::scheduler::errand::abandoned;
 use crate::scheduler::tuning::{FILE_LANES, FILE_WAIT, LOADS, ROOM_WAIT, SLOW_JOBS, STAGING_BYTES};
 
 #[derive(Clone, Copy, Debug)]
@@ -18,6 +19,8 @@ pub enum Work {
     Checkout,
     /// A list of conflicts, which at an old cut may take a core for seconds.
     List,
+    /// Finding one conflict by its id. Decisions wait for that, so it does not stand behind lists.
+    Find,
     /// Working out what has happened to an author's edits since some cut. It takes a quarter of the cores at most.
     CatchUp,
     /// Searching some files. All searches together take half of the cores at most.
@@ -33,7 +36,7 @@ pub enum Work {
 }
 
 pub struct Turns {
-    classes: [Semaphore; 9],
+    classes: [Semaphore; 10],
     files: [Semaphore; FILE_LANES],
 }
 
@@ -42,8 +45,18 @@ pub type Turn<'a> = SemaphorePermit<'a>;
 impl Turns {
     pub fn new(cores: usize) -> Self {
         let half = cores.div_ceil(2);
-        let at_once =
-            [SLOW_JOBS, LOADS, half, cores.clamp(2, 3), half.div_ceil(2), half, 1, 1, STAGING_BYTES];
+        let at_once = [
+            SLOW_JOBS,
+            LOADS,
+            half,
+            cores.clamp(2, 3),
+            cores.clamp(4, 8),
+            half.div_ceil(2),
+            half,
+            1,
+            1,
+            STAGING_BYTES,
+        ];
         Self {
             classes: at_once.map(Semaphore::new),
             files: std::array::from_fn(|_| Semaphore::new(cores.div_ceil(2).min(4))),
@@ -52,12 +65,13 @@ impl Turns {
 
     /// Work that clients can pile up is refused after a while.
     pub async fn take(&self, work: Work) -> Result<Turn<'_>> {
-        let [slow, load, checkout, list, catch_up, search, digest, audit, stage] = &self.classes;
+        let [slow, load, checkout, list, find, catch_up, search, digest, audit, stage] = &self.classes;
         let (class, count, patience) = match work {
             Work::Slow => (slow, 1, Duration::MAX),
             Work::Load => (load, 1, Duration::MAX),
             Work::Checkout => (checkout, 1, Duration::MAX),
             Work::List => (list, 1, ROOM_WAIT),
+            Work::Find => (find, 1, ROOM_WAIT),
             Work::CatchUp => (catch_up, 1, ROOM_WAIT),
             Work::Search => (search, 1, ROOM_WAIT),
             Work::Digest => (digest, 1, Duration::MAX),
@@ -65,7 +79,12 @@ impl Turns {
             Work::Stage(bytes) => (stage, bytes.min(STAGING_BYTES) as u32, Duration::MAX),
             Work::Contest(hash) => (&self.files[usize::from(hash) % FILE_LANES], 1, FILE_WAIT),
         };
-        match timeout(patience, class.acquire_many(count)).await {
+        let turn = tokio::select! {
+            biased;
+            () = abandoned() => fail!(Unavailable, "the call was abandoned"),
+            turn = timeout(patience, class.acquire_many(count)) => turn,
+        };
+        match turn {
             Ok(turn) => Ok(turn.expect("no semaphore is closed")),
             Err(_) => {
                 let doing = if matches!(work, Work::Search) { "searching" } else { "reading conflicts" };

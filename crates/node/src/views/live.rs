@@ -7,13 +7,13 @@ use std::time::Duration;
 use ogv_core::api::{Subject, Target};
 use ogv_core::{Code, Cut, Error, Hash, Result, ShardSet, Token, Wanted, WantedConflicts, codec, fail};
 use ogv_disk::{background, blocking};
-use ogv_net::Lease;
+use ogv_net::{Lease, Need};
 use ogv_view::{Slice, Snapshot, View};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::scheduler::{Scheduler, Turn, Work};
+use crate::scheduler::{Queue, Scheduler, Turn, Work};
 use crate::views::lag::Lag;
 use crate::views::listeners::Listeners;
 use crate::views::waiters::Waiters;
@@ -204,8 +204,13 @@ impl LiveView {
         &self,
         read: impl FnOnce(&View) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (view, _turn) = (self.view.clone(), self.turn(Work::Slow).await?);
-        self.watch(blocking(move || read(&view)).await)
+        let (view, scheduler, queued) = (self.view.clone(), self.scheduler.clone(), Instant::now());
+        let _turn = self.turn(Work::Slow).await?;
+        let job = move || {
+            scheduler.note_wait(Queue::Job, queued.elapsed());
+            read(&view)
+        };
+        self.watch(blocking(job).await)
     }
 
     /// The same for work that goes through file after file. It yields its core to requests, and to applying packs.
@@ -233,6 +238,11 @@ impl LiveView {
 
     pub async fn turn(&self, work: Work) -> Result<Turn<'_>> {
         self.scheduler.turn(work).await
+    }
+
+    /// A turn, and then the memory to build a large answer in. Those who wait hold none.
+    pub async fn turn_with_room(&self, work: Work) -> Result<(Turn<'_>, Lease)> {
+        Ok((self.turn(work).await?, self.scheduler.room_for_answer(Need::Part).await?))
     }
 
     /// Counts memory in the node's budget for as long as the result is kept.

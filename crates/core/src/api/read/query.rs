@@ -78,11 +78,16 @@ impl Query {
     }
 
     /// See [`Call::is_new_work`](crate::api::Call::is_new_work).
-    pub fn is_new_work(&self) -> bool {
+    pub fn is_new_work(&self, exact: bool) -> bool {
         let is_plain =
             |it: &Reading| it.wanted.fates.is_empty() && it.wanted.conflicts == WantedConflicts::None;
         match self {
-            Query::Files { readings, .. } => readings.iter().all(is_plain),
+            // A few files exactly at a cut go with something that has been read there already.
+            Query::Files { readings, .. } => {
+                (!exact || readings.len() > FEW_FILES) && readings.iter().all(is_plain)
+            }
+            Query::Conflicts { filter, after, .. } => filter.ids.is_none() && after.is_none(),
+            Query::Happened { after, .. } => after.is_none(),
             Query::Log { .. } | Query::FileLog { .. } | Query::Changes { .. } | Query::Search { .. } => true,
             _ => false,
         }

@@ -1,0 +1,292 @@
+//! Lets new work in while the [window](super::window) has room, oldest first.
+//!
+//! The rest waits here for a moment, and is then given a time to come back. Those times are as far apart as calls have
+//! lately been let in, so the queue stands at the clients, and most of them have to ask only twice.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use crate::scheduler::tuning::*;
+use crate::scheduler::window::{Queue, Window};
+
+pub struct Door(Mutex<State>);
+
+struct State {
+    window: Window,
+    in_hand: usize,
+    /// When new work was let in, for as long as the call that follows it is taken to be on its way.
+    let_in: VecDeque<Instant>,
+    waiting: BTreeMap<Rank, oneshot::Sender<()>>,
+    /// Ranks count from this.
+    started: Instant,
+    arrivals: u64,
+    /// How many have been let in since the window was last steered, and lately in a second.
+    admitted: u32,
+    rate: f64,
+    least_rate: f64,
+    /// The latest time that anyone has been told to come back at, and when anyone last was told one.
+    booked: Instant,
+    refused: Instant,
+}
+
+/// When a call was first made, in microseconds, and its number.
+type Rank = (i128, u64);
+
+/// Counts a call in the window.
+pub struct Place(Arc<Door>);
+
+/// The call is to be sent again after so long.
+#[derive(Debug)]
+pub struct ComeBack(pub Duration);
+
+impl Door {
+    pub fn new(cores: usize) -> Arc<Self> {
+        let now = Instant::now();
+        Arc::new(Self(Mutex::new(State {
+            window: Window::new(now),
+            in_hand: 0,
+            let_in: VecDeque::new(),
+            waiting: BTreeMap::new(),
+            started: now,
+            arrivals: 0,
+            admitted: 0,
+            rate: 0.0,
+            least_rate: RETURNS_PER_CORE * cores as f64,
+            booked: now,
+            refused: now,
+        })))
+    }
+
+    /// For a call that never waits, or that has been let in.
+    pub fn place(self: &Arc<Self>) -> Place {
+        self.0.lock().in_hand += 1;
+        Place(self.clone())
+    }
+
+    /// Returns when new work may begin, which has `waited` at its client before.
+    pub async fn enter(&self, waited: Duration) -> Result<(), ComeBack> {
+        let patience = waited.clamp(*HOLD.start(), *HOLD.end());
+        let (rank, called) = {
+            let (state, now) = (&mut *self.0.lock(), Instant::now());
+            state.call_next(now);
+            if state.waiting.is_empty() && state.has_room(now) {
+                state.admit(now);
+                return Ok(());
+            }
+            state.arrivals += 1;
+            if state.waiting.len() as f64 > state.pace() * patience.as_secs_f64() {
+                return Err(state.book(now));
+            }
+            let born = (now - state.started).as_micros() as i128 - waited.as_micros() as i128;
+            let (rank, (call, called)) = ((born, state.arrivals), oneshot::channel());
+            state.waiting.insert(rank, call);
+            (rank, called)
+        };
+        if Box::pin(timeout(patience, called)).await.is_ok() {
+            return Ok(());
+        }
+        let mut state = self.0.lock();
+        state.waiting.remove(&rank).map_or(Ok(()), |_| Err(state.book(Instant::now())))
+    }
+
+    /// A write finishes something, so it is put off only if far more than the window is in hand. That takes clients
+    /// which do not read first.
+    pub fn enter_to_write(&self) -> Result<(), ComeBack> {
+        let (state, now) = (&mut *self.0.lock(), Instant::now());
+        let most = state.window.size().map_or(usize::MAX, |size| (WRITE_WINDOWS * size).max(LEAST_WRITES));
+        if state.has_room(now) || state.in_hand <= most {
+            return Ok(());
+        }
+        state.arrivals += 1;
+        Err(state.book(now))
+    }
+
+    pub fn note(&self, queue: Queue, time: Duration) {
+        self.0.lock().window.note(queue, time);
+    }
+
+    /// Lets in whoever there is room for by now, and says whether any are left waiting.
+    pub fn tick(&self) -> bool {
+        self.look(|state| !state.waiting.is_empty())
+    }
+
+    /// The size of the window, if the node is overloaded.
+    pub fn window(&self) -> Option<usize> {
+        self.look(|state| state.window.size())
+    }
+
+    /// How long work lately queued for the processor.
+    pub fn queue_delay(&self) -> Duration {
+        self.look(|state| state.window.delay())
+    }
+
+    /// How long new work that is put off now has to wait.
+    pub fn delay(&self) -> Duration {
+        self.look(|state| state.backlog(Instant::now()))
+    }
+
+    fn look<T>(&self, at: impl FnOnce(&State) -> T) -> T {
+        let state = &mut *self.0.lock();
+        state.call_next(Instant::now());
+        at(state)
+    }
+}
+
+impl State {
+    fn has_room(&mut self, now: Instant) -> bool {
+        while self.let_in.pop_front_if(|at| now - *at >= FOLLOW_UP).is_some() {}
+        self.window.has_room(self.in_hand + self.let_in.len(), now)
+    }
+
+    fn admit(&mut self, now: Instant) {
+        self.let_in.push_back(now);
+        self.admitted += 1;
+    }
+
+    fn call_next(&mut self, now: Instant) {
+        if let Some(span) = self.window.steer(now) {
+            let admitted = f64::from(std::mem::take(&mut self.admitted));
+            self.rate = (self.rate * RATE_SMOOTHING + admitted) / (RATE_SMOOTHING + span.as_secs_f64());
+        }
+        while !self.waiting.is_empty() && self.has_room(now) {
+            if self.waiting.pop_first().is_some_and(|(_, call)| call.send(()).is_ok()) {
+                self.admit(now);
+            }
+        }
+    }
+
+    /// How many a second are expected to get in.
+    fn pace(&self) -> f64 {
+        self.rate.max(self.least_rate)
+    }
+
+    /// If nobody has been refused for a while, those who have yet to come back are in nobody's way.
+    fn backlog(&self, now: Instant) -> Duration {
+        if now - self.refused > CALM { Duration::ZERO } else { self.booked - now }
+    }
+
+    fn book(&mut self, now: Instant) -> ComeBack {
+        let wait = self.backlog(now).max(*HOLD.start()) + Duration::from_secs_f64(1.0 / self.pace());
+        (self.booked, self.refused) = (now + wait.min(LONGEST_DELAY), now);
+        // Past the longest delay they are spread evenly over its second half.
+        let spread = (self.arrivals as f64 * std::f64::consts::SQRT_2).fract();
+        ComeBack(if wait <= LONGEST_DELAY { wait } else { LONGEST_DELAY.mul_f64(0.5 + spread / 2.0) })
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let state = &mut *self.0.0.lock();
+        state.in_hand -= 1;
+        if !state.waiting.is_empty() {
+            state.call_next(Instant::now());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{sleep, sleep_until};
+
+    use super::*;
+
+    /// What happened in the last half of 30 seconds.
+    #[derive(Debug, Default)]
+    struct Outcome {
+        landed: u32,
+        refusals: u32,
+        longest_queue: Duration,
+        longest_wait: Duration,
+    }
+
+    /// A node whose one core takes a millisecond for a read and another for its write, so that 7,500 can land in that
+    /// time. A write waits `round_trip` for other regions. Each client thinks for a second between two edits.
+    async fn serve(clients: u32, round_trip: u64, pause: u64) -> Outcome {
+        let (door, core, start) = (Door::new(1), Arc::new(tokio::sync::Mutex::new(())), Instant::now());
+        let (ms, outcome) = (Duration::from_millis, Arc::new(Mutex::new(Outcome::default())));
+        let mut tasks = tokio::task::JoinSet::new();
+        for client in 0..clients {
+            let (door, core, outcome) = (door.clone(), core.clone(), outcome.clone());
+            tasks.spawn(async move {
+                sleep(ms(1000) * client / clients).await;
+                loop {
+                    let began = Instant::now();
+                    while let Err(ComeBack(pause)) = door.enter(began.elapsed()).await {
+                        outcome.lock().refusals += 1;
+                        sleep(pause).await;
+                    }
+                    let (place, wait, mut queued) = (door.place(), began.elapsed(), Duration::ZERO);
+                    for then in [0, round_trip] {
+                        let (arrived, turn) = (Instant::now(), core.lock().await);
+                        door.note(Queue::Connection, arrived.elapsed());
+                        queued = queued.max(arrived.elapsed());
+                        sleep(ms(1)).await;
+                        drop(turn);
+                        sleep(ms(then)).await;
+                    }
+                    drop(place);
+                    {
+                        let outcome = &mut *outcome.lock();
+                        outcome.landed += 1;
+                        outcome.longest_queue = outcome.longest_queue.max(queued);
+                        outcome.longest_wait = outcome.longest_wait.max(wait);
+                    }
+                    sleep(ms(1000)).await;
+                }
+            });
+        }
+        tasks.spawn(async move {
+            loop {
+                sleep(ms(2000)).await;
+                let _paused = core.lock().await;
+                sleep(ms(pause)).await;
+            }
+        });
+        sleep_until(start + ms(15_000)).await;
+        *outcome.lock() = Outcome::default();
+        sleep_until(start + ms(30_000)).await;
+        std::mem::take(&mut outcome.lock())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_overloaded_node_keeps_its_rate_and_a_short_queue_however_far_the_others_are() {
+        for (clients, round_trip) in [(1500, 0), (1500, 600), (3000, 60)] {
+            let it = serve(clients, round_trip, 0).await;
+            assert!(it.landed > 7000 && it.longest_queue < Duration::from_millis(150), "{it:?}");
+            // Few are refused twice, and none waits for much more than everyone else's turn.
+            assert!(it.refusals < it.landed * 3 / 2, "{it:?}");
+            assert!(it.longest_wait < Duration::from_millis(2) * clients * 2, "{it:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hiccups_below_capacity_make_nobody_wait() {
+        let it = serve(300, 60, 200).await;
+        assert!(it.longest_queue > Duration::from_millis(150) && it.longest_wait.is_zero(), "{it:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_for_a_thread_is_overload_unless_calls_are_too_few_to_be_its_cause() {
+        for (in_hand, is_overloaded, takes_writes) in
+            [(5, false, true), (100, true, true), (5000, true, false)]
+        {
+            let door = Door::new(1);
+            let places = Vec::from_iter((0..in_hand).map(|_| door.place()));
+            for _ in 0..300 {
+                sleep(PROBE).await;
+                door.note(Queue::Thread, Duration::from_millis(60));
+                _ = (door.enter_to_write(), door.tick());
+            }
+            assert_eq!(door.enter(Duration::ZERO).await.is_err(), is_overloaded);
+            assert_eq!(door.enter_to_write().is_ok(), takes_writes);
+            drop(places);
+            sleep(2 * CALM).await;
+            assert_eq!((door.window(), door.delay()), (None, Duration::ZERO));
+        }
+    }
+}

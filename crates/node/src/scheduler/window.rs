@@ -1,0 +1,95 @@
+//! How many calls a node may have in hand before new work has to wait.
+//!
+//! There is no bound until calls have long had to queue for the processor. The window then shrinks while they queue for
+//! longer than the target, and grows while they do not. Calls that only wait, as for another region, make it grow.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::scheduler::tuning::*;
+
+pub struct Window {
+    size: Option<f64>,
+    steered: Instant,
+    /// The seconds that calls and jobs have queued since then, and their number.
+    queued: [(f64, f64); QUEUES],
+    /// The seconds that work spends in all the queues, smoothed.
+    delay: f64,
+    /// For how long that has mostly been above the target.
+    standing: Duration,
+    /// The most in hand since it was last steered.
+    peak: usize,
+    /// When it was last full.
+    filled: Instant,
+}
+
+const QUEUES: usize = Queue::Job as usize + 1;
+
+/// Where work waits for the processor.
+#[derive(Clone, Copy)]
+pub enum Queue {
+    /// A call has been read from its connection, and has not begun.
+    Connection,
+    /// A task is ready, and no thread has taken it. Calls that have a connection each wait only here.
+    Thread,
+    /// Slow work has not begun on its own thread.
+    Job,
+}
+
+impl Window {
+    pub fn new(now: Instant) -> Self {
+        let (size, queued, delay, standing, peak) = Default::default();
+        Self { size, steered: now, queued, delay, standing, peak, filled: now }
+    }
+
+    /// `None` unless the node is overloaded.
+    pub fn size(&self) -> Option<usize> {
+        self.size.map(|size| size as usize)
+    }
+
+    pub fn delay(&self) -> Duration {
+        Duration::from_secs_f64(self.delay)
+    }
+
+    pub fn note(&mut self, queue: Queue, time: Duration) {
+        let (seconds, count) = &mut self.queued[queue as usize];
+        (*seconds, *count) = (*seconds + time.min(LONGEST_SAMPLE).as_secs_f64(), *count + 1.0);
+    }
+
+    pub fn has_room(&mut self, in_hand: usize, now: Instant) -> bool {
+        self.peak = self.peak.max(in_hand);
+        let is_full = self.size().is_some_and(|size| in_hand >= size);
+        if is_full {
+            self.filled = now;
+        }
+        !is_full
+    }
+
+    /// If it is time to, steers, and says how long ago it last did.
+    pub fn steer(&mut self, now: Instant) -> Option<Duration> {
+        let span = Some(now - self.steered).filter(|&span| span >= TICK)?;
+        let (queued, peak) = (std::mem::take(&mut self.queued), std::mem::take(&mut self.peak) as f64);
+        let delay: f64 = queued.iter().map(|(seconds, count)| seconds / count.max(FEWEST_SAMPLES)).sum();
+        let kept = SMOOTHING / (SMOOTHING + span.as_secs_f64());
+        (self.steered, self.delay) = (now, kept * self.delay + (1.0 - kept) * delay);
+        // A pause of the whole process is not a long time of overload.
+        self.standing = match self.delay > TARGET && peak >= LEAST_WINDOW {
+            true => (self.standing + span.min(2 * TICK)).min(ONSET),
+            false => self.standing.saturating_sub(span),
+        };
+        let factor = (1.0 + GAIN * (1.0 - self.delay / TARGET)).max(1.0 - GAIN);
+        self.size = match self.size {
+            None if self.standing < ONSET => None,
+            None => {
+                self.filled = now;
+                Some(peak)
+            }
+            Some(_) if now - self.filled > CALM && self.standing.is_zero() => None,
+            Some(size) if factor < 1.0 => Some((size.min(peak) * factor).max(LEAST_WINDOW)),
+            Some(size) if now - self.filled <= span => Some(size * factor),
+            size => size,
+        };
+        Some(span)
+    }
+}

@@ -375,8 +375,10 @@ impl Client {
     /// A listing may have thousands of conflicts in one file, so its text comes only if it is wanted.
     fn sides(&self, seen: String, with_text: bool) -> Job {
         let work = async move |client: ogv_client::Client| {
-            let mut conflict = client.sides(&parse_seen(&seen)?).await?;
-            conflict.text.take_if(|_| !with_text);
+            let seen = parse_seen(&seen)?;
+            let mut conflict = client.sides(&seen).await?;
+            // The outline of a wide change may show a file that is not contested, and so has nothing to merge.
+            conflict.text.take_if(|_| !with_text || seen.file.is_some_and(|shown| shown != conflict.file));
             Ok(conflict)
         };
         self.job(work, conflicts::whole)

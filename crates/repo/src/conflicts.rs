@@ -153,9 +153,12 @@ impl Client {
                 ..ConflictFilter::default()
             };
             if let Some(all) = self.at(token.clone()).open_conflict_page(filter, None, 1).await?.0.items.pop()
-                && all.files.len() >= files.len()
             {
-                return self.outline(id, &Vec::from_iter(&all.files), all.file_count as usize, token).await;
+                // If it is being decided, that may lack the very file for which it was listed.
+                let files =
+                    BTreeMap::from_iter(files.iter().copied().chain(&all.files).map(|it| (it.file, it)));
+                let count = count.max(files.len()).max(all.file_count as usize);
+                return self.outline(id, &Vec::from_iter(files.into_values()), count, token).await;
             }
         }
         self.outline(id, files, count, token).await
@@ -173,7 +176,7 @@ impl Client {
             view.conflict(id).is_some_and(|it| it.contenders.iter().any(|each| each.in_tree))
         };
         let mut files = files.to_vec();
-        files.sort_by_key(|view| !has_rival(view));
+        files.sort_by_key(|&view| (!has_rival(view), &view.last_entry.path));
         let first = *files.first().ok_or_else(wrong_reply)?;
         let seen = Seen::outline(id, token.clone(), first.file);
         // What it has met in such a file may be no contender there, and takes some finding.
@@ -198,7 +201,12 @@ impl Client {
     pub async fn conflict(&self, prefix: &str) -> Result<Conflict> {
         let (file, id) = self.find_conflict(prefix).await?;
         let (reading, token) = self.read_conflict(file, id, Vec::new()).await?;
-        self.sides(&Seen { file: Some(file), reading: Some(Arc::new(reading)), ..Seen::at(id, token) }).await
+        self.sides(&Seen {
+            file: Some(reading.view.file),
+            reading: Some(Arc::new(reading)),
+            ..Seen::at(id, token)
+        })
+        .await
     }
 
     /// A conflict with its sides, as it was when it was listed.
@@ -241,7 +249,13 @@ impl Client {
             Some(file) => file,
             None => then.find_conflict(&seen.conflict.to_string()).await?.0,
         };
-        Ok(Arc::new(then.read_conflict(file, seen.conflict, Vec::new()).await?.0))
+        let mut reading = then.read_conflict(file, seen.conflict, Vec::new()).await?.0;
+        // An outline cannot tell every file that is contested. Its text and its merge are of the one that it showed.
+        let is_shown = |view| reading.case().is_contested(view) && Some(view.file) == seen.file;
+        if let Some(place) = reading.others.iter().position(is_shown) {
+            std::mem::swap(&mut reading.view, &mut reading.others[place]);
+        }
+        Ok(Arc::new(reading))
     }
 
     /// All of a file's open conflicts, or only one.

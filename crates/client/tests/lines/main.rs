@@ -9,6 +9,7 @@ mod lists;
 mod model;
 mod moved;
 mod notes;
+mod notices;
 mod paths;
 mod search;
 mod shapes;

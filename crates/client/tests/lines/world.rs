@@ -89,7 +89,10 @@ impl World {
 
     /// Saves a plan with no check, as when it races an edit in another region. A claim still looks for its rivals.
     pub async fn race(&self, who: &Client, plan: Plan) -> Result<Landed> {
-        let parcel = who.sign(plan, "")?;
+        self.race_signed(who, &who.sign(plan, "")?).await
+    }
+
+    pub async fn race_signed(&self, who: &Client, parcel: &ogv_client::Parcel) -> Result<Landed> {
         if parcel.sealed.claim().is_none() {
             for ops in parcel.sealed.submissions() {
                 who.save(Saving { ops, checked_ms_ago: Some(0), ..Saving::default() })
@@ -98,12 +101,19 @@ impl World {
                     .collect::<Result<Vec<_>>>()?;
             }
         }
-        who.deliver(&parcel).await
+        who.deliver(parcel).await
     }
 
     /// Every open conflict, with its sides.
     pub async fn conflicts(&self, reader: &Client) -> Vec<Conflict> {
         let outlines: Vec<Conflict> = reader.list_conflicts(Listing::default()).try_collect().await.unwrap();
+        for grant in self.authors.iter().map(|author| author.signer().author) {
+            let mut own = reader.list_conflicts(Listing { author: Some(grant), ..Listing::default() });
+            while let Some(it) = own.try_next().await.unwrap() {
+                let is_whole = it.contenders.len() == it.total as usize;
+                assert!(it.names(grant) || !is_whole, "{} is not in {it:#?}", self.name(grant));
+            }
+        }
         let mut reports = Vec::new();
         for outline in outlines {
             reports.push(reader.sides(&outline.seen).await.unwrap());

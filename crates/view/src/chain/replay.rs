@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ogv_core::{Patch, Receipt, Result, TrackKind};
+use ogv_core::{Patch, Receipt, Result, Source, TrackKind};
 use ogv_reduce::{ConflictChange, Image, Recent, Track};
 
 use super::checkpoint::Head;
@@ -15,6 +15,8 @@ use crate::timeline::Snapshot;
 const LEAST_REWIND: usize = 32;
 const HEAD_BYTES_PER_REWOUND_LINK: usize = 96;
 const PATCHES_PER_BATCH: usize = 4096;
+/// So many of the last links between two cuts are gone through pack by pack.
+const STEPPED_LINKS: usize = 512;
 
 /// A reduced track, and how far along its chain that is.
 #[derive(Clone)]
@@ -88,6 +90,36 @@ impl Chains {
         let links = self.links_between(id, reduced.progress.through, tail, Some(snapshot))?;
         self.add(&mut reduced, &links, None, None, &mut None)?;
         Ok(reduced)
+    }
+
+    /// The edits that ceased to wait at some pack between two cuts, in the order in which this view applied the packs.
+    pub fn released(&self, id: TrackId, chain: &Chain, [since, now]: [&Snapshot; 2]) -> Result<Vec<Source>> {
+        let mut links = self.links_after(id, *chain, since.lower).collect::<Result<Vec<_>>>()?;
+        links.retain(|it| now.cut.contains(it.pack.position) && !since.cut.contains(it.pack.position));
+        links.reverse();
+        let (earlier, stepped) = links.split_at(links.len().saturating_sub(STEPPED_LINKS));
+        let packs = stepped.chunk_by(|a, b| a.pack == b.pack);
+        // It takes one pack to hold an edit, and another to release it.
+        if packs.clone().nth(1).is_none() {
+            return Ok(Vec::new());
+        }
+        let mut reduced = match earlier.last() {
+            Some(last) => self.reduce(id, chain, last.offset)?,
+            None => self.reduce_at(id, chain, since)?,
+        };
+        let mut changes = Some(Vec::new());
+        for pack in packs {
+            match earlier {
+                [] => self.add(&mut reduced, pack, None, None, &mut changes)?,
+                _ => self.advance(&mut reduced, pack[pack.len() - 1].offset, &mut changes)?,
+            }
+        }
+        Ok(changes
+            .into_iter()
+            .flatten()
+            .filter(|(_, it)| it.after.is_none())
+            .map(|(_, it)| it.edit)
+            .collect())
     }
 
     pub(super) fn restore(&self, id: TrackId, head: &Head) -> Result<Reduced> {

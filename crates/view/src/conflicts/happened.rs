@@ -1,10 +1,10 @@
-//! Makes notices: from how the edits that wait differ between two looks at a file, and from the decisions in between,
-//! which also show what began and ended unseen.
+//! Makes notices: from how the edits that wait differ between two looks at a file, and from what began and ended
+//! in between, by a decision or by a rival's giving way.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{Notice, Subject};
-use ogv_core::{ConflictId, EditId, Fate, FileId, OpId, Result, Role, Step, TrackKind, Wanted};
+use ogv_core::{ConflictId, EditId, Fate, FileId, OpId, Result, Role, Source, Step, TrackKind, Wanted};
 use ogv_reduce::Settlement;
 
 use super::index::{Move, Party, Seat, moved};
@@ -16,16 +16,20 @@ use crate::storage::FileIx;
 use crate::timeline::{Snapshot, Tick};
 
 /// `seen` is the later look. `waited` may have the conflicts in which edits were between the two.
+/// `released` has edits that ceased to wait between them, of which some may have come back with no decision.
 pub(super) fn notices(
     file: FileId,
     seen: &Seen,
     moves: Vec<Move>,
     settlements: Vec<Settlement>,
     waited: &BTreeMap<EditId, ConflictId>,
+    released: Vec<Source>,
 ) -> Result<Vec<Notice>> {
     let (state, mut notices, mut told) = (seen.state(), Vec::new(), BTreeSet::new());
     let path = state.names.last_path().unwrap_or_default();
     let closed = moves.iter().filter(|(.., [_, after])| after.is_none()).map(|((_, edit), ..)| edit.op);
+    let released = untold(seen, released, &moves, &settlements)?;
+    let closed = closed.chain(released.keys().map(|edit| edit.op));
     let wanted = Wanted { lines: Some(0..0), fates: closed.collect(), ..Wanted::default() };
     let fates = if wanted.fates.is_empty() { Vec::new() } else { state.view(&wanted)?.fates };
     let (fates, moved) = (BTreeMap::from_iter(fates), BTreeSet::from_iter(moves.iter().map(|it| it.0.1)));
@@ -58,7 +62,30 @@ pub(super) fn notices(
             tell(settled[0].clone(), None, fate, Some((writer.edit, writer.author)))?;
         }
     }
+    for (_, edit) in released.into_iter().filter(|(id, _)| fates.get(id) == Some(&Fate::Applied)) {
+        tell(edit, None, Fate::Applied, None)?;
+    }
     Ok(notices)
+}
+
+/// Those of `edits` that no move or decision tells of. The edits of a claim are left out, as each waits while it lands.
+fn untold(
+    seen: &Seen,
+    edits: Vec<Source>,
+    moves: &[Move],
+    settlements: &[Settlement],
+) -> Result<BTreeMap<EditId, Source>> {
+    let mut left = BTreeMap::from_iter(edits.into_iter().map(|edit| (edit.edit, edit)));
+    let settled = settlements.iter().flat_map(|it| &it.settled).map(|it| it.edit);
+    moves.iter().map(|it| it.0.1).chain(settled).for_each(|told| _ = left.remove(&told));
+    for id in Vec::from_iter(left.keys().copied()) {
+        for (track, archive) in TrackKind::BOTH.map(|kind| seen.track(kind)) {
+            if track.is_claimed(id, archive)? {
+                left.remove(&id);
+            }
+        }
+    }
+    Ok(left)
 }
 
 fn parties(seen: &Seen) -> Result<BTreeMap<Seat, Party>> {
@@ -135,7 +162,14 @@ impl Conflicts {
         );
         let own = before.into_iter().filter(|(_, party)| is_meant(party.edit.author));
         moves.extend(own.filter_map(|(seat, party)| moved(seat, Some(party), None)));
-        let mut notices = notices(self.files.get(ix).id, &seen, moves, settlements, &BTreeMap::new())?;
+        let file = self.files.get(ix);
+        // No track shows a contest between tracks or files. Those that have come and gone are known only as notices.
+        let mut released = self.notices.lock().released(file.id, grants, since.upper, now.lower);
+        for kind in TrackKind::BOTH {
+            released.extend(self.chains.released(file.track(ix, kind), file.chain(kind), [since, now])?);
+        }
+        released.retain(|edit| is_meant(edit.author));
+        let mut notices = notices(file.id, &seen, moves, settlements, &BTreeMap::new(), released)?;
         notices
             .retain(|it| is_meant(it.edit.author) || it.holder.is_some_and(|(_, holder)| is_meant(holder)));
         Ok(notices)

@@ -187,11 +187,13 @@ impl Conflicts {
     ) -> Result<bool> {
         let waited = changes.iter().flatten().filter_map(|(_, it)| Some((it.edit.edit, it.before?)));
         let (waited, tick, state) = (BTreeMap::from_iter(waited), seen.snapshot.lower, seen.state());
+        let released = changes.iter().flatten().filter(|(_, it)| it.after.is_none());
+        let released = Vec::from_iter(released.map(|(_, it)| it.edit.clone()));
         let update = update_for(seen, changes)?;
         let moves = self.index.lock().update(ix, tick, update);
         let settlements =
             state.settlements(self.operations_after(ix, since, |link| link.pack.tick <= tick)?)?;
-        let made = happened::notices(self.files.get(ix).id, seen, moves, settlements, &waited)?;
+        let made = happened::notices(self.files.get(ix).id, seen, moves, settlements, &waited, released)?;
         let mut notices = self.notices.lock();
         for notice in made {
             authors.extend(notice.holder.map(|(_, author)| author).into_iter().chain([notice.edit.author]));

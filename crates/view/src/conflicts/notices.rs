@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ogv_core::api::{Notice, Subject};
-use ogv_core::{OpId, Shard, ShardSet, Token};
-use rustc_hash::FxHashMap;
+use ogv_core::{Fate, FileId, OpId, Shard, ShardSet, Source, Token};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::timeline::{Snapshot, Tick};
 
@@ -79,6 +79,34 @@ impl Notices {
         self.forgotten = self.forgotten.max(tick);
     }
 
+    fn get(&self, number: u64) -> Option<&Kept> {
+        self.kept.get(number.checked_sub(self.first)? as usize)
+    }
+
+    /// The numbers of the notices that name a grant, newest first. The last may be forgotten.
+    fn naming(&self, grant: OpId) -> impl Iterator<Item = u64> {
+        let before = move |it: &Kept| it.previous[usize::from(it.notice.edit.author != grant)];
+        std::iter::successors(self.last_by_author.get(&grant).copied(), move |&it| before(self.get(it)?))
+    }
+
+    /// The edits of a file that began to wait after one tick and were back by another, among the notices of `grants`.
+    pub fn released(&self, file: FileId, grants: &[OpId], since: Tick, by: Tick) -> Vec<Source> {
+        let (mut back, mut released) = (FxHashSet::default(), Vec::new());
+        for &grant in grants {
+            let all = self.naming(grant).map_while(|it| self.get(it)).take_while(|it| it.tick > since);
+            for Kept { notice, .. } in all.filter(|it| it.tick <= by && it.notice.file == file) {
+                match (notice.before, notice.fate) {
+                    (Some(_), Fate::Applied) => _ = back.insert(notice.edit.edit),
+                    (None, Fate::Open(_)) if back.remove(&notice.edit.edit) => {
+                        released.push(notice.edit.clone())
+                    }
+                    _ => {}
+                }
+            }
+        }
+        released
+    }
+
     pub fn after(&self, from: From, subject: &Subject, grants: &[OpId], shards: ShardSet) -> Heard {
         let (start, mut is_complete) = match from {
             From::Number(number) => (number, true),
@@ -87,16 +115,12 @@ impl Notices {
                 (self.first + seen as u64, snapshot.lower >= self.forgotten)
             }
         };
-        let kept = |number: u64| self.kept.get(number.checked_sub(self.first)? as usize);
+        let kept = |number| self.get(number);
         let mut numbers = Vec::new();
         match subject {
             Subject::Author(_) => {
-                for grant in grants {
-                    let before = |it: &Kept| it.previous[usize::from(it.notice.edit.author != *grant)];
-                    let theirs = std::iter::successors(self.last_by_author.get(grant).copied(), |&it| {
-                        before(kept(it)?)
-                    });
-                    numbers.extend(theirs.take_while(|&number| number >= start));
+                for &grant in grants {
+                    numbers.extend(self.naming(grant).take_while(|&number| number >= start));
                 }
                 numbers.sort_unstable();
                 numbers.dedup();

@@ -93,6 +93,7 @@ pub struct FileNotices {
 /// | The same conflict | Open | Some | That edit is in its way too |
 /// | Some | Any other | | It waits there no more |
 /// | None | Settled | None | It was held and settled since the last look |
+/// | None | Applied | None | It was held since the last look, and has come back with no decision |
 /// | None | Settled | Some | The decision took lines of that edit out of the tree |
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {

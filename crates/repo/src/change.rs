@@ -210,7 +210,7 @@ impl Client {
         let look = |scope: RepoPath| {
             let client = self.clone();
             async move {
-                let call = Call::List { scope: scope.clone(), recursive: true, after: None, limit };
+                let call = Call::Probe { scope: scope.clone(), limit };
                 Ok((scope, reply!(client.call(call).await?.reply, List).items))
             }
         };

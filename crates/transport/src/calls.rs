@@ -203,7 +203,7 @@ impl Client {
 
     /// Whether the tree has a file or a directory there. The root always counts.
     pub async fn has(&self, scope: &RepoPath) -> Result<bool> {
-        let call = Call::List { scope: scope.clone(), recursive: false, after: None, limit: 1 };
+        let call = Call::Probe { scope: scope.clone(), limit: 1 };
         Ok(scope.0.is_empty() || !reply!(self.call(call).await?.reply, List).items.is_empty())
     }
 

@@ -140,6 +140,9 @@ impl Query {
                         .await?,
                 )
             }
+            Call::Probe { scope, limit } => {
+                Reply::List(live.slowly(move |view| view.list(&scope, true, None, page(limit), &at)).await?)
+            }
             Call::Contents { files } => Reply::Contents(self.contents(&files, snapshot).await?),
             Call::Changed { since, scope, after, limit } => {
                 self.check_token(&since)?;

@@ -12,6 +12,7 @@ pub fn of_call(call: &Call, exact: bool) -> &'static str {
         Call::Save(_) => "save",
         Call::Query(query) => of_query(query, exact),
         Call::List { .. } => "list",
+        Call::Probe { .. } => "probe",
         Call::Contents { .. } => "contents",
         Call::Operations { .. } => "operations",
         Call::Packs { .. } => "packs",

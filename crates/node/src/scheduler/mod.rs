@@ -72,7 +72,11 @@ impl Scheduler {
     pub fn admit(&self, key: PublicKey, calls: &[Call], exact: bool) -> Result<Permit> {
         let bytes: usize = calls.iter().map(bytes_in_hand).sum();
         // A sweep takes its memory when it runs. If those that wait held it, they would leave no room for any to run.
-        let (shares, weight) = match calls.iter().all(|it| matches!(it.aim().1, Pace::Sweep | Pace::Survey)) {
+        let is_sweep = |call: &Call| match call.aim().1 {
+            Pace::Sweep => call.is_new_work(exact),
+            pace => pace == Pace::Survey,
+        };
+        let (shares, weight) = match calls.iter().all(is_sweep) {
             true => (&self.shares_of_sweeps, calls.len() * SWEEP_BYTES),
             false => (&self.shares, bytes),
         };
@@ -191,11 +195,10 @@ fn overloaded() -> Error {
 #[tokio::test(start_paused = true)]
 async fn thousands_of_waiting_sweeps_leave_room_for_one_to_run() {
     let scheduler = Scheduler::start(512 << 20, 1);
-    assert_eq!(Call::Status.aim().1, Pace::Sweep);
     let admit = |client: u16| {
         let mut key = PublicKey([0; 32]);
         key.0[..2].copy_from_slice(&client.to_le_bytes());
-        scheduler.admit(key, &[Call::Status], false)
+        scheduler.admit(key, &[Call::Contents { files: Vec::new() }], false)
     };
     let _waiting = Vec::from_iter((0..5000).map(admit));
     assert!(scheduler.room_for_answer(Need::Bulk).await.is_ok());
@@ -204,7 +207,9 @@ async fn thousands_of_waiting_sweeps_leave_room_for_one_to_run() {
 #[tokio::test(start_paused = true)]
 async fn a_key_whose_sweeps_are_refused_may_still_write() {
     let (scheduler, key) = (Scheduler::start(512 << 20, 1), PublicKey([1; 32]));
-    let _waiting = Vec::from_iter(std::iter::from_fn(|| scheduler.admit(key, &[Call::Status], false).ok()));
+    let _waiting = Vec::from_iter(std::iter::from_fn(|| {
+        scheduler.admit(key, &[Call::Contents { files: Vec::new() }], false).ok()
+    }));
     assert!(scheduler.admit(key, &[Call::Save(Default::default())], false).is_ok());
 }
 

@@ -96,7 +96,7 @@ impl Client {
         let is_exact = self.is_exact() && !skips_closed;
         let pending_before = if is_exact { u64::MAX } else { self.cluster().now().saturating_sub(LANDING) };
         let Listing { scope, author } = listing.clone();
-        let filter = ConflictFilter { scope, author, ids: None, pending_before, skips_closed };
+        let filter = ConflictFilter { scope, author, pending_before, skips_closed, ..ConflictFilter::default() };
         let (page, token) =
             self.open_conflict_page(filter, after.map(str::parse).transpose()?, limit).await?;
         let files = page.items.iter().flat_map(|open| &open.files);
@@ -144,10 +144,13 @@ impl Client {
         token: &Token,
         skips_closed: bool,
     ) -> Result<Conflict> {
-        let is_a_change = |view: &&FileView| view.conflict(id).is_some_and(|it| it.change.is_some());
-        if count <= OUTLINED_FILES && files.iter().any(is_a_change) {
+        let changes = files.iter().filter_map(|view| view.conflict(id)?.change.as_ref());
+        let attempts = BTreeSet::from_iter(changes.flat_map(|it| it.attempts.iter().copied().chain([it.age.first])));
+        if count <= OUTLINED_FILES && !attempts.is_empty() {
             let filter = ConflictFilter {
                 ids: Some(id..=id),
+                // Only a search of all files is sure to find what is built on an attempt that has been dropped.
+                attempts: attempts.into_iter().filter(|_| skips_closed).collect(),
                 pending_before: u64::MAX,
                 skips_closed,
                 ..ConflictFilter::default()

@@ -79,6 +79,10 @@ impl Watch<'_> {
     /// Returns once a ping has gone unanswered.
     async fn dead(&self) {
         let mut wait = self.peer.reads.grace() + 2 * self.peer.reads.usual().unwrap_or(HEDGE_DELAY / 2);
+        // A watcher that leaves a node has to catch up, so thousands must not leave one that is only overloaded.
+        if self.pace == Pace::Poll && self.peer.is_overloaded() {
+            wait = wait.max(LONGEST_PING_WAIT);
+        }
         loop {
             let rpc = self.link.ready();
             let before = rpc.as_ref().map(Rpc::signs_of_life);

@@ -252,6 +252,7 @@ impl View {
     fn conflicts_by_grant(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<OpenConflict>> {
         let Listing { filter, is_exact, .. } = listing;
         let pending = match filter.pending_before {
+            _ if !filter.attempts.is_empty() => conflicts::Pending::Only(self.files_of_claims(&filter.attempts)?),
             0 => conflicts::Pending::Claims(Vec::new()),
             _ if *is_exact => conflicts::Pending::Files(self.files_pending(filter, snapshot)?),
             // The claims that were pending at the cut are found by id, so no other changed file need be looked at.
@@ -286,6 +287,15 @@ impl View {
             self.find_served(&Target::File(file), cuts[1])?,
             cuts,
         )
+    }
+
+    /// The files of some claims, with repeats.
+    fn files_of_claims(&self, claims: &[OpId]) -> Result<Vec<storage::FileIx>> {
+        let mut files = Vec::new();
+        for &claim in std::collections::BTreeSet::from_iter(claims) {
+            files.extend(self.sets.get(claim)?.iter().flat_map(|set| &set.members).map(|member| member.ix));
+        }
+        Ok(files)
     }
 
     /// The conflict of each claim that is pending now and may pass `filter`, with each of its files.

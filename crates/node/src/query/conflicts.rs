@@ -75,7 +75,9 @@ impl Query {
         let live = self.views.covering(listing.shards)?;
         let work = if listing.filter.ids.is_some() { Work::Find } else { Work::List };
         let (snapshot, _turn) = (live.snapshot(token, true).await?, live.turn_with_room(work).await?);
-        live.materialise_by(&snapshot).await?;
+        if listing.filter.attempts.is_empty() {
+            live.materialise_by(&snapshot).await?;
+        }
         live.slowly(move |view| view.conflicts(&listing, &snapshot)).await
     }
 
@@ -115,7 +117,7 @@ impl Query {
             let page = Page::of(files.into_iter().map(look).collect::<Result<_>>()?, usize::MAX);
             Ok(Page { more: more || page.more, ..page })
         };
-        live.gently(look).await
+        live.slowly(look).await
     }
 
     /// Answers once there is a notice, or at once if this node serves only some of the shards.

@@ -15,6 +15,9 @@ pub struct ConflictFilter {
     /// An edit by this grant waits in it, or has the place that they contend for.
     pub author: Option<OpId>,
     pub ids: Option<RangeInclusive<ConflictId>>,
+    /// With the id of a change's conflict: the attempts at that change, if they are known. It is then sought only in
+    /// their files.
+    pub attempts: Vec<OpId>,
     /// A change that is still landing passes only if its first attempt has an earlier stamp than this.
     pub pending_before: u64,
     /// One that has been closed since the cut may be left out even if the request is exact, which is far cheaper.

@@ -96,7 +96,8 @@ impl Client {
         let is_exact = self.is_exact() && !skips_closed;
         let pending_before = if is_exact { u64::MAX } else { self.cluster().now().saturating_sub(LANDING) };
         let Listing { scope, author } = listing.clone();
-        let filter = ConflictFilter { scope, author, pending_before, skips_closed, ..ConflictFilter::default() };
+        let filter =
+            ConflictFilter { scope, author, pending_before, skips_closed, ..ConflictFilter::default() };
         let (page, token) =
             self.open_conflict_page(filter, after.map(str::parse).transpose()?, limit).await?;
         let files = page.items.iter().flat_map(|open| &open.files);
@@ -145,7 +146,8 @@ impl Client {
         skips_closed: bool,
     ) -> Result<Conflict> {
         let changes = files.iter().filter_map(|view| view.conflict(id)?.change.as_ref());
-        let attempts = BTreeSet::from_iter(changes.flat_map(|it| it.attempts.iter().copied().chain([it.age.first])));
+        let attempts =
+            BTreeSet::from_iter(changes.flat_map(|it| it.attempts.iter().copied().chain([it.age.first])));
         if count <= OUTLINED_FILES && !attempts.is_empty() {
             let filter = ConflictFilter {
                 ids: Some(id..=id),

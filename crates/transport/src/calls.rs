@@ -9,7 +9,7 @@ use ogv_core::api::{Summary, Target, Welcome};
 use ogv_core::{Cut, Digests, FileView, NodeId, OpId, RepoPath, Result, Shard, Signed};
 use ogv_core::{Receipt, SignedLayout, Token, Wanted, fail};
 
-use crate::routes::Route;
+use crate::routes::{Purpose, Route};
 use crate::{Client, Stream, reply, start, wrong_reply};
 
 /// What every interface says when [`Client::is_complete`] is false.
@@ -176,7 +176,7 @@ impl Client {
         let layout = &routes.layout.layout;
         let writers =
             layout.in_region(&routes.regions[self.turn.region].name).filter(|&id| layout.takes_writes(id));
-        let first = |route| routes.candidates(route, false, self.turn).0.first().copied();
+        let first = |route| routes.candidates(route, Purpose::Read, self.turn).0.first().copied();
         Shard::all().map(Route::Shard).chain([Route::Any]).filter_map(first).chain(writers).collect()
     }
 

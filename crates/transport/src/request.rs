@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, TryFutureExt};
-use ogv_core::api::{Aim, Answers, Approach, Call, Chain, Pace, Reply, Request, Response};
+use ogv_core::api::{Aim, Answers, Approach, Call, Chain, Pace, Query, Reply, Request, Response};
 use ogv_core::{Code, Error, NodeId, Placement, Result, Token, fail};
 use ogv_net::hedged_by;
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::overdue::Watch;
 use crate::peer::{Attempt, Peer, bytes_saved, patience_for_poll};
 use crate::retry::Retry;
-use crate::routes::{Route, Routes, Turn};
+use crate::routes::{Purpose, Route, Routes, Turn};
 use crate::tuning::{LAYOUT_AGE, SMALL_WRITE, WATCH};
 use crate::{Client, wrong_reply};
 
@@ -111,16 +111,17 @@ impl Client {
     /// Tries each suitable node once. `Later` or `Overloaded` ends the round, as to try the next would spread the load.
     async fn round(&self, chain: &Chain, retry: &Retry) -> Result<Answers> {
         let (routes, plan) = (&self.cluster.routes(), self.plan(chain));
+        let purpose = match chain.calls.first() {
+            _ if plan.bytes_saved.is_some() => Purpose::Write,
+            Some(Call::Query(Query::Notices(_))) => Purpose::Watch,
+            _ => Purpose::Read,
+        };
         let (nodes, avoid) = match self.node {
             Some(NodeId(node)) if usize::from(node) >= routes.peers.len() => {
                 fail!(NotFound, "the cluster has no node {node}"; "its status lists those that it has")
             }
             Some(node) => (vec![node], None),
-            None => routes.candidates(
-                plan.route,
-                plan.bytes_saved.is_some(),
-                Turn { round: retry.rounds, ..self.turn },
-            ),
+            None => routes.candidates(plan.route, purpose, Turn { round: retry.rounds, ..self.turn }),
         };
         let (nodes, hedges) = (&nodes, &self.cluster.0.hedges);
         let is_home = |node| routes.is_in(node, self.turn.region);

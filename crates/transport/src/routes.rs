@@ -19,6 +19,14 @@ pub(crate) enum Route {
     Stream(StreamId),
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Read,
+    Write,
+    /// A watcher that changes nodes has to catch up. So it pings one that is suspected, and leaves only if that is silent.
+    Watch,
+}
+
 /// A layout, indexed for routing.
 pub(crate) struct Routes {
     pub(crate) layout: Arc<SignedLayout>,
@@ -124,7 +132,7 @@ impl Routes {
     pub(crate) fn candidates(
         &self,
         route: Route,
-        is_write: bool,
+        purpose: Purpose,
         turn: Turn,
     ) -> (Vec<NodeId>, Option<NodeId>) {
         let layout = &self.layout.layout;
@@ -177,7 +185,11 @@ impl Routes {
         let first = chosen.first().copied();
         let is_avoided = |node: &mut NodeId| {
             let peer = self.peer(*node);
-            if is_write { &peer.writes } else { &peer.reads }.is_avoided(turn.lot())
+            match purpose {
+                Purpose::Read => peer.reads.is_avoided(turn.lot()),
+                Purpose::Write => peer.writes.is_avoided(turn.lot()),
+                Purpose::Watch => false,
+            }
         };
         let silent = Vec::from_iter(chosen.extract_if(.., is_avoided));
         let avoided = first.filter(|first| silent.contains(first));

@@ -252,7 +252,9 @@ impl View {
     fn conflicts_by_grant(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<OpenConflict>> {
         let Listing { filter, is_exact, .. } = listing;
         let pending = match filter.pending_before {
-            _ if !filter.attempts.is_empty() => conflicts::Pending::Only(self.files_of_claims(&filter.attempts)?),
+            _ if !filter.attempts.is_empty() => {
+                conflicts::Pending::Only(self.files_of_claims(&filter.attempts)?)
+            }
             0 => conflicts::Pending::Claims(Vec::new()),
             _ if *is_exact => conflicts::Pending::Files(self.files_pending(filter, snapshot)?),
             // The claims that were pending at the cut are found by id, so no other changed file need be looked at.

@@ -136,6 +136,7 @@ impl Query {
         }
         let (mut listener, deadline, id) =
             (live.listen(subject), Instant::now() + NOTICE_WAIT, live.listeners.id);
+        let mut has_had_turn = false;
         loop {
             if !live.is_ready() {
                 fail!(Unavailable, "this node's view has closed"; "ask another node");
@@ -144,7 +145,15 @@ impl Query {
                 next.map(From::Number).or(since.as_ref().map(From::Beyond)).expect("it has one or the other");
             let Heard { notices, next: number, since: done, is_complete } =
                 live.view.notices(from, subject, shards);
-            if !notices.is_empty() || !is_complete || shards != *asked || Instant::now() >= deadline {
+            let has_news = !notices.is_empty() || !is_complete;
+            // News sets off reads, and one wide change has news for hundreds. Most conflicts close while that waits.
+            if has_news
+                && !std::mem::replace(&mut has_had_turn, true)
+                && tokio::time::timeout_at(deadline, live.wait_if_overloaded()).await == Ok(true)
+            {
+                continue;
+            }
+            if has_news || shards != *asked || Instant::now() >= deadline {
                 let since = done.map_or_else(|| cursor.since.clone(), |done| Token::clone(&done));
                 return Ok(Notices {
                     notices,

@@ -15,7 +15,7 @@ use ogv_core::api::{Call, Pace};
 use ogv_core::{Error, PublicKey, Result, error};
 use ogv_net::{Budget, Lease, Need};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::scheduler::door::Door;
 pub use crate::scheduler::door::{ComeBack, Place};
@@ -103,6 +103,16 @@ impl Scheduler {
         self.door.enter(waited).await?;
         // Sweeps take turns by class, and a queue for those must not keep out all else.
         Ok((call.aim().1 == Pace::Quick).then(|| self.door.place()))
+    }
+
+    /// Returns when new work may begin that has no client to wait at.
+    pub async fn wait_to_enter(&self) {
+        let began = Instant::now();
+        loop {
+            self.arrived.notify_one();
+            let Err(ComeBack(pause)) = self.door.enter(began.elapsed()).await else { return };
+            sleep(pause).await;
+        }
     }
 
     /// Notes how long something has waited for the processor.

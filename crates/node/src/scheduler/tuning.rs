@@ -57,7 +57,7 @@ pub const LEAST_WRITES: usize = 512;
 pub const HOLD: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(1);
 /// The rate at which it gets in is averaged over about this many seconds.
 pub const RATE_SMOOTHING: f64 = 1.0;
-/// However few get in, so many a second are told to come back. To refuse them again takes a fiftieth of the time.
-pub const RETURNS_PER_CORE: f64 = 200.0;
+/// However few get in, so many a second are told to come back. It costs little to refuse those again.
+pub const RETURNS_PER_CORE: f64 = 50.0;
 /// Nobody is told to wait for longer.
 pub const LONGEST_DELAY: Duration = Duration::from_secs(10);

@@ -240,6 +240,15 @@ impl LiveView {
         self.scheduler.turn(work).await
     }
 
+    /// If the node is overloaded, waits until it takes new work, and says so.
+    pub async fn wait_if_overloaded(&self) -> bool {
+        let is_overloaded = self.scheduler.is_overloaded();
+        if is_overloaded {
+            Box::pin(self.scheduler.wait_to_enter()).await;
+        }
+        is_overloaded
+    }
+
     /// A turn, and then the memory to build a large answer in. Those who wait hold none.
     pub async fn turn_with_room(&self, work: Work) -> Result<(Turn<'_>, Lease)> {
         Ok((self.turn(work).await?, self.scheduler.room_for_answer(Need::Part).await?))

@@ -86,6 +86,7 @@ impl View {
                 contents: contents.clone(),
                 chains: chains.clone(),
                 history,
+                outlines: Default::default(),
                 looking: RwLock::default(),
                 index: Mutex::new(Index::load(rows.clone(), saved.unmaterialised)?),
             },

@@ -229,6 +229,14 @@ impl View {
 
     /// Some of the open conflicts, by ascending id. It is quickest once no file [is behind](View::files_behind).
     pub fn conflicts(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<OpenConflict>> {
+        if let Some((id, attempts)) = listing.filter.one_change() {
+            let found =
+                self.conflicts.in_files(id, self.files_of_claims(attempts)?, listing.shards, snapshot)?;
+            return Ok(Page {
+                items: Vec::from_iter(found.filter(|_| listing.after < Some(id))),
+                more: false,
+            });
+        }
         let Some(author) = listing.filter.author else { return self.conflicts_by_grant(listing, snapshot) };
         let (grants, mut items, mut ends) = (self.catalog().of_same_key(author), Vec::new(), Vec::new());
         for grant in grants {
@@ -252,9 +260,6 @@ impl View {
     fn conflicts_by_grant(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<OpenConflict>> {
         let Listing { filter, is_exact, .. } = listing;
         let pending = match filter.pending_before {
-            _ if !filter.attempts.is_empty() => {
-                conflicts::Pending::Only(self.files_of_claims(&filter.attempts)?)
-            }
             0 => conflicts::Pending::Claims(Vec::new()),
             _ if *is_exact => conflicts::Pending::Files(self.files_pending(filter, snapshot)?),
             // The claims that were pending at the cut are found by id, so no other changed file need be looked at.

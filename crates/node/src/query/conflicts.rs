@@ -75,7 +75,7 @@ impl Query {
         let live = self.views.covering(listing.shards)?;
         let work = if listing.filter.ids.is_some() { Work::Find } else { Work::List };
         let (snapshot, _turn) = (live.snapshot(token, true).await?, live.turn_with_room(work).await?);
-        if listing.filter.attempts.is_empty() {
+        if listing.filter.one_change().is_none() {
             live.materialise_by(&snapshot).await?;
         }
         live.slowly(move |view| view.conflicts(&listing, &snapshot)).await

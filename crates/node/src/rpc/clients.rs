@@ -125,13 +125,19 @@ impl Service {
                 saving.note_attempt(is_repeat, approach.waited_ms);
             }
             let (kind, is_first) = (kinds::of_call(&call, exact), replies.is_empty());
-            let entry = self.vitals.calls.begin(kind, if is_first { arrived } else { Instant::now() });
+            let began = if is_first { arrived } else { Instant::now() };
+            let reads_back =
+                matches!(replies.last(), Some(Ok(Reply::Save(_)))) && call.aim().1 == Pace::Quick;
+            let entry = self.vitals.calls.begin(kind, began);
             let request = Request { token: token.clone(), exact, call };
             let answer = match is_first {
                 true => entry.charge(pin!(self.receive(caller, approach, request, arrived))).await,
                 false => entry.charge(pin!(self.answer_or_forward(caller, request))).await,
             };
             entry.end(kinds::ending(&answer));
+            if reads_back && answer.is_ok() {
+                self.scheduler.note_wait(Queue::View, began.elapsed());
+            }
             let answer = if is_first { Ok(answer?) } else { answer };
             let reply = answer.map(|response| {
                 token = response.token;

@@ -35,7 +35,6 @@ fn of_query(query: &Query, exact: bool) -> &'static str {
         Query::Conflicts { .. } => "conflicts",
         Query::Notices(_) => "notices",
         Query::Happened { .. } => "catch_up",
-        Query::Trial { .. } => "trial",
         Query::Set(_) => "claim",
         Query::Log { .. } | Query::FileLog { .. } => "log",
         Query::Changes { .. } => "changes",

@@ -80,7 +80,7 @@ impl Door {
             }
             state.arrivals += 1;
             if state.waiting.len() as f64 > state.pace() * patience.as_secs_f64() {
-                return Err(state.book(now));
+                return Err(state.book(now, waited));
             }
             let born = (now - state.started).as_micros() as i128 - waited.as_micros() as i128;
             let (rank, (call, called)) = ((born, state.arrivals), oneshot::channel());
@@ -91,19 +91,19 @@ impl Door {
             return Ok(());
         }
         let mut state = self.0.lock();
-        state.waiting.remove(&rank).map_or(Ok(()), |_| Err(state.book(Instant::now())))
+        state.waiting.remove(&rank).map_or(Ok(()), |_| Err(state.book(Instant::now(), waited)))
     }
 
     /// A write finishes something, so it is put off only if far more than the window is in hand. That takes clients
     /// which do not read first.
-    pub fn enter_to_write(&self) -> Result<(), ComeBack> {
+    pub fn enter_to_write(&self, waited: Duration) -> Result<(), ComeBack> {
         let (state, now) = (&mut *self.0.lock(), Instant::now());
         let most = state.window.size().map_or(usize::MAX, |size| (WRITE_WINDOWS * size).max(LEAST_WRITES));
         if state.has_room(now) || state.in_hand <= most {
             return Ok(());
         }
         state.arrivals += 1;
-        Err(state.book(now))
+        Err(state.book(now, waited))
     }
 
     pub fn note(&self, queue: Queue, time: Duration) {
@@ -170,12 +170,14 @@ impl State {
         if now - self.refused > CALM { Duration::ZERO } else { self.booked - now }
     }
 
-    fn book(&mut self, now: Instant) -> ComeBack {
+    fn book(&mut self, now: Instant, waited: Duration) -> ComeBack {
         let wait = self.backlog(now).max(*HOLD.start()) + Duration::from_secs_f64(1.0 / self.pace());
         (self.booked, self.refused) = (now + wait.min(LONGEST_DELAY), now);
         // Past the longest delay they are spread evenly over its second half.
         let spread = (self.arrivals as f64 * std::f64::consts::SQRT_2).fract();
-        ComeBack(if wait <= LONGEST_DELAY { wait } else { LONGEST_DELAY.mul_f64(0.5 + spread / 2.0) })
+        let wait = if wait <= LONGEST_DELAY { wait } else { LONGEST_DELAY.mul_f64(0.5 + spread / 2.0) };
+        // One that is refused again does not go to the back.
+        ComeBack(wait.saturating_sub(waited).max(wait / 4))
     }
 }
 
@@ -242,7 +244,7 @@ mod tests {
         }
         tasks.spawn(async move {
             loop {
-                sleep(ms(2000)).await;
+                sleep(ms(2500)).await;
                 let _paused = core.lock().await;
                 sleep(ms(pause)).await;
             }
@@ -280,10 +282,10 @@ mod tests {
             for _ in 0..300 {
                 sleep(PROBE).await;
                 door.note(Queue::Thread, Duration::from_millis(60));
-                _ = (door.enter_to_write(), door.tick());
+                _ = (door.enter_to_write(Duration::ZERO), door.tick());
             }
             assert_eq!(door.enter(Duration::ZERO).await.is_err(), is_overloaded);
-            assert_eq!(door.enter_to_write().is_ok(), takes_writes);
+            assert_eq!(door.enter_to_write(Duration::ZERO).is_ok(), takes_writes);
             drop(places);
             sleep(2 * CALM).await;
             assert_eq!((door.window(), door.delay()), (None, Duration::ZERO));

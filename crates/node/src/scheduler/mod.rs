@@ -95,7 +95,7 @@ impl Scheduler {
     ) -> std::result::Result<Option<Place>, ComeBack> {
         self.arrived.notify_one();
         if call.submissions().is_some() {
-            self.door.enter_to_write()?;
+            self.door.enter_to_write(waited)?;
         }
         if !call.is_new_work(exact) {
             return Ok(None);

@@ -31,7 +31,7 @@ pub const FILE_WAIT: Duration = Duration::from_secs(1);
 /// How often the window is steered.
 pub const TICK: Duration = Duration::from_millis(100);
 /// The time in the queues that it aims for, in seconds.
-pub const TARGET: f64 = 0.020;
+pub const TARGET: f64 = 0.012;
 /// There is no window until that has mostly been exceeded for this long, so a hiccup makes nobody wait.
 pub const ONSET: Duration = Duration::from_millis(800);
 /// And none once it has not been full for this long.
@@ -46,6 +46,8 @@ pub const GAIN: f64 = 0.15;
 /// A few calls that were caught by a paused thread are not a queue either.
 pub const LONGEST_SAMPLE: Duration = Duration::from_millis(100);
 pub const FEWEST_SAMPLES: f64 = 3.0;
+/// A read that follows a write waits for the feed. Past this, that is taken to be a queue.
+pub const FEED_TIME: Duration = Duration::from_millis(150);
 /// New work counts in the window for this long after it is let in. A read ends at once, and its write is yet to come.
 pub const FOLLOW_UP: Duration = Duration::from_millis(25);
 /// Writes are put off once so many windows are in hand, and at least so many calls.

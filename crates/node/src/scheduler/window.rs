@@ -33,6 +33,8 @@ pub enum Queue {
     Connection,
     /// A task is ready, and no thread has taken it. Calls that have a connection each wait only here.
     Thread,
+    /// A write is saved, and the read that follows it has not been answered. This shows a view that cannot keep up.
+    View,
     /// Slow work has not begun on its own thread.
     Job,
 }
@@ -53,6 +55,7 @@ impl Window {
     }
 
     pub fn note(&mut self, queue: Queue, time: Duration) {
+        let time = if matches!(queue, Queue::View) { time.saturating_sub(FEED_TIME) } else { time };
         let (seconds, count) = &mut self.queued[queue as usize];
         (*seconds, *count) = (*seconds + time.min(LONGEST_SAMPLE).as_secs_f64(), *count + 1.0);
     }

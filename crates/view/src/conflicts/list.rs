@@ -44,8 +44,6 @@ pub struct Listing {
 pub enum Pending {
     /// The files on which one may have been pending at the cut.
     Files(Vec<FileIx>),
-    /// The files of the one change that is sought. No other is looked at, unless the index has the conflict there.
-    Only(Vec<FileIx>),
     /// The conflicts of those that are pending still, each with its files.
     Claims(Vec<(ConflictId, FileIx)>),
 }
@@ -187,14 +185,13 @@ impl Conflicts {
         let (table, index) = (self.files.read(), self.index.lock());
         let is_asked = |ix: FileIx| shards.contains(Shard::of_file(table.get(ix).id));
         let unsure = match pending {
-            Pending::Only(_) => Vec::new(),
             _ if is_exact => index.unsure_at(snapshot),
             Pending::Files(_) => index.queue.behind(snapshot.upper).collect(),
             // A claim that has been voided since the cut is pending no more, and not yet in the index.
             Pending::Claims(_) => index.queue.files().collect(),
         };
         let (pending, claims) = match pending {
-            Pending::Files(files) | Pending::Only(files) => (&files[..], &[][..]),
+            Pending::Files(files) => (&files[..], &[][..]),
             Pending::Claims(claims) => (&[][..], &claims[..]),
         };
         let mut unsure = BTreeSet::from_iter(

@@ -1,6 +1,7 @@
 //! Open conflicts across the view's files. Each changed file is reduced soon after, which keeps an index of them
 //! and tells their authors. The work for a file follows what has changed in it, and not how many conflicts it has.
 
+mod change;
 mod happened;
 mod index;
 mod list;
@@ -10,6 +11,7 @@ mod queue;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub use change::Outlines;
 pub use index::Index;
 use index::{Party, Update};
 pub use list::{Listing, Pending, Sought};
@@ -35,6 +37,7 @@ pub struct Conflicts {
     pub contents: Arc<Contents>,
     pub index: Mutex<Index>,
     pub notices: Mutex<Notices>,
+    pub outlines: Outlines,
     /// Shared by those who are looking at a file.
     pub looking: RwLock<()>,
 }

@@ -116,7 +116,7 @@ async fn a_list_of_conflicts_is_the_models_by_any_filter_at_any_cut() {
             author: AUTHORS.choose(random).copied().filter(|_| random.gen_bool(0.4)),
             ids: open.choose(random).filter(|_| random.gen_bool(0.2)).map(|(it, _)| it.id..=it.id),
             pending_before: *[0, u64::MAX, 30_000].choose(random).unwrap(),
-            skips_closed: false,
+            ..ConflictFilter::default()
         };
         // Those whom a claim would meet are not sought out while it is pending.
         let passing = |with_any_rival: bool| {
@@ -152,6 +152,37 @@ async fn a_list_of_conflicts_is_the_models_by_any_filter_at_any_cut() {
         );
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_change_is_found_by_its_attempts_in_all_its_files_though_it_has_been_closed_in_some_since() {
+    let sought = std::cell::Cell::new(0);
+    at_cuts(4, |views, world, (token, cut), _| {
+        let open = open_in(&world.repository(cut));
+        for (id, change) in open.iter().filter_map(|(it, _)| Some((it.id, it.change.as_ref()?))) {
+            let attempts = [&change.attempts[..], &[change.age.first]].concat();
+            let filter = ConflictFilter {
+                ids: Some(id..=id),
+                attempts,
+                pending_before: u64::MAX,
+                ..Default::default()
+            };
+            let found =
+                BTreeSet::from_iter(views.iter().flat_map(|view| listed(view, &filter, token, 1, false)));
+            let all = open.iter().filter(|(it, _)| it.id == id);
+            let is_listed = |it: &Conflict| {
+                it.change.iter().flat_map(|it| &it.attempts).any(|it| filter.attempts.contains(it))
+            };
+            assert!(
+                all.clone().all(|(it, view)| !is_listed(it) || found.contains(&(id, view.file))),
+                "{filter:?}"
+            );
+            assert!(found.is_subset(&all.map(|(_, view)| (id, view.file)).collect()), "{filter:?}");
+            sought.set(sought.get() + usize::from(found.len() > 1));
+        }
+    })
+    .await;
+    assert!(sought.get() > 0);
 }
 
 #[tokio::test]

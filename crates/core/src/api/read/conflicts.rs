@@ -15,13 +15,22 @@ pub struct ConflictFilter {
     /// An edit by this grant waits in it, or has the place that they contend for.
     pub author: Option<OpId>,
     pub ids: Option<RangeInclusive<ConflictId>>,
-    /// With the id of a change's conflict: the attempts at that change, if they are known. It is then sought only in
-    /// their files.
+    /// If nothing but one id is asked for, and that is of a change: the attempts at it, where they are known. It is
+    /// then sought only in their files, and found in all of them even if it has been closed since.
     pub attempts: Vec<OpId>,
     /// A change that is still landing passes only if its first attempt has an earlier stamp than this.
     pub pending_before: u64,
     /// One that has been closed since the cut may be left out even if the request is exact, which is far cheaper.
     pub skips_closed: bool,
+}
+
+impl ConflictFilter {
+    /// Its id and attempts, if it asks for one change's conflict and has no other condition.
+    pub fn one_change(&self) -> Option<(ConflictId, &[OpId])> {
+        let ids = self.ids.as_ref().filter(|ids| ids.start() == ids.end() && !self.attempts.is_empty())?;
+        let is_all = self.scope.0.is_empty() && self.author.is_none() && self.pending_before == u64::MAX;
+        is_all.then_some((*ids.start(), &self.attempts))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

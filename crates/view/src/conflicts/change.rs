@@ -1,0 +1,85 @@
+//! The conflict of one change, from that change's own files.
+//!
+//! Each rival of a wide change asks for all of it, at a cut of its own. Most of the files are the same at all those cuts,
+//! so their outlines are kept.
+
+use std::sync::Arc;
+
+use ogv_core::api::OpenConflict;
+use ogv_core::{ConflictId, FileView, Result, Shard, ShardSet, api, codec};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use super::Conflicts;
+use crate::storage::FileIx;
+use crate::timeline::{Snapshot, Tick};
+
+const BYTES: u64 = 8 << 20;
+/// What an outline takes in memory, besides twice its encoding.
+const OVERHEAD: u64 = 1024;
+/// Those of a change with fewer files in this view are quickly made again.
+const WIDE: usize = 8;
+
+/// With the ticks of the last links of the file's two tracks.
+type Key = (ConflictId, FileIx, [Tick; 2]);
+
+pub struct Outlines(Cache<Key, Arc<FileView>, BySize>);
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<Key, Arc<FileView>> for BySize {
+    fn weight(&self, _: &Key, view: &Arc<FileView>) -> u64 {
+        OVERHEAD + 2 * codec::size(&**view) as u64
+    }
+}
+
+impl Default for Outlines {
+    fn default() -> Self {
+        Self(Cache::with_weighter((BYTES / OVERHEAD) as usize, BYTES, BySize))
+    }
+}
+
+impl Conflicts {
+    /// A conflict as it is at `snapshot`, in `files` and wherever the index has it.
+    pub fn in_files(
+        &self,
+        id: ConflictId,
+        mut files: Vec<FileIx>,
+        shards: ShardSet,
+        snapshot: &Snapshot,
+    ) -> Result<Option<OpenConflict>> {
+        let only = api::ConflictFilter { ids: Some(id..=id), ..Default::default() };
+        files.extend(self.index.lock().find(&only, id, 1, |_| true).into_iter().map(|(_, ix)| ix));
+        let (files, mut views) = (self.files.by_id(files, None), Vec::new());
+        let is_wide = files.len() >= WIDE;
+        for (_, ix) in files.into_iter().filter(|&(file, _)| shards.contains(Shard::of_file(file))) {
+            views.extend(if is_wide {
+                self.kept_outline(id, ix, snapshot)?
+            } else {
+                self.outline(id, ix, snapshot)?
+            });
+        }
+        Ok((!views.is_empty()).then_some(OpenConflict { id, file_count: views.len() as u32, files: views }))
+    }
+
+    fn outline(&self, id: ConflictId, ix: FileIx, snapshot: &Snapshot) -> Result<Option<FileView>> {
+        let seen = self.contents.visit_conflicted(ix, snapshot, true)?;
+        seen.map_or(Ok(None), |seen| seen.state().outline(id, api::LISTED_CONTENDERS))
+    }
+
+    fn kept_outline(&self, id: ConflictId, ix: FileIx, snapshot: &Snapshot) -> Result<Option<FileView>> {
+        let file = self.files.get(ix);
+        let key @ (.., ticks) = (id, ix, [file.names.tick, file.content.tick]);
+        // An outline depends on nothing but the file's links, and on whether another file has its path.
+        if ticks.iter().any(|&tick| tick > snapshot.lower) || self.namespace.rival(ix, snapshot)?.is_some() {
+            return self.outline(id, ix, snapshot);
+        }
+        if let Some(kept) = self.outlines.0.get(&key) {
+            return Ok(Some(FileView::clone(&kept)));
+        }
+        Ok(self
+            .outline(id, ix, snapshot)?
+            .inspect(|made| self.outlines.0.insert(key, Arc::new(made.clone()))))
+    }
+}

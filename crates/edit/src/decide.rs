@@ -50,6 +50,23 @@ pub struct Versions {
     pub theirs: Bytes,
 }
 
+impl Versions {
+    /// Refuses a tool's result that is plainly no merge, as a pipeline's is when its first stage fails.
+    pub fn check_merge(&self, merged: &[u8]) -> Result<()> {
+        let size = |text: &[u8]| text.iter().filter(|byte| !byte.is_ascii_whitespace()).count();
+        let theirs = FxHashSet::from_iter(ogv_core::split_lines(&self.theirs));
+        let common = FxHashSet::from_iter(ogv_core::split_lines(&self.ours).filter(|line| theirs.contains(line)));
+        let is_emptied = merged.is_empty() && self.base.len() < self.ours.len() + self.theirs.len();
+        if is_emptied || 2 * size(merged) < common.into_iter().map(size).sum() {
+            fail!(
+                Invalid, "the merge command's result lacks most of what the two sides have";
+                "check the command, or merge the file by hand"
+            );
+        }
+        Ok(())
+    }
+}
+
 /// For each group of [`edits_to_merge`]: the file before the contest, as it is, and with that group's change.
 ///
 /// A tool goes by text, and a lost decision has lines that the winner has placed too. So a line that the tree has been

@@ -1,6 +1,6 @@
 //! Records that have moved.
 //!
-//! When two like records change places, the shortest diff changes only their names. An edit to the rest of one
+//! When two like records change places, or one is put above its like, the shortest diff changes only their names. An edit to the rest of one
 //! would then land in the other, with no conflict. So an edit also spends the gaps of what moved with each name,
 //! and a merge of texts takes the whole of such a move for one change.
 
@@ -36,7 +36,7 @@ fn moved_among(old: &[&[u8]], new: &[&[u8]], changes: &[Change]) -> Vec<Range<us
     if moved.is_empty() {
         return Vec::new();
     }
-    let counts = counts(old);
+    let (counts, now) = (counts(old), counts(new));
     moved.retain(|(from, _)| counts[old[*from]] == 1);
     let [mut follows, mut names, mut is_changed] = [(); 3].map(|()| vec![false; old.len()]);
     changes.iter().for_each(|change| is_changed[change.before.clone()].fill(true));
@@ -45,7 +45,7 @@ fn moved_among(old: &[&[u8]], new: &[&[u8]], changes: &[Change]) -> Vec<Range<us
         (names[from], is_swap[changes.partition_point(|change| change.after.end <= to)]) = (true, true);
     }
     for (from, to) in moved {
-        let is_alike = |&(a, b): &(usize, usize)| old[a] == new[b] && counts[old[a]] > 1;
+        let is_alike = |&(a, b): &(usize, usize)| old[a] == new[b] && counts[old[a]].max(now[new[b]]) > 1;
         let below = (from + 1..old.len()).zip(to + 1..new.len()).take_while(is_alike);
         let above = (0..from).rev().zip((0..to).rev()).take_while(is_alike);
         below.chain(above).for_each(|(at, _)| follows[at] = true);

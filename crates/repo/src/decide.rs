@@ -90,6 +90,7 @@ impl Client {
         if seen.sight < Sight::File {
             self.refuse_stale_merge(&reading, &decision, &seen.starts).await?;
         }
+        self.refuse_keeping_what_has_gone(&reading, &decision).await?;
         let before = plan.draft.account.removed.len();
         self.decide_in(plan, reading.clone(), decision).await?;
         self.refuse_doubling(&reading, &plan.draft).await?;
@@ -678,9 +679,11 @@ fn revert_type(draft: &mut Draft, reading: &Reading, decision: &Decision) -> Res
 pub(crate) async fn merge_with(tool: &Tool, view: &FileView, sides: Vec<Versions>) -> Result<Option<Bytes>> {
     let mut ours = view.lines.text.clone();
     for side in sides {
-        let Some(merged) = tool(view.last_entry.path.clone(), Versions { ours, ..side }).await? else {
+        let versions = Versions { ours, ..side };
+        let Some(merged) = tool(view.last_entry.path.clone(), versions.clone()).await? else {
             return Ok(None);
         };
+        versions.check_merge(&merged)?;
         ours = merged;
     }
     Ok(Some(ours))

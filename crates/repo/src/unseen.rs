@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ogv_core::{Code, ConflictId, ConflictKind, EditId, FileId, Proposal, Result, Source, fail, split_lines};
-use ogv_edit::{Implied, Loss};
+use ogv_core::api::Target;
+use ogv_edit::predict::items;
+use ogv_core::{FileView, Lines, Wanted, Code, ConflictId, ConflictKind, EditId, FileId, Proposal, Result, Source, fail, split_lines};
+use ogv_edit::{Decision, Implied, Loss};
 
 use crate::decide::contenders;
 use crate::reading::{Reading, open};
@@ -49,6 +51,31 @@ impl Client {
         };
         let names = self.listed(unseen.into_values()).await?;
         fail!(Invalid, "nothing was decided: conflict {} {trouble}{names}", id.short(); "look at it, then decide again")
+    }
+
+    /// To keep the side that is in the tree only drops the others. If it has gone since it was shown, none would be left.
+    pub(crate) async fn refuse_keeping_what_has_gone(&self, reading: &Reading, decision: &Decision) -> Result<()> {
+        let &Decision::Keep(kept) = decision else { return Ok(()) };
+        for (then, conflict) in reading.case().files() {
+            let own = |view: &FileView, lines: &Lines| {
+                let written = items(&lines.origins).filter(|(by, _)| view.source(*by).edit.op == kept.op);
+                BTreeSet::from_iter(written.map(|(_, number)| number))
+            };
+            let standing = conflict.contenders.iter().filter(|it| it.in_tree);
+            let sides = standing.flat_map(|it| if let Proposal::Hunks(sides) = &it.proposal { &sides[..] } else { &[] });
+            let shown = &BTreeSet::from_iter(sides.flat_map(|side| own(then, &side.lines))) & &own(then, &then.lines);
+            if shown.is_empty() || !then.in_tree {
+                continue;
+            }
+            let now = self.live().read(Target::File(then.file), Wanted::default()).await?;
+            if !now.in_tree || !shown.is_subset(&own(&now, &now.lines)) {
+                fail!(
+                    Invalid, "nothing was decided: lines of the side that you keep have left {:?} since you saw it", now.last_entry.path;
+                    "look at it, then decide again"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// A merged file may be newer than what was shown, so it is compared with the file as it is now.

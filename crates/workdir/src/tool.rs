@@ -45,7 +45,7 @@ impl WorkingCopy {
             );
             let merged = match self.home.read(&name)? {
                 Some(merged) => merged.into(),
-                None => match tool(&path, &versions) {
+                None => match checked(tool, &path, &versions) {
                     Ok(Some(merged)) => merged,
                     // A command that has worked before is not mistyped, so this is the user giving up.
                     Err(cause) if kept.is_empty() => return Err(cause),
@@ -89,6 +89,10 @@ impl WorkingCopy {
         }
         notes
     }
+}
+
+fn checked(tool: &MergeTool, path: &RepoPath, versions: &Versions) -> Result<Option<Bytes>> {
+    tool(path, versions)?.map(|merged| versions.check_merge(&merged).map(|()| merged)).transpose()
 }
 
 /// For a sync that fails after the tool has run.

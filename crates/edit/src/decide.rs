@@ -56,7 +56,8 @@ impl Versions {
         let size = |text: &[u8]| text.iter().filter(|byte| !byte.is_ascii_whitespace()).count();
         let theirs = FxHashSet::from_iter(ogv_core::split_lines(&self.theirs));
         let common = FxHashSet::from_iter(ogv_core::split_lines(&self.ours).filter(|line| theirs.contains(line)));
-        let is_emptied = merged.is_empty() && self.base.len() < self.ours.len() + self.theirs.len();
+        let adds = |side| crate::diff::diff_lines(&self.base, side).iter().any(|it| !it.after.is_empty());
+        let is_emptied = merged.is_empty() && (adds(&self.ours) || adds(&self.theirs));
         if is_emptied || 2 * size(merged) < common.into_iter().map(size).sum() {
             fail!(
                 Invalid, "the merge command's result lacks most of what the two sides have";

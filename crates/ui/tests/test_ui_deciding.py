@@ -165,8 +165,8 @@ def test_a_rewritten_side_does_not_offer_its_old_lines(page, cluster, copy, riva
     rivals[1].land({"f": b"top\nmode=high\nend\n"})
     copy("rewriter").land({"f": b"top\nmode=eco\nend\n"})
     open_conflict(page, scope)
-    expect(page.locator(".contender button")).to_have_text(["Keep the rewrite", "Keep this"])
-    page.get_by_role("button", name="Keep the rewrite").click()
+    expect(page.locator(".contender button")).to_have_text(["Keep it as it is now", "Keep this"])
+    page.get_by_role("button", name="Keep it as it is now").click()
     expect(page.locator(".outline")).to_have_text("No open conflicts")
     assert cluster.run("cat", f"{scope}/f") == b"top\nmode=eco\nend\n"
 

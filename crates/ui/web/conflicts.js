@@ -17,16 +17,17 @@ function outline(page, path, current) {
   return [page.files.map(file), page.next && more("Show more", next)];
 }
 
-const rewrite = ({ by, diff: lines }) =>
+const rewrite = ({ by, deleted, diff: lines }) =>
   h(".card.rewrite",
     h(".head", by.map(({ who, op }) => [author(who), opLink(op)]), h(".grow"), h("span.tag.good", "in the tree")),
-    h("p.pad.dim", "These lines were rewritten after the conflict opened. Keeping a held edit replaces them."), diff(lines));
+    h("p.pad.dim", `${deleted ? "The contested lines were deleted" : "This stretch was changed"} after the conflict opened. ` +
+      "Keeping a held edit puts its lines in place of those that it contests. Lines that were added beside those stay."), diff(lines));
 
 function contenders(seen, decide, signal) {
   const standing = ({ in_tree, rewritten }) => (!in_tree ? h("span.tag.warn", "held") : rewritten ? h("span.tag", "since rewritten") : h("span.tag.good", "in the tree"));
   // Keeping a side that is in the tree changes no line, and so does not bring back what was rewritten.
   const choice = ({ in_tree, rewritten, who }) =>
-    rewritten ? ["Keep the rewrite", "keep the rewrite", "and drop what is held. These lines do not come back."]
+    rewritten ? ["Keep it as it is now", "keep the tree as it is", "and drop what is held. What was rewritten of this does not come back."]
     : ["Keep this", `keep the edit of ${who.name}`, in_tree ? "and drop what is held" : "in place of its rivals"];
   function foot(each) {
     const [label, words, effect] = choice(each);

@@ -128,10 +128,13 @@ fn sides(conflict: &Conflict, contender: &Contender) -> Diff {
     diff
 }
 
-/// What others have written in the contested lines since, which keeping a held edit would replace.
+/// What others have written in the contested lines since.
 fn rewrites(conflict: &Conflict) -> Vec<Value> {
     let describe = |side: &Side| {
-        let mut diff = Diff::default();
+        let (mut diff, is_deleted) = (Diff::default(), side.start == side.end);
+        if conflict.files > 1 {
+            diff.push('#', None, side.path.as_bytes());
+        }
         diff.numbered(
             ' ',
             side.start as usize,
@@ -139,7 +142,7 @@ fn rewrites(conflict: &Conflict) -> Vec<Value> {
         );
         let by =
             side.rewritten_by.iter().take(CONTENDERS).map(|by| json!({"op": by.op, "who": Who::from(by)}));
-        json!({"by": Vec::from_iter(by), "diff": diff})
+        json!({"by": Vec::from_iter(by), "deleted": is_deleted, "diff": diff})
     };
     conflict.rewrites().into_iter().take(CONTENDERS).map(describe).collect()
 }

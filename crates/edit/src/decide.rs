@@ -55,7 +55,8 @@ impl Versions {
     pub fn check_merge(&self, merged: &[u8]) -> Result<()> {
         let size = |text: &[u8]| text.iter().filter(|byte| !byte.is_ascii_whitespace()).count();
         let theirs = FxHashSet::from_iter(ogv_core::split_lines(&self.theirs));
-        let common = FxHashSet::from_iter(ogv_core::split_lines(&self.ours).filter(|line| theirs.contains(line)));
+        let common =
+            FxHashSet::from_iter(ogv_core::split_lines(&self.ours).filter(|line| theirs.contains(line)));
         let adds = |side| crate::diff::diff_lines(&self.base, side).iter().any(|it| !it.after.is_empty());
         let is_emptied = merged.is_empty() && (adds(&self.ours) || adds(&self.theirs));
         if is_emptied || 2 * size(merged) < common.into_iter().map(size).sum() {

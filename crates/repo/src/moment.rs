@@ -1,5 +1,5 @@
-//! The cut that a time names: all that was saved by then. Imported work was saved long after it was made, and goes by
-//! its stamps. Its packs rest on all that was saved before them, so they could bring later work with them.
+//! The cut that a time names. Stamps are by the authors' clocks, and a pack rests on all that was saved before it, so
+//! an operation that was saved late would bring later work with it.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -30,9 +30,6 @@ impl Client {
         while packs.is_empty()
             && let Some(newest) = batches.try_next().await.map_err(|failed| failed.1)?
         {
-            if !newest[0].listed.is_by_stamp() {
-                return self.packs_up_to(vec![newest[0].listed.position]).await;
-            }
             has_imports |= newest.iter().any(|op| op.vouched.is_some());
             let first = newest.iter().find(|op| !op.kind.is_step()).unwrap_or(&newest[0]);
             let last = self.counts_from(first.id).await?;

@@ -4,8 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::api::Target;
+use ogv_core::{
+    Code, ConflictId, ConflictKind, EditId, FileId, FileView, Lines, Proposal, Result, Source, Wanted, fail,
+    split_lines,
+};
 use ogv_edit::predict::items;
-use ogv_core::{FileView, Lines, Wanted, Code, ConflictId, ConflictKind, EditId, FileId, Proposal, Result, Source, fail, split_lines};
 use ogv_edit::{Decision, Implied, Loss};
 
 use crate::decide::contenders;
@@ -54,7 +57,11 @@ impl Client {
     }
 
     /// To keep the side that is in the tree only drops the others. If it has gone since it was shown, none would be left.
-    pub(crate) async fn refuse_keeping_what_has_gone(&self, reading: &Reading, decision: &Decision) -> Result<()> {
+    pub(crate) async fn refuse_keeping_what_has_gone(
+        &self,
+        reading: &Reading,
+        decision: &Decision,
+    ) -> Result<()> {
         let &Decision::Keep(kept) = decision else { return Ok(()) };
         for (then, conflict) in reading.case().files() {
             let own = |view: &FileView, lines: &Lines| {
@@ -62,8 +69,10 @@ impl Client {
                 BTreeSet::from_iter(written.map(|(_, number)| number))
             };
             let standing = conflict.contenders.iter().filter(|it| it.in_tree);
-            let sides = standing.flat_map(|it| if let Proposal::Hunks(sides) = &it.proposal { &sides[..] } else { &[] });
-            let shown = &BTreeSet::from_iter(sides.flat_map(|side| own(then, &side.lines))) & &own(then, &then.lines);
+            let sides = standing
+                .flat_map(|it| if let Proposal::Hunks(sides) = &it.proposal { &sides[..] } else { &[] });
+            let shown =
+                &BTreeSet::from_iter(sides.flat_map(|side| own(then, &side.lines))) & &own(then, &then.lines);
             if shown.is_empty() || !then.in_tree {
                 continue;
             }

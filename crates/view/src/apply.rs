@@ -200,7 +200,7 @@ impl<'a> Batch<'a> {
         let View { storage, files, namespace, history, chains, .. } = self.view;
         let (ix, op) = (files.find_or_add(file), head.op);
         if self.pass.has_track(file, TrackKind::Content) {
-            history.add_patch(ix, &head, self.cursor(place), &mut self.rows);
+            history.add_patch(ix, (op, head.stamp), self.cursor(place), &mut self.rows);
             history.add_work(if file.0.op == op { Work::Created } else { Work::Edited }, head.author, ix);
         }
         if !self.pass.has_track(file, track) {
@@ -298,15 +298,27 @@ impl<'a> Batch<'a> {
                 }
                 None => Patch { author: claim.author, stamp: claim.stamp, ..listing },
             });
-            if claim.first.is_none() && self.pass.has_track(self.view.files.get(ix).id, TrackKind::Content) {
-                self.view.history.add_patch(ix, &patch.head, self.cursor(claim.place), &mut self.rows);
-            }
             let edits = edits.into_iter().map(|(_, edit)| (Some(edit.op), edit.index)).collect();
             let at = self.link(ix, track, effect, patch);
             members.push(Member { ix, track, at, edits, effect });
         }
-        self.view.history.add_claim(&claim, &mut self.rows)?;
+        self.add_to_logs(&claim)?;
         self.view.sets.add_claim(claim, members, self.pack, self.pass)
+    }
+
+    /// A change is in the logs of the files of its parts too.
+    fn add_to_logs(&mut self, claim: &ClaimOutline) -> Result<()> {
+        let (View { sets, files, history, .. }, at) = (self.view, self.cursor(claim.place));
+        for part in BTreeSet::from_iter(claim.lists.iter().filter(|_| claim.first.is_none()).map(|it| it.op))
+        {
+            for ix in BTreeSet::from_iter(sets.get(part)?.unwrap_or_default().members.iter().map(|it| it.ix))
+            {
+                if self.pass.has_track(files.get(ix).id, TrackKind::Content) {
+                    history.add_patch(ix, (claim.id, claim.stamp), at, &mut self.rows);
+                }
+            }
+        }
+        history.add_claim(claim, &mut self.rows)
     }
 
     fn touched(&mut self, ix: FileIx) -> &mut Touched {

@@ -10,10 +10,10 @@ serve("ada", "bob")
 upgrade = lambda: cli("cluster", "upgrade", server.dir)["granted"] or unset("no grant was made")
 
 CONTROL and upgrade()
-log = log_of(lambda: (land_unrelated(), CONTROL or upgrade()))
+log = log_of(lambda: (CONTROL or upgrade(), land_unrelated()))
 who("ada").land(ogv.create("g", "old\n"), message="add")
 work_after_a_held_edit()
-damage(log)
+damage(log, 500 if CONTROL else 60)
 for _ in range(2):
     status, answer = server.admin("accept-loss", "--yes")
     say(status, answer)

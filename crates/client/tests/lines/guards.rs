@@ -62,17 +62,18 @@ fn a_new_file_does_not_push_out_one_that_is_there() {
 }
 
 #[test]
-fn the_log_has_each_change_once_and_the_newest_first() {
+fn the_log_has_each_change_once_and_the_last_saved_first() {
     run(async |world| {
         let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
         let whole = world.land('A', [put(&f, "2"), put(&g, "2")]).await.op;
         let held = world.land('B', [put(&f, "3")]).await.op;
         let (c, mut draft) = (world.by('C'), ogv_edit::Draft::new());
         draft.create(Entry { path: "old".into(), mode: Mode::File }, "").unwrap();
-        c.send(&draft.seal(c.signer(), &ogv_edit::About { stamp: 5, ..c.about("") }).unwrap()).await.unwrap();
+        let old = draft.seal(c.signer(), &ogv_edit::About { stamp: 5, ..c.about("") }).unwrap();
+        c.send(&old).await.unwrap();
         world.now().await;
         let log: Vec<_> = world.admin.log(Default::default()).map_ok(|it| it.id).try_collect().await.unwrap();
-        assert_eq!(log[..2], [held, whole]);
+        assert_eq!(log[..3], [old.op, held, whole]);
     })
 }
 

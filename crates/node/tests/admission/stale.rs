@@ -24,8 +24,11 @@ async fn a_stale_edit_of_either_format_waits_although_it_would_have_won() {
         else {
             panic!("{saved:?}")
         };
-        let [Ok(FileAnswer::View(view))] = &files[..] else { panic!("{files:?}") };
-        assert!(matches!(view.fates[..], [(_, Fate::Open(_))]) && view.lines.text == "a\nhotfix\nc\n");
+        let [Ok(FileAnswer::View(view) | FileAnswer::Image { head: view, .. })] = &files[..] else {
+            panic!("{files:?}")
+        };
+        assert!(matches!(view.fates[..], [(_, Fate::Open(_))]));
+        assert_eq!(cluster.text("f").await, "a\nhotfix\nc\n");
 
         // The edit in the tree is contested now, but it is saved, so sending it again holds nothing.
         let before = cluster.operations().await;

@@ -76,7 +76,7 @@ async fn a_bad_operation_has_one_verdict_alone_in_a_batch_and_over_http() {
         (unreduced, Code::BadSignature),
         (good.op.clone().sign(&SecretKey::from_seed([9; 32])).unwrap().bytes, Code::BadSignature),
         (altered(&|bytes| drop(bytes.splice(1..2, [0xa0, 0]))), Code::NotCanonical),
-        (altered(&|bytes| bytes[0] = 3), Code::UnsupportedVersion),
+        (altered(&|bytes| bytes[0] = 4), Code::UnsupportedVersion),
         (altered(&|bytes| bytes.truncate(100)), Code::Malformed),
         (altered(&|bytes| bytes.resize(limits::OPERATION_BYTES + 1, 0)), Code::TooLarge),
         (

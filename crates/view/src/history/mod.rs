@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 pub use landings::Rows;
 use ogv_core::api::{LogCursor, LogFilter, ON_TIME};
-use ogv_core::{Cut, Hash, OpId, Patch, Position, Result, TrackKind, codec};
+use ogv_core::{Cut, Hash, OpId, Position, Result, TrackKind, codec};
 use smallvec::SmallVec;
 
 use crate::chain::Chains;
@@ -193,17 +193,12 @@ impl History {
             .chain(labels);
         terms.for_each(|term| self.add(term, about.stamp, at, rows.of(*id)));
         if Timing::of(about.stamp, at.time) != Timing::OnTime {
-            self.put(
-                dated(),
-                about.stamp,
-                LogCursor { time: about.stamp, stored: Some(at.position), ..at },
-                &[],
-            );
+            self.put(dated(), about.stamp, LogCursor { time: about.stamp, ..at }, &[]);
         }
     }
 
-    pub fn add_patch(&self, ix: FileIx, patch: &Patch, at: LogCursor, rows: &mut Rows) {
-        self.add(file(ix), patch.stamp, at, rows.of(patch.op));
+    pub fn add_patch(&self, ix: FileIx, (op, stamp): (OpId, u64), at: LogCursor, rows: &mut Rows) {
+        self.add(file(ix), stamp, at, rows.of(op));
     }
 
     pub fn add_work(&self, work: Work, author: OpId, ix: FileIx) {
@@ -256,14 +251,13 @@ impl History {
     /// else by author and labels, or else by scope. A hashed term may let a stranger pass.
     pub fn search(&self, filter: &LogFilter, bounds: &Bounds, limit: usize) -> Result<Found> {
         let (any, all) = self.terms(filter)?;
-        let mut stamps = match &filter.stamps {
+        let stamps = match &filter.stamps {
             Some(stamps) if stamps.is_empty() => return Ok(Found::default()),
             Some(stamps) => stamps.start..=stamps.end - 1,
             None => 0..=u64::MAX,
         };
         let mut scans = if filter.by_date {
-            let times = std::mem::replace(&mut stamps, 0..=u64::MAX);
-            vec![(dated(), times.clone()), (time(), times)]
+            vec![(dated(), stamps.clone()), (time(), Timing::OnTime.times(&stamps))]
         } else {
             let each = |term: &Term| Timing::ALL.map(|it| (it.mark(term.clone()), it.times(&stamps)));
             any.iter().flat_map(each).collect()

@@ -271,10 +271,13 @@ async fn a_search_finds_every_copy_that_passes_newest_first() {
             loop {
                 let page = view.search(&filter, before, random.gen_range(1..20), &snapshot).unwrap();
                 assert!(before.iter().chain(&page.operations).is_sorted_by(|a, b| a > b));
-                let pack =
-                    |at: &LogCursor| world.packs.iter().find(|pack| pack.position == at.position).unwrap();
+                let pack = |at: &LogCursor| {
+                    world.packs.iter().find(|pack| pack.position == at.stored.unwrap_or(at.position)).unwrap()
+                };
                 found.extend(
-                    page.operations.iter().map(|at| (at.position.stream, pack(at).ops[at.place as usize].id)),
+                    page.operations
+                        .iter()
+                        .map(|at| (pack(at).position.stream, pack(at).ops[at.place as usize].id)),
                 );
                 let Some(rest) = page.rest else { break };
                 before = Some(rest);

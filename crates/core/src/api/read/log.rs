@@ -24,7 +24,7 @@ pub struct LogFilter {
     pub since: Option<Token>,
     /// It is listed no later than at each of these packs.
     pub up_to: Vec<Position>,
-    /// Places an operation that is not [on time](ON_TIME) by its stamp. `stamps` then bounds the places.
+    /// Places an operation that is not [on time](ON_TIME) by its stamp.
     pub by_date: bool,
 }
 
@@ -48,14 +48,8 @@ pub struct LogCursor {
     pub position: Position,
     /// The operation's place in its own pack.
     pub place: u32,
-    /// That pack, for a change that is listed at its `Publish`, or an operation that is listed by its stamp.
+    /// That pack, for a change that is listed at its `Publish`.
     pub stored: Option<Position>,
-}
-
-impl LogCursor {
-    pub fn is_by_stamp(&self) -> bool {
-        self.stored == Some(self.position)
-    }
 }
 
 /// Some of a log, newest first. It may have no items and still go on.

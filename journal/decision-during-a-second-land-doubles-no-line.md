@@ -15,9 +15,15 @@ for the claim while the withdrawal waits for that decision, so the claim gives w
 **On the way.** The first version dropped the rest of the recalled edits though some had been kept, and then withdrew the claim too. That work would have
 been only in the copy. Putting the drops into the claim was weighed and not built: they would be held with it.
 
-**What is left.** A land that is no claim, with `--each-file` or of one file, is in the tree as soon as it is saved. One with `--if-unchanged` can be
-withdrawn at its last step, so it must not withdraw anything first. These can still meet a decision. The land then fails and says so, unless the decision comes after its last read and leaves a conflict. The copy keeps its
-record of those lines for the next merge. [`decision-during-an-each-file-land-doubles-no-line.py`](../checks/bugs/tests/copies/decision-during-an-each-file-land-doubles-no-line.py) shows it.
+**The other lands.** At first this covered only a plain land of several files. One with `--each-file` or of one file was no claim, and so was in the tree as soon as it was saved. One with `--if-unchanged`
+could be withdrawn at its last step, so it withdrew nothing first. Now every land that replaces held edits is a claim, and so is its withdrawal: in a trial with only the first, a decision still overruled the plain drop.
+
+- A land of one file that a dry run finds stale stays a plain edit, as it cannot land. As a claim it moved to a conflict with another id, which two tests caught.
+- A conditional one is held, and not withdrawn, if it fails after it is saved.
+- One with `--each-file` goes whole, and is parted if that is held. The parts are the very edits that a decision would keep, so they contend with it. An entry of a list contends with nothing, so it is
+  withdrawn before it is sent, and for that moment is only in the copy.
+
+A decision on one file that loses this race is left in an `overruled` conflict, like any other rival decision.
 
 **Cost.** A land after `sync --merge` of a held change makes one more look and three more reads, and its claim is pending during the withdrawal. With 100 ms
 between regions it takes about 0.9 s; it was not measured before.

@@ -229,8 +229,13 @@ impl Context {
         }
     }
 
+    /// As [`Context::read_everything`], but in a copy that is at a chosen cut, that one.
+    pub async fn read_whole_tree(&self, cut: &ReadArgs) -> Result<Client> {
+        if self.pin(cut)?.is_some() { self.read_tree(cut).await } else { self.read_everything(cut).await }
+    }
+
     /// The cut that was chosen for the working copy, unless the command names one.
-    pub fn pin(&self, cut: &ReadArgs) -> Result<Option<Token>> {
+    fn pin(&self, cut: &ReadArgs) -> Result<Option<Token>> {
         Ok(self.home()?.filter(|_| !cut.is_given()).and_then(ogv_workdir::pin_of))
     }
 

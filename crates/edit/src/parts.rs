@@ -27,6 +27,8 @@ const FORMAT_1_FILES: usize = 16;
 pub struct Claiming {
     /// Each file applies or waits alone, so there is no claim but for its moves and deletes, unless one cannot be avoided.
     pub each_file: bool,
+    /// It is claimed even if it has only one edit, so that it and a rival decision cannot both land.
+    pub always: bool,
     /// It is a decision, which leaves no conflict if it cannot land. Nor does a change with a condition.
     pub withdraws: bool,
     /// It is held if it cannot land, even if it has a condition.
@@ -111,7 +113,7 @@ impl Draft {
 
     /// Whether it would do so with any other file in the draft too.
     pub fn claims_every_file(&self, level: Level) -> bool {
-        let Claiming { each_file, first, listed, read, .. } = &self.claiming;
+        let Claiming { each_file, always, first, listed, read, .. } = &self.claiming;
         let mut changed = self.changed.values().filter(|file| !file.edits.is_empty());
         let is_wide = || changed.clone().count() + self.created.len() > 1 || !listed.is_empty();
         let names = || self.edits().any(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
@@ -127,7 +129,7 @@ impl Draft {
                 .any(|(edit, parents)| !Size::of(edit, &|it| copied.weight(it, level)).fits(parents))
         };
         level >= Level::CLAIMS
-            && (!each_file && (is_wide() || names())
+            && (!each_file && (*always || is_wide() || names())
                 || first.is_some()
                 || self.notes().next().is_some() && !self.changed.values().any(FileDraft::renames)
                 || read.is_some()

@@ -16,7 +16,7 @@ use crate::outcome::files_of;
 use crate::unsynced::content_of;
 use crate::{Client, Landed, Parcel, Plan, Trail};
 
-const WITHDRAWAL: &str = "Withdraw an attempt that a later one replaces";
+pub(crate) const WITHDRAWAL: &str = "Withdraw an attempt that a later one replaces";
 /// How often a withdrawal is made again, if somebody decides some of its edits first.
 const TRIES: usize = 4;
 
@@ -40,6 +40,20 @@ pub enum Withdrawal {
     Kept,
 }
 
+impl Parcel {
+    /// Those of `replaced` that it says again as entries of lists, with no claim. An entry contends with nothing, so a
+    /// decision could keep them too. They must be withdrawn before this is sent.
+    #[doc(hidden)]
+    pub fn lone_entries(&self, replaced: &HeldEdits) -> HeldEdits {
+        let entries =
+            self.sealed.edits().filter(|(_, edit)| edit.is_entry() && self.sealed.claim().is_none());
+        entries
+            .map(|(id, edit)| edit.file(id))
+            .filter_map(|file| Some((file, replaced.get(&file)?.clone())))
+            .collect()
+    }
+}
+
 impl Client {
     /// The held ones among the edits that a copy has landed. One that equals its rival has nothing to merge.
     pub async fn held_edits(&self, trails: &[Trail<'_>], which: &Recall) -> Result<HeldEdits> {
@@ -48,7 +62,7 @@ impl Client {
         for (trail, view) in trails.iter().zip(&views) {
             for (edit, conflict) in waiting(view).filter(|(edit, _)| trail.ahead.contains(edit)) {
                 let is_change = conflict.kind == ConflictKind::HeldChange;
-                if is_change || matches!(conflict.kind, ConflictKind::Contended(_)) {
+                if is_change || matches!(conflict.kind, ConflictKind::Contended(_)) || is_kept_out(view) {
                     let (edits, changes) = held.entry(trail.file).or_default();
                     edits.insert(edit);
                     changes.extend(is_change.then_some(conflict.id));
@@ -157,9 +171,9 @@ impl Client {
     }
 
     /// Has a land drop the held edits that it replaces in the very call that saves it, so that no cut has both. That
-    /// is possible unless either needs a claim.
+    /// is possible unless either needs a claim, or the land [has entries](Parcel::lone_entries).
     pub(crate) async fn add_withdrawal(&self, land: &mut Parcel, replaced: &HeldEdits) -> Result<()> {
-        if replaced.is_empty() || land.sealed.claim().is_some() {
+        if replaced.is_empty() || land.sealed.claim().is_some() || !land.lone_entries(replaced).is_empty() {
             return Ok(());
         }
         let mut draft = self.withdrawal(replaced).await?.0;
@@ -194,7 +208,11 @@ impl Client {
         for view in self.outlines(edits.keys().copied()).await? {
             let edits = &edits[&view.file];
             are_all_held &= open_among(&view, edits) == *edits;
-            draft.give_up_all(&view, edits.iter().copied());
+            if edits.contains(&view.file.0) && is_kept_out(&view) {
+                draft.delete(&self.read(Target::File(view.file), Wanted::default()).await?)?;
+            } else {
+                draft.give_up_all(&view, edits.iter().copied());
+            }
         }
         Ok((draft, are_all_held))
     }
@@ -217,7 +235,9 @@ impl Client {
         }
         let mut were_all_held = true;
         for tries in 1.. {
-            let (draft, are_all_held) = self.withdrawal(replaced).await?;
+            let (mut draft, are_all_held) = self.withdrawal(replaced).await?;
+            // A decision that keeps them could overrule a plain drop.
+            draft.claiming.always = !said_again.is_empty();
             if !are_all_held && self.was_kept(said_again).await? {
                 return Ok(Withdrawal::Kept);
             }
@@ -260,6 +280,11 @@ fn waiting(view: &FileView) -> impl Iterator<Item = (EditId, &ogv_core::Conflict
         let held = conflict.contenders.iter().filter(|it| !it.in_tree);
         held.map(move |it| (view.source(it.source).edit, conflict))
     })
+}
+
+/// Whether it is a new file that waits for its path. Its creation has applied all the same, so only a delete withdraws it.
+pub(crate) fn is_kept_out(view: &FileView) -> bool {
+    waiting(view).any(|(edit, conflict)| edit == view.file.0 && conflict.kind == ConflictKind::PathTaken)
 }
 
 fn open_among(view: &FileView, edits: &BTreeSet<EditId>) -> BTreeSet<EditId> {

@@ -17,6 +17,7 @@ use ogv_core::{
 use ogv_edit::{Draft, Sealed, apply_without, diff_lines, is_binary, predict};
 use rustc_hash::FxHashMap;
 
+use crate::recall::is_kept_out;
 use crate::{Client, HeldEdits, Parcel, Plan};
 
 /// How a copy came by its version of a file.
@@ -170,6 +171,14 @@ impl Client {
             return Ok(None);
         }
         self.get_ready(&mut plan).await?;
+        if !replaced.is_empty() {
+            // Only a claim can wait for the withdrawal, and so never land beside a decision that keeps the same lines.
+            // An edit that is stale cannot land at all, and as no claim it stays in the same conflict.
+            plan.draft.claiming.always = !plan.each_file
+                && (plan.draft.is_claimed(self.level()) || !Box::pin(self.dry_run(plan.clone())).await?.held);
+            // If its condition fails after that withdrawal, the work must stay in a conflict.
+            plan.draft.claiming.holds = true;
+        }
         *self.session.previous.lock() = land.previous.map(|ack| (ack, std::mem::take(&mut land.ahead)));
         let mut parcel = self.sign(plan, message)?;
         self.add_withdrawal(&mut parcel, replaced).await?;
@@ -273,7 +282,7 @@ impl Existing {
                 );
             }
             let creation = own.trail.file.0;
-            if held.contains_key(&creation) {
+            if held.contains_key(&creation) || own.trail.seen.is_none() && is_kept_out(now) {
                 return Ok(Self { lineage, now: None, is_on_held_change: true, footing });
             }
             if now.fates.iter().any(|(edit, fate)| *edit == creation && *fate != Fate::Applied) {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Client, Footing, Landed, Local, Recall, Succession};
 use ogv_core::api::Content;
-use ogv_core::{Entry, Level, RepoPath, Result, Token, fail};
+use ogv_core::{Entry, RepoPath, Result, Token, fail};
 
 use crate::changes::{Change, Changes, Now, hash_of};
 use crate::index::Tracked;
@@ -53,6 +53,8 @@ pub struct Landing {
     pub is_refused: bool,
     /// The paths of a held change of which nothing was left in the files, or why it could not be withdrawn.
     pub withdrawn: Option<Result<Vec<RepoPath>>>,
+    /// Its files were to go alone, but it had to be sent whole, and is held.
+    is_to_part: bool,
 }
 
 impl WorkingCopy {
@@ -68,17 +70,13 @@ impl WorkingCopy {
             _ => self.resend(client).await?,
         };
         self.bring_along()?;
-        let mut landing = self.land_changes(client, how, None, progress).await?;
-        if let Err(which) = landing {
-            let state = self.state.clone();
-            let records = self.recall(&client.at(client.latest().await?), &which).await?;
-            let again = self.land_changes(client, how, Some(&which), progress).await;
-            if how.dry_run {
-                self.commit(&records, state)?;
+        let mut landing = self.land_recalling(client, how, None, progress).await?;
+        if landing.is_to_part {
+            let parted = self.land_recalling(client, how, Some(Recall::Changes), progress).await?;
+            if parted.landed.is_some() {
+                landing = parted;
             }
-            landing = again?;
         }
-        let Ok(landing) = landing else { return Client::decided_meanwhile() };
         let withdrawn = match how.dry_run || landing.is_refused {
             true => None,
             false => self.withdraw_taken_back(client, how.scopes).await.transpose(),
@@ -88,6 +86,30 @@ impl WorkingCopy {
             self.forget_lost_markers().ok();
         }
         Ok(Landing { resent, withdrawn, ..landing })
+    }
+
+    /// Recalls `which`, or else the held edits that the changes turn out to build on.
+    async fn land_recalling(
+        &mut self,
+        client: &Client,
+        how: &Land<'_>,
+        which: Option<Recall>,
+        progress: Progress<'_>,
+    ) -> Result<Landing> {
+        let which = match which {
+            Some(which) => which,
+            None => match self.land_changes(client, how, None, progress).await? {
+                Ok(landing) => return Ok(landing),
+                Err(which) => which,
+            },
+        };
+        let state = self.state.clone();
+        let records = self.recall(&client.at(client.latest().await?), &which).await?;
+        let again = self.land_changes(client, how, Some(&which), progress).await;
+        if how.dry_run {
+            self.commit(&records, state)?;
+        }
+        again?.or_else(|_| Client::decided_meanwhile())
     }
 
     /// Lands nothing if held edits must be recalled first, and says which. `recalled` is what it said the last time.
@@ -104,13 +126,16 @@ impl WorkingCopy {
         }
         // A change that takes held work back, as the delete of a held new file does, is no change once that is recalled.
         let replaces_recalled = self.replaces_recalled(&files, matches!(recalled, Some(Recall::Of(_))))?;
+        // Only a claim excludes a decision that keeps what it replaces. So that goes first, and is parted if it is held.
+        // Its parts are the very same edits, with which a decision contends.
+        let is_parting = how.each_file && (how.dry_run || matches!(recalled, Some(Recall::Changes)));
+        let is_claimed = replaces_recalled && !is_parting;
+        let parts_later = is_claimed && how.each_file && files.len() > 1;
+        let how = &Land { each_file: how.each_file && !is_claimed, ..*how };
         let mut landing = Landing { skipped, ..Landing::default() };
         let mut land = self.succession(client, how, &files).await?;
         land.leaves_claims_out = how.each_file && files.len() > 1 && !how.dry_run;
         if let Some(paths) = how.if_unchanged.filter(|_| !files.is_empty()) {
-            if client.level() < Level::READ_CLAIMS {
-                fail!(UnsupportedVersion, "this repository cannot land on a condition yet"; "ask an admin to raise its feature level");
-            }
             match self.basis(paths) {
                 Ok(basis) => land.plan.draft.claiming.read = Some(basis),
                 Err(missed) => return Ok(Ok(Landing { missed, is_refused: true, ..landing })),
@@ -144,8 +169,8 @@ impl WorkingCopy {
 
         self.refuse_returned(&landing.changes)?;
         let is_last = replaces_recalled && left_out.is_empty();
-        let parcel =
-            client.sign_succession(&mut land, &self.replaced_by(&outcomes, is_last), how.message).await?;
+        let replaced = self.replaced_by(&outcomes, is_last);
+        let parcel = client.sign_succession(&mut land, &replaced, how.message).await?;
         let pending = Pending {
             replaces_recalled: is_last,
             ..Pending::signed(parcel.as_ref(), &land.created, outcomes, current)
@@ -155,8 +180,14 @@ impl WorkingCopy {
                 let missed = unsaved.files.into_iter().map(|file| file.path).collect();
                 return Ok(Ok(Landing { missed, is_refused: true, ..landing }));
             }
+            Some(held) if how.if_unchanged.is_some() && held.is_held() == Some(true) => fail!(
+                Invalid, "nothing has landed, as another change came at the same moment, and {} is held in place of your earlier land", held.op.short();
+                "run `ogv sync --merge`, test, and land again"
+            ),
             landed => landing.landed = landed,
         }
+        landing.is_to_part =
+            parts_later && landing.landed.as_ref().is_some_and(|it| it.is_held() == Some(true));
         while let Some(change) = left_out.pop_front() {
             let landed =
                 self.land_alone(client, how, change, replaces_recalled && left_out.is_empty()).await?;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Client, HeldEdits, Landed, Parcel, Withdrawal, is_version};
 use ogv_core::api::{Ack, Target};
-use ogv_core::{EditId, Entry, Error, FileId, Hash, OpId, RepoPath, Result, Token, Wanted, error};
+use ogv_core::{EditId, Entry, Error, FileId, FileView, Hash, OpId, RepoPath, Result, Token, Wanted, error};
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Tracked, Updates};
@@ -162,8 +162,9 @@ impl WorkingCopy {
         }
         let is_conditional =
             parcel.as_ref().and_then(|it| it.sealed.claim()?.op.claim()?.read.as_ref()).is_some();
+        let replaces = pending.replaces_recalled || pending.outcomes.iter().any(|it| !it.replaced.is_empty());
         match self.deliver(client, &pending, parcel, true).await? {
-            Some(unsaved) if !unsaved.saved && !is_conditional && pending.replaces_recalled => {
+            Some(unsaved) if !unsaved.saved && replaces && (!is_conditional || unsaved.files.is_empty()) => {
                 Client::decided_meanwhile()
             }
             landed => Ok(landed),
@@ -179,11 +180,13 @@ impl WorkingCopy {
         is_new: bool,
     ) -> Result<Option<Landed>> {
         let replaced = self.replaced_by(&pending.outcomes, pending.replaces_recalled);
-        let said_again =
-            if pending.replaces_recalled { self.state.recalled.edits.clone() } else { HeldEdits::new() };
         let mut landed = None;
         if let Some(parcel) = &mut parcel {
-            parcel.say_again(said_again.clone());
+            let entries = parcel.lone_entries(&replaced);
+            if client.withdraw(&entries, &entries, None).await? == Withdrawal::Kept {
+                return self.forget(pending).map(|()| Some(Landed::default()));
+            }
+            parcel.say_again(replaced.clone());
             match client.deliver(parcel).await {
                 Ok(saved) if saved.saved => landed = Some(saved),
                 // One that is surely not saved must not keep back a land of one file.
@@ -197,7 +200,7 @@ impl WorkingCopy {
                 refused => return self.forget(pending).and(refused.map(Some)),
             }
         }
-        let mut found = client.withdraw(&replaced, &said_again, landed.as_mut()).await;
+        let mut found = client.withdraw(&replaced, &replaced, landed.as_mut()).await;
         let was_kept = matches!(found, Ok(Withdrawal::Kept));
         if was_kept && let Some(parcel) = &parcel {
             // A land that is no claim may have come with its withdrawal.
@@ -307,8 +310,9 @@ async fn read_back(exact: &Client, outcomes: &[Outcome]) -> Result<Vec<bool>> {
         let wanted = |it: &Outcome| Wanted { lines: it.now.is_none().then_some(0..0), ..Wanted::default() };
         let views =
             exact.read_all(outcomes.iter().map(|it| (Target::File(it.file()), wanted(it))).collect()).await?;
-        let is_in = |(outcome, view): (&Outcome, _)| {
-            is_version(&view, outcome.version().as_ref().map(|it| (&it.0, it.1)))
+        let is_in = |(outcome, view): (&Outcome, FileView)| {
+            (view.in_tree || outcome.was.is_some())
+                && is_version(&view, outcome.version().as_ref().map(|it| (&it.0, it.1)))
         };
         Ok(Vec::from_iter(outcomes.iter().zip(views).map(is_in)))
     };

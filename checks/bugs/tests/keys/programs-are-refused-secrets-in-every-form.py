@@ -13,7 +13,7 @@ for name, call in {
     "rewrite": lambda: repo.land(repo.read("a").write(text), message="Key"),
     "append": lambda: repo.land(repo.read("a").append(text), message="Key"),
     "sign": lambda: repo.sign(ogv.create("c", text), message="Key"),
-    "merge": lambda: repo.decide(conflict, text=text),
+    "merge": lambda: repo.decide(conflict, content=text),
     "ignored": lambda: repo.land(password, message="Password"),
     "ignored by the same change": lambda: repo.land(
         ogv.create(".gitignore", ".env\n"), ogv.create(".env", "A=1\n"), message="Both"

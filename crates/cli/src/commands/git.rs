@@ -197,7 +197,7 @@ fn list_files(out: &mut Out, done: &Imported) -> Result<()> {
 }
 
 async fn export(cx: &Context, to: &Export<'_>, cut: &ReadArgs) -> Result<()> {
-    let client = cx.read_everything(cut).await?.snapshot().await?;
+    let client = cx.read_whole_tree(cut).await?.snapshot().await?;
     let done = ogv_git::export(&client, to, counting("Writing files")).await?;
     print_exported(cx, to.branch, &done)?;
     if let Ok(Some(_)) = client.conflicted(RepoPath::default(), None).try_next().await {

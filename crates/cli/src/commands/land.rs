@@ -71,7 +71,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         dry_run: args.dry_run,
         if_unchanged: read.as_deref(),
     };
-    let Landing { resent, landed, apart, changes, skipped, missed, is_refused, withdrawn } =
+    let Landing { resent, landed, apart, changes, skipped, missed, is_refused, withdrawn, .. } =
         copy.land(&client, &how, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &skipped);
     if is_refused && missed.is_empty() {

@@ -39,8 +39,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 /// In a working copy, that is the copy's own cut unless another is given. A tag never moves, so this refuses if that
 /// cut is not what the files have, or if the user may have meant the newest and that differs.
 async fn cut_to_name(name: &str, cut: &ReadArgs, cx: &Context) -> Result<Client> {
-    let is_pinned = cx.pin(cut)?.is_some();
-    let client = if is_pinned { cx.read_tree(cut).await? } else { cx.read_everything(cut).await? };
+    let client = cx.read_whole_tree(cut).await?;
     let given = cut.at.as_ref().and_then(|at| at.parse::<Token>().ok());
     if cx.session.client.get().is_none() || cut.is_given() && given.is_none() {
         return Ok(client);
@@ -70,7 +69,9 @@ async fn cut_to_name(name: &str, cut: &ReadArgs, cx: &Context) -> Result<Client>
             "land it, or leave it out with `--at \"$(cat .ogv/token)\"`"
         );
     }
-    if !is_pinned && let Some(path) = copy.first_difference(&client.snapshot().await?).await? {
+    if !copy.is_pinned()
+        && let Some(path) = copy.first_difference(&client.snapshot().await?).await?
+    {
         fail!(
             Invalid, "nothing is tagged, as {path:?} has changed since this working copy's last sync";
             "give `--at \"$(cat .ogv/token)\"` for the tree that you have, or `--at now` for the newest"

@@ -6,14 +6,14 @@
 use std::collections::BTreeSet;
 
 use ogv_core::api::{Driving, Saving, Target};
-use ogv_core::{Edit, Fate, OpId, Result, Wanted};
+use ogv_core::{Edit, Fate, FileView, OpId, Result, Wanted};
 
 use super::unconfirmed;
+use crate::recall::{WITHDRAWAL, is_kept_out};
 use crate::{Client, HeldEdits, Parcel, Withdrawal};
 
 impl Parcel {
-    /// If it is a claim, it is not published once somebody has kept some of `held`. A claim with a condition takes no
-    /// notice, as it may yet be withdrawn itself.
+    /// If it is a claim, it is not published once somebody has kept some of `held`.
     pub fn say_again(&mut self, held: HeldEdits) {
         self.notes.says_again = held;
     }
@@ -28,8 +28,9 @@ impl Client {
         });
         let mut settlers = BTreeSet::new();
         for view in self.read_all(reads.collect()).await? {
-            for (_, fate) in view.fates.iter().filter(|(edit, _)| held[&view.file].contains(edit)) {
+            for (edit, fate) in view.fates.iter().filter(|(edit, _)| held[&view.file].contains(edit)) {
                 match fate {
+                    Fate::Applied if *edit == view.file.0 && !self.was_placed(&view).await? => {}
                     Fate::Applied => return Ok(true),
                     Fate::Settled(by) => drop(settlers.insert(by.op)),
                     _ => {}
@@ -42,6 +43,16 @@ impl Client {
             Edit::Name { change, .. } => change.is_none(),
         };
         Ok(!self.by_id(settlers).await?.values().flat_map(|it| it.op.edits()).all(is_drop))
+    }
+
+    /// Whether a new file that waited for its path has got one, or has been deleted by a decision. That may have put
+    /// its lines in the file which has the path.
+    async fn was_placed(&self, view: &FileView) -> Result<bool> {
+        if view.entry.is_some() {
+            return Ok(!is_kept_out(view));
+        }
+        let delete = self.operation(view.source(view.named_by).edit.op).await?;
+        Ok(self.head_with(delete).await?.op.message != WITHDRAWAL)
     }
 
     /// Saves the change in `saving` without landing it, and withdraws `held`. If that has been kept, it withdraws the change.

@@ -18,7 +18,7 @@ use ogv_edit::{Draft, Sealed, apply_without, diff_lines, is_binary, predict};
 use rustc_hash::FxHashMap;
 
 use crate::recall::is_kept_out;
-use crate::{Client, HeldEdits, Parcel, Plan};
+use crate::{Client, HeldEdits, Parcel, Plan, Rules};
 
 /// How a copy came by its version of a file.
 #[derive(Clone, Copy)]
@@ -112,6 +112,8 @@ impl Client {
         let (exact, owns) = (self.at(current.clone()), Vec::from_iter(owns));
         let (lineages, nows) = futures::try_join!(self.lineages(&owns), exact.read_all(reads))?;
         land.ahead.extend(ahead.iter().map(|own| own.file));
+        let is_contested = nows.iter().any(|now| !now.conflicts.is_empty());
+        let rules = if is_contested { self.rules().await? } else { Arc::default() };
         let (mut lineages, mut nows) = (lineages.into_iter(), nows.into_iter());
         let add = |mut change: Local| {
             land.follow(&mut change);
@@ -121,7 +123,7 @@ impl Client {
                 Some(own) => {
                     let now = if own.trail.ahead.is_empty() { None } else { nows.next() };
                     let existing =
-                        Existing::new(own, lineages.next().expect("each file was read"), now, &change)?;
+                        Existing::new(own, lineages.next().expect("each file was read"), now, &change, &rules)?;
                     land.on_held_change.extend(existing.is_on_held_change.then_some(own.trail.file));
                     change.apply(existing, &mut draft)?
                 }
@@ -261,7 +263,7 @@ struct Existing {
 }
 
 impl Existing {
-    fn new(own: Own, lineage: Lineage, now: Option<FileView>, change: &Local) -> Result<Self> {
+    fn new(own: Own, lineage: Lineage, now: Option<FileView>, change: &Local, rules: &Rules) -> Result<Self> {
         let (mut footing, mut is_on_held_change) = (Footing::default(), false);
         if let Some(now) = &now {
             let (view, held) = (lineage.view(&mut BTreeSet::new())?, held_in(now));
@@ -300,7 +302,9 @@ impl Existing {
             // A change to the tree's version needs no edit, but takes back the held ones all the same.
             let is_replaced =
                 |edit: &EditId| !had_agreed && held.contains_key(edit) && own.trail.ahead.contains(edit);
-            footing.replaced = change.built_on(own, &view).into_iter().filter(is_replaced).collect();
+            if !change.is_entry(own, &view, rules) {
+                footing.replaced = change.built_on(own, &view).into_iter().filter(is_replaced).collect();
+            }
             lineage.view(&mut footing.replaced)?;
             is_on_held_change = lineage
                 .edits
@@ -436,7 +440,13 @@ impl Local<'_> {
         }
     }
 
-    /// The edits that wrote those lines.
+    /// Whether it only adds to a list, and so builds on nothing.
+    fn is_entry(&self, own: Own, view: &FileView, rules: &Rules) -> bool {
+        let stays = self.now.as_ref().is_some_and(|(entry, _)| entry == own.entry);
+        stays && rules.keeps_all(&own.entry.path) && self.replaced_lines(view).iter().all(Range::is_empty)
+    }
+
+    /// The edits that wrote the lines that it replaces.
     fn replaced_writers(&self, view: &FileView) -> BTreeSet<EditId> {
         let writers = Vec::from_iter(view.authors(&view.lines).map(|author| author.edit));
         self.replaced_lines(view).into_iter().flat_map(|lines| &writers[lines]).copied().collect()

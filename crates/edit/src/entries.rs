@@ -73,7 +73,9 @@ impl Draft {
 
     /// Whether it lands otherwise if some of its files are lists.
     pub fn depends_on_rules(&self) -> bool {
-        self.changed.values().any(|file| file.only_inserts() || file.ends_text())
+        let is_unfinished = |edit: &Edit| matches!(edit.pieces().last(), Some(Piece::Text(it)) if !it.ends_with(b"\n"));
+        let lacks_newline = |file: &FileDraft| file.surroundings.newline.is_some() && file.edits.iter().any(is_unfinished);
+        self.changed.values().any(|file| file.only_inserts() || file.ends_text() || lacks_newline(file))
     }
 
     /// Makes an entry of each edit that only adds lines to a list. Any line that is written in a list gets

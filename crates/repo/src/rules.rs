@@ -76,15 +76,18 @@ impl Rules {
 
 /// The rules as a session last read them.
 #[derive(Default)]
-pub(crate) struct KnownRules(Mutex<Option<(Instant, Arc<Rules>)>>);
+pub(crate) struct KnownRules {
+    read: Mutex<Option<(Instant, Arc<Rules>)>>,
+    failed_at: Mutex<Option<Instant>>,
+}
 
 impl KnownRules {
     fn within(&self, age: Duration) -> Option<Arc<Rules>> {
-        self.0.lock().as_ref().filter(|(read, _)| read.elapsed() < age).map(|(_, rules)| rules.clone())
+        self.read.lock().as_ref().filter(|(read, _)| read.elapsed() < age).map(|(_, rules)| rules.clone())
     }
 
     fn set(&self, rules: Rules) -> Arc<Rules> {
-        self.0.lock().insert((Instant::now(), Arc::new(rules))).1.clone()
+        self.read.lock().insert((Instant::now(), Arc::new(rules))).1.clone()
     }
 }
 
@@ -112,9 +115,16 @@ impl Client {
         }
     }
 
+    /// If the rules are out of reach, it goes by those that it read last. At worst an insertion then contends as in
+    /// any other file.
     pub(crate) async fn know_fresh_rules(&self, plan: &Plan) -> Result<()> {
-        if plan.follows_rules() && plan.draft.depends_on_rules() {
-            self.rules().await?;
+        let failed_at = &self.session.rules.failed_at;
+        let has_just_failed = failed_at.lock().is_some_and(|it| it.elapsed() < FRESH);
+        if plan.follows_rules() && plan.draft.depends_on_rules() && !has_just_failed {
+            match self.rules().await {
+                Err(error) if error.retryable() => *failed_at.lock() = Some(Instant::now()),
+                read => _ = read?,
+            }
         }
         Ok(())
     }

@@ -105,7 +105,10 @@ impl Image {
         let (list, named) = (self.list.as_ref().filter(|list| turn > list.floor)?, (gap.edit, gap.start));
         let holds =
             |run: &Span<u32>| gap.start.wrapping_sub(run.start) < run.count && self.is_made_by(run, gap.edit);
-        let index = self.gaps.iter().rposition(holds)?;
+        // A list grows at its top or at its end.
+        let near_top = || self.gaps.iter().take(MOST_ENTRIES).position(holds);
+        let at_end = self.gaps.len().checked_sub(1).filter(|&last| holds(&self.gaps[last]));
+        let index = at_end.or_else(near_top).or_else(|| self.gaps.iter().rposition(holds))?;
         let (above, skip) = (&self.gaps[..index], gap.start - self.gaps[index].start);
         let mut at = above.iter().map(|run| run.count).sum::<u32>() + skip;
         let later = list.recent.partition_point(|it| (it.turn, it.id) < (turn, id));

@@ -73,8 +73,10 @@ impl Draft {
 
     /// Whether it lands otherwise if some of its files are lists.
     pub fn depends_on_rules(&self) -> bool {
-        let is_unfinished = |edit: &Edit| matches!(edit.pieces().last(), Some(Piece::Text(it)) if !it.ends_with(b"\n"));
-        let lacks_newline = |file: &FileDraft| file.surroundings.newline.is_some() && file.edits.iter().any(is_unfinished);
+        let is_unfinished =
+            |edit: &Edit| matches!(edit.pieces().last(), Some(Piece::Text(it)) if !it.ends_with(b"\n"));
+        let lacks_newline =
+            |file: &FileDraft| file.surroundings.newline.is_some() && file.edits.iter().any(is_unfinished);
         self.changed.values().any(|file| file.only_inserts() || file.ends_text() || lacks_newline(file))
     }
 

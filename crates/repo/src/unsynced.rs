@@ -122,8 +122,13 @@ impl Client {
                 None => change.create(&mut draft).map(|()| Footing::default())?,
                 Some(own) => {
                     let now = if own.trail.ahead.is_empty() { None } else { nows.next() };
-                    let existing =
-                        Existing::new(own, lineages.next().expect("each file was read"), now, &change, &rules)?;
+                    let existing = Existing::new(
+                        own,
+                        lineages.next().expect("each file was read"),
+                        now,
+                        &change,
+                        &rules,
+                    )?;
                     land.on_held_change.extend(existing.is_on_held_change.then_some(own.trail.file));
                     change.apply(existing, &mut draft)?
                 }

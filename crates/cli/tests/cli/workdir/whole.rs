@@ -331,13 +331,10 @@ fn an_undo_leaves_a_file_whose_path_is_taken_by_one_that_cannot_move_back() {
 }
 
 #[test]
-fn an_entry_that_was_kept_in_a_list_is_not_there_twice_once_it_is_reworded() {
+fn an_entry_is_reworded_with_no_sync_and_is_there_once() {
     let (_cluster, ann, bob) = story(&[("log", "top end"), (".ogvrules", "log=all")]);
     ann.put("log", "top x end").land();
     assert!(bob.put("log", "top y end").land().is_empty());
-    let refused = bob.put("log", "top y2 end").error(&["land", "-m", "Reword"]);
-    assert!(refused["message"].as_str().unwrap().contains("a new place"), "{refused}");
-    bob.ok(&["sync", "--merge"]);
-    assert!(bob.put("log", "top x y2 end").land().is_empty());
+    assert!(bob.put("log", "top y2 end").land().is_empty());
     assert_eq!(ann.credited("log"), "top x@ann y2@bob end");
 }

@@ -103,7 +103,15 @@ impl Client {
             let adopted = all.flat_map(|it| it.op.edits()).filter_map(Edit::adopts).map(|file| file.0.op);
             own.extend(&listed - &adopted.collect());
         }
+        // What publishes staged parts may name a claim too, which has parts of its own.
+        let publishers = found.values().filter(|it| matches!(it.op.body, Body::Publish(_)));
+        let named = publishers.flat_map(parts_of).filter_map(|op| parts.get(&op));
+        let claims =
+            Vec::from_iter(named.filter(|it| !parts_of(it).is_empty() && it.op.claim().is_some()).cloned());
         found.extend(parts.into_iter().filter(|(op, _)| own.contains(op)));
+        if !claims.is_empty() {
+            found.extend(Box::pin(self.with_parts(claims)).await?);
+        }
         Ok(found)
     }
 

@@ -39,6 +39,8 @@ struct Batch<'a> {
     touched: BTreeMap<FileIx, Touched>,
     /// The members of the sets whose patches have just come.
     gathered: FxHashMap<OpId, Vec<Member>>,
+    /// The last claim that came, with the shards of its own edits. Its first attempt comes next.
+    last_claim: (OpId, Vec<ogv_core::Shard>),
     events: Vec<Event>,
 }
 
@@ -113,8 +115,19 @@ impl View {
 
 impl<'a> Batch<'a> {
     fn new(view: &'a View, shards: ShardSet, is_backfill: bool) -> Self {
-        let (pack, time, rows, steps, touched, gathered, events) = Default::default();
-        Self { view, pass: Pass { shards, is_backfill }, pack, time, rows, steps, touched, gathered, events }
+        let (pack, time, rows, steps, touched, gathered, last_claim, events) = Default::default();
+        Self {
+            view,
+            pass: Pass { shards, is_backfill },
+            pack,
+            time,
+            rows,
+            steps,
+            touched,
+            gathered,
+            last_claim,
+            events,
+        }
     }
 
     fn add(&mut self, pack: Applied, pieces: Vec<Piece>) -> Result<()> {
@@ -264,7 +277,11 @@ impl<'a> Batch<'a> {
     }
 
     /// Tells the tracks of the edits that a claim lists of other operations, and notes its set.
-    fn add_claim(&mut self, claim: ClaimOutline) -> Result<()> {
+    fn add_claim(&mut self, mut claim: ClaimOutline) -> Result<()> {
+        let (last, shards) = std::mem::replace(&mut self.last_claim, (claim.id, claim.shards.clone()));
+        if claim.attempt().is_some_and(|it| it.change == last) {
+            claim.shards = shards;
+        }
         let mut listed: BTreeMap<(FileIx, TrackKind), (Vec<_>, Effect)> = BTreeMap::new();
         let lists = if claim.driver.kind() == ClaimKind::Change { &[][..] } else { &claim.lists };
         for listings in lists.chunk_by(|a, b| a.op == b.op) {

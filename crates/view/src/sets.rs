@@ -237,8 +237,8 @@ impl Sets {
         let is_of_one = lists.iter().all(|it| Some(it.op) == change);
         let shards = match change {
             _ if !is_of_one || read.is_some() => None,
-            Some(change) => self.get(change)?.and_then(|it| it.shards),
-            None => Some(shards),
+            Some(change) if shards.is_empty() => self.get(change)?.and_then(|it| it.shards),
+            _ => Some(shards),
         };
         let new = Set {
             kind: Kind::Claim,

@@ -22,7 +22,8 @@ def save_between():
     """East hears nothing meanwhile, so its look then has Bob's pack."""
     until(lambda: bob("file", path="a")["token"] != before, 30, 0.01)
     answers.append(told(bob("operations", doomed)))
-    cluster.wires.blocked -= deaf
+    cluster.wires.blocked.add(("east-1", "west-1"))  # So north publishes.
+    cluster.wires.blocked.remove(("north-1", "east-1"))
 
 
 answers, deaf, before = [], {("west-1", "east-1"), ("north-1", "east-1")}, bob("latest")["token"]

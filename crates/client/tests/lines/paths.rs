@@ -184,6 +184,27 @@ fn with_each_file_a_move_is_held_with_the_edit_of_its_file() {
 }
 
 #[test]
+fn with_each_file_moves_and_deletes_go_together_and_one_undo_takes_back_all() {
+    for is_contested in [false, true] {
+        run(async |world| {
+            let [f, g, h] = world.start_with([("f", "1"), ("g", "1"), ("h", "1")]).await;
+            let mut plan =
+                world.plan('B', [to(&f, Wish::Delete), to(&g, Wish::Move("i".into())), put(&h, "b")]).await;
+            plan.each_file = true;
+            if is_contested {
+                world.land('A', [put(&f, "a")]).await;
+            }
+            let (before, landed) = (world.tree().await, world.by('B').land(plan, "").await.unwrap());
+            let tree = if is_contested { "f: a@A | g: 1 | h: b@B" } else { "h: b@B | i: 1" };
+            assert_eq!((landed.held, &*world.tree().await), (is_contested, tree));
+            assert_eq!(world.by('B').outcome(landed.op).await.unwrap().held, is_contested);
+            world.undo(landed.op).await;
+            assert_eq!((world.tree().await, world.open().await.len()), (before, 0));
+        })
+    }
+}
+
+#[test]
 fn with_each_file_a_delete_is_held_while_a_change_to_its_file_is_landing() {
     run(async |world| {
         let [f, g, h] = world.start_with([("f", "1"), ("g", "1"), ("h", "1")]).await;

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::PeerCall;
 use crate::duties::Duties;
-use crate::duties::tuning::{DRIVER_SILENT, IDLE, REGION_TURN, ROUND, VOIDS};
+use crate::duties::tuning::{DRIVER_SILENT, IDLE, REGION_TURN, ROUND, TIMEOUT, VOIDS};
 use crate::ingest::Stage;
 use crate::views::LiveView;
 
@@ -117,8 +117,14 @@ impl Duties {
             return false;
         }
         let (topology, me) = (self.peers.topology(), self.peers.me);
+        let other = self.claims.other_witness(claim);
+        if other.is_some() && claim.refusals.contains(&me) {
+            return false;
+        }
         // Those who may end it take turns, so that as a rule one `Void` is signed.
         let patience = match claim.attempt.filter(|it| self.claims.is_witnessed(it)) {
+            // A `Refuse` could end nothing now, and would keep a driver that is only slow from publishing.
+            Some(_) if other.is_some_and(|it| self.peers.has_stopped(it)) => TIMEOUT,
             Some(attempt) if attempt.witnesses[0] != me && claim.refusals.is_empty() => {
                 DRIVER_SILENT + REGION_TURN
             }

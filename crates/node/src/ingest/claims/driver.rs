@@ -5,7 +5,7 @@
 //! Two nodes may drive one change at once. Their attempts list the same edits, so both may be published. A step on the
 //! change itself puts nothing in the tree, and says that no later attempt may.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -311,14 +311,15 @@ impl Driver {
         } else {
             BTreeSet::new()
         };
+        let pathless = BTreeSet::from_iter(self.allowance().into_iter().flat_map(|it| &it.pathless));
+        let deletes = self.allowance().into_iter().flat_map(|it| &it.deletes);
+        let deletes = BTreeMap::from_iter(deletes.map(|(file, known)| (file, known)));
         for (file, hindrance) in obstacles {
-            let known =
-                self.allowance().and_then(|it| it.deletes.iter().find(|(deleted, _)| *deleted == file));
-            let is_allowed = match (&hindrance, known) {
+            let is_allowed = match (&hindrance, deletes.get(&file)) {
                 (Hindrance::Displaces, _) => remade.contains(&file),
-                (Hindrance::PathTaken, _) => self.allowance().is_some_and(|it| it.pathless.contains(&file)),
-                (Hindrance::Unseen, Some((_, known))) => {
-                    let known = BTreeSet::from_iter(known);
+                (Hindrance::PathTaken, _) => pathless.contains(&file),
+                (Hindrance::Unseen, Some(known)) => {
+                    let known = BTreeSet::from_iter(*known);
                     self.claims
                         .query
                         .makers(file, token)
@@ -471,7 +472,7 @@ impl Driver {
                 let steps = Vec::from_iter(voided.into_iter().map(|attempt| (attempt, Step::Withdraw)));
                 self.claims.take_steps(&self.live, &steps, &self.live.view.cut()).await?;
             } else {
-                let is_withdrawn = self.withdraws() && voided.is_empty();
+                let is_withdrawn = self.withdraws() && voided.is_empty() && last != Some(Step::Publish);
                 return Ok(Landing {
                     step: if is_withdrawn { Some(Step::Withdraw) } else { last },
                     obstacles,

@@ -65,6 +65,14 @@ impl Claims {
         let (peers, topology) = (&self.query.peers, self.query.peers.topology());
         let layout = topology.layout();
         let Some(home) = layout.home() else { return Ok(None) };
+        let (mut hubs, began) = (layout.hubs(home), Instant::now());
+        // A claim that is sent into a partition stays unconfirmed until the heal, whereas one that is not sent is refused.
+        while hubs.iter().all(|&hub| peers.has_stopped(hub))
+            && began.elapsed() < HOME_LOST
+            && !self.is_home_lost(layout).await
+        {
+            sleep(WITNESS_PAUSE).await;
+        }
         if self.is_home_lost(layout).await {
             let reply = Reply::Save(vec![Ok(Saved::NoHome); saving.ops.len()]);
             return if saving.is_repeat {
@@ -76,7 +84,6 @@ impl Claims {
         if layout.is_at_home(peers.me) {
             return Ok(None);
         }
-        let mut hubs = layout.hubs(home);
         let turn = usize::from(key.0[0]) % hubs.len();
         hubs.rotate_left(turn);
         // It goes to one only, as the sender must know how many copies there are.

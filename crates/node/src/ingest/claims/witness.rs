@@ -41,7 +41,7 @@ pub enum Testimony {
 }
 
 /// Whether a seat can still sign for an attempt. One that cannot counts as having refused.
-pub fn is_seated(layout: &Layout, attempt: &Attempt, seat: NodeId) -> bool {
+fn is_seated(layout: &Layout, attempt: &Attempt, seat: NodeId) -> bool {
     attempt.cluster == layout.cluster && layout.takes_writes(seat) && !layout.node(seat).is_removed()
 }
 
@@ -81,6 +81,14 @@ impl Claims {
     /// Whether any seat is.
     pub fn is_witnessed(&self, attempt: &Attempt) -> bool {
         attempt.witnesses.iter().any(|&seat| is_seated(self.query.peers.topology().layout(), attempt, seat))
+    }
+
+    /// The other witness of an attempt, if that may still publish it.
+    pub fn other_witness(&self, PendingClaim { attempt, refusals, .. }: &PendingClaim) -> Option<NodeId> {
+        let (attempt, peers) = (attempt.as_ref()?, &self.query.peers);
+        let mut others =
+            attempt.witnesses.into_iter().filter(|seat| *seat != peers.me && !refusals.contains(seat));
+        others.find(|&seat| is_seated(peers.topology().layout(), attempt, seat))
     }
 
     /// Notes that this seat gives its `word` on a pending attempt, unless it has given another. It publishes only once.
@@ -170,14 +178,10 @@ impl Claims {
     /// Takes this seat's next step towards voiding an attempt whose driver is silent. The view has had a look, and so has
     /// any `Publish` of a witness that has lost its seat.
     pub async fn refuse(&self, live: &LiveView, id: OpId) -> Result<()> {
-        let (me, topology) = (self.query.peers.me, self.query.peers.topology());
-        let PendingClaim { attempt, refusals, .. } = self.give_word(live, id, Word::Refuse)?;
-        let attempt = attempt.expect("only an attempt has witnesses");
-        let may_publish = |&seat: &NodeId| {
-            seat != me && !refusals.contains(&seat) && is_seated(topology.layout(), &attempt, seat)
-        };
-        let body = match attempt.witnesses.iter().any(may_publish) {
-            true if refusals.contains(&me) => return Ok(()),
+        let (me, pending) = (self.query.peers.me, self.give_word(live, id, Word::Refuse)?);
+        let attempt = pending.attempt.expect("only an attempt has witnesses");
+        let body = match self.other_witness(&pending).is_some() {
+            true if pending.refusals.contains(&me) => return Ok(()),
             true => Body::Refuse { attempt: id, seat: me },
             false => {
                 self.signer.vitals.voided_claims.add(1);

@@ -12,3 +12,5 @@ nor is one whose lines were rewritten. And the winner may be a plain new file, o
 **Test.** `checks/bugs/tests/whole/change-is-whole-after-a-heal-takes-its-file.py`.
 
 **Cost.** A read for each such claim, at each sweep. Not measured.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

@@ -12,3 +12,5 @@ Area: Whole changes
 
 **Cost.** Three listings of the open conflicts by each node after a start or a heal, and one outline for each file with a new conflict, with `regional` placement only.
 Not measured.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

@@ -12,3 +12,5 @@ that knowingly takes a path.
 **Test.** `checks/bugs/tests/whole/change-is-whole-after-losing-a-path.py`.
 
 **Cost.** As for the sweep.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

@@ -11,3 +11,5 @@ Area: Whole changes
 **Test.** `checks/bugs/tests/whole/change-is-whole-while-a-third-region-is-down.py`.
 
 **Cost.** A node also sweeps when a cut begins. A change can be voided for a rival that later work of a region which is down would have beaten. Not measured.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

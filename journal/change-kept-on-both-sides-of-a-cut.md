@@ -9,3 +9,5 @@ Area: Whole changes
 **Open.** No fix was tried. A node might void the younger of two published decisions that settle one `Create`. But it looks only at open conflicts, and here there may be none.
 
 **Tests.** `checks/bugs/tests/whole/change-kept-on-both-sides-is-whole-after-an-undo.py`, and `change-kept-on-both-sides-has-its-file-once.py` beside it. Both are expected to fail.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

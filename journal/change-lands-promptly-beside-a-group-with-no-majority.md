@@ -17,3 +17,5 @@ Now a write also waits while a nearer foreign region has it in hand. If that is 
 The times fit a `Publish` that is twice not confirmed in 4 s. A run has that for all its changes or for none, so it may depend on which node has the files' shard. It was not traced.
 
 **Cost.** Two needless attempts there. A third that really reaches both sides of a cut can be voided at the heal.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

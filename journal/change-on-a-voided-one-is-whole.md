@@ -11,3 +11,5 @@ Area: Whole changes
 **Test.** `checks/bugs/tests/whole/change-on-a-voided-one-is-whole.py`.
 
 **Cost.** As for [the sweep](change-is-whole-after-a-missed-notice.md).
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

@@ -13,3 +13,5 @@ Area: Whole changes
 **Mended later.** [A decision or a posted change](decision-or-posted-change-that-fails-over-stays.md), [a claim that was sent both ways](change-that-lands-at-home-in-a-cut-stays.md), and [a `Publish` that fails over](change-published-beyond-a-cut-stays.md).
 
 **Cost.** One more round trip and two more operations for such a change. Not measured.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

@@ -17,3 +17,5 @@ A new level would not help, as clients of 0.2 cannot read a repository that star
 **Tests.** `checks/bugs/tests/whole/dead-clients-failed-condition-leaves-no-conflict.py`, and a story in the simulator's `stories/late.rs`.
 
 **Cost.** One more operation for a change with a condition, in the same call. One whose own files are stale is now saved and withdrawn, where it was refused at once. Views note each pending claim's first `Renew`, so they are rebuilt.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

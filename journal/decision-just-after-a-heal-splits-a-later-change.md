@@ -11,4 +11,6 @@ second one's edit. `crates/node/src/duties/splits.rs` voids that change all the 
 
 **No fix was tried.** The last fixes of this release did not bring it, as a build from before them does the same. It was not tried on 0.2.0.
 
-**Test.** [`decision-just-after-a-heal-splits-no-later-change.py`](../checks/bugs/tests/whole/decision-just-after-a-heal-splits-no-later-change.py), which is marked as a known issue.
+**Test.** `decision-just-after-a-heal-splits-no-later-change.py`, which is marked as a known issue.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

@@ -11,3 +11,5 @@ Area: Whole changes
 **Tests.** `checks/bugs/tests/whole/decision-that-fails-over-in-a-cut-stays.py`, and `posted-change-that-fails-over-in-a-cut-stays.py` beside it.
 
 **Cost.** While a group is out of reach, one more round trip and two more operations for such a change. Not measured.
+
+**Since then** [nodes drive every claim](witnesses.md), and the first of those tests has gone.

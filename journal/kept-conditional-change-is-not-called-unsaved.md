@@ -11,3 +11,5 @@ Area: Whole changes
 **Test.** `checks/bugs/tests/whole/kept-conditional-change-is-not-called-unsaved.py`.
 
 **Cost.** One more read when a condition fails.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

@@ -11,3 +11,5 @@ Area: Whole changes
 **Test.** `a_new_file_that_lands_as_a_global_cut_begins_follows_its_directory`, in the simulator's `stories/splits.rs`. A first scene with 160 pairs at staggered times never met the race, and neither did regions of one node.
 
 **Cost.** In the first 5 s after a group is lost, the result of a new file in a directory takes up to 5 s, and not 2. The file is saved as soon as before.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

@@ -11,3 +11,5 @@ Area: Whole changes
 **Test.** `checks/bugs/tests/whole/one-of-two-rivals-survives-a-heal.py`.
 
 **Cost.** One read of the winner's outcome. If one loses lines and the other a path, both still go.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

@@ -11,3 +11,5 @@ Area: Whole changes
 **Test.** `checks/bugs/tests/whole/rival-decisions-leave-a-change-whole.py`.
 
 **Cost.** None.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

@@ -11,3 +11,5 @@ Area: Whole changes
 **Test.** `checks/bugs/tests/whole/winner-of-a-cut-is-not-voided.py`.
 
 **Cost.** A change stayed split [until every region was back](change-is-whole-while-a-third-region-is-down.md). If each of two changes lost one file to the other, [both were held](one-of-two-rivals-survives-a-heal.md). Both were mended later.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

@@ -11,3 +11,5 @@ Area: Whole changes
 **Test.** That script, which needs the pauses to show it.
 
 **Cost.** A split stays for as long as the packs of an unheard group keep coming.
+
+**Since then** [nodes drive every claim](witnesses.md), and this scene cannot arise. Its test has gone.

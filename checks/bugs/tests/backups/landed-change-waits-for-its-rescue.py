@@ -14,7 +14,7 @@ ann = ogv.connect(key=cluster.key("ann"))
 east.land(ogv.create("a", "old\n"), ogv.create("b", "old\n"), message="start", each_file=True)
 cluster.admin("upgrade")
 ann.latest(), bob("latest")
-edits, logs = [ann.read(it).write("new\n") for it in "ab"], cluster.logs("east-1")
+edits, logs = [ann.read(it).write("new\n") for it in "ab"], [cluster.logs("west-1")]
 doomed = {"operations": bob.draft(create=[{"path": "x", "text": os.urandom(1000).hex()}])}
 
 
@@ -22,6 +22,7 @@ def save_between():
     """East hears nothing meanwhile, so its look then has Bob's pack."""
     until(lambda: bob("file", path="a")["token"] != before, 30, 0.01)
     answers.append(told(bob("operations", doomed)))
+    logs.append(cluster.logs("west-1"))
     cluster.wires.blocked.add(("east-1", "west-1"))  # So north publishes.
     cluster.wires.blocked.remove(("north-1", "east-1"))
 
@@ -32,11 +33,11 @@ threading.Thread(target=save_between).start()
 ann.land(*edits, message="two files").held and unset("it was held")
 answers == ["saved"] or unset("Bob's file was not saved")
 cluster.wires.blocked.clear()
-(log,) = set(cluster.logs("east-1")) - set(logs)
+(log,) = set(logs[1]) - set(logs[0])
 let_views_commit(cluster.dir)
 cluster.kill(*cluster.names)
 for node in cluster.names:
-    flip(log.replace("east-1", node), 500)
+    flip(log.replace("west-1", node), 500)
 cluster.start(*cluster.names)
 until(lambda: cluster.admin("accept-loss", "--timeout", "4")[1].get("lost"), 60) or unset("no loss")
 if not CONTROL:

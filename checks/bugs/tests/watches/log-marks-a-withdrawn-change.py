@@ -1,4 +1,4 @@
-# Input: a change with `if_unchanged` is drafted, Bob changes what it had tested, and it is sent. Another one is not disturbed.
+# Input: a change with `if_unchanged` is drafted, Bob edits the line that it replaces, and it is sent. Another one is not disturbed.
 # Without the fix: every log lists the first like a change that has landed, though it has changed nothing.
 # Right: the command line, Python, HTTP and MCP mark it as withdrawn, in the whole log and in its file's, and mark no other.
 from desk import *
@@ -9,9 +9,9 @@ bob, http = agent(repo, "bob"), Http()
 for message in ("Untested", "Tested"):
     at = repo.latest()
     change = [{"path": "use", "at": at, "text": f"{message}\n"}]
-    _, draft = http("drafts", {"message": message, "change": change, "if_unchanged": {"since": at}})
+    _, draft = http("drafts", {"message": message, "change": change, "if_unchanged": {"since": at, "paths": ["api"]}})
     if message == "Untested":
-        bob.land(bob.read("api").write("v2\n"), message="Change the API")
+        bob.land(bob.read("use").write("bob\n"), message="Edit")
     _, answer = http("operations", {"operations": http.sign(draft), "outcome": True})
     answer["outcome"]["saved"] == (message == "Tested") or unset(answer)
 

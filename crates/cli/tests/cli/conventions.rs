@@ -14,7 +14,8 @@ fn a_message_may_start_with_a_dash() {
     let op = cluster.ogv.json(&["import", "tree", "-m", "- first"])["op"].take();
     cluster.ogv.ok(&["undo", op.as_str().unwrap(), "--message", "--oops"]);
     let log = cluster.ogv.json(&["log"]);
-    assert_eq!([0, 1].map(|row| log["operations"][row]["message"].as_str().unwrap()), ["--oops", "- first"]);
+    // Between them is the nodes' grant.
+    assert_eq!([0, 2].map(|row| log["operations"][row]["message"].as_str().unwrap()), ["--oops", "- first"]);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 use std::fs;
 
+use ogv_core::api::{Driving, Saving};
 use ogv_core::{NodeId, Operation, SecretKey};
 
 use super::load::Load;
@@ -252,7 +253,9 @@ fn a_restored_claim_that_was_still_landing_is_voided_for_a_rival() {
         draft
     };
     let author = client(&origin.ogv);
-    wait(author.submit(author.seal(both("never published\n"), "").unwrap().submissions().concat())).unwrap();
+    let ops = author.seal(both("never published\n"), "").unwrap().submissions().concat();
+    let driving = Some(Driving { pauses: true, ..Driving::default() });
+    wait(author.save(Saving { ops, driving, ..Saving::default() })).remove(0).unwrap();
     origin.ogv.ok(&["bundle", "export", "backup", "--at", &author.token().to_string()]);
     let backup = origin.ogv.dir.join("backup").display().to_string();
     let copy = origin.another(&["--nodes", "3", "--restore", &backup]);

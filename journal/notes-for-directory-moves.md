@@ -33,3 +33,4 @@ It also made each new file in a directory wait for a second round trip between r
 
 A client that lives long follows every move since its first request, even one that it has seen, until it says `anew`. Its result names each such file. A file that crosses a move now needs a decision, where its client used to move it.
 The order of moves along a chain goes by stamps, so a mover whose clock is behind the previous mover's can end a chain early.
+A listing of a directory whose old name is in use again reduces the name track of each file there, to see what it passes. That was about 30 µs a file in the quick build, against 2 µs elsewhere.

@@ -65,11 +65,6 @@ impl View {
         Ok((path, was_within))
     }
 
-    /// Whether any directory has ever been moved.
-    pub fn has_notes(&self) -> bool {
-        self.namespace.paths.sites().notes().next().is_some()
-    }
-
     pub fn is_note(&self, file: FileId) -> bool {
         let ix = self.files.read().find(file);
         ix.is_some_and(|ix| self.namespace.paths.sites().is_note(ix))

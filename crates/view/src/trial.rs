@@ -195,8 +195,19 @@ impl Trial<'_> {
             .copied()
             .filter(|&ix| namespace.paths.may_clash(ix) && self.is_asked(ix));
         let (mut around, mut paths) = (BTreeSet::from_iter(own.chain(notes.iter().copied())), Vec::new());
+        // Most files of a move go where nothing has ever been in their way.
+        let mut unopposed = BTreeSet::new();
         for &ix in &around {
-            paths.extend(self.paths_of(ix, self.claim)?.into_iter().map(|path| (path, files.get(ix).id)));
+            let own = self.paths_of(ix, self.claim)?;
+            let is_clear = |path: &RepoPath| namespace.paths.sites().notes_above(&path.0).is_empty();
+            if !own.is_empty()
+                && own.iter().all(is_clear)
+                && !namespace.paths.may_contend(ix)
+                && notes.binary_search(&ix).is_err()
+            {
+                unopposed.insert(ix);
+            }
+            paths.extend(own.into_iter().map(|path| (path, files.get(ix).id)));
         }
         for &note in &notes {
             let beneath = Vec::from_iter(namespace.paths.sites().files_beneath(note));
@@ -216,6 +227,7 @@ impl Trial<'_> {
         }
         others.retain(|_, theirs| claims_clash(&paths, theirs, |file| view.is_note(file)));
         self.rivals.extend(others.into_keys());
+        around.retain(|ix| !unopposed.contains(ix));
         let matters =
             |ix: &FileIx| around.contains(ix) || !around.is_empty() && namespace.paths.may_contend(*ix);
         for ix in named.into_iter().filter(matters) {

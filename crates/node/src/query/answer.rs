@@ -16,6 +16,9 @@ use crate::views::LiveView;
 /// New grants wait while a page of them is read.
 const KEYS_PER_PAGE: usize = 2000;
 
+/// The notes of so many are looked up at once, as a landing waits for them.
+const QUICK_DIRECTORIES: usize = 16;
+
 impl Query {
     pub fn check_token(&self, token: &Token) -> Result<()> {
         if *token != Token::default() && token.cluster != self.peers.topology().layout().cluster {
@@ -87,9 +90,11 @@ impl Query {
             Keys { whose, after } => Answer::Keys(
                 live.slowly(move |view| view.catalog().keys(&whose, after, KEYS_PER_PAGE)).await?,
             ),
-            Notes(directories) => Answer::Notes(match live.view.has_notes() {
-                true => live.slowly(move |view| view.notes(directories, &snapshot)).await?,
-                false => Default::default(),
+            Notes(directories) => Answer::Notes(match directories.len() {
+                ..=QUICK_DIRECTORIES if directories.iter().all(|it| !it.0.is_empty()) => {
+                    live.watch(live.view.notes(directories, &snapshot))?
+                }
+                _ => live.slowly(move |view| view.notes(directories, &snapshot)).await?,
             }),
         };
         Ok(Response { token, reply: Reply::Answer(answer) })

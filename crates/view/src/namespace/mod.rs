@@ -138,7 +138,10 @@ impl Namespace {
     fn best(&self, path: &[u8], claimants: &[Claimant], snapshot: &Snapshot) -> Result<Option<Holder>> {
         let find = || {
             let mut claiming = smallvec::SmallVec::<[_; 2]>::new();
-            let may_wait = !self.paths.sites().notes_above(path).is_empty();
+            let (notes, mut may_wait) = (self.paths.sites().notes_above(path), false);
+            for note in notes {
+                may_wait = may_wait || self.named(note, snapshot)?.claim.is_some();
+            }
             for &claimant in claimants {
                 if let Some(mode) = self.claiming(path, claimant, snapshot)?
                     && (!may_wait || self.tree(snapshot).contending(claimant.0)?.is_some())

@@ -76,6 +76,23 @@ fn implied(
         other.conflicts.retain(|it| it.contenders.iter().any(|each| each.track == TrackKind::Name));
     }
     others.sort_by_key(|other| other.conflict(id).is_none());
+    // A name that misses a note is offered a path in `z`, where every note leads and no file is.
+    if let Some((held, Some(entry))) = ogv_edit::held_name(view, id) {
+        let EditId { op, index } = view.source(held.source).edit;
+        let passes = &operations[&op].op.edits()[index as usize].terms().passes;
+        let mut edits = operations
+            .values()
+            .flat_map(|it| (0..).map(|index| EditId { op: it.id, index }).zip(it.op.edits()));
+        let stands_above = |note| {
+            let own = model.read(&Target::File(FileId(note)), &Wanted::default()).unwrap().entry;
+            own.is_some_and(|own| entry.path.directories().any(|it| it == own.path))
+        };
+        if edits.any(|(note, edit)| {
+            edit.leads_to().is_some() && !passes.contains(&note.short_id()) && stands_above(note)
+        }) {
+            return Default::default();
+        }
+    }
     let case = Case { id, view, others: &others, operations, heirs: &BTreeMap::new(), covered: None };
     case.implied(view).into_iter().map(|it| it.source().author).collect()
 }

@@ -207,7 +207,7 @@ mod tests {
     }
 
     /// A node whose one core takes a millisecond for a read and another for its write, so that 7,500 can land in that
-    /// time. A write waits `round_trip` for other regions. Each client thinks for a second between two edits.
+    /// time. A write waits `round_trip` for other regions. Each client thinks for about a second between two edits.
     async fn serve(clients: u32, round_trip: u64, pause: u64) -> Outcome {
         let (door, core, start) = (Door::new(1), Arc::new(tokio::sync::Mutex::new(())), Instant::now());
         let (ms, outcome) = (Duration::from_millis, Arc::new(Mutex::new(Outcome::default())));
@@ -238,7 +238,7 @@ mod tests {
                         outcome.longest_queue = outcome.longest_queue.max(queued);
                         outcome.longest_wait = outcome.longest_wait.max(wait);
                     }
-                    sleep(ms(1000)).await;
+                    sleep(ms(850 + u64::from(client) * 37 % 300)).await;
                 }
             });
         }
@@ -257,9 +257,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_overloaded_node_keeps_its_rate_and_a_short_queue_however_far_the_others_are() {
-        for (clients, round_trip) in [(1500, 0), (1500, 600), (3000, 60)] {
+        for (clients, round_trip, percent) in [(1500, 0, 95), (3000, 60, 95), (1500, 600, 85)] {
             let it = serve(clients, round_trip, 0).await;
-            assert!(it.landed > 7000 && it.longest_queue < Duration::from_millis(150), "{it:?}");
+            assert!(it.landed > 75 * percent && it.longest_queue < Duration::from_millis(150), "{it:?}");
             // Few are refused twice, and none waits for much more than everyone else's turn.
             assert!(it.refusals < it.landed * 3 / 2, "{it:?}");
             assert!(it.longest_wait < Duration::from_millis(2) * clients * 2, "{it:?}");

@@ -296,6 +296,19 @@ impl View {
         )
     }
 
+    /// The shards in which a conflict may pass `filter`.
+    pub fn shards_for_conflicts(&self, filter: &ConflictFilter) -> Result<ShardSet> {
+        let Some((_, attempts)) = filter.one_change() else { return Ok(ShardSet::ALL) };
+        let mut all = Vec::new();
+        for &attempt in attempts {
+            let Some(shards) = self.sets.get(attempt)?.and_then(|set| set.shards) else {
+                return Ok(ShardSet::ALL);
+            };
+            all.extend(shards);
+        }
+        Ok(all.into_iter().collect())
+    }
+
     /// The files of some claims, with repeats.
     fn files_of_claims(&self, claims: &[OpId]) -> Result<Vec<storage::FileIx>> {
         let mut files = Vec::new();

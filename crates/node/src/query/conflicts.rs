@@ -6,7 +6,7 @@ use ogv_core::api::{
     ConflictFilter, FileNotices, LISTED_FILES, NOTICE_WAIT, NoticeCursor, Notices, OpenConflict, Page,
     Subject, Subscription,
 };
-use ogv_core::{ConflictId, FileId, Result, Shard, ShardSet, Token, fail};
+use ogv_core::{Code, ConflictId, FileId, Result, Shard, ShardSet, Token, fail};
 use ogv_view::{From, Heard, Listing, Snapshot, View};
 use tokio::time::Instant;
 
@@ -32,14 +32,16 @@ impl Query {
     ) -> Result<Page<OpenConflict>> {
         let limit = limit.clamp(1, CONFLICTS_PER_PAGE);
         let (mut pages, is_exact) = (Vec::new(), is_exact && !filter.skips_closed);
+        let live = self.views.any()?;
+        let sought = live.watch(live.view.shards_for_conflicts(&filter))?;
         // A crowded file has them all on one node, so a page that comes out short is asked for in full.
         for is_shared in [filter.scope.0.is_empty(), false] {
-            let ask = |shards: ShardSet| {
+            let listing = |shards: ShardSet| {
                 let share = 2 * limit * shards.iter().count() as u32 / Shard::COUNT as u32 + SPARE_CONFLICTS;
                 let limit = if is_shared { share.min(limit) } else { limit } as usize;
-                Ask::Conflicts(Listing { filter: filter.clone(), shards, after, limit, is_exact })
+                Listing { filter: filter.clone(), shards, after, limit, is_exact }
             };
-            pages = self.ask_across(Shard::all().collect(), &snapshot.token, SLOW_HEDGE_DELAY, ask).await?;
+            pages = self.conflicts_across(sought, &snapshot.token, listing).await?;
             let sure = Page::<OpenConflict>::end_of(&pages, |it| it.id);
             let count = pages
                 .iter()
@@ -69,6 +71,22 @@ impl Query {
         }
         let page = Page::of(merged.into_values().collect(), limit as usize);
         Ok(Page { more: page.more || end.is_some(), ..page })
+    }
+
+    async fn conflicts_across(
+        &self,
+        shards: ShardSet,
+        token: &Token,
+        listing: impl Fn(ShardSet) -> Listing + Sync,
+    ) -> Result<Vec<Page<OpenConflict>>> {
+        // To ask itself as it asks others, a node would have to encode and decode every file.
+        if self.views.covering(shards).is_ok() {
+            match self.conflicts_here(listing(shards), token).await {
+                Err(error) if error.retryable() && error.code != Code::Overloaded => {}
+                page => return Ok(vec![page?]),
+            }
+        }
+        self.ask_across(shards, token, SLOW_HEDGE_DELAY, |shards| Ask::Conflicts(listing(shards))).await
     }
 
     pub(super) async fn conflicts_here(&self, listing: Listing, token: &Token) -> Result<Page<OpenConflict>> {

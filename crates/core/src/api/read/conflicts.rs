@@ -24,12 +24,16 @@ pub struct ConflictFilter {
     pub skips_closed: bool,
 }
 
+/// A change with more is sought in all files.
+const MOST_ATTEMPTS: usize = 64;
+
 impl ConflictFilter {
     /// Its id and attempts, if it asks for one change's conflict and has no other condition.
     pub fn one_change(&self) -> Option<(ConflictId, &[OpId])> {
-        let ids = self.ids.as_ref().filter(|ids| ids.start() == ids.end() && !self.attempts.is_empty())?;
+        let ids = self.ids.as_ref().filter(|ids| ids.start() == ids.end())?;
         let is_all = self.scope.0.is_empty() && self.author.is_none() && self.pending_before == u64::MAX;
-        is_all.then_some((*ids.start(), &self.attempts))
+        (is_all && (1..=MOST_ATTEMPTS).contains(&self.attempts.len()))
+            .then_some((*ids.start(), &self.attempts))
     }
 }
 

@@ -317,7 +317,7 @@ impl Driver {
         for (file, hindrance) in obstacles {
             let is_allowed = match (&hindrance, deletes.get(&file)) {
                 (Hindrance::Displaces, _) => remade.contains(&file),
-                (Hindrance::PathTaken, _) => pathless.contains(&file),
+                (Hindrance::PathTaken | Hindrance::Moved(_), _) => pathless.contains(&file),
                 (Hindrance::Unseen, Some(known)) => {
                     let known = BTreeSet::from_iter(*known);
                     self.claims

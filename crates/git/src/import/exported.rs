@@ -16,7 +16,7 @@ use super::combine::{Snapshot, pick};
 use super::owners::{has_had, holder_by, last_holder};
 use super::stretch::{Touched, path_of};
 use crate::export::trailers::{cut_of_export, exports_in, operations_of};
-use crate::remote;
+use crate::{record, remote};
 use crate::source::{Change, Commit, Git, Version};
 
 /// One file in an export, and in the imported commit that the export was built on.
@@ -88,6 +88,16 @@ impl Importer<'_> {
         let base = self.last.map(|last| self.git.merge_base(last, export)).transpose()?.flatten();
         let mut changes = self.git.changes(self.git.tree(base)?, self.git.tree(Some(export))?)?.files;
         changes.retain(|change| only.is_none_or(|paths| paths.contains(change.path())));
+        // While a commit is held, an export has later imports without descending from them. Those are Git's own work.
+        if let Some(cut) = &cut
+            && let Some(imported) = record::progress(&self.client.at(cut.clone())).await?.last
+            && Some(imported.commit) != base
+            && self.git.has(imported.commit)
+        {
+            let own = self.git.changes(self.git.tree(Some(imported.commit))?, self.git.tree(Some(export))?)?.files;
+            let own = BTreeSet::from_iter(own.iter().map(Change::path));
+            changes.retain(|change| own.contains(change.path()));
+        }
         let changes = if cut.is_some() { changes } else { self.git.with_moves(changes)? };
         let paths = changes.iter().flat_map(|change| &change.after).map(path_of);
         let reads = paths.map(|path| (Target::Path(path), Wanted { lines: Some(0..0), ..Wanted::default() }));

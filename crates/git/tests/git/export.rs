@@ -306,3 +306,18 @@ async fn a_rewrite_of_lines_that_an_export_removes_is_no_squash() {
     world.import(world.commit("ben", &[base], &tree(&[("f", "a ben c")]))).await;
     assert_eq!(world.conflicts().await, ["f: admin ben"]);
 }
+
+#[tokio::test]
+async fn a_file_that_only_git_has_changed_stays_gits_when_an_export_is_merged() {
+    let world = World::new().await;
+    let files = |f, g| tree(&[("f", f), ("g", g)]);
+    let base = world.commit("ana", &[], &files("a", "0"));
+    world.import(base).await;
+    world.write("f", "mine").await;
+    let held = world.commit("ben", &[base], &files("ben", "1"));
+    world.import(held).await;
+    let exported = export(&world, &world.client).await.unwrap().commit;
+    let next = world.commit("cy", &[held], &files("ben", "2"));
+    world.import(world.commit("eve", &[next, exported], &files("mine", "1"))).await;
+    assert_eq!((world.tree().await, world.conflicts().await), (files("mine", "1"), vec![]));
+}

@@ -34,6 +34,6 @@ No case got either fault anew, and nor did its undo. A trace names only one riva
 
 What is left is a stretch with other changes of the rival's, and a line that someone who is no rival has moved since. Putting single lines back into such a stretch was weighed.
 Only their text ties them to the move, so it would put a stray `return` into someone's rewrite, outside what was shown. The result does name whose lines it removed.
-One script shows [the doubled line](../checks/bugs/tests/decisions/keeping-a-move-doubles-no-line-in-a-rewrite.py), and one [the lost one](../checks/bugs/tests/decisions/keeping-a-side-loses-no-line-moved-out-of-a-rewrite.py). Both are expected to fail.
+One script shows [the doubled line](../checks/bugs/tests/decisions/keeping-a-move-doubles-no-line-in-a-rewrite.py), and one [the lost one](../checks/bugs/tests/decisions/keeping-a-side-loses-no-line-moved-out-of-a-rewrite.py). Both pass since [a decision judges each moved line](moved-lines-in-a-decision.md).
 
 **Cost.** A decision counts the file's lines. Not measured.

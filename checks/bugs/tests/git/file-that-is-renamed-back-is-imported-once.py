@@ -1,4 +1,3 @@
-# Known issue: If a file is renamed and renamed back while a Git branch edits it and merges the export in between, the import gives it twice, with a conflict over its name. Keep the copy that has the edit. [wrong answer, race]
 # Input: a branch edits `a`. In ogv, `a` is renamed to `m`; the branch merges that export. ogv renames it back. Main merges the branch, and is imported.
 # Wrong: two files and a name conflict. Right: one file, `a`, with the edit. CONTROL=1: it is not renamed back, so the one file is `m`.
 from single import *

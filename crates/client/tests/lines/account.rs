@@ -12,7 +12,7 @@ use ogv_client::{Change, Choice, Client, Grain, Landed, Plan, Remedy, Resolver, 
 use ogv_core::*;
 use proptest::test_runner::{Config, RngAlgorithm, TestCaseError, TestRng, TestRunner};
 
-use crate::actions::{Action, Deed, How, Step, history};
+use crate::actions::{Action, Deed, How, Step, history, with_moved_lines};
 use crate::model::{
     BRACE, Model, Record, State, Verdict, Words, new_lines, removed_by, shown, struck, words,
 };
@@ -26,15 +26,20 @@ const BOT: usize = 4;
 
 #[test]
 fn every_line_is_accounted_for() {
-    play(false);
+    play(false, |steps| steps);
 }
 
 #[test]
 fn so_is_every_line_of_lists() {
-    play(true);
+    play(true, |steps| steps);
 }
 
-fn play(are_lists: bool) {
+#[test]
+fn so_is_every_line_when_some_are_moved() {
+    play(false, with_moved_lines);
+}
+
+fn play(are_lists: bool, varied: fn(Vec<Step>) -> Vec<Step>) {
     let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
     let seed = Hash::of(&number("OGV_SEED", 0).to_le_bytes()).0;
     let config = Config {
@@ -46,6 +51,7 @@ fn play(are_lists: bool) {
     let (steps, first_fault) = (AtomicUsize::new(0), OnceLock::new());
     let mut runner = TestRunner::new_with_rng(config, TestRng::from_seed(RngAlgorithm::ChaCha, &seed));
     let outcome = runner.run(&history(40, true), |(endings, history)| {
+        let history = varied(history);
         steps.fetch_add(history.len(), Relaxed);
         let Err(why) =
             run_at(Level::SUPPORTED, async |world| Play::through(world, are_lists, endings, &history).await)
@@ -286,6 +292,19 @@ impl Play {
                     }
                     changes.push(write(view, self.text(&new, is_finished)));
                 }
+                Deed::Reorder(from, place) => {
+                    let (from, place) = (from % old.len().max(1), place % (old.len() + 1));
+                    let Some(word) = old.get(from).filter(|_| !(from..=from + 1).contains(&place)) else {
+                        continue;
+                    };
+                    let (from, place, line) =
+                        (from as u32, place as u32, self.text(std::slice::from_ref(word), true));
+                    changes.extend(
+                        [Wish::Splice(from..from + 1, Bytes::new()), Wish::Splice(place..place, line)]
+                            .map(to),
+                    );
+                    record.moved.insert(word.clone());
+                }
                 Deed::Append(count) => {
                     let (lines, end) = (self.fresh(*count), view.total_lines);
                     changes.push(to(Wish::Splice(end..end, self.text(&lines, true))));
@@ -322,7 +341,7 @@ impl Play {
 
     fn note(&mut self, who: usize, landed: &Landed, record: Record, wrote: &Words) {
         let more = std::iter::repeat_n(BRACE.into(), record.braces.saturating_sub(1));
-        for word in wrote.iter().cloned().chain(more) {
+        for word in wrote.iter().chain(&record.moved).cloned().chain(more) {
             self.model.writers.entry(word).or_default().push(NAMES[who]);
         }
         let (op, was_held) = (landed.op, landed.held);

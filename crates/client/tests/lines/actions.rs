@@ -47,6 +47,8 @@ pub enum Action {
 pub enum Deed {
     /// Each is a place, how many lines to remove there, and how many to write.
     Edit(Vec<(usize, usize, usize)>),
+    /// Moves the line at one place to another.
+    Reorder(usize, usize),
     Append(usize),
     /// As one of those, where each new line that is `true` is a brace.
     Braces(usize, usize, Vec<bool>),
@@ -126,4 +128,19 @@ pub fn history(steps: usize, has_credit: bool) -> impl Strategy<Value = (u8, Vec
     let step = (0..4usize, age, any::<bool>(), tick, action(has_credit))
         .prop_map(|(who, age, races, tick, action)| Step { who, age, races, tick, action });
     (0..if has_credit { 4u8 } else { 2 }, prop::collection::vec(step, 1..=steps))
+}
+
+/// Turns each edit of two places into the move of a line from one to the other.
+pub fn with_moved_lines(mut steps: Vec<Step>) -> Vec<Step> {
+    for step in &mut steps {
+        let Action::Change { parts, .. } = &mut step.action else { continue };
+        for (_, deed) in parts {
+            if let Deed::Edit(hunks) = deed
+                && let [(from, ..), (to, ..)] = hunks[..]
+            {
+                *deed = Deed::Reorder(from, to);
+            }
+        }
+    }
+    steps
 }

@@ -39,6 +39,8 @@ pub struct Record {
     pub wrote: Words,
     /// How many of those are braces.
     pub braces: usize,
+    /// The lines that it wrote again in another place.
+    pub moved: Words,
     /// The lines that left the tree in its step, and those that entered it.
     pub took: Words,
     pub gave: Words,
@@ -68,7 +70,7 @@ pub struct Record {
 
 #[derive(Default)]
 pub struct Model {
-    /// Who wrote each word. Only equal edits give a word more than one writer, and many write [`BRACE`].
+    /// Who wrote each word. Only equal edits and moves give a word more than one writer, and many write [`BRACE`].
     pub writers: BTreeMap<String, Vec<&'static str>>,
     pub records: Vec<Record>,
     pub takings: Vec<Taking>,

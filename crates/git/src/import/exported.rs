@@ -16,8 +16,8 @@ use super::combine::{Snapshot, pick};
 use super::owners::{has_had, holder_by, last_holder};
 use super::stretch::{Touched, path_of};
 use crate::export::trailers::{cut_of_export, exports_in, operations_of};
-use crate::{record, remote};
 use crate::source::{Change, Commit, Git, Version};
+use crate::{record, remote};
 
 /// One file in an export, and in the imported commit that the export was built on.
 pub(super) struct Exported {
@@ -94,7 +94,8 @@ impl Importer<'_> {
             && Some(imported.commit) != base
             && self.git.has(imported.commit)
         {
-            let own = self.git.changes(self.git.tree(Some(imported.commit))?, self.git.tree(Some(export))?)?.files;
+            let own =
+                self.git.changes(self.git.tree(Some(imported.commit))?, self.git.tree(Some(export))?)?.files;
             let own = BTreeSet::from_iter(own.iter().map(Change::path));
             changes.retain(|change| own.contains(change.path()));
         }

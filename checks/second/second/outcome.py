@@ -41,6 +41,16 @@ class Outcome:
         blobs = {gap for gap in self.live if (line := self._after(gap)) and isinstance(line.value, Blob)}
         if blobs:
             self.live = blobs | {gap for gap in self.live if self._after(gap) is None}
+            self._hold_covered()
+
+    def _hold_covered(self) -> None:
+        while True:
+            staying = self.makers().union(*(self.edits[id].needs for id in self.applied))
+            going = {id for id in self.applied - staying if self.edits[id].hunks}
+            if not going:
+                return
+            self.applied -= going
+            self.spender = {slot: id for slot, id in self.spender.items() if id not in going}
 
     def _try(self, first: EditId) -> None:
         taken: set[EditId] = set()

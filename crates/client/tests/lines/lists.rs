@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use ogv_client::Choice;
 use ogv_core::FileView;
 
 use crate::story::*;
@@ -138,6 +139,24 @@ fn no_blob_covers_an_entry() {
         assert!(!world.land('A', [write(&other, binary())]).await.held);
         assert!(world.by('B').deliver(&late).await.unwrap().held);
     })
+}
+
+#[test]
+fn an_entry_that_races_with_a_blob_waits_for_a_decision() {
+    for (choice, is_kept) in [(Choice::Drop, false), (keep("B"), true)] {
+        run(async |world| {
+            let [log, rules] = world.start_with([("log", "1"), (".ogvrules", "log=all")]).await;
+            let entry = world.plan('B', [splice(&log, 0..0, "b")]).await;
+            world.land('A', [put(&rules, "#")]).await;
+            world.land('A', [write(&log, vec![0; 1 << 20])]).await;
+            assert!(world.race(world.by('B'), entry).await.unwrap().held);
+            world.clock.fetch_add(1500, Relaxed);
+            assert!(!world.decide('D', choice).await.held, "{is_kept}");
+            assert!(world.open().await.is_empty(), "{is_kept}: {:?}", world.open().await);
+            let now = world.read("log").await;
+            assert_eq!((now.lines.blob.is_none(), now.lines.text.starts_with(b"b\n")), (is_kept, is_kept));
+        })
+    }
 }
 
 /// B has read the rules just before they named these, so its change depends on its entries.

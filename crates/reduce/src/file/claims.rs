@@ -258,7 +258,7 @@ impl Reader<'_> {
         for edit in self.reach(claim)?.coming {
             obstacle = obstacle.or(self.record(edit)?.is_skipped().then_some(Obstacle::Stale));
         }
-        let mut work = Work::new(&mut track, self.archive);
+        let mut work = Work::begin(&mut track, self.archive)?;
         work.notes = Some(Notes::default());
         work.mark_all(&Patch::step(claim, Step::Publish, listed), 1)?;
         work.finish()?;

@@ -11,7 +11,7 @@ use super::base::NO_FILE;
 use super::budget::Budget;
 use super::reader::Reader;
 use crate::track::Lookup;
-use crate::track::record::{CREATE, Record, Ref};
+use crate::track::record::{CREATE, Ending, Record, Ref};
 use crate::track::runs::{NONE, Run, Runs};
 use crate::track::weave::{Weave, Woven};
 
@@ -82,6 +82,7 @@ impl Reader<'_> {
         for &(edit, index) in hunks {
             todo.extend(self.record(edit)?.applied().then_some((edit, index)));
         }
+        todo.extend(self.end_of_text()?);
         for &gaps in roots {
             todo.extend(self.record(gaps.edit)?.spent_among(gaps).map(|spent| (spent.by, spent.hunk)));
         }
@@ -105,6 +106,19 @@ impl Reader<'_> {
             assert!(fits, "all that was built on it has been taken back");
         }
         Ok(budget.spend(0, 0).then_some(runs))
+    }
+
+    /// If the file is a blob, the hunk that took the place of its last text. No entry can stand without that text.
+    fn end_of_text(&mut self) -> Result<Option<(Ref, u32)>> {
+        let (mut gap, mut found) = (self.track.runs.iter().next().map(Run::gaps), None);
+        while let Some(Span { edit, start, .. }) = gap {
+            let line = self.record(edit)?.shape.line_after(edit, start);
+            let Some(blob) = line.filter(|it| it.ending == Ending::Blob && it.maker != CREATE) else { break };
+            let shape = &self.record(blob.maker)?.shape;
+            let index = shape.hunk_of(shape.gap_before(blob.number));
+            (gap, found) = (shape.spends_of(&shape.hunks[index]).first().copied(), Some((blob.maker, index as u32)));
+        }
+        Ok(found)
     }
 
     /// Carries out a hunk in such a version. `false` if its gaps are not there, or the budget is spent.

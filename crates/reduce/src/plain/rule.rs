@@ -70,7 +70,25 @@ impl Outcome {
                 applied.push(each);
             }
         }
+        outcome.hold_covered();
         outcome
+    }
+
+    /// Takes out each edit whose gaps a blob covers, unless one that stays needs it.
+    fn hold_covered(&mut self) {
+        if !self.edits.is_woven || self.live_gaps().count() == self.unspent_gaps().count() {
+            return;
+        }
+        let mut staying = Set::from_iter(self.makers_of_live_gaps());
+        for edit in (0..self.edits.all.len() as Ix).rev() {
+            if !self.is_applied(edit) {
+                continue;
+            } else if staying.contains(&edit) || self.edits.hunks(edit).len() == 0 {
+                staying.extend(self.edits.needs(edit));
+            } else {
+                self.set_applied(edit, false);
+            }
+        }
     }
 
     /// `edit` and all that it needs, less what is applied. `None` if any of them is shut out, as barred edits are from

@@ -47,7 +47,7 @@ impl Track {
         notes: Notes,
         archive: &dyn Archive,
     ) -> Result<(Vec<ConflictChange>, Notes)> {
-        let mut work = Work::new(self, archive);
+        let mut work = Work::begin(self, archive)?;
         work.notes = Some(notes);
         patches.into_iter().try_for_each(|(patch, receipt, locator)| work.enter(patch, receipt, locator))?;
         work.finish()?;

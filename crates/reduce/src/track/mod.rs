@@ -1,6 +1,7 @@
 //! One track of one file, kept reduced as edits arrive.
 
 mod changes;
+mod covering;
 mod filing;
 mod form;
 pub(crate) mod ledger;
@@ -37,7 +38,7 @@ use work::Work;
 use crate::{Archive, PathClaim, Set};
 
 /// The version of heads and spilled records. They are caches: discard those of any other version.
-pub const CHECKPOINT_FORMAT: u32 = 10;
+pub const CHECKPOINT_FORMAT: u32 = 11;
 
 /// A track as bytes. Store `spilled` in its archive before using the track again.
 #[derive(Clone, Debug)]
@@ -68,6 +69,8 @@ pub struct Track {
     weavers: u32,
     /// The lines that would stand before the blob which the file is.
     pub(crate) covered: Vec<Run>,
+    /// The edits that are held because it would cover their lines, latest first.
+    held_by_blob: Vec<Ref>,
 }
 
 impl Track {
@@ -85,6 +88,7 @@ impl Track {
             last_turn: 0,
             weavers: 0,
             covered: Vec::new(),
+            held_by_blob: Vec::new(),
         }
     }
 
@@ -107,7 +111,7 @@ impl Track {
         patches: impl IntoIterator<Item = (&'a Patch, Receipt, u64)>,
         archive: &dyn Archive,
     ) -> Result<()> {
-        let mut work = Work::new(self, archive);
+        let mut work = Work::begin(self, archive)?;
         patches.into_iter().try_for_each(|(patch, receipt, locator)| work.enter(patch, receipt, locator))?;
         work.finish()
     }

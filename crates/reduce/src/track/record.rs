@@ -169,6 +169,8 @@ pub enum Standing {
     Barred,
     /// It has no turn of its own, and no applied edit needs it. Such an edit may also be `Behind` any rival.
     Skipped,
+    /// It would apply, but the file is a blob.
+    Covered,
     /// Only while a patch is being added.
     Unplaced,
     /// With all that it needs, it spends a slot twice. Not every such edit is found out.

@@ -52,7 +52,7 @@ impl Track {
             Some(&CREATE) => return Ok(Track::new(self.records.file, self.records.kind)),
             _ => self.clone(),
         };
-        let mut work = Work::new(&mut track, archive);
+        let mut work = Work::begin(&mut track, archive)?;
         for (edits, receipt) in repeated {
             edits
                 .into_iter()

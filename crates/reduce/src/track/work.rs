@@ -6,7 +6,7 @@ use alloc::{sync::Arc, vec::Vec};
 use ogv_core::{Edit, EditId, Patch, Receipt, Result, Role, Source, Span, TrackKind};
 
 use super::ledger::Entry;
-use super::record::{CREATE, Class, Ending, Header, Hunk, Rank, Record, Ref, Shape, Standing};
+use super::record::{CREATE, Class, Header, Hunk, Rank, Record, Ref, Shape, Standing};
 use super::records::Group;
 use super::runs::{NONE, Run, Runs};
 use super::spending::Spent;
@@ -26,7 +26,7 @@ pub struct Work<'a> {
     /// What has changed, if anyone has asked.
     pub notes: Option<Notes>,
     /// Some live lines are not in the pool.
-    lacks_text: bool,
+    pub(super) lacks_text: bool,
     scratch: Vec<Run>,
 }
 
@@ -68,7 +68,7 @@ impl Weave for Work<'_> {
 }
 
 impl<'a> Work<'a> {
-    pub fn new(track: &'a mut Track, archive: &'a dyn Archive) -> Self {
+    pub(super) fn new(track: &'a mut Track, archive: &'a dyn Archive) -> Self {
         let (unplaced, touched, unneeded, scratch) = Default::default();
         Self { track, archive, unplaced, touched, unneeded, notes: None, lacks_text: false, scratch }
     }
@@ -238,7 +238,7 @@ impl<'a> Work<'a> {
             self.place(edit, rank)?;
         }
         self.take_out_unneeded()?;
-        self.cover()?;
+        self.hold_covered()?;
         if self.lacks_text {
             let mut runs = core::mem::take(&mut self.track.runs);
             for run in runs.iter_mut().filter(|run| run.at == NONE && run.has_lines()) {
@@ -358,34 +358,8 @@ impl<'a> Work<'a> {
     }
 
     fn weave_hunk(&mut self, edit: Ref, index: usize, is_coming: bool) -> Result<()> {
-        if !self.track.covered.is_empty() {
-            let covered = self.track.covered.drain(..).map(|run| Run { at: NONE, ..run });
-            self.track.runs = Runs::new(covered.chain(self.track.runs.iter().copied()).collect());
-            self.lacks_text = true;
-            self.note_splice(&[]);
-        }
+        self.uncover();
         assert!(self.weave(edit, index, is_coming)?, "applied edits always fit");
-        Ok(())
-    }
-
-    /// A blob is a file's only line, so this puts aside any others that entries have left before one.
-    fn cover(&mut self) -> Result<()> {
-        let last = self.track.runs.line_count().saturating_sub(1);
-        if !self.track.is_woven() || last == 0 {
-            return Ok(());
-        }
-        let [blob, end] = [last, last + 1].map(|at| self.track.runs.rest_from(at));
-        let line = self.load(blob.maker)?.shape.line_after(blob.maker, blob.gap);
-        if line.is_some_and(|line| line.ending == Ending::Blob) {
-            let mut left = last;
-            self.track.covered = Vec::from_iter(self.track.runs.iter().map_while(|run| {
-                let count = left.min(run.count.into());
-                left -= count;
-                (count > 0).then(|| run.slice(0, count as u32))
-            }));
-            self.track.runs = Runs::new(alloc::vec![blob, end]);
-            self.note_splice(&[]);
-        }
         Ok(())
     }
 
@@ -426,7 +400,7 @@ impl<'a> Work<'a> {
         Ok(())
     }
 
-    fn note_splice(&mut self, old: &[Span<Ref>]) {
+    pub(super) fn note_splice(&mut self, old: &[Span<Ref>]) {
         let Some(Notes { splices: noted @ Some(_), most_splices, .. }) = &mut self.notes else { return };
         let at = old.first().and_then(|first| self.track.runs.position(first.edit, first.start));
         let splices = noted.take().filter(|splices| splices.len() < *most_splices);

@@ -87,12 +87,13 @@ fn two_who_end_the_last_line_open_no_conflict() {
 }
 
 #[test]
-fn a_blob_covers_a_racing_entry_until_it_is_replaced() {
+fn a_blob_holds_a_racing_entry_until_it_is_replaced() {
     let base = Set::new();
     let blob = Piece::Blob(Blob { size: 9, hash: Hash([1; 32]), chunks: Vec::new() });
     let both =
         base.and([&sign(10, entry(&base, 2, "entry")), &sign(20, splice(&base.read("f"), 0..4, vec![blob]))]);
     assert_eq!((both.read("f").total_lines, both.read("f").lines.blob.is_some()), (1, true));
+    assert_eq!((both.fates(&both.log[1]), both.conflicts()), (vec!["open".into()], vec!["content"]));
     assert_eq!(
         both.and([&sign(30, splice(&both.read("f"), 0..1, vec![text("text\n")]))]).shows("f"),
         "text entry"

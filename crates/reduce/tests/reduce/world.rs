@@ -159,7 +159,11 @@ impl World {
     }
 
     fn add_new(&mut self, here: usize, body: Body) -> OpId {
-        let signed = sign_at(self.level, self.stamp(), body, &[]);
+        self.add_at(self.level, here, body)
+    }
+
+    fn add_at(&mut self, level: Level, here: usize, body: Body) -> OpId {
+        let signed = sign_at(level, self.stamp(), body, &[]);
         self.add(here, signed)
     }
 
@@ -173,7 +177,7 @@ impl World {
         let is_claimed = level >= Level::CLAIMS && self.rng.gen_bool(self.claims);
         edits.iter_mut().for_each(|edit| self.set_terms(edit, level, is_claimed));
         if is_claimed {
-            return self.claim(here, edits);
+            return self.claim(level, here, edits);
         }
         let staged = self.rng.gen_bool(0.05);
         let body = if staged { Body::Staged(edits) } else { Body::Edits(edits) };
@@ -228,7 +232,7 @@ impl World {
         }
     }
 
-    fn claim(&mut self, here: usize, mut edits: Vec<Edit>) {
+    fn claim(&mut self, level: Level, here: usize, mut edits: Vec<Edit>) {
         let changed = Vec::from_iter(
             edits.iter().filter(|edit| !edit.hunks().is_empty()).map(|edit| edit.file(EditId::default())),
         );
@@ -243,13 +247,13 @@ impl World {
         let mut claim = Claim::new(edits);
         if self.rng.gen_bool(0.2) {
             let part = claim.edits.split_off(self.rng.gen_range(0..claim.edits.len()));
-            let (count, op) = (part.len() as u32, self.add_new(here, Body::Part(part)));
+            let (count, op) = (part.len() as u32, self.add_at(level, here, Body::Part(part)));
             claim.lists.push(Listing { op, start: 0, count });
         }
         if self.files.is_empty() || self.rng.gen_bool(0.95) {
-            let is_change = self.level == Level::FORMAT_3 && self.rng.gen_bool(0.7);
+            let is_change = level == Level::FORMAT_3 && self.rng.gen_bool(0.7);
             claim.driver = if is_change { Driver::Change(Allowance::default()) } else { Driver::Author };
-            let mut claim = self.add_new(here, Body::Claim(Box::new(claim)));
+            let mut claim = self.add_at(level, here, Body::Claim(Box::new(claim)));
             if is_change && !self.trouble(0.1) {
                 let (author, withdraws, cluster, driver, witnesses, nonce) = Default::default();
                 let attempt = Attempt { change: claim, author, withdraws, cluster, driver, witnesses, nonce };

@@ -1,7 +1,5 @@
 # A list's entry is an edit that cannot conflict
 
-Area: Whole changes
-
 ## The problem
 
 An insertion in an `.ogvrules` list used to be an ordinary edit with three repairs around it. A client made it again if it was stale, a node decided its conflict if it was held, and a change left it out of its trial.
@@ -50,7 +48,13 @@ The account of lines passes over two things in lists: the newline that an entry'
 
 | Place | Entries | On the track, µs | On the image, µs | Left to the track | Beside a line that is gone, µs |
 |---|---|---|---|---|---|
-@@ROWS
+| End | 2000 | 8.2 | 17.8 | 1 | 25 |
+| End | 20000 | 10.0 | 45.4 | 1 | 35 |
+| End | 100000 | 16.9 | 189.0 | 1 | 88 |
+| Top | 2000 | 6.5 | 17.7 | 1 | 40 |
+| Top | 20000 | 11.5 | 93.4 | 1 | 460 |
+| Top | 100000 | 21.8 | 449.9 | 1 | 2336 |
+
 The image takes all but the first. Its time grows with the list, because it counts its runs for each edit and folds the whole file every 512. It does that for any file, also when the track takes the edit.
 An index of its runs would end the first of those.
 

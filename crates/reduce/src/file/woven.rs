@@ -116,7 +116,8 @@ impl Reader<'_> {
             let Some(blob) = line.filter(|it| it.ending == Ending::Blob && it.maker != CREATE) else { break };
             let shape = &self.record(blob.maker)?.shape;
             let index = shape.hunk_of(shape.gap_before(blob.number));
-            (gap, found) = (shape.spends_of(&shape.hunks[index]).first().copied(), Some((blob.maker, index as u32)));
+            (gap, found) =
+                (shape.spends_of(&shape.hunks[index]).first().copied(), Some((blob.maker, index as u32)));
         }
         Ok(found)
     }

@@ -24,7 +24,8 @@ impl<'a> Work<'a> {
         let mut todo = BTreeSet::from_iter(self.track.covered.iter().map(|run| run.maker));
         while let Some(edit) = todo.pop_last() {
             let record = self.load(edit)?;
-            let is_covered = !record.shape.hunks.is_empty() && self.track.makers_of_blob().all(|it| it != edit);
+            let is_covered =
+                !record.shape.hunks.is_empty() && self.track.makers_of_blob().all(|it| it != edit);
             let is_needed = edit == CREATE || record.dependents().next().is_some();
             if is_covered && !is_needed {
                 self.unapply(edit)?;

@@ -190,6 +190,8 @@ def account_for(
                 kept += [change] * (choice == "all")
             case {"fate": "quiet" | "settled"} if set(effect["adds"]) <= {claim(None)}:
                 pass  # Only a decision or a delete can repeat another change here.
+            case {"fate": "withdrawn"} if "decides" in effect:
+                pass  # It could not land whole. What it would have decided is accounted for by itself.
             case fate:
                 yield violation(f"an edit is not applied, in a listed conflict or decided: {fate}", change)
     content = set(reading.content)

@@ -232,13 +232,6 @@ def changes_land_whole(history: History) -> Found:
             yield violation("one cut has part of a change to several files", act, scene)
 
 
-def no_change_is_taken_back(history: History) -> Found:
-    steps = {(op["ends"], op["sequel"][0]) for op in history.operations if "ends" in op}
-    for claim, step in sorted(steps):
-        if step in ("void", "withdraw") and (claim, "publish") in steps:
-            yield violation(f"the claim {claim} is both published and voided")
-
-
 def seen_in_the_tree(history: History) -> Iterator[tuple[Json, Json, Json]]:
     """Each landed edit and scene, with the last scene before that which had it."""
     scenes: dict[str, list[tuple[Json, set[str], set[str]]]] = defaultdict(list)

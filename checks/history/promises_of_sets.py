@@ -284,6 +284,13 @@ def tags_and_keys_last(history: History) -> Found:
             yield violation(f"the key of {name} is not listed as it should be", event)
 
 
+def no_change_is_taken_back(history: History) -> Found:
+    steps = {(op["ends"], op["sequel"][0]) for op in history.operations if "ends" in op}
+    for claim, step in sorted(steps):
+        if step in ("void", "withdraw") and (claim, "publish") in steps:
+            yield violation(f"the claim {claim} is both published and voided")
+
+
 def converges(history: History) -> Found:
     for event in history.events("trouble"):
         yield violation(event["what"], event)

@@ -59,7 +59,7 @@ CHECKS: dict[Check, Cases] = {
     lines.undoing_an_undo_restores: events("undoing"),
     lines.equal_edits_are_counted: events("act", lambda act: act["kind"] == "increment" and act["saved"]),
     lines.changes_land_whole: lines.whole_changes,
-    lines.no_change_is_taken_back: lambda history: history.claims,
+    sets.no_change_is_taken_back: lambda history: history.claims,
     lines.landed_edits_stay: lines.had_to_stay,
     lines.stalled_edits_displace_nothing: lines.had_to_stay,
 }

@@ -1,4 +1,4 @@
-"""One node that loses the pack in which it saved its own grant, as it does at its first `Hold` or attempt."""
+"""One node that loses the pack in which it saved its own grant, as it does at its first `Hold`."""
 
 from rescue import *
 
@@ -14,10 +14,8 @@ def race(path):
 def start(paths):
     """Makes those files, with `f` among them. Gives the log that has the grant, or with CONTROL=1 a later one."""
     serve("ada", "bob")
-    os.mkdir(ROOT / "base")
     for path in paths:
-        (ROOT / "base" / path).write_text("old\n")
-    cli("import", ROOT / "base")  # No node signs anything for that.
+        who("ada").land(ogv.create(path, "old\n"), message="add")
     CONTROL and race("f")
     return log_of(lambda: (land_unrelated(), CONTROL or race("f")))
 

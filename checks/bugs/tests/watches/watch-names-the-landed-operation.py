@@ -8,7 +8,7 @@ What is right (python.md, "Waiting"): each changed file comes with the `ops` tha
 
 from driver import *
 
-c.fill({"first": "text\n"})
+c.fill({"first": "text\n", "second": "text\n"})  # So the nodes have saved their grant.
 ann, other, bob = c.client("ann", timeout=5), c.client("ann", "west-1"), c.client("bob", "west-1")
 watcher, told = c.client("cy", "west-1"), {}
 ann.latest()

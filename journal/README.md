@@ -162,6 +162,8 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A visit to a tag keeps unlanded edits](a-visit-to-a-tag-keeps-edits.md)
 - [A whole `.yours` file](a-whole-yours-file.md)
 - [A write through a mapping](a-write-through-a-mapping.md)
+- [A command acts only on the version that its caller saw](acting-only-on-what-was-seen.md)
+- [An author hears of work that is dropped, undone or deleted](an-author-hears-of-lost-work.md)
 - [Another user's open file](another-users-open-file.md)
 - [Backups of ignored files](backups-of-ignored-files.md)
 - [Changing a new file that has been decided](changing-a-decided-new-file.md)
@@ -264,6 +266,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [`text=auto` in an export](text-auto.md)
 - [The file that Git's path means](the-file-that-gits-path-means.md)
 - [The mirror gives each claim to its author](the-mirror-and-claims.md)
+- [Squashes, stalled mirrors and the log of imported history](what-git-does-not-record.md)
 
 ### Decisions
 
@@ -500,6 +503,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [`/v1/outcome` answers at the cut that it is given](outcome-at-a-cut.md)
 - [Replacing everywhere lists only the places that it missed](replace-everywhere-lists-only-misses.md)
 - [`resolve --once` finishes behind a closed pipe](resolve-finishes-behind-a-closed-pipe.md)
+- [Every interface refuses the secrets that a working copy does](secrets-in-every-interface.md)
 - [A look at one directory shows no move of another](unrelated-look-leaves-no-new-file-behind.md)
 - [A wait keeps to its timeouts](wait-keeps-to-its-timeout.md)
 

@@ -1,12 +1,15 @@
 """What the page shows."""
 
 import os
+import runpy
 import signal
 import subprocess
+from pathlib import Path
 
 import ogv
 from playwright.sync_api import expect
 
+Http = runpy.run_path(Path(__file__).parents[3] / "examples/http_agent.py")["Repository"]
 MARKUP = '<img src=x onerror="window.ran=1">'
 
 
@@ -90,10 +93,14 @@ def test_activity_marks_a_change_that_is_withdrawn_after_it_was_shown(page, clus
 
     expect(page.locator(".feed .op").first).to_be_visible()
     page.route("**/api/activity", while_landing)
-    late, other = ogv.connect(cluster.url, key=cluster.key("late")), copy("other")
-    tested = {"if_unchanged": late.latest(), "within": [scope]}
+    late = Http(cluster.nodes[0]["url"], cluster.key("late"), cluster.directory / "cluster/ca.pem")
+    other = copy("other")
+    other.land({"first": b"0\n"})
+    at = late.call("latest")["token"]
     other.land({"first": b"1\n"})
-    assert not late.land(ogv.create(f"{scope}/late", ""), message="Untested", **tested).saved
+    # Its condition holds, so it is saved. Then it is found stale.
+    change = [{"path": f"{scope}/first", "at": at, "text": "late\n"}]
+    late.land("Untested", change=change, if_unchanged={"since": at, "paths": [f"{scope}/tested"]})
     row = page.locator(".feed .op", has_text="Untested")
     expect(row).to_be_visible()
     other.land({"second": b"2\n"})

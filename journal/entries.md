@@ -48,14 +48,17 @@ The account of lines passes over two things in lists: the newline that an entry'
 
 | Place | Entries | On the track, µs | On the image, µs | Left to the track | Beside a line that is gone, µs |
 |---|---|---|---|---|---|
-| End | 2000 | 8.2 | 17.8 | 1 | 25 |
-| End | 20000 | 10.0 | 45.4 | 1 | 35 |
-| End | 100000 | 16.9 | 189.0 | 1 | 88 |
-| Top | 2000 | 6.5 | 17.7 | 1 | 40 |
-| Top | 20000 | 11.5 | 93.4 | 1 | 460 |
-| Top | 100000 | 21.8 | 449.9 | 1 | 2336 |
+| End | 2000 | 8.5 | 18.1 | 1 | 20 |
+| End | 20000 | 12.6 | 58.1 | 1 | 49 |
+| End | 100000 | 20.5 | 214.1 | 1 | 58 |
+| Top | 2000 | 6.7 | 16.4 | 1 | 44 |
+| Top | 20000 | 10.3 | 60.9 | 1 | 449 |
+| Top | 100000 | 16.0 | 214.2 | 1 | 2556 |
 
 The image takes all but the first. Its time grows with the list, because it counts its runs for each edit and folds the whole file every 512. It does that for any file, also when the track takes the edit.
 An index of its runs would end the first of those.
 
 A search beside a line that is gone climbs the whole chain of a list that grows at its top. A jump pointer in each hunk would bound that, at a cost to every file, so there is none.
+
+On real processes, `ogv bench --shape append` at 1,000 appends a second from three regions landed 9,994 in 10 s, with none held and no decision. The median was 109 ms and the p99 594 ms.
+That was one run of a lightly optimised build, with three nodes and all clients on three shared cores, so it shows the rule and not the speed.

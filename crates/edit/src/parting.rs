@@ -22,6 +22,10 @@ fn is_note(create: &Edit) -> bool {
 }
 
 impl Draft {
+    pub(crate) fn claims_renames(&self, level: Level) -> bool {
+        level >= Level::FORMAT_3 && !self.claiming.is_import
+    }
+
     /// Whether it moves or deletes each of its files.
     pub(crate) fn only_renames(&self) -> bool {
         self.changed.values().any(FileDraft::renames)
@@ -44,7 +48,7 @@ impl Draft {
 
     /// Whether [`Draft::seal`] makes a claim of only some of its files.
     pub fn is_parted(&self, level: Level) -> bool {
-        level >= Level::FORMAT_3 && self.changed.values().any(FileDraft::renames) && !self.is_claimed(level)
+        self.claims_renames(level) && self.changed.values().any(FileDraft::renames) && !self.is_claimed(level)
     }
 
     /// The claim comes first. The rest is staged, and what publishes that names the claim too, so that it stands for both.

@@ -27,6 +27,8 @@ const FORMAT_1_FILES: usize = 16;
 pub struct Claiming {
     /// Each file applies or waits alone, so there is no claim but for its moves and deletes, unless one cannot be avoided.
     pub each_file: bool,
+    /// With `each_file`, not even moves and deletes are claimed. An import builds on each commit before that is saved.
+    pub is_import: bool,
     /// It is claimed even if it has only one edit, so that it and a rival decision cannot both land.
     pub always: bool,
     /// It is a decision, which leaves no conflict if it cannot land. Nor does a change with a condition.
@@ -108,7 +110,7 @@ enum Kind {
 impl Draft {
     /// Whether [`Draft::seal`] makes a claim: for a change to several files or to a name, and for a decision on one.
     pub fn is_claimed(&self, level: Level) -> bool {
-        level >= Level::FORMAT_3 && self.only_renames() || self.claims_every_file(level)
+        self.claims_renames(level) && self.only_renames() || self.claims_every_file(level)
     }
 
     /// Whether it would do so with any other file in the draft too.

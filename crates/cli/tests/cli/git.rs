@@ -142,7 +142,8 @@ fn an_export_deletes_nothing_that_the_import_left_and_waits_for_a_rebase() {
     commit(ogv, "one\n");
     assert_eq!(ogv.json(&["git", "import", "source"])["lfs"], false);
     ogv.write("source/models/.gitattributes", "*.bin filter=lfs diff=lfs merge=lfs -text\n");
-    ogv.write("source/models/a.bin", "version https://git-lfs.github.com/spec/v1\noid sha256:00\nsize 1\n");
+    let pointer = format!("version https://git-lfs.github.com/spec/v1\noid sha256:{:064}\nsize 1\n", 0);
+    ogv.write("source/models/a.bin", &pointer);
     commit(ogv, "two\n");
     assert!(ogv.run(&["git", "import", "source"]).stderr.contains("warning: files in Git LFS"));
 

@@ -12,6 +12,7 @@ use sha2::{Digest, Sha256};
 use super::blame::{Blame, Line, Text, has_lost, has_text, is_text, recall, trace};
 use super::combine::{Outcome, Snapshot, combine, holds};
 use super::files::Known;
+use super::outbox::unclaim;
 use super::stretch::{Touched, path_of};
 use super::{DRAFT_BYTES, Importer, rival};
 use crate::source::{Change, Commit, Version};
@@ -53,7 +54,7 @@ impl Importer<'_> {
                 bytes = 0;
             }
         }
-        draft.claiming.each_file = true;
+        unclaim(&mut draft);
         if staged.is_empty() && !draft.is_claimed(about.level) {
             let sealed = self.outbox.seal(draft, about, Draft::seal)?;
             self.keep_created(&sealed, true);

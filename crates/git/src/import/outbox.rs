@@ -73,8 +73,7 @@ impl Outbox {
         if draft.is_empty() {
             return self.signer.sign(Body::Edits(Vec::new()), &about).map(alone);
         }
-        // A claim would take several round trips for each commit.
-        draft.claiming.each_file = true;
+        unclaim(&mut draft);
         draft.pass(&self.notes);
         seal(draft, &self.signer, &about)
     }
@@ -180,6 +179,11 @@ impl Outbox {
         let after = self.heads.iter().map(|&op| Ack { op, receipt: Receipt::default() }).collect();
         About { after, ..about.clone() }
     }
+}
+
+/// A claim would take several round trips for each commit, and would land after the commit's own pack.
+pub(super) fn unclaim(draft: &mut Draft) {
+    (draft.claiming.each_file, draft.claiming.is_import) = (true, true);
 }
 
 fn alone(outgoing: Outgoing) -> Sealed {

@@ -177,6 +177,7 @@ class History:
             self.intents[event["id"]].ack = event
         for event in self.of["refused"]:
             self.intents[event["id"]].refusal = event
+        self._landings: dict[Intent, tuple[float, float]] = {}
         self.owner: dict[str, Intent] = {}  # Of each operation that holds edits.
         self.steps: dict[str, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))  # Of each claim.
         self.holds: dict[str, list[str]] = defaultdict(list)  # Of each edit that a node found stale.
@@ -301,9 +302,10 @@ class History:
 
     def landing(self, intent: Intent) -> tuple[float, float]:
         """It landed between these times: after a complete `latest` had lacked it, and before anyone had it."""
-        return self.saved_between(
-            self.effective(intent), intent.event["t"], intent.ack["t"] if intent.ack else inf
-        )
+        if intent not in self._landings:
+            answered = intent.ack["t"] if intent.ack else inf
+            self._landings[intent] = self.saved_between(self.effective(intent), intent.event["t"], answered)
+        return self._landings[intent]
 
     def saved_between(self, ops: list[str], sent: float, answered: float = inf) -> tuple[float, float]:
         until = min([answered, *(self.graph.first_seen(op)[0] for op in ops)])

@@ -15,7 +15,7 @@ impl View {
     /// differs from what readers get. It says whether it did: a file is passed over if it has more than
     /// `most_patches`, or would take too much memory.
     pub fn check_sample(&self, random: u64, most_patches: usize) -> Result<bool> {
-        let count = self.files.read().len();
+        let count = self.files.len();
         let start = (random % u64::from(count.max(1))) as FileIx;
         let Some(ix) = (start..count).find(|&ix| self.serves(self.files.get(ix).id)) else {
             return Ok(false);

@@ -97,7 +97,7 @@ impl View {
 
     /// Compares edits of a file of this view's shards with that file as it is now.
     pub fn check(&self, checking: &Checking, effort: Effort) -> Result<Option<Checked>> {
-        let Some(ix) = self.files.read().find(checking.file) else {
+        let Some(ix) = self.files.find(checking.file) else {
             return check_tracks(None, checking).map(Some);
         };
         let by_image = |state: ImageState| {

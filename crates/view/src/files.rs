@@ -174,12 +174,21 @@ impl Files {
         Ok(Files { storage, shards, table: RwLock::new(table) })
     }
 
+    /// Call nothing else here while this is held. A writer that has begun to wait keeps a second reader out for ever.
     pub fn read(&self) -> RwLockReadGuard<'_, FileTable> {
         self.table.read()
     }
 
     pub fn write(&self) -> RwLockWriteGuard<'_, FileTable> {
         self.table.write()
+    }
+
+    pub fn len(&self) -> FileIx {
+        self.read().len()
+    }
+
+    pub fn find(&self, id: FileId) -> Option<FileIx> {
+        self.read().find(id)
     }
 
     pub fn get(&self, ix: FileIx) -> File {
@@ -192,8 +201,7 @@ impl Files {
 
     /// Only whoever applies packs may call this.
     pub fn find_or_add(&self, id: FileId) -> FileIx {
-        let found = self.read().find(id);
-        found.unwrap_or_else(|| {
+        self.find(id).unwrap_or_else(|| {
             let mut table = self.write();
             let ix = table.push(File { id, ..File::default() });
             table.change(ix);

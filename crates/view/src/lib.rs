@@ -398,7 +398,7 @@ impl View {
         let [(cached_files, image_bytes), (cached_tracks, track_bytes)] = self.contents.load();
         let [saved_images, saved_tracks] =
             self.chains.checkpoint_bytes.each_ref().map(|it| it.load(Ordering::Relaxed));
-        let (files, open_conflicts) = (self.files.read().len(), self.conflicts.index.lock().len());
+        let (files, open_conflicts) = (self.files.len(), self.conflicts.index.lock().len());
         [
             ("view_shards", self.shards().iter().count() as f64),
             ("view_files", files.into()),

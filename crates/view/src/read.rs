@@ -59,14 +59,14 @@ impl View {
         scope: &RepoPath,
         snapshot: &Snapshot,
     ) -> Result<(RepoPath, bool)> {
-        let Some(ix) = self.files.read().find(file) else { return Ok((RepoPath::default(), false)) };
+        let Some(ix) = self.files.find(file) else { return Ok((RepoPath::default(), false)) };
         let path = self.namespace.named(ix, snapshot)?.last_path.clone();
         let was_within = path.is_within(scope) || self.namespace.was_within(ix, scope, snapshot)?;
         Ok((path, was_within))
     }
 
     pub fn is_note(&self, file: FileId) -> bool {
-        let ix = self.files.read().find(file);
+        let ix = self.files.find(file);
         ix.is_some_and(|ix| self.namespace.paths.sites().is_note(ix))
     }
 
@@ -77,7 +77,7 @@ impl View {
 
     /// Every edit on a file's name track, whether or not it is in the tree.
     pub fn name_edits(&self, file: FileId) -> Result<BTreeMap<EditId, Edit>> {
-        let (Some(ix), mut found) = (self.files.read().find(file), BTreeMap::new()) else {
+        let (Some(ix), mut found) = (self.files.find(file), BTreeMap::new()) else {
             return Ok(BTreeMap::new());
         };
         let file = self.files.get(ix);
@@ -249,7 +249,7 @@ impl View {
             |most| if scope.0.is_empty() { Ok(None) } else { self.namespace.paths.within(scope, most) };
         let recent = self.files.recently_changed(tick);
         let mut few =
-            if recent.is_none() { within(self.files.read().len() as usize / FILES_PER_PATH)? } else { None };
+            if recent.is_none() { within(self.files.len() as usize / FILES_PER_PATH)? } else { None };
         let mut changed = Vec::new();
         if few.is_none() {
             changed =

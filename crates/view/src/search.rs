@@ -71,7 +71,7 @@ impl View {
 
     /// All the candidates from `from` on, if a sweep of the sieves finds them sooner than a walk would.
     pub fn few_candidates(&self, hunt: &Hunt, from: &SearchCursor) -> Result<Option<Vec<Candidate>>> {
-        let total = self.files.read().len() as usize;
+        let total = self.files.len() as usize;
         let most = total / FILES_PER_PATH / hunt.scopes.len().max(1);
         let is_narrow = |scope| Ok(self.namespace.paths.within(scope, most)?.is_some());
         let narrow = hunt.scopes.iter().map(is_narrow).collect::<Result<Vec<_>>>()?;

@@ -234,7 +234,7 @@ impl History {
         };
         let mut labels = Vec::from_iter(filter.labels.iter().map(|label| hashed(b'l', &label)));
         let any = if let Some(id) = filter.file {
-            return Ok((served(Vec::from_iter(self.files.read().find(id))), Vec::new()));
+            return Ok((served(Vec::from_iter(self.files.find(id))), Vec::new()));
         } else if let Some(by) = &filter.by {
             let numbers = by.grants.iter().filter_map(|&grant| self.storage.authors.find(grant).transpose());
             let grants = numbers.collect::<Result<Vec<_>>>()?.into_iter().map(author);

@@ -207,7 +207,7 @@ impl Namespace {
     pub fn find(&self, target: &Target, snapshot: &Snapshot) -> Result<FileIx> {
         match target {
             Target::File(id) => {
-                self.files.read().find(*id).map_or_else(|| fail!(NotFound, "there is no file {id}"), Ok)
+                self.files.find(*id).map_or_else(|| fail!(NotFound, "there is no file {id}"), Ok)
             }
             Target::Path(path) if path.0.len() > limits::PATH_BYTES => {
                 fail!(NotFound, "there is no file with a path of {} bytes", path.0.len())

@@ -54,10 +54,10 @@ pub async fn decide(
         Way::Merge => merged(agent, &conflict, rng).await?,
     };
     let landed = match choose(run, agent, &conflict.seen, choice).await {
-        // A conflict over a name cannot be merged, for example.
-        Err(error) if way != Way::Tree && matches!(error.code, Code::Invalid | Code::Ambiguous) => {
+        // A conflict over a name cannot be merged, for example, nor a side kept whose lines have been rewritten since.
+        Err(error) if matches!(error.code, Code::Invalid | Code::Ambiguous) => {
             run.count(Count::NotTaken);
-            choose(run, agent, &conflict.seen, keeping_the_tree(&conflict)).await?
+            choose(run, agent, &conflict.seen, Choice::Drop).await?
         }
         landed => landed?,
     };

@@ -1,7 +1,6 @@
-# Known issue: After a burst past its capacity, a cluster stays far below its pace while any load lasts. Stop the clients for a few minutes. [crash or hang, race]
 # Runs alone: it measures a load.
 """Input: three nodes on two cores hold a fleet's 300 changes a second. For 25 s, a second fleet offers twenty times as many.
-Happens: a minute after that burst, under a third of the steady load lands, with a p99 of over a minute.
+The bug was: a minute after that burst, under a third of the steady load landed, with a p99 of over a minute.
 Right: the cluster is back at its pace."""
 
 from scene import *

@@ -1,4 +1,3 @@
-# Known issue: With over a thousand Python or HTTP watchers, a restart and then a freeze can still put a busy cluster far behind. Use fewer, or pause the clients. [crash or hang, race]
 # Runs alone: it measures a load.
 """Input: that of the script that it runs, but `ogv bench` has its usual number of clients, and one Python process in east has 1,250 more agents
 that only wait in `watch(mine=True)`.

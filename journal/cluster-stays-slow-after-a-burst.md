@@ -2,9 +2,9 @@
 
 Area: Watches and history
 
-**Found by** a tester of overload. **Still open**, after [one fix](clients-without-retries-wait-their-turn.md) and the attempt below, none of which was kept.
+**Found by** a tester of overload. **Ended** by [the admission window](admission-window.md), after [one fix](clients-without-retries-wait-their-turn.md) and the attempt below, none of which was kept.
 
-**Test.** `watches/cluster-returns-to-its-pace-after-a-burst.py`, which is expected to fail.
+**Test.** `watches/cluster-returns-to-its-pace-after-a-burst.py`.
 
 **How it was looked at.** That script's scene ran with a count of the calls by kind and outcome, and with `perf`. The machine was busy, and each variant ran once, so only large differences mean anything.
 Two states feed themselves.
@@ -27,4 +27,4 @@ Two states feed themselves.
 None recovered. The second takes away a bound that had happened to limit the writes in hand, which rose from 3,000 to 10,000 on a node.
 The first guess was that early renewals of claims were the load. They were under a tenth of the calls, and most were turned away cheaply.
 
-**What is left to try.** Bound the writes in hand by the cores, and refuse the rest before any check. Have a retry wait out the admission delay afresh. Spare a watcher its first catch-up where the node still has every notice.
+**What was left to try.** Bound the writes in hand by the cores, and refuse the rest before any check. Have a retry wait out the admission delay afresh. Spare a watcher its first catch-up where the node still has every notice.

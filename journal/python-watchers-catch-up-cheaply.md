@@ -14,4 +14,4 @@ other work.
 
 **Cost.** Catching up took about two more cores across the six nodes for 15 s, at low priority.
 
-**Still open.** At the script's full size, on 32 cores with little else running, its one run failed: the p99 was 26 s long after the faults. The script is still expected to fail.
+**Not enough.** At the script's full size, on 32 cores with little else running, its one run failed: the p99 was 26 s long after the faults. [The admission window](admission-window.md) came later.

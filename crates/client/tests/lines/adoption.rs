@@ -128,3 +128,55 @@ fn a_held_edit_follows_its_file_into_the_one_that_it_was_joined_to() {
         })
     }
 }
+
+#[test]
+fn edits_that_were_built_on_a_held_file_are_kept_with_it_and_undone_alone() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        world.land('A', [put(&f, "a")]).await;
+        let b = world.by('B');
+        let change = b.sign(world.plan('B', [put(&f, "b"), create("new", lines("x y"))]).await, "").unwrap();
+        let new = change.sealed.created().next().unwrap().1;
+        assert!(b.deliver(&change).await.unwrap().held);
+        let hunks = vec![Hunk { spends: vec![Span { edit: new.0, start: 1, count: 2 }], lines: vec![Piece::Text("d\n".into())] }];
+        let (settles, keeps, terms) = Default::default();
+        let (d, edit) = (world.by('D'), Edit::Content { file: new.0, hunks, settles, keeps, terms });
+        world.now().await;
+        let edit = d.signer().sign(Body::Edits(vec![edit]), &d.about("")).unwrap();
+        d.submit(vec![edit.submission()]).await.unwrap();
+
+        let kept = world.decide('C', keep("B")).await;
+        assert_eq!((&world.blame("new").await[..], world.read("new").await.file), ("x@B d@D", new));
+        let undone = world.undo(edit.signed.id).await;
+        assert_eq!(world.blame("new").await, "x@B y@B");
+        world.undo(undone.op).await;
+        world.undo(kept.op).await;
+        assert_eq!(world.tree().await, "f: a@A");
+        world.decide('C', keep("B")).await;
+        assert_eq!((&world.tree().await[..], world.open().await.len()), ("f: b@B | new: x@B d@D", 0));
+    })
+}
+
+#[test]
+fn a_file_of_any_size_keeps_its_id() {
+    let long = numbered(9_000, |number| format!("{number:0999}"));
+    for text in [Vec::new(), vec![0; 200_000], long.into_bytes()] {
+        run(async |world| {
+            let [f] = world.start_with([("f", "1")]).await;
+            world.land('A', [put(&f, "a")]).await;
+            let held = world.land('B', [put(&f, "b"), create("new", text.clone())]).await;
+            let kept = world.decide('C', keep("B")).await;
+            let (new, digests) = (world.read("new").await, world.admin.digest().await.unwrap().0);
+            assert!(held.files.iter().any(|it| it.view.file == new.file));
+            assert_eq!(new.lines.blob.as_ref().map_or(Hash::of(&new.lines.text), |it| it.hash), Hash::of(&text));
+            assert_eq!(world.admin.whole_of(new.file.0.op).await.unwrap(), held.op);
+
+            world.undo(kept.op).await;
+            assert_eq!(world.tree().await, "f: a@A");
+            world.decide('C', keep("B")).await;
+            world.now().await;
+            let again = world.admin.digest().await.unwrap().0;
+            assert_eq!((again.tree, again.attribution), (digests.tree, digests.attribution), "{}", text.len());
+        })
+    }
+}

@@ -39,6 +39,19 @@ fn so_is_every_line_when_some_are_moved() {
     play(false, with_moved_lines);
 }
 
+/// Two changes in three also add a file, often at the path of their neighbour's.
+#[test]
+fn so_is_every_line_of_held_new_files() {
+    play(false, |mut history| {
+        for (at, step) in history.iter_mut().enumerate().filter(|(at, _)| at % 3 > 0) {
+            if let Action::Change { parts, .. } = &mut step.action {
+                parts.push((step.who, Deed::Create { path: PATHS.len() + at / 2, lines: step.who % 3 }));
+            }
+        }
+        history
+    });
+}
+
 fn play(are_lists: bool, varied: fn(Vec<Step>) -> Vec<Step>) {
     let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
     let seed = Hash::of(&number("OGV_SEED", 0).to_le_bytes()).0;
@@ -259,7 +272,8 @@ impl Play {
         for (file, deed) in parts {
             if let Deed::Create { path, lines } = deed {
                 let lines = self.fresh(*lines);
-                changes.push(create(PATHS[*path], self.text(&lines, file % 2 == 0)));
+                let path = PATHS.get(*path).map_or(format!("new{path}"), |it| it.to_string());
+                changes.push(create(&path, self.text(&lines, file % 2 == 0)));
                 record.brought.extend(lines);
                 continue;
             }

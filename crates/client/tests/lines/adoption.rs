@@ -138,7 +138,10 @@ fn edits_that_were_built_on_a_held_file_are_kept_with_it_and_undone_alone() {
         let change = b.sign(world.plan('B', [put(&f, "b"), create("new", lines("x y"))]).await, "").unwrap();
         let new = change.sealed.created().next().unwrap().1;
         assert!(b.deliver(&change).await.unwrap().held);
-        let hunks = vec![Hunk { spends: vec![Span { edit: new.0, start: 1, count: 2 }], lines: vec![Piece::Text("d\n".into())] }];
+        let hunks = vec![Hunk {
+            spends: vec![Span { edit: new.0, start: 1, count: 2 }],
+            lines: vec![Piece::Text("d\n".into())],
+        }];
         let (settles, keeps, terms) = Default::default();
         let (d, edit) = (world.by('D'), Edit::Content { file: new.0, hunks, settles, keeps, terms });
         world.now().await;
@@ -168,7 +171,10 @@ fn a_file_of_any_size_keeps_its_id() {
             let kept = world.decide('C', keep("B")).await;
             let (new, digests) = (world.read("new").await, world.admin.digest().await.unwrap().0);
             assert!(held.files.iter().any(|it| it.view.file == new.file));
-            assert_eq!(new.lines.blob.as_ref().map_or(Hash::of(&new.lines.text), |it| it.hash), Hash::of(&text));
+            assert_eq!(
+                new.lines.blob.as_ref().map_or(Hash::of(&new.lines.text), |it| it.hash),
+                Hash::of(&text)
+            );
             assert_eq!(world.admin.whole_of(new.file.0.op).await.unwrap(), held.op);
 
             world.undo(kept.op).await;
@@ -176,7 +182,12 @@ fn a_file_of_any_size_keeps_its_id() {
             world.decide('C', keep("B")).await;
             world.now().await;
             let again = world.admin.digest().await.unwrap().0;
-            assert_eq!((again.tree, again.attribution), (digests.tree, digests.attribution), "{}", text.len());
+            assert_eq!(
+                (again.tree, again.attribution),
+                (digests.tree, digests.attribution),
+                "{}",
+                text.len()
+            );
         })
     }
 }

@@ -62,9 +62,10 @@ pub fn promises(world: &World, packs: Vec<Pack>) -> Result<Counts> {
             "Saved: {op:?} landed, and is not in its result's token"
         );
         let is_claimed = applied.iter().all(|(_, edit)| history.sent[&edit.op].op.is_claimed());
-        // An undo may also open another file's edit again, which waits and so changes nothing.
+        // An undo may also open another file's edit again, which waits, or mark its place there. Neither changes that file.
         let edits = history.sent[op].op.edits().iter().zip(0..);
-        let edits = edits.filter(|(edit, _)| edit.terms().manner != Manner::Waits);
+        let is_mark = |edit: &ogv_core::Edit| matches!(edit, ogv_core::Edit::Content { hunks, settles, .. } if hunks.is_empty() && settles.is_empty());
+        let edits = edits.filter(|(edit, _)| edit.terms().manner != Manner::Waits && !is_mark(edit));
         let files = BTreeSet::from_iter(edits.map(|(edit, index)| edit.file(EditId { op: *op, index })));
         let is_one_file = matches!(history.sent[op].op.body, Body::Edits(_)) && files.len() <= 1;
         ensure!(

@@ -21,15 +21,13 @@ fn a_held_new_file_that_is_deleted_or_moved_leaves_no_conflict() {
 }
 
 #[test]
-fn a_new_file_that_a_decision_has_kept_can_be_moved_after_a_merge() {
+fn a_new_file_that_a_decision_has_kept_can_be_moved_with_no_sync() {
     let (_cluster, ann, bob) = story(&[("f", "a")]);
     ann.put("f", "ann").land();
     let held = bob.put("f", "bob").put("new", "one two").land();
     ann.ok(&["conflicts"]);
     ann.ok(&["decide", &held[0], "--all"]);
     bob.ok(&["mv", "new", "newer"]);
-    assert_eq!(bob.error(&["land", "-m", "Move"])["code"], "invalid");
-    bob.ok(&["sync", "--merge"]);
     assert_eq!(bob.land(), [""; 0]);
     assert_eq!(bob.ok(&["ls"]), lines("f newer"));
     assert_eq!(bob.credited("newer"), "one@bob two@bob");

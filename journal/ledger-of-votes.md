@@ -95,7 +95,7 @@ Each seed is 50 histories, about 1,000 steps, at both levels. The steps are thos
 | `357511d`, before its last fix | 20000 to 20391 | 401,000 | 400,000 | 1 |
 | With all of these fixes | 40000 to 40504 | 514,000 | 520,000 | 5 |
 
-No build has passed a million steps at either level with no failure. These stories are open:
+None of these builds passed a million steps with no failure. These stories were open then, and [most have since been ended](undos-list-no-targets-in-a-kept-new-file.md):
 
 | Seeds | What happens | What was tried | Script, in `checks/bugs/tests/undo` |
 |---|---|---|---|

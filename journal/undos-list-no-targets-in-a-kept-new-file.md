@@ -1,19 +1,24 @@
-# Undos list no targets in a kept new file
+# Undos had no place, or no record, in some files
 
 Area: Undo
 
-**Found by** the account of lines, seed 40422. **Still open.** A held change's new file was kept, and the change was undone twice. Undoing the first undo brought the file back.
+**Found by** the account of lines, with seeds 40422, 40015, 10246 and 10348, and by plain use.
 
-**Cause.** The decision makes another file, with lines credited to the change. `undoing` in `crates/repo/src/undo.rs` reaches that file with no operations of its own, so
-neither undo lists a target there. Later undos take the first for an ordinary delete, and never hear of the second.
+| Fault | Rule |
+|---|---|
+| An undo that left a file alone was placed there by its stamp, so a clock that went back reordered it. | It leaves an edit that does nothing. That is no reason for a claim, and the undo still counts only if it has applied in a file that it changes. |
+| In a file that a decision had made of a held one, undos listed no target. Any undo that emptied it deleted it. | They list the credited writers, and only an undo of those deletes it. The first half alone had made one story worse. New keeps [make no such file](adopting-a-held-changes-files.md). |
+| The copy of a displaced undo was counted out of order. | A line stays out while the undo of its writer that last removed it stands. |
+| A redo made a link of lines that had to stay. | A file is a link again only if nothing was left. |
+| Three stories of level 0 went wrong in their last step, even at level 5. | An undo of format 1 cannot be undone in a restored file. This also refuses one story that came out right, whose edit stays held. |
+| An undo took back half of a rename, and succeeded. | `undo OP` refuses to split a change, unless it is given paths. |
+| A mistyped path was reported as "undone already". | A path that matches nothing is refused by name. |
 
-**Attempt.** Where that list was empty, it was given the undone writers of what the file's creation carried. That mended the script, and the other undo and decisions scripts passed.
-In 40 random stories of seven steps, five more then matched the same story with no hold. But one got worse, so it stays out. After an edit that replaces one of
-the file's lines, an undo of the change and an undo of that edit, the file was deleted, and a redo of the change left it so. Without the attempt the redo gives the right lines.
+**Why refuse half.** Another exit status would help only the command line, and only after the tree was broken. Holding the undo would open a conflict for what may be a slip.
+Paths were already the way to ask for a part, in every interface. An undo by author or label is not refused, since one rewritten line would stop all of it.
 
-**A second fault** is behind that, and is open too. `is_theirs` in `crates/edit/src/undo.rs` deletes a file made by a decision when any undo empties it, even one of
-someone else's later edit. That delete then stands against a redo of the change. It shows without the attempt if the edit only adds a line; 0.2.0 gets that story right.
-The next thing to try is to ask that a carried line's writer be among the targets, together with the attempt, and to run the account on both.
+**Credits.** In format 3 a credited line may gain or lose a byte-order mark. The trace then took the two for one line, so an undo could not have restored the mark: it now compares marks as it does endings.
+A credit of no lines names the author of an empty file.
 
-**Tests.** [`kept-new-file-stays-gone-while-one-undo-stands.py`](../checks/bugs/tests/undo/kept-new-file-stays-gone-while-one-undo-stands.py) and
-[`kept-new-file-returns-after-a-later-edit-is-undone.py`](../checks/bugs/tests/undo/kept-new-file-returns-after-a-later-edit-is-undone.py), which are expected to fail.
+**The account** took seed 11031 for a swap. A merge by hand had put a line's two neighbours the other way round, so no place was right, and Git gives the same one.
+It now exempts just a line that returns from between such a pair, and just beside those two.

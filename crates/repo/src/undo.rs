@@ -314,8 +314,18 @@ impl Client {
                 in_place.extend(view.entry.is_some().then_some(view.file));
             }
             for view in &views {
-                for (file, decision) in client.taken_elsewhere(view, &chosen.ops).await? {
+                for (file, decision, is_alone) in client.taken_elsewhere(view, &chosen.ops).await? {
                     todo.extend((!chosen.files.contains_key(&file)).then_some(file));
+                    if !is_alone {
+                        chosen.files.entry(file).or_default();
+                        let reason =
+                            "any line that it removed stays out, as it was kept with other edits".into();
+                        draft
+                            .account
+                            .left
+                            .push((Left { path: view.last_entry.path.clone(), line: None, reason }, None));
+                        continue;
+                    }
                     chosen.add_file(file, decision, false);
                     copies.entry(file).or_insert_with(|| chosen.ops.clone()).insert(decision, decision);
                 }
@@ -423,12 +433,13 @@ impl Client {
         Ok(Plan { summary: format!("Undo {what}"), is_undo: true, ..draft.into() })
     }
 
-    /// The decisions that took only `chosen` edits of a deleted file, each with the file that it had been joined to.
+    /// The decisions that took `chosen` edits of a deleted file. Each comes with the file that it had been joined to, and
+    /// whether it took no others.
     async fn taken_elsewhere(
         &self,
         view: &FileView,
         chosen: &ogv_edit::Undone,
-    ) -> Result<Vec<(FileId, OpId)>> {
+    ) -> Result<Vec<(FileId, OpId, bool)>> {
         let fates = view.fates.iter().filter(|_| view.entry.is_none());
         let settlers =
             fates.filter_map(|(_, fate)| if let Fate::Settled(by) = fate { Some(by.op) } else { None });
@@ -436,9 +447,12 @@ impl Client {
         for (id, decision) in self.by_id(settlers.collect()).await? {
             let taking = decision.op.edits().iter().filter(|edit| edit.keeps() == [view.file.0; 2]);
             let taken = Vec::from_iter(taking.flat_map(Edit::settles));
-            if !taken.is_empty() && taken.iter().all(|edit| chosen.contains_key(&edit.op)) {
+            let own = taken.iter().filter(|edit| chosen.contains_key(&edit.op)).count();
+            if own > 0 {
                 found.extend(
-                    (&self.carriers(view).await? & &decision.op.files(id)).into_iter().map(|file| (file, id)),
+                    (&self.carriers(view).await? & &decision.op.files(id))
+                        .into_iter()
+                        .map(|file| (file, id, own == taken.len())),
                 );
             }
         }

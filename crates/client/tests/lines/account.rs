@@ -469,7 +469,9 @@ impl Play {
             Err(error) if error.message.starts_with("two different files of the change claim") => {
                 return if is_fresh { self.part_files(step, conflict, how, &error).await } else { Ok(()) };
             }
-            Err(error) if !is_fresh && error.message.contains("lines of the side that you keep have left") => {
+            Err(error)
+                if !is_fresh && error.message.contains("lines of the side that you keep have left") =>
+            {
                 return Ok(());
             }
             Err(error) if error.message.starts_with("the change needs the path") => {

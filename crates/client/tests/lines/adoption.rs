@@ -191,3 +191,21 @@ fn a_file_of_any_size_keeps_its_id() {
         })
     }
 }
+
+#[test]
+fn one_of_two_edits_that_were_kept_in_a_joined_file_is_undone_alone() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1 2"), ("g", "1")]).await;
+        let late = world.plan('B', [to(&f, Wish::Move("new".into())), put(&g, "b")]).await;
+        world.land('A', [create("new", lines("a"))]).await;
+        world.by('B').land(late, "").await.unwrap();
+        world.decide('A', ogv_client::Choice::All).await;
+        let first = world.by('C').sign(world.plan('C', [put(&f, "1 c 2")]).await, "").unwrap();
+        world.by('C').deliver(&first).await.unwrap();
+        let second = world.land('D', [put(&first.applied_to(&f).unwrap().into(), "1 c d 2")]).await;
+        world.decide('A', ogv_client::Choice::All).await;
+        assert_eq!(world.blame("new").await, "a@A 1 c@C d@D 2");
+        assert_eq!(world.undo(second.op).await.left.len(), 1);
+        assert_eq!(world.tree().await, "g: b@B | new: a@A 1 c@C 2");
+    })
+}

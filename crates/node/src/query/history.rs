@@ -141,6 +141,7 @@ pub(super) fn as_edits(summary: &mut Summary) {
 pub(super) fn summary(signed: &Signed, position: Position) -> Summary {
     let op = &signed.op;
     let settles = |edit: &Edit| matches!(edit, Edit::Content { settles, .. } | Edit::Name { settles, .. } if !settles.is_empty());
+    let adopted = op.edits().iter().filter_map(Edit::adopts).count();
     let kind = match &op.body {
         Body::Genesis { .. } => OpKind::Genesis,
         Body::Grant(_) => OpKind::Grant,
@@ -150,6 +151,11 @@ pub(super) fn summary(signed: &Signed, position: Position) -> Summary {
         Body::Staged(_) | Body::Part(_) => OpKind::Staged,
         Body::Claim(_) if op.attempt().is_some() => OpKind::Step,
         Body::Claim(claim) if claim.first.is_some() => OpKind::Staged,
+        Body::Claim(claim)
+            if adopted > 0 && claim.lists.iter().map(|it| it.count as usize).sum::<usize>() == adopted =>
+        {
+            OpKind::Decision
+        }
         Body::Claim(claim) if claim.edits.is_empty() || !claim.lists.is_empty() => OpKind::Publish,
         Body::Edits(_) | Body::Claim(_) if op.edits().iter().any(settles) => OpKind::Decision,
         Body::Edits(_) | Body::Claim(_) => OpKind::Edits,

@@ -25,3 +25,5 @@ Holding a name that restores the same file was not built. It needs a second way 
 A held edit of a file that was joined to another now follows it too. Undoing that edit alone restores what it removed only if its decision took nothing else.
 
 **Tests.** `crates/client/tests/lines/adoption.rs`, and a mix of the account of lines in which two changes in three add a file.
+That mix failed 2 of 288 seeds, in 354,000 steps, and both are mended. In 80147 the undo of a second keep left the file: a copy's lines are credited to their first writer, so its `Create` must be traced.
+In 80247 a redo left a line out of a restored file, and did not say so.

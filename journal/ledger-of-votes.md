@@ -61,7 +61,7 @@ Some of its checks were wrong. The first four corrections left out more than the
 | No two lines swap | It forgets a held line's order, but did not if an equal edit had put the same word in the tree. It now goes by that very line's origin. |
 | No removed line returns | A decision took the line out for a copy that an undo had saved in another operation, and the undo being judged takes back that undo or the copy's original (seeds 13453 and 13667). |
 | No undone line returns | A decision had put it back in a deleted file. No other check hears of that. |
-| The same | The undo of its writer that had removed it is held, and a target of the undo being judged has taken it out since. |
+| The same | The undo of its writer that had removed it is held, and a target of the undo being judged has taken it out since. This case has been deleted, as 354,000 steps at level 5 never met it. |
 | No removed line returns | A decision took it out as it carried a held undo, and the undo being judged takes that back (seeds 5147 and 13496). Any other held edit was already treated so. |
 | A listed conflict can be decided | The manual says that a change is refused while one of its files has the path of another. The account moves that file, and the same decision must then go through (seeds 10074 and 10155). |
 

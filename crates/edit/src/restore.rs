@@ -161,6 +161,18 @@ pub(crate) fn restore(request: Request) -> Restored {
             notes.push((gap, "a line stays out, as what had replaced it has been removed".into(), None));
         }
     }
+    // The same, where the undo that revives its writer is older than the count.
+    let formerly = Voids::of_all(request.earlier, &BTreeSet::new());
+    for (id, all) in work.ghosts_of.iter().filter(|(id, _)| !is_there(id)) {
+        let (Gone { at, by, .. }, writer) = (work.ghosts[work.last(all)].1, id.0.op);
+        let is_revived = formerly.undone_at(writer).is_some() && whenever.undone_at(writer).is_none();
+        if is_revived
+            && voids_before.undone_at(writer).is_none()
+            && whenever.is_undo(view.source(*by).edit.op)
+        {
+            notes.push((Some(*at), "a line stays out, as another undo has taken it out".into(), None));
+        }
+    }
     work.left.extend(notes);
     for &at in &spared {
         let reason = format!("line {} stays, as it is also there for another reason", at + 1);

@@ -264,6 +264,8 @@ impl Client {
                 let (count, own) = (asked.len(), bearing.flat_map(|undo| &undo.ops));
                 asked.extend(witnesses(view, |op| undone.contains_key(&op) || targets.contains(&op)));
                 asked.extend(own.chain(&targets));
+                // The creation is undone with its adopter, and its lines may be credited to others.
+                asked.extend(ogv_edit::adopter(view).filter(|op| undone.contains_key(op)).map(|_| file.0.op));
                 // An earlier undo of the same edits has taken over the gaps that showed who else had worked there.
                 let again = found.iter().map(|&index| &undos.all[index]);
                 let again = again.filter(|undo| undo.targets[&file].iter().any(|op| undone.contains_key(op)));

@@ -155,8 +155,10 @@ fn edits_that_were_built_on_a_held_file_are_kept_with_it_and_undone_alone() {
         world.undo(undone.op).await;
         world.undo(kept.op).await;
         assert_eq!(world.tree().await, "f: a@A");
-        world.decide('C', keep("B")).await;
+        let again = world.decide('C', keep("B")).await;
         assert_eq!((&world.tree().await[..], world.open().await.len()), ("f: b@B | new: x@B d@D", 0));
+        world.undo(again.op).await;
+        assert_eq!(world.tree().await, "f: a@A");
     })
 }
 

@@ -1108,3 +1108,18 @@ fn a_line_that_gains_or_loses_a_byte_order_mark_keeps_its_writer_and_can_be_undo
         })
     }
 }
+
+#[test]
+fn a_redo_says_that_a_line_stays_out_of_a_restored_file() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1 2"), ("g", "1")]).await;
+        let change = world.land('A', [put(&f, "a 2"), put(&g, "a 1")]).await;
+        let redo = world.undo(world.undo(change.op).await.op).await;
+        let delete = world.land('B', [to(&world.read("f").await, Wish::Delete)]).await;
+        let again = world.undo(redo.op).await;
+        world.undo(delete.op).await;
+        world.land('B', [put(&world.read("f").await, "2")]).await;
+        let left = world.undo(again.op).await.left;
+        assert!(world.text("f").await.contains('a') || left.iter().any(|it| it.path == "f".into()));
+    })
+}

@@ -134,19 +134,7 @@ impl Model {
             };
             let writer = self.writer_of(word);
             let mut undos = writer.into_iter().flat_map(|writer| self.undos_of(writer));
-            // The undo that took it out has been pushed out of the tree, and a target has removed it since.
-            let is_pushed_out = |it: &Taking| {
-                let own = it.own.filter(|_| writer.is_some_and(|writer| it.targets.contains(&writer)));
-                own.and_then(|at| Some((at, past.get(at)?))).is_some_and(|(at, own)| {
-                    own.took.contains(word)
-                        && before.held().any(|each| each.credit.op == own.op)
-                        && undo.targets.iter().any(|&target| target > at && past[target].took.contains(word))
-                })
-            };
-            require!(
-                !undos.any(keeps_it_out) || self.takings.iter().any(is_pushed_out),
-                "an undone line is back: {word}"
-            );
+            require!(!undos.any(keeps_it_out), "an undone line is back: {word}");
         }
         // Any other edit may do more, or less, than its step showed.
         let is_plain =

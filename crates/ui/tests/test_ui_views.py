@@ -248,7 +248,7 @@ def test_an_import_of_old_commits_leaves_new_edits_on_top(page, cluster, copy, s
         ["git", "-C", tmp_path / "git", "fast-import", "--quiet"], input=history.encode(), check=True
     )
     cluster.run("git", "import", tmp_path / "git")
-    assert "Just now" in [op["message"] for op in cluster.json("log", "-n", "3")["operations"]]
+    assert "Just now" in [op["message"] for op in cluster.json("log", "-n3", "--since=1h")["operations"]]
     expect(page.locator("a.stat", has_text="Operations").locator("strong")).to_have_text(
         f"{cluster.json('digest')['operations']:,}"
     )

@@ -84,6 +84,8 @@ pub struct Succession {
 pub(crate) struct Lineage {
     seen: Option<FileView>,
     edits: Vec<(EditId, Arc<Signed>)>,
+    /// Held edits that the copy has recalled, and beside whose lines it had landed entries.
+    recalled: BTreeMap<EditId, Edit>,
 }
 
 /// Whether the view has this name, or none, and with a name these bytes.
@@ -229,8 +231,25 @@ impl Client {
         let lineage = |(own, _): &(Trail, _)| Lineage {
             seen: own.seen.and_then(|cut| views.get_mut(cut)?.next()),
             edits: own.ahead.iter().map(|edit| (*edit, ops[&edit.op].clone())).collect(),
+            recalled: BTreeMap::new(),
         };
-        Ok(files.iter().map(lineage).collect())
+        try_join_all(files.iter().map(lineage).map(|it| self.with_recalled(it))).await
+    }
+
+    async fn with_recalled(&self, mut lineage: Lineage) -> Result<Lineage> {
+        let makers = |edit: &Edit| Vec::from_iter(edit.hunks().iter().flat_map(|it| &it.spends).map(|it| it.edit));
+        let own = lineage.edits.iter().map(|(id, signed)| &signed.op.edits()[id.index as usize]);
+        let mut wanted = Vec::from_iter(own.filter(|edit| edit.is_entry()).flat_map(makers));
+        while let Some(id) = wanted.pop() {
+            let seen = lineage.seen.iter().flat_map(|view| &view.sources).map(|it| &it.edit);
+            let is_known = seen.chain(lineage.edits.iter().map(|it| &it.0)).any(|it| *it == id);
+            if !is_known && !lineage.recalled.contains_key(&id) {
+                let edit = self.operation(id.op).await?.op.edits()[id.index as usize].clone();
+                wanted.extend(makers(&edit));
+                lineage.recalled.insert(id, edit);
+            }
+        }
+        Ok(lineage)
     }
 }
 
@@ -243,7 +262,7 @@ impl Lineage {
         let mut view = seen.ok_or_else(|| error!(Corrupt, "a file of this copy has no known version"))?;
         // An edit that may be held lends its depth only to one that spends from it.
         let deepest = (view.deepest_content, view.deepest_name);
-        let mut absent = BTreeMap::new();
+        let mut absent = BTreeMap::from_iter(self.recalled.iter().map(|(id, edit)| (*id, edit)));
         for (id, op) in edits {
             if left_out.contains(id)
                 || apply_without(&mut view, op, id.index, |it| absent.get(&it).copied()).is_err()

@@ -21,7 +21,8 @@ for case in ("late", "undo"):
         (copy / name / "f").write_text(lines(f"1 a {second} 2"))
         lab.cli("land", "-m", "Second", cwd=copy)
         scene(not conflicts())
-        C.post(late) if case == "late" else C.undo(admin().log(author="X")[0].op)
+        withdrawal = next(it for it in admin().log(author="X") if it.message.startswith("Withdraw"))
+        C.post(late) if case == "late" else C.undo(withdrawal.op)
         C.decide("--all")
         got[name], right[name] = text(f"{name}/f"), f"1 a {both} 2"
 verdict(got == right, got)

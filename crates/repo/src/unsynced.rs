@@ -11,8 +11,8 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use ogv_core::api::{Ack, Content, Target};
 use ogv_core::{
-    ConflictKind, EditId, Entry, Fate, FileId, FileView, Hash, Level, OpId, RepoPath, Result, Signed, Token,
-    TrackKind, Wanted, WantedConflicts, error, fail,
+    ConflictKind, Edit, EditId, Entry, Fate, FileId, FileView, Hash, Level, OpId, RepoPath, Result, Signed,
+    Token, TrackKind, Wanted, WantedConflicts, error, fail,
 };
 use ogv_edit::{Draft, Sealed, apply_without, diff_lines, is_binary, predict};
 use rustc_hash::FxHashMap;
@@ -237,7 +237,8 @@ impl Client {
     }
 
     async fn with_recalled(&self, mut lineage: Lineage) -> Result<Lineage> {
-        let makers = |edit: &Edit| Vec::from_iter(edit.hunks().iter().flat_map(|it| &it.spends).map(|it| it.edit));
+        let makers =
+            |edit: &Edit| Vec::from_iter(edit.hunks().iter().flat_map(|it| &it.spends).map(|it| it.edit));
         let own = lineage.edits.iter().map(|(id, signed)| &signed.op.edits()[id.index as usize]);
         let mut wanted = Vec::from_iter(own.filter(|edit| edit.is_entry()).flat_map(makers));
         while let Some(id) = wanted.pop() {

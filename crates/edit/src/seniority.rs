@@ -1,7 +1,7 @@
 //! Of two files that claim one path, the one that was named first has it. A change of mode names a file again, and must
 //! not cost it that place.
 
-use ogv_core::{Body, Edit, EditId, FileId, RepoPath, Result};
+use ogv_core::{Body, Edit, EditId, FileId, Manner, RepoPath, Result};
 
 use crate::{About, Draft, Outgoing, Signer};
 
@@ -18,14 +18,18 @@ impl Draft {
     }
 
     /// Signs each such name as a part of the claim, with the stamp of the name that it replaces.
+    /// A name that defers gets a part too, so that a decision can tell it by its operation from a rival in the same claim.
     pub(crate) fn sign_senior_names(
         &mut self,
         signer: &Signer,
         about: &About,
     ) -> Result<Option<Vec<Outgoing>>> {
         let mut parts = Vec::new();
-        for file in self.changed.values_mut().filter(|file| file.is_awaited && file.entry().is_some()) {
-            let Some(stamp) = file.stays_since else { continue };
+        let gives_several = self.edits().filter_map(Edit::entry).nth(1).is_some();
+        for file in self.changed.values_mut().filter(|file| file.entry().is_some()) {
+            let defers = gives_several && file.edits.iter().any(|edit| edit.terms().manner == Manner::Defers);
+            let senior = file.stays_since.filter(|_| file.is_awaited);
+            let Some(stamp) = senior.or(defers.then_some(about.stamp)) else { continue };
             let names = file.edits.extract_if(.., |edit| matches!(edit, Edit::Name { change: Some(_), .. }));
             let (body, about) = (Body::Part(names.collect()), About { stamp, ..about.clone() });
             let part = signer.sign_with(body, &about, &[], &file.receipts)?;

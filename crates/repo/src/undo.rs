@@ -361,7 +361,7 @@ impl Client {
                 };
                 let places = |edit: &&Edit| match edit {
                     Edit::Create { .. } => credits(edit),
-                    Edit::Name { change: Some(it), .. } if chosen.ops.contains_key(&it.spends.op) => true,
+                    Edit::Name { file, .. } if chosen.ops.contains_key(&file.op) => true,
                     _ => edit.settles().iter().any(|it| chosen.ops.contains_key(&it.op)),
                 };
                 let paths = Vec::from_iter(

@@ -600,6 +600,7 @@ fn a_held_new_file_keeps_its_id_through_a_decision_its_undo_and_its_redo() {
                     last = world.undo(last).await.op;
                     let conflict = world.only_conflict().await;
                     assert_eq!((&world.tree().await, conflict.file), (&before, file));
+                    assert!(conflict.contenders.windows(2).all(|it| it[0].credit.op != it[1].credit.op));
                     assert_eq!(
                         (&*held_text(&conflict), &*conflict.contenders.last().unwrap().credit.author),
                         ("b\n", "B")

@@ -231,6 +231,8 @@ impl<'a> Batch<'a> {
                 effect =
                     if is_plain_create { Effect::Creates(Place::At(serial, entry.mode)) } else { effect };
             }
+            let deferring = edits().filter(|edit| edit.terms().manner == ogv_core::Manner::Defers);
+            deferring.filter_map(Edit::entry).try_for_each(|entry| namespace.paths.contest(&entry.path))?;
             let keeps =
                 |edit: &Edit| matches!(edit, Edit::Name { change: None, settles, .. } if settles.is_empty());
             effect = if edits().next().is_some() && edits().all(keeps) { Effect::Keeps } else { effect };

@@ -216,6 +216,7 @@ def test_history_is_filtered_by_label_and_time_and_suggests_authors(page, cluste
         agent.land(ogv.create(f"{scope}/{run}", ""), message=f"Run {run}")
     page.goto(f"#/history/{scope}")
     page.get_by_label("Author").fill("abell")
+    expect(page.locator("#authors option")).to_have_count(1)
     expect(page.locator("#authors option")).to_have_attribute("value", "labeller")
     page.get_by_label("Author").fill("")
     page.get_by_label("Label").fill("run=a")

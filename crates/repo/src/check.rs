@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ogv_core::api::Target;
-use ogv_core::{Edit, EditId, FileId, FileView, RepoPath, Result, Wanted};
+use ogv_core::{Level, Edit, EditId, FileId, FileView, RepoPath, Result, Wanted};
 use ogv_edit::{Draft, Why, predict};
 
 use crate::change::apply_wishes;
@@ -55,7 +55,7 @@ impl Client {
             }
         }
         let held = files.iter().any(Outcome::is_held);
-        let is_whole = !plan.each_file && plan.draft.is_claimed(self.level());
+        let is_whole = !plan.each_file && plan.draft.is_claimed(Level::SUPPORTED);
         for file in files.iter_mut().filter(|file| held && is_whole && !file.is_held()) {
             (file.fate, file.why) = (Standing::Held, Some(Why::WithChange));
         }

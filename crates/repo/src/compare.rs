@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{TryStreamExt, future};
+use futures::{StreamExt, TryStreamExt, future, stream};
+use ogv_transport::PARALLEL;
 use ogv_core::api::{Changed, FileChanges, Filter, OpKind, SetFacts, Subject, Summary, Target};
-use ogv_core::{
+use ogv_core::{ConflictId, 
     Code, ConflictKind, Entry, Fate, FileId, FileView, OpId, RepoPath, Result, Shard, Step, Wanted,
     WantedConflicts,
 };
@@ -19,6 +20,14 @@ type ByFile = BTreeMap<FileId, BTreeSet<OpId>>;
 /// The operations of a view's fates that have an edit whose fate passes `is`.
 fn those(view: &FileView, is: fn(&Fate) -> bool) -> BTreeSet<OpId> {
     view.fates.iter().filter(|(_, fate)| is(fate)).map(|(edit, _)| edit.op).collect()
+}
+
+/// Whether these are all the files of a held change. To ask for the others costs more the older the cut is, so a watcher
+/// that has fallen behind would fall further.
+fn are_all_of_a_change(id: ConflictId, files: &[&FileView], log: &BTreeMap<OpId, Summary>) -> bool {
+    let change = files[0].conflict(id).and_then(|it| it.change.as_ref()).filter(|it| it.attempts.len() == 1);
+    let own = change.and_then(|it| log.get(&it.age.first)).filter(|it| it.kind != OpKind::Publish);
+    own.is_some_and(|own| own.files.iter().all(|(file, _)| files.iter().any(|it| it.file == *file)))
 }
 
 impl Client {
@@ -98,9 +107,14 @@ impl Client {
             };
             view.conflicts.iter().filter(is_news).for_each(|it| opened.entry(it.id).or_default().push(view));
         }
-        for (id, files) in opened {
-            update.opened.push(self.outline_from_some(id, &files, files.len(), &update.token, true).await?);
-        }
+        let (token, log) = (&update.token, &log);
+        let outlines = opened.into_iter().map(|(id, files)| async move {
+            match are_all_of_a_change(id, &files, log) {
+                true => self.outline(id, &files, files.len(), token).await,
+                false => self.outline_from_some(id, &files, files.len(), token, true).await,
+            }
+        });
+        update.opened = stream::iter(Vec::from_iter(outlines)).buffered(PARALLEL).try_collect().await?;
         Ok(())
     }
 

@@ -75,10 +75,6 @@ impl Client {
 
     async fn keep_landing(&self, mut plan: Plan, message: &str, request: Option<Hash>) -> Result<Landed> {
         let mut tries = 0;
-        // The level may have been raised since the last answer, and decides whether a change lands whole.
-        if self.level() < Level::CLAIMS {
-            self.live().without_retries().call(Call::Authors { grants: Vec::new() }).await.ok();
-        }
         plan.claim_if_lone();
         self.heed_notes(&mut plan).await?;
         loop {
@@ -86,7 +82,7 @@ impl Client {
             self.enter_lists(&mut plan)?;
             // A wide claim is made again by later attempts, which need not send its other files.
             let is_wide = plan.draft.files().nth(64).is_some() || !plan.staged.is_empty();
-            let is_claimed = plan.draft.is_claimed(self.level());
+            let is_claimed = plan.draft.is_claimed(Level::SUPPORTED);
             let may_refuse =
                 plan.is_routine || !plan.decides.is_empty() || tries < TRIES && self.can_remake(&plan);
             // The claim of a parted draft is saved before the rest could be refused.

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{Ack, Content, Target};
-use ogv_core::{
+use ogv_core::{Level, 
     Code, ConflictId, ConflictKind, Edit, EditId, Entry, Fate, FileId, FileView, RepoPath, Result, TrackKind,
     Wanted, WantedConflicts, fail,
 };
@@ -178,7 +178,7 @@ impl Client {
         }
         let mut draft = self.withdrawal(replaced).await?.0;
         draft.claiming.each_file = true;
-        if !draft.is_empty() && !draft.is_claimed(self.level()) {
+        if !draft.is_empty() && !draft.is_claimed(Level::SUPPORTED) {
             let after = vec![Ack { op: land.op(), receipt: Default::default() }];
             let sealed = draft.seal_unstaged(self.signer(), &About { after, ..self.about(WITHDRAWAL) })?;
             land.sealed

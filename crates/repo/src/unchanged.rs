@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::{Basis, FileId, Level, OpId, RepoPath, Result, Token, fail};
+use ogv_core::{Basis, FileId, OpId, RepoPath, Result, Token, fail};
 use ogv_edit::Left;
 
 use crate::{Client, Landed, Plan, Standing};
@@ -15,9 +15,6 @@ impl Client {
     /// Makes the plan land only if nothing within `paths`, or with none in the whole tree, has changed after `since`.
     /// Otherwise its result is not `saved`, its `files` are those that have changed, and it leaves no conflict.
     pub fn require_unchanged(&self, plan: &mut Plan, since: &Token, paths: Vec<RepoPath>) -> Result<()> {
-        if self.level() < Level::READ_CLAIMS {
-            fail!(UnsupportedVersion, "this repository cannot land on a condition yet"; "ask an admin to raise its feature level");
-        }
         if plan.each_file {
             fail!(Invalid, "a change with a condition lands whole, so its files cannot go each alone");
         }

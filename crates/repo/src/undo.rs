@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::TryStreamExt;
 use ogv_core::api::{Filter, OpKind, Summary};
 use ogv_core::filing::{Tag, conflict_id};
-use ogv_core::{
+use ogv_core::{Level, 
     Body, Code, Edit, Fate, FileId, FileView, Format, Kind, OpId, RepoPath, Result, Signed, fail,
 };
 use ogv_edit::{Draft, Left, UNDO_LABEL, adopter, first_writers, needs_operations};
@@ -429,7 +429,7 @@ impl Client {
             let listed = self.listing(&draft).await?;
             fail!(Invalid, "nothing is left to undo: it was undone or replaced already{listed}"; "blame shows who has the lines now");
         }
-        draft.weigh(&client.by_id(draft.to_weigh(self.level())).await?);
+        draft.weigh(&client.by_id(draft.to_weigh(Level::SUPPORTED)).await?);
         Ok(Plan { summary: format!("Undo {what}"), is_undo: true, ..draft.into() })
     }
 

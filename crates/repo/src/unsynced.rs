@@ -135,7 +135,7 @@ impl Client {
                     change.apply(existing, &mut draft)?
                 }
             };
-            land.add(draft, self.level()).map(|is_in| Footing { is_left_out: !is_in, ..footing })
+            land.add(draft, Level::SUPPORTED).map(|is_in| Footing { is_left_out: !is_in, ..footing })
         };
         changes.into_iter().map(add).collect()
     }
@@ -184,7 +184,7 @@ impl Client {
             // Only a claim can wait for the withdrawal, and so never land beside a decision that keeps the same lines.
             // An edit that is stale cannot land at all, and as no claim it stays in the same conflict.
             plan.draft.claiming.always = !plan.each_file
-                && (plan.draft.is_claimed(self.level()) || !Box::pin(self.dry_run(plan.clone())).await?.held);
+                && (plan.draft.is_claimed(Level::SUPPORTED) || !Box::pin(self.dry_run(plan.clone())).await?.held);
             // If its condition fails after that withdrawal, the work must stay in a conflict.
             plan.draft.claiming.holds = true;
         }

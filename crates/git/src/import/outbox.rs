@@ -36,7 +36,7 @@ impl Outbox {
         Self {
             client: client.clone(),
             signer: client.signer().clone(),
-            level: client.level(),
+            level: Level::SUPPORTED,
             notes: Default::default(),
             heads,
             signed: 0,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ogv_core::api::Target;
-use ogv_core::{Level, Edit, EditId, FileId, FileView, RepoPath, Result, Wanted};
+use ogv_core::{Edit, EditId, FileId, FileView, Level, RepoPath, Result, Wanted};
 use ogv_edit::{Draft, Why, predict};
 
 use crate::change::apply_wishes;

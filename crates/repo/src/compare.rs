@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_transport::PARALLEL;
 use ogv_core::api::{Changed, FileChanges, Filter, OpKind, SetFacts, Subject, Summary, Target};
-use ogv_core::{ConflictId, 
-    Code, ConflictKind, Entry, Fate, FileId, FileView, OpId, RepoPath, Result, Shard, Step, Wanted,
-    WantedConflicts,
+use ogv_core::{
+    Code, ConflictId, ConflictKind, Entry, Fate, FileId, FileView, OpId, RepoPath, Result, Shard, Step,
+    Wanted, WantedConflicts,
 };
+use ogv_transport::PARALLEL;
 
 use crate::report::Credit;
 use crate::whole::id_of;

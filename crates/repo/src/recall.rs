@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{Ack, Content, Target};
-use ogv_core::{Level, 
-    Code, ConflictId, ConflictKind, Edit, EditId, Entry, Fate, FileId, FileView, RepoPath, Result, TrackKind,
-    Wanted, WantedConflicts, fail,
+use ogv_core::{
+    Code, ConflictId, ConflictKind, Edit, EditId, Entry, Fate, FileId, FileView, Level, RepoPath, Result,
+    TrackKind, Wanted, WantedConflicts, fail,
 };
 use ogv_edit::{About, Draft};
 

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::TryStreamExt;
 use ogv_core::api::{Filter, OpKind, Summary};
 use ogv_core::filing::{Tag, conflict_id};
-use ogv_core::{Level, 
-    Body, Code, Edit, Fate, FileId, FileView, Format, Kind, OpId, RepoPath, Result, Signed, fail,
+use ogv_core::{
+    Body, Code, Edit, Fate, FileId, FileView, Format, Kind, Level, OpId, RepoPath, Result, Signed, fail,
 };
 use ogv_edit::{Draft, Left, UNDO_LABEL, adopter, first_writers, needs_operations};
 use serde::Serialize;

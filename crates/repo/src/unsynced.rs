@@ -184,7 +184,8 @@ impl Client {
             // Only a claim can wait for the withdrawal, and so never land beside a decision that keeps the same lines.
             // An edit that is stale cannot land at all, and as no claim it stays in the same conflict.
             plan.draft.claiming.always = !plan.each_file
-                && (plan.draft.is_claimed(Level::SUPPORTED) || !Box::pin(self.dry_run(plan.clone())).await?.held);
+                && (plan.draft.is_claimed(Level::SUPPORTED)
+                    || !Box::pin(self.dry_run(plan.clone())).await?.held);
             // If its condition fails after that withdrawal, the work must stay in a conflict.
             plan.draft.claiming.holds = true;
         }

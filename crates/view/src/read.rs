@@ -312,32 +312,44 @@ impl View {
     ) -> Result<Vec<(OpId, OpId)>> {
         let (ix, mut found) = (self.find_served(&Target::File(file), other)?, Vec::new());
         for kind in TrackKind::BOTH {
+            let mut ended = BTreeSet::new();
             for patch in self.patches_between(ix, kind, one, other).take(2 * OPERATIONS_PER_CHANGE) {
                 let patch = patch?;
                 match patch.role {
                     Role::Edits => found.push((patch.stamp, patch.op, patch.author)),
-                    Role::Step(..) => found.extend(self.claim_of(ix, kind, patch.op)?),
+                    Role::Step(..) => _ = ended.insert(patch.op),
                     _ => {}
                 }
             }
+            found.extend(self.changes_of(ix, kind, ended)?);
         }
         found.sort_unstable_by(|a, b| b.cmp(a));
         found.dedup_by_key(|(_, op, _)| *op);
         Ok(found.into_iter().map(|(_, op, author)| (op, author)).take(OPERATIONS_PER_CHANGE).collect())
     }
 
-    /// The stamp, id and author of a claim that lists edits of this track. Its patch is seldom far from its step,
-    /// whereas its row may have a great many files.
-    fn claim_of(&self, ix: FileIx, kind: TrackKind, claim: OpId) -> Result<Option<(u64, OpId, OpId)>> {
-        let file = self.files.get(ix);
+    /// The stamp, id and author of the change of each of some claims that list edits of this track. A claim's patch is
+    /// seldom far from its step, whereas its row may have a great many files.
+    fn changes_of(
+        &self,
+        ix: FileIx,
+        kind: TrackKind,
+        mut claims: BTreeSet<OpId>,
+    ) -> Result<Vec<(u64, OpId, OpId)>> {
+        let (file, mut found) = (self.files.get(ix), Vec::new());
         let (id, mut decoder) = (file.track(ix, kind), self.chains.decoder(file.track(ix, kind)));
-        for link in self.chains.links(id, file.chain(kind).tail, 0) {
+        let mut links = self.chains.links(id, file.chain(kind).tail, 0);
+        while !claims.is_empty()
+            && let Some(link) = links.next()
+        {
             let patch = decoder.head(&link?)?.0;
-            if patch.op == claim && matches!(patch.role, Role::Claim(_) | Role::Listing(..)) {
-                let change = patch.parents.first().filter(|_| matches!(patch.role, Role::Listing(..)));
-                return Ok(Some((patch.stamp, change.copied().unwrap_or(claim), patch.author)));
-            }
+            let (claim, change) = match patch.role {
+                Role::Claim(_) => (patch.op, patch.op),
+                Role::Listing(..) => (patch.op, patch.parents.first().copied().unwrap_or(patch.op)),
+                _ => continue,
+            };
+            found.extend(claims.remove(&claim).then_some((patch.stamp, change, patch.author)));
         }
-        Ok(None)
+        Ok(found)
     }
 }

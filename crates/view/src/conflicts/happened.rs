@@ -165,7 +165,8 @@ impl Conflicts {
         let file = self.files.get(ix);
         // No track shows a contest between tracks or files. Those that have come and gone are known only as notices.
         let mut released = self.notices.lock().released(file.id, grants, since.upper, now.lower);
-        for kind in TrackKind::BOTH {
+        // Only an author is told of those, and it takes a replay to find them.
+        for kind in TrackKind::BOTH.into_iter().filter(|_| !matches!(subject, Subject::Scope(_))) {
             released.extend(self.chains.released(file.track(ix, kind), file.chain(kind), [since, now])?);
         }
         released.retain(|edit| is_meant(edit.author));

@@ -7,7 +7,7 @@ use ogv_core::{
     Proposal, Result, Signed, Source, SourceIx, TrackKind, fail,
 };
 
-use crate::contest::{Contest, ends, has_rivals, is_change};
+use crate::contest::{Contest, ends, has_rivals, in_tree, is_change, is_disturbed};
 use crate::decide::Treatment;
 use crate::{Decision, TargetPage, UNDO_LABEL};
 
@@ -103,7 +103,32 @@ impl<'a> Case<'a> {
 
     /// Whether anything stands in the way of the held edits of one of its files.
     pub fn is_contested(&self, view: &'a FileView) -> bool {
-        view.conflict(self.id).is_some_and(|it| has_rivals(view, it)) || !self.implied(view).is_empty()
+        let has_rivals = |it| has_rivals(view, it) && !self.meets_only_itself(view, it);
+        view.conflict(self.id).is_some_and(has_rivals) || !self.implied(view).is_empty()
+    }
+
+    /// Whether an undo holds a change again, and all that it meets in this file is the undone decisions that had taken it.
+    fn meets_only_itself(&self, view: &FileView, conflict: &Conflict) -> bool {
+        let fits = |held: &Contender| match &held.proposal {
+            Proposal::Hunks(sides) => {
+                self.is_held_again(view, held) && !sides.iter().any(|side| is_disturbed(view, conflict, side))
+            }
+            Proposal::Name(_) => {
+                self.is_named_by_its_undo(view, held)
+                    && in_tree(conflict).all(|it| it.track != held.track || it.proposal == held.proposal)
+            }
+            other => *other == Proposal::Drop,
+        };
+        is_change(conflict)
+            && self.files().any(|(other, _)| other.file != view.file)
+            && in_tree(conflict).all(|rival| !rival.settles.is_empty())
+            && conflict.contenders.iter().filter(|each| !each.in_tree).all(fits)
+    }
+
+    /// Whether a held edit is an undo's.
+    fn is_held_again(&self, view: &FileView, held: &Contender) -> bool {
+        let signed = self.operations.get(&view.source(held.source).edit.op);
+        signed.is_some_and(|it| it.op.labels.contains_key(UNDO_LABEL))
     }
 
     /// The files in the tree whose paths clash with `entry`, and that the change leaves where they are.
@@ -138,9 +163,7 @@ impl<'a> Case<'a> {
     /// Whether the undo that holds an edit again gave the file the name that it has, which is then no rival's.
     /// The operations of one undo share a stamp.
     pub(crate) fn is_named_by_its_undo(&self, view: &FileView, held: &Contender) -> bool {
-        let Source { edit, stamp, .. } = view.source(held.source);
-        let is_copy = self.operations.get(&edit.op).is_some_and(|it| it.op.labels.contains_key(UNDO_LABEL));
-        is_copy && view.source(view.named_by).stamp == *stamp
+        self.is_held_again(view, held) && view.source(view.named_by).stamp == view.source(held.source).stamp
     }
 
     /// Whether a held edit is a change's entry in a list.

@@ -108,27 +108,29 @@ pub(crate) fn in_tree(conflict: &Conflict) -> impl Iterator<Item = &Contender> {
     conflict.contenders.iter().take_while(|each| each.in_tree).filter(move |each| !adopts(each))
 }
 
+/// Whether other lines stand in the stretch of a side than those that it started from.
+pub(crate) fn is_disturbed(view: &FileView, conflict: &Conflict, side: &Side) -> bool {
+    let read = [(view.first_line, &view.lines)].into_iter();
+    let mut read = read.chain(conflict.standing.iter().map(|it| (it.first_line, &it.lines)));
+    let has_it = |(first, lines): &(u32, &Lines)| {
+        *first <= side.at.start
+            && side.at.end <= first + lines.origins.iter().map(|run| run.count).sum::<u32>()
+    };
+    read.find(has_it).is_some_and(|(first, lines)| {
+        let now = line_ids(view, lines).skip((side.at.start - first) as usize);
+        !now.take(side.at.len()).eq(line_ids(view, &side.base))
+    })
+}
+
 /// Whether an applied edit is in the way of its held ones, or of what those are built on.
 pub(crate) fn has_rivals(view: &FileView, conflict: &Conflict) -> bool {
-    let read = [(view.first_line, &view.lines)].into_iter();
-    let read = read.chain(conflict.standing.iter().map(|it| (it.first_line, &it.lines)));
-    let is_disturbed = |side: &Side| {
-        let has_it = |(first, lines): &(u32, &Lines)| {
-            *first <= side.at.start
-                && side.at.end <= first + lines.origins.iter().map(|run| run.count).sum::<u32>()
-        };
-        read.clone().find(has_it).is_some_and(|(first, lines)| {
-            let now = line_ids(view, lines).skip((side.at.start - first) as usize);
-            !now.take(side.at.len()).eq(line_ids(view, &side.base))
-        })
-    };
     in_tree(conflict).next().is_some()
         || conflict
             .contenders
             .iter()
             .filter(|each| !each.builds_on.is_empty())
             .flat_map(sides)
-            .any(is_disturbed)
+            .any(|side| is_disturbed(view, conflict, side))
 }
 
 pub(crate) fn sides(contender: &Contender) -> &[Side] {

@@ -190,7 +190,13 @@ impl Client {
                 || view.entry.is_none()
                     && view.conflict(id).is_some_and(|it| it.kind != ConflictKind::DeletedAndEdited)
         };
-        let is_unexplained = !has_rival(first) || files.iter().any(may_have_met_more);
+        // A decision that has been undone is in nobody's way.
+        let has_met_a_decision = |view: &&FileView| {
+            let mut contenders = view.conflict(id).into_iter().flat_map(|it| &it.contenders);
+            count > 1 && contenders.any(|each| each.in_tree && !each.settles.is_empty())
+        };
+        let is_unexplained =
+            !has_rival(first) || files.iter().any(has_met_a_decision) || files.iter().any(may_have_met_more);
         if is_unexplained && count <= crate::reading::WHOLE_FILES {
             let reading = self.at(token.clone()).read_conflict(first.file, id, Vec::new()).await?.0;
             return self.report(&reading, Seen { file: Some(reading.view.file), ..seen }, false).await;

@@ -95,7 +95,7 @@ impl Reporter<'_> {
                 list.push(made);
             }
             in_tree.extend(implied.iter().map(|&it| self.implied(it)));
-            if rival.is_some() || case.is_some_and(|case| case.is_contested(view)) {
+            if case.map_or(rival.is_some(), |case| case.is_contested(view)) {
                 paths.push(path_of(view, self.id));
                 let mut adding = conflict
                     .contenders

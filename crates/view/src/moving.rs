@@ -59,7 +59,7 @@ impl View {
         let may_conflict = |ix, file: &File| {
             let is_renamed = file.has_renames
                 || file.names.tick != file.content.tick
-                || self.namespace.paths.stirred(ix) > 0;
+                || self.namespace.paths.may_clash(ix);
             is_renamed || edited.contains(&ix)
         };
         let unsure = self.files.select(shards, may_conflict);

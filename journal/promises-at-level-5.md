@@ -1,0 +1,58 @@
+# The promises at level 5
+
+Level 5 replaced how changes, holds, lists and directory moves work. A model that had written none of that checked it with [the check of promises](../docs/promises.md#the-check-of-promises),
+and with further scripts that are not in this repository. Those have tags, logs, directory moves, bots, undo by author, Git, damage, restores and changes of layout. The same model made the three fixes below.
+
+## What changed in the check
+
+- It reads format 3 and timed packs. A client's `Change` is the request's operation, and has landed if any attempt at it is published.
+  The decoder was written from `docs/formats.md`, and worked at once. That page left some things to guess, such as the salts of format 3 and the unit of a pack's time, and now says them.
+- Two excuses are gone: a change that is split until a node voids it, and a claim that is both published and voided. A published change that leaves the tree now has no excuse at all.
+- `entries_land` and `one_verdict` are new. A limited key's refused claim must not be saved.
+- An undo that is refused is tried again with paths, so that undos which split a change are still made.
+- Two false alarms are corrected. The undo of a working copy's land may also take back the held lands whose lines that land wrote again. A step in which a node acts on another edit does not show what one edit did alone.
+
+`--doctor` passed on the first run's record: all 49 checks noticed their spoiled case.
+
+## Every run
+
+Each had nine nodes and two minutes of faults, on seven cores of a machine whose load was 50 to 170. The build was the `quick` profile, so the runs say nothing of speed. No case was excused as slow.
+"Early" is `ef7feb35`. "Middle" is `5a176fb4` with the fix of reopened changes. "Late" is `990f23a1` with that fix, and "last" has all three fixes.
+
+| Check | Seed | Placement | Build | Cuts read back | Broken |
+|---|---|---|---|---|---|
+| Promises | 5101 | `regional` | Early | 3,999 of 5,253 | `undo_restores`, 1 of 94. `authors_are_told_of_decided`, 3 of 511. |
+| Promises | 5102 | `global` | Early | 1,774 of 5,070 | Nothing |
+| Promises | 5103 | `regional` | Middle | All 4,124 | False alarms: `lands_once`, 2 of 6,207, and `no_line_is_lost`, 1 of 938 |
+| Promises | 5104 | `global` | Late | 2,224 of 4,987 | Nothing |
+| Promises | 5105 | `regional` | Late | 4,392 of 4,657 | A false alarm: `lands_once`, 1 of 7,054 |
+| Further | 5201 | `regional` | Early | | Nothing |
+| Further | 5202 | `global` | Early | | Three nodes froze for good, and the run was stopped. |
+| Further | 5202 | `global` | Late | | Nothing |
+| Further, changes of layout | 5203 | `global` | Late | | 8 of 272 files that were added during a directory move were in no listed conflict. |
+| Further, with no load | | | Early | | Nothing |
+
+`lasting_past_a_stall` reported nothing in any run.
+
+## What was broken
+
+**A node froze for good.** The log of one file held the table of files for reading, and took it again. A pack that was applied in between waited for the first, and kept out the second.
+The stacks of all three nodes showed it. Look-ups now go through methods that let go of the lock. `log-of-a-file-freezes-no-node` froze the old build within its 20 s.
+
+**A waiting file was in no list of conflicts.** A node that gains a shard looks again at the files that may have a conflict. For paths it asked whether a rival had ever changed.
+A file that comes after a note has a rival that never did. It now asks whether the file can have a rival at all. Nothing was lost: a restore of the run's bundle listed the four that were looked up.
+
+**A reopened change was contested in every file.** After an undo, each held copy meets the undone decision, which spent its slots. So the conflict moved to the change's first path, and the same merge was refused.
+A file is now uncontested if it meets only decisions and its lines are as the copy found them, or if their name is the copy's own and the undo took that back. The undone decision is still listed as a contender.
+
+**An author was not told of a hold, and still is not.** As a partition healed, one region had an edit and its rivals, but not yet the edits that were built on it. A client there listed it as held, and its decision saved nothing.
+The author's region had those edits first, so the edit never waited there. A node cannot tell of a cut that it never had, and asking every region would triple the cost of a watch. It is a known issue.
+
+## Two more false alarms
+
+The judges are left as they are, until someone else has checked these corrections. With both, the record of seed 5103 passes.
+
+| Check | The case | The correction |
+|---|---|---|
+| `lands_once` | It allows an undo two operations. An undo signs one for each rival that it holds again, as in 0.3.0. | Allow one that acts, and waiting copies with distinct parents. |
+| `no_line_is_lost` | The undo of a kept edit also takes back what the keep did for it. The judge allows that only if the edit waited just before the keep, and a rival decision had settled it by then. | Also count the edit that the keep names. |

@@ -12,7 +12,7 @@ and with further scripts that are not in this repository. Those have tags, logs,
 - An undo that is refused is tried again with paths, so that undos which split a change are still made.
 - Two false alarms are corrected. The undo of a working copy's land may also take back the held lands whose lines that land wrote again. A step in which a node acts on another edit does not show what one edit did alone.
 
-`--doctor` passed on the first run's record: all 49 checks noticed their spoiled case.
+`--doctor` passed on the records of seeds 5101 and 5104: all 49 checks noticed their spoiled case.
 
 ## Every run
 
@@ -30,6 +30,7 @@ Each had nine nodes and two minutes of faults, on seven cores of a machine whose
 | Further | 5202 | `global` | Early | | Three nodes froze for good, and the run was stopped. |
 | Further | 5202 | `global` | Late | | Nothing |
 | Further, changes of layout | 5203 | `global` | Late | | 8 of 272 files that were added during a directory move were in no listed conflict. |
+| Further, changes of layout | 5203 | `global` | Last | | Nothing |
 | Further, with no load | | | Early | | Nothing |
 
 `lasting_past_a_stall` reported nothing in any run.

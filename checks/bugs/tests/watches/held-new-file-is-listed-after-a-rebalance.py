@@ -17,7 +17,7 @@ ada.land(*(ada.read(path).delete() for path in paths[24:]), message="free")
 
 for drained in None, "east-1", "east-2", "east-3":
     drained and cli("cluster", "rebalance", "c", "--drain", drained)
-    ada.land(ogv.create(f"after/{drained}", ""), message="later").token
+    ada.land(ogv.create(f"after/{drained}", ""), message="later")
     for reader in ada.at(ada.latest()), ada:
         if missing := set(paths) - {conflict.path for conflict in reader.conflicts()}:
             verdict(False, f"with {drained} drained, no conflict names", sorted(missing))

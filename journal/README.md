@@ -305,6 +305,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A CRLF file that ends in a carriage return takes appends](a-trimmed-crlf-file-takes-appends.md)
 - [A typed merge keeps a held deletion beside it](a-typed-merge-keeps-a-deletion-beside-it.md)
 - [A typed merge takes no line from elsewhere](a-typed-merge-takes-no-line-from-elsewhere.md)
+- [Adopting a held change's files](adopting-a-held-changes-files.md)
 - [A concurrent edit beside a replace hits its own record](an-edit-beside-a-replace-hits-its-record.md)
 - [An edit survives a swap on a partial read](an-edit-survives-a-swap-on-a-partial-read.md)
 - [An edit survives a swap that also changes a field](an-edit-survives-a-swap-with-a-change.md)
@@ -461,7 +462,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Undoing a drop holds a chain of edits again as a chain](undone-drop-keeps-a-chain.md)
 - [Undoing a late decision that was kept says what stays](undone-late-decision-gives-back-its-drop.md)
 - [Lines that were undone stay out](undone-lines-stay-out.md)
-- [Undos list no targets in a kept new file](undos-list-no-targets-in-a-kept-new-file.md)
+- [Undos had no place, or no record, in some files](undos-list-no-targets-in-a-kept-new-file.md)
 - [Undoing a drop holds the work on a new file again](work-on-a-new-file-is-held-again.md)
 
 ### Clients
@@ -807,6 +808,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [`grep` searches up to a very long line](grep-searches-up-to-a-long-line.md)
 - [An HTTP watch fails during an upgrade](http-watch-fails-during-an-upgrade.md)
 - [A list names each rival of a held change](list-names-each-rival-of-a-held-change.md)
+- [Lists and notices that were put together from two looks](lists-and-notices-between-two-looks.md)
 - [The log marks a withdrawn change](log-marks-a-withdrawn-change.md)
 - [`--mine` has each conflict that names an edit of yours](mine-has-edits-in-the-tree.md)
 - [`--mine` has the file that is in the way of one that follows a move](mine-has-the-rival-of-a-followed-file.md)

@@ -51,7 +51,7 @@ The author's region had those edits first, so the edit never waited there. A nod
 
 ## Two more false alarms
 
-The judges are left as they are, until someone else has checked these corrections. With both, the record of seed 5103 passes.
+With both corrections, the record of seed 5103 passes. A second reader took the first, which is stricter for a plain undo. The second would only loosen its judge, and is not made.
 
 | Check | The case | The correction |
 |---|---|---|

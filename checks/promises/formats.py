@@ -98,6 +98,7 @@ class Operation(Reader):
         super().__init__(data)
         self.hashed, self.copied, self.salts = blake3(), 0, 0
         self.seed = blake3(b"ogv2 sl:" + data[-80:-64])
+        self.manners: set[int] = set()
         self.written: set[str] = set()
         self.format = self.number()
         if self.format not in (1, 2, 3):
@@ -112,6 +113,8 @@ class Operation(Reader):
         kind = self.number()
         self.facts: Event = {"kind": BODIES[kind], "author": author, "parents": self.parents}
         self.facts |= {"message": message, **self.body(kind)}
+        if self.manners == {1}:
+            self.facts["waits"] = True
         if self.written:
             self.facts["writes"] = sorted(self.written)
         if len(data) - self.at != (80 if self.salts else 64):
@@ -181,6 +184,7 @@ class Operation(Reader):
             _ = self.many(self.ref), self.many(self.ref)
         if self.format > 1:
             manner, _, _ = self.number(), self.many(self.ref), self.many(self.credit)
+            self.manners.add(manner % 64)
             if manner >= 64:
                 self.short_ids()  # The notes that it passes.
         return file

@@ -25,7 +25,10 @@ def saved(h: History) -> Iterator[Case]:
         firsts = [
             op for op in intent.ops if not graph.ops[op].get("first") and h.counts(op, graph.everything)
         ]
-        most = 2 if intent.what == "undo" else 1  # An undo may first hold again what a decision had settled.
+        most = 1
+        if intent.what == "undo":  # It may first hold again each edit that a decision had settled, once.
+            waiting = [op for op in firsts if graph.ops[op].get("waits") or h.steps[op]["void"]]
+            most += len({tuple(graph.ops[op]["parents"]) for op in waiting})
         yield Case(
             "lands_once", len(firsts) <= most, f"{intent.event['scene']}: {intent} is saved as {firsts}"
         )

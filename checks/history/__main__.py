@@ -47,7 +47,7 @@ def parser() -> argparse.ArgumentParser:
     add = modes.add_parser(
         "upgrade", parents=[local], help="the same, beginning with an older build"
     ).add_argument
-    add("old", type=Path, help="the older binary, which also runs some of the clients to the end")
+    add("old", type=Path, help="the older binary")
     add = modes.add_parser("clients", parents=[common], help="use a running cluster, and check").add_argument
     add("--url", required=True, help="its nodes' URLs, comma-separated")
     add("--ca", required=True, type=Path, help="its ca.pem")

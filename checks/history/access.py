@@ -126,7 +126,7 @@ class Shell:
 
     def __init__(self, target: Target, name: str, key: Path) -> None:
         self.target, self.name, self.key = target, name, key
-        self.program, self.timeout = target.ogv, 3
+        self.timeout = 3
 
     def run(self, *args: str, **options: Any) -> Json:
         start = self.target.recorder.now()
@@ -145,7 +145,7 @@ class Shell:
         settings = {"OGV_URL": ",".join(urls or target.urls), "OGV_KEY": str(self.key)}
         try:
             done = subprocess.run(
-                [self.program, "--json", "--timeout", str(timeout or self.timeout), *args],
+                [target.ogv, "--json", "--timeout", str(timeout or self.timeout), *args],
                 env=ogv_environment(target.scratch) | settings,
                 cwd=cwd or target.scratch,
                 capture_output=True,

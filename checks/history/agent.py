@@ -8,6 +8,7 @@ from typing import Any
 
 from .access import Api
 from .formats import files_of
+from .model import is_withdrawal
 from .project import CONTESTED, Project, claim, effect, lines_of, splice
 from .record import Json
 
@@ -240,8 +241,8 @@ class Agent:
     def _send(self, operations: list[Json]) -> bool:
         try:
             self.token = self.ask("operations", {"after": self.token}, {"operations": operations})["token"]
-        except NoAnswer:
-            return False
+        except NoAnswer as refusal:
+            return is_withdrawal(refusal.args[0])
         self.project.tokens.append(self.token)
         self._confirmed.append(operations)
         return True
@@ -308,7 +309,7 @@ class Agent:
             # Staying for a while is what gets new operations sent to a node that has no majority.
             if event["status"] == 0 or self.rng.random() < 0.4:
                 self.node = self.rng.choice(self.api.target.urls)
-            raise NoAnswer
+            raise NoAnswer(event["answer"])
         if body is None and call != "latest":
             self.project.reads.append((call, query, event["answer"]["token"]))
         return event["answer"]

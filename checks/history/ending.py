@@ -118,7 +118,7 @@ class Ending:
         described: Json = {"op": op.id.hex(), "is_claim": bool(op.claim) or op.is_change}
         if op.step:
             described["sequel"] = STEPS[op.step[1]], [self.changes.get(op.step[0], op.step[0]).hex()]
-            described["ends"] = op.step[0].hex()
+            described |= {"ends": op.step[0].hex(), "stamp": op.stamp}
         elif op.refuses:
             described["sequel"] = "refuse", [op.refuses.hex()]
         elif op.claim and op.claim.first:

@@ -41,9 +41,9 @@ class Faults:
 
     def inject(self, kind: str, hold_s: float) -> None:
         began = self.cluster.recorder.now()
-        self._hold(kind, began, KINDS[kind](self), hold_s)
+        self.hold(kind, began, KINDS[kind](self), hold_s)
 
-    def _hold(self, kind: str, began: float, fault: Json, hold_s: float) -> None:
+    def hold(self, kind: str, began: float, fault: Json, hold_s: float) -> None:
         """Then undoes the fault, and waits until every node is ready."""
         cluster, recorder = self.cluster, self.cluster.recorder
         start = recorder.now()

@@ -14,6 +14,10 @@ Sequel = tuple[str, str]
 """A step, a later attempt or a hold: which it is, and the operation that it follows."""
 
 
+def is_withdrawal(answer: Json) -> bool:
+    return "it is withdrawn" in answer.get("error", {}).get("message", "")
+
+
 @dataclass(frozen=True)
 class Violation:
     text: str
@@ -150,6 +154,17 @@ class History:
         ]
         saved += [(event, event["answer"]["op"]) for event in self.commands("land", "tag")]
         return [(event, op) for event, op in saved if op]
+
+    @cached_property
+    def withdrawals(self) -> list[tuple[Json, str]]:
+        """Each call that was told that its change is withdrawn, with that change."""
+        return [
+            (event, sent["id"])
+            for event in self.events("call")
+            if event["call"] == "operations" and is_withdrawal(event["answer"])
+            for sent, result in zip(event["body"]["operations"], event["answer"]["results"], strict=True)
+            if is_withdrawal(result)
+        ]
 
     @cached_property
     def writers(self) -> dict[str, Json]:

@@ -161,16 +161,21 @@ def nothing_dropped(history: History) -> Found:
         if reading.event["line"] in lines:
             last[reading.file].append(reading)
     final = history.cuts.of(history.final["token"]) or {}
+    acknowledged = {op for _, op in history.acknowledgements}
     for file in history.changes_of:
         if changes := history.visible(file, final):
             if last[file]:
-                yield from account_for(file, changes, last[file], named)
+                yield from account_for(file, changes, last[file], named, acknowledged)
             else:
                 yield violation(f"the log has nothing on the file {file}", changes[0])
 
 
 def account_for(
-    file: str, changes: list[Json], readings: list[Reading], named: set[tuple[str, str]]
+    file: str,
+    changes: list[Json],
+    readings: list[Reading],
+    named: set[tuple[str, str]],
+    acknowledged: set[str],
 ) -> Found:
     fates, reading = fates_in(reading.event for reading in readings), readings[0]
     decisions = {change["op"]: change["files"][file].get("decides") for change in changes}
@@ -190,8 +195,8 @@ def account_for(
                 kept += [change] * (choice == "all")
             case {"fate": "quiet" | "settled"} if set(effect["adds"]) <= {claim(None)}:
                 pass  # Only a decision or a delete can repeat another change here.
-            case {"fate": "withdrawn"} if "decides" in effect:
-                pass  # It could not land whole. What it would have decided is accounted for by itself.
+            case {"fate": "withdrawn"} if "decides" in effect and change["op"] not in acknowledged:
+                pass  # Nobody was told that it is saved.
             case fate:
                 yield violation(f"an edit is not applied, in a listed conflict or decided: {fate}", change)
     content = set(reading.content)

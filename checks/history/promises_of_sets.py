@@ -62,6 +62,10 @@ def failures(history: History) -> list[Json]:
 
 
 def errors_are_retryable(history: History) -> Found:
+    decisions = {
+        it["op"] for it in history.changes if any("decides" in each for each in it["files"].values())
+    }
+    too_late = {event["line"] for event, op in history.withdrawals if op in decisions}
     for event in failures(history):
         if event["type"] == "command":
             if event["status"] != TRY_AGAIN:
@@ -69,7 +73,9 @@ def errors_are_retryable(history: History) -> Found:
             continue
         error, query = event["answer"]["error"], event["query"]
         may_lag = error["code"] == "not_found" and "after" not in query and "at" not in query
-        if not ((error["retryable"] and event["status"] in (429, 503)) or may_lag):
+        if not (
+            (error["retryable"] and event["status"] in (429, 503)) or may_lag or event["line"] in too_late
+        ):
             yield violation(f"a sound request got {error['code']}: {error['message']}", event)
 
 
@@ -197,7 +203,11 @@ def repeated_reads(history: History) -> Iterator[tuple[Json, Json]]:
     # Exact reads come first, so that each of them is compared with another exact one.
     for event, cut in history.with_cuts(sorted(calls, key=lambda event: "at" not in event["query"])):
         question = frozenset(item for item in event["query"].items() if item[0] not in ("at", "after"))
-        other = first.setdefault((event["call"], question, frozenset(cut.items())), event)
+        # Version 0.3 orders the log by stamps.
+        is_old_log = event["call"] == "log" and any(
+            event["end"] < it["end"] for it in history.events("upgrade")
+        )
+        other = first.setdefault((event["call"], question, frozenset(cut.items()), is_old_log), event)
         if other is not event:
             yield other, event
 
@@ -285,10 +295,17 @@ def tags_and_keys_last(history: History) -> Found:
 
 
 def no_change_is_taken_back(history: History) -> Found:
+    """Version 0.3 did not promise this, so in an upgrade one of the two steps must be newer than that."""
+    since = max((event["stamp"] for event in history.events("upgrade")), default=0)
     steps = {(op["ends"], op["sequel"][0]) for op in history.operations if "ends" in op}
+    newer = {op["ends"] for op in history.operations if "ends" in op and op["stamp"] > since}
     for claim, step in sorted(steps):
-        if step in ("void", "withdraw") and (claim, "publish") in steps:
+        if step in ("void", "withdraw") and (claim, "publish") in steps and claim in newer:
             yield violation(f"the claim {claim} is both published and voided")
+    published = {op["sequel"][1][0] for op in history.operations if op.get("sequel", [""])[0] == "publish"}
+    for event, op in history.withdrawals:
+        if op in published:
+            yield violation(f"{op} was called withdrawn, and is published", event)
 
 
 def converges(history: History) -> Found:

@@ -1,6 +1,7 @@
 """An upgrade from an older build: all nodes stop, and start again with this one."""
 
 import dataclasses
+import time
 
 from .ending import Ending
 from .faults import Faults
@@ -15,8 +16,11 @@ def with_upgrade(plan: Plan, old: str, shape: Shape, kinds: list[str], bench: in
         faults = Faults(cluster, load.probe, plan.seed)
         with load.running():
             faults.run(plan.seconds / 2, kinds)
+            # The clients are at work, so that some claims stay pending.
+            began, outage = cluster.recorder.now(), faults.kill_all()
         cluster.ogv = target.ogv = plan.ogv
-        faults.inject("kill-all", 0)
+        cluster.recorder.add("upgrade", stamp=time.time() * 1000)
+        faults.hold("kill-all", began, outage, 0)
         cluster.command("upgrade")
         workshop = load.running_workshop(plan.authors, plan.seconds / 2)
         with extra_load(target, bench), surveying(target), workshop, load.running():

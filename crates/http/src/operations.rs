@@ -96,13 +96,8 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
     let changed = saved
         .iter()
         .find_map(|it| if let Ok(api::Saved::Stale(files)) = it { Some(files.clone()) } else { None });
-    let id = |(saved, sent): (Result<api::Saved>, &Envelope)| match saved? {
-        api::Saved::Stale(_) if batch.outcome => Ok(Signed::decode(sent.submission()?.op)?.id),
-        saved => Ok(saved.acked()?.op),
-    };
-    let results: Vec<Result<_>> = saved.into_iter().zip(&batch.operations).map(id).collect();
-    let error = results.iter().find_map(|result| result.as_ref().err()).cloned();
-    let outcome = match last.filter(|_| error.is_none()) {
+    let has_outcome = saved.iter().all(|it| it.as_ref().is_ok_and(|it| *it != api::Saved::NoHome));
+    let outcome = match last.filter(|_| has_outcome) {
         Some(last) => {
             let last = Signed::decode(last)?;
             let outcome = async {
@@ -115,6 +110,13 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
         }
         None => None,
     };
+    // With no outcome to say that it has not landed, it is refused.
+    let id = |(saved, sent): (Result<api::Saved>, &Envelope)| match saved?.acked() {
+        Err(_) if outcome.is_some() => Ok(Signed::decode(sent.submission()?.op)?.id),
+        acked => Ok(acked?.op),
+    };
+    let results: Vec<Result<_>> = saved.into_iter().zip(&batch.operations).map(id).collect();
+    let error = results.iter().find_map(|result| result.as_ref().err()).cloned();
     let verdicts = results.into_iter().map(|result| match result {
         Ok(op) => Verdict::Op(op.to_string()),
         Err(error) => Verdict::Error(error.into()),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::api::Hindrance;
-use crate::{FileId, OpId, Receipt, Step, codec, limits};
+use crate::{FileId, OpId, Receipt, Step, codec, fail, limits};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
@@ -100,12 +100,16 @@ impl Saved {
         }
     }
 
-    /// Its acknowledgement, or else why it is not saved.
+    /// Its acknowledgement, or else why it is in neither the tree nor a conflict.
     pub fn acked(&self) -> crate::Result<Ack> {
-        self.ack().ok_or_else(|| match self {
-            Saved::NoHome => no_home(),
-            _ => crate::error!(Invalid, "it is not saved, as its files have changed"; "make it again"),
-        })
+        match self {
+            Saved::NoHome => Err(no_home()),
+            Saved::Stale(_) => fail!(Invalid, "it is not saved, as its files have changed"; "make it again"),
+            Saved::Driven(_, ending) if ending.step == Some(Step::Withdraw) => {
+                fail!(Invalid, "it is withdrawn, as it could not land whole"; "make it again")
+            }
+            Saved::Acked(ack) | Saved::Driven(ack, _) => Ok(*ack),
+        }
     }
 }
 

@@ -198,6 +198,10 @@ class Conflict(_Deferred):
             for each in reversed(whole.contenders):
                 alike.setdefault((each.op, each.in_tree), []).append(each)
             for each in known:
+                if not alike.get((each.op, each.in_tree)):
+                    # A directory move, in whose place the sides name the file that has the new path.
+                    each.message, each.labels, each.sides = "", {}, []
+                    continue
                 found = alike[each.op, each.in_tree].pop()
                 each.message, each.labels, each.sides = found.message, found.labels, found.sides
                 each.proposes = found.proposes

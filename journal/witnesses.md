@@ -42,9 +42,24 @@ for its path, and each edit that a delete knows.
 A change that meets nobody is three operations in two packs, where it was two. Each of its tracks gets one more small patch, which an image still takes without its track. The client makes one call, where
 it made two. The driver has the `Publish` from its own store before the witness hears that it is saved, so there are as many round trips as before. None of this was timed at a real load.
 
+## What a second reader found
+
+Each but the last two was reproduced, and has a story in the simulator or a script.
+
+| Fault | What happened | Cure |
+|---|---|---|
+| The driver dies, in a cluster of two regions | Witnesses were chosen from the region with two seats, so the driver was one. Its attempt blocked every rival until it was back. | The driver is a witness only if too few others are up. |
+| The driver is cut off for 1.1 s after its look | It asked again at the heal, with no test of the condition, since a witness might have signed. The change landed over an edit, or with a failed condition. | The call says when the trial was. A witness tries again unless the other may have signed and is down, since only a `Publish` can then end the attempt. |
+| A client gives up on a change that it has made again, and sends the first form | It was told "held", and the later form then landed. This came once in 1,300 changes under random faults. | A step on the first form ends the later ones, and the answer waits for their pending attempts. |
+| A decision is withdrawn, over HTTP with no `outcome` | The status was 200, 39 times in one run of the history check. | It is refused, and the check accepts a withdrawal only if nobody was told "saved". |
+| A repeat finds the change stale while an earlier attempt is about to land it | The client would make it again, and get a final error for a change that had landed. | An attempt lingers only once the others have ended. |
+| The first group is retired, with `regional` placement | The home went to the next group's region, though the first region had a new group. Looks then needed both regions. | The home is the first region that has a group. |
+
+A move or a delete with no claim is now saved at home too, so the far side of a partition refuses it.
+
 ## What is left
 
 - An attempt waits while a witness is down and its driver has failed too.
 - A `Publish` is saved late only after two faults, since the driver asks the second witness within 600 ms. It then displaces ordinary edits, which a conflict names. Nodes used to void such a change. They no
   longer do, as that took back what its author might have been told had landed.
-- Imports from Git, and programs that sign operations themselves, still move and delete files with no claim.
+- Imports from Git, and programs that sign operations themselves, still move and delete files with no claim, which can race with one. So can a staged delete whose `Publish` is saved beyond a cut.

@@ -250,9 +250,15 @@ impl Layout {
 
     /// With `regional` placement, the region that saves every claim and step: the first that takes writes.
     pub fn home(&self) -> Option<&str> {
-        let first =
-            self.groups.iter().find(|group| !group.retired && self.placement == Placement::Regional)?;
-        Some(&self.node(first.seats[0]).region)
+        self.homes().last()
+    }
+
+    /// The regions that may ever have been the home, in the order of their groups. The last is that now.
+    pub fn homes(&self) -> impl Iterator<Item = &str> {
+        let region = |group: &Group| &*self.node(group.seats[0]).region;
+        let groups = if self.placement == Placement::Regional { &self.groups[..] } else { &[] };
+        let writes = |group| groups.iter().any(|it| !it.retired && region(it) == region(group));
+        groups.iter().take(groups.iter().position(writes).map_or(0, |at| at + 1)).map(region)
     }
 
     /// Whether claims may be saved in this node's region.

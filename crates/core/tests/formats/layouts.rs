@@ -186,3 +186,13 @@ fn a_group_that_one_region_can_write_to_alone_has_two_holders_elsewhere() {
     assert_eq!(groups(Placement::Global, "aaa", "bb"), ["aaa+bb"]);
     assert_eq!(groups(Placement::Global, "aaa", "bbcc"), ["aaa+bc"]);
 }
+
+#[test]
+fn the_home_stays_in_the_first_region_while_that_has_a_group() {
+    let mut layout = Layout::plan(ClusterId(1), Default::default(), Placement::Regional, nodes("aaabbbccc"));
+    let mut grown = layout.clone();
+    grown.add_nodes(nodes("aaa"));
+    (layout.groups[0].retired, grown.groups[0].retired) = (true, true);
+    assert_eq!([&grown, &layout].map(|it| String::from_iter(it.homes())), ["a", "ab"]);
+    assert_eq!([grown.home(), layout.home()], [Some("a"), Some("b")]);
+}

@@ -157,8 +157,10 @@ impl Outbox {
         if self.receipts.len() > RECEIPTS {
             self.receipts.clear();
         }
-        let receipt = |saved: Saved| saved.ack().map(|ack| (ack.op, ack.receipt));
-        self.receipts.extend(saved.into_iter().filter_map(receipt));
+        for ack in saved.iter().map(Saved::acked) {
+            let Ack { op, receipt } = ack?;
+            self.receipts.insert(op, receipt);
+        }
         Ok(())
     }
 

@@ -72,12 +72,7 @@ pub enum PeerCall {
     Awaited(OpId),
     /// All that the node's store holds or its view has applied.
     Reached,
-    /// Asks a witness to publish an attempt that has been tried on `cut`. With `tests`, it first tests the condition again.
-    Publish {
-        attempt: OpId,
-        cut: Cut,
-        tests: bool,
-    },
+    Publish(crate::ingest::Plea),
     /// What this node is doing with each of these attempts of its own.
     Stages(Vec<OpId>),
     /// Answered once its disk has these packs.

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use crate::cluster::Peers;
 use crate::feed::{Entrant, Feeds, Wait};
-use crate::ingest::claims::{Claims, Landing, Request};
+use crate::ingest::claims::{Claims, Landing, Request, is_for_home};
 use crate::ingest::earlier::{announce_refusals, may_be_refused, stalled_seats};
 use crate::ingest::keys::Keys;
 use crate::ingest::packer::{Packer, bad_signature, missing_parents};
@@ -133,16 +133,18 @@ impl Admission {
             let (op, repository) = (op.clone(), self.repository);
             decoded.push(sized(op.len(), move || decode(op, repository)).await);
         }
-        let is_for_home = |it: &Arc<Signed>| matches!(it.op.body, Body::Claim(_) | Body::Step { .. });
         if !is_import
-            && decoded.iter().flatten().any(is_for_home)
+            && decoded.iter().flatten().any(|it| is_for_home(&it.op))
             && let Some(response) = Box::pin(self.claims.pass_home(sender, saving, token)).await?
         {
             return Ok(response);
         }
         let ops = decoded.iter().flatten().map(|signed| (signed.id, signed.clone())).collect();
         let is_checked = saving.checked_ms_ago.is_some_and(|age| age <= FRESH_CHECK_MS);
-        let driving = saving.driving.unwrap_or_default();
+        let mut driving = saving.driving.unwrap_or_default();
+        // An attempt that lingers keeps rivals out, and can be asked for again and again.
+        driving.pauses &= caller.is_ok();
+        driving.remakes &= caller.is_ok();
         let batch = Batch {
             live,
             began: Instant::now(),

@@ -21,7 +21,7 @@ mod tuning;
 
 pub use abroad::Abroad;
 pub use admit::Admission;
-pub use claims::{Claims, Stage};
+pub use claims::{Claims, Plea, Stage};
 pub use keys::Keys;
 pub use node_keys::{NodeKeys, node_grant, node_grants, node_key};
 pub use packer::Packer;

@@ -100,9 +100,7 @@ impl Service {
                 reply(Ok(()))
             }
             PeerCall::Reached => reply(self.feeds.reached()),
-            PeerCall::Publish { attempt, cut, tests } => {
-                reply(self.claims.testify(attempt, cut, tests).await)
-            }
+            PeerCall::Publish(plea) => reply(self.claims.testify(plea).await),
             PeerCall::Stages(attempts) => reply(Ok(self.claims.stages(&attempts))),
             PeerCall::Taking(op, expired) => reply(Ok(self.peers.intents.note_taking(op, expired))),
             PeerCall::Refusing(ops) => reply(Ok(self.peers.intents.note_refusals(ops))),

@@ -1,6 +1,9 @@
 //! A fault at each moment of a change's landing, and changes during a partition.
 
+use std::sync::Arc;
+
 use futures::TryStreamExt;
+use ogv_client::{Plan, Wish};
 use ogv_core::{Basis, Code, ConflictKind, OpId, Step};
 
 use super::late::{start, writing};
@@ -131,4 +134,150 @@ fn in_a_regional_partition_changes_land_only_at_home_and_edits_of_one_file_every
     world.run_for(8000);
     assert_eq!(["f", "g", "h", "i"].map(|path| world.text(1, &clients[1], path)).concat(), "0\n0\ntext\n1\n");
     assert_eq!(world.conflicts(1, &clients[1]), []);
+}
+
+/// Two of the three seats are in the driver's region.
+#[test]
+fn a_dead_drivers_change_blocks_no_rival_in_a_cluster_of_two_regions() {
+    let mut held = 0;
+    for delay in (5..100).step_by(10) {
+        let (mut world, clients) = start(3, 2, Placement::Global);
+        let first = world.sign(0, &clients[0], &["a", "b"], "first");
+        assert!(!world.deliver(0, &clients[0], &first));
+        let (client, parcel) = (clients[0].without_retries(), world.sign(0, &clients[0], &["f", "g"], "new"));
+        world.spawn(0, async move { client.deliver(&parcel).await });
+        world.run_for(delay);
+        world.strike(Fault::PowerCut, NodeId(0));
+        world.run_for(4000);
+        let rival = world.sign(1, &clients[1], &["f", "g"], "rival");
+        assert!(!world.deliver(1, &clients[1], &rival), "{delay} ms");
+        held += world.conflicts(1, &clients[1]).len();
+    }
+    assert!(held > 0);
+}
+
+/// As an import from Git, or a program that signs operations itself, makes it.
+#[test]
+fn a_delete_with_no_claim_needs_the_home_too() {
+    let (mut world, clients) = start(6, 2, Placement::Regional);
+    let delete = |world: &mut World, path: &'static str| {
+        let client = clients[1].clone();
+        world.wait(1, async move {
+            let mut draft = Draft::new();
+            draft.delete(&client.read_path(path).await?)?;
+            let about = About { level: ogv_core::Level::FORMAT_1, ..client.about("") };
+            Ok(client.send(&draft.seal(client.signer(), &about)?).await.err().map(|it| it.code))
+        })
+    };
+    assert_eq!(delete(&mut world, "g"), None);
+    world.cut_off("r1");
+    world.run_for(8000);
+    let change = world.sign(0, &clients[0], &["f", "h"], "new");
+    assert!(!world.deliver(0, &clients[0], &change));
+    assert_eq!(delete(&mut world, "f"), Some(Code::NoMajority));
+    world.come_back();
+    assert_eq!((world.conflicts(1, &clients[1]), &*world.text(1, &clients[1], "f")), (vec![], "new\n"));
+}
+
+/// The driver is cut off after its look, and is back before the witnesses have given it up.
+#[test]
+fn a_change_that_was_tried_before_a_short_cut_is_tried_again() {
+    let mut staged = 0;
+    for edited in [&["f"], &["a"]] {
+        for delay in (130..250).step_by(20) {
+            let (mut world, clients) = start(3, 3, Placement::Global);
+            let first = world.sign(0, &clients[0], &["a", "b"], "first");
+            assert!(!world.deliver(0, &clients[0], &first));
+            let (edit, client) = (world.sign(1, &clients[1], edited, "edit"), clients[0].clone());
+            let change = world.wait(0, async move {
+                let mut draft = writing(&client, &["f", "g"], "new").await?;
+                let read = Basis { cut: client.token().packs, paths: vec!["a".into()] };
+                draft.claiming.read = (edited == &["a"]).then_some(read);
+                Ok(client.sign(draft, "")?)
+            });
+            let client = clients[0].without_retries();
+            world.spawn(0, async move { client.deliver(&change).await });
+            world.run_for(delay);
+            world.strike(Fault::Partition, NodeId(0));
+            let heal = world.now + 1100;
+            world.deliver(1, &clients[1], &edit);
+            world.run_for(700);
+            if world.text(1, &clients[1], "g") == "text\n" {
+                staged += 1;
+                world.run_for(heal.saturating_sub(world.now));
+                world.network.blocked.clear();
+                world.run_for(8000);
+                assert_eq!(world.text(1, &clients[1], "g"), "text\n", "{edited:?} {delay} ms");
+                assert!(!world.conflicts(1, &clients[1]).contains(&ConflictKind::PendingChange));
+            }
+        }
+    }
+    assert!(staged > 0);
+}
+
+/// The driver freezes. A witness crashes with a `Void` that it has just sealed, and the driver wakes.
+#[test]
+fn a_void_that_is_saved_late_takes_out_no_change_that_has_landed() {
+    for delay in [50, 90, 110] {
+        let (mut world, clients) = start(3, 3, Placement::Global);
+        let first = world.sign(0, &clients[0], &["a", "b"], "first");
+        assert!(!world.deliver(0, &clients[0], &first));
+        let change = world.sign(0, &clients[0], &["f", "g"], "new");
+        let (client, parcel) = (clients[0].without_retries(), change.clone());
+        world.spawn(0, async move { client.deliver(&parcel).await });
+        world.run_for(delay);
+        world.strike(Fault::Freeze, NodeId(0));
+        let voider =
+            |world: &World| [1, 2].into_iter().find(|&it| world.metric(it, "voided_claims_total") > 0.0);
+        assert!(world.run_until(8000, |world| voider(world).is_some()));
+        let (voider, sound) = voider(&world).map(|it| (NodeId(it), usize::from(3 - it))).unwrap();
+        world.strike(Fault::Partition, voider);
+        world.run_for(60);
+        world.strike(Fault::PowerCut, voider);
+        world.process(NodeId(0)).unwrap().is_paused = false;
+        // The old attempt can end only once that witness is back.
+        world.run_for(25_000);
+        assert!(!world.deliver(sound, &clients[sound], &change));
+        let next = world.sign(sound, &clients[sound], &["f", "a"], "next");
+        assert!(!world.deliver(sound, &clients[sound], &next));
+        world.come_back();
+        assert_eq!(
+            ["f", "g", "a"].map(|path| world.text(0, &clients[0], path)),
+            ["next\n", "new\n", "next\n"]
+        );
+        assert_eq!(world.conflicts(0, &clients[0]), []);
+        assert!(world.attempts(0, &clients[0], change.op()).contains(&vec![Step::Void]));
+    }
+}
+
+/// An edit races with a change, which is so made again. Its client gives up at some moment, and sends the first form again.
+#[test]
+fn a_change_that_is_called_held_does_not_land_in_its_later_form() {
+    let mut answers = std::collections::BTreeSet::new();
+    for delay in (100..520).step_by(30) {
+        let (mut world, clients) = start(3, 3, Placement::Global);
+        let first = world.sign(0, &clients[0], &["a", "b"], "first");
+        assert!(!world.deliver(0, &clients[0], &first));
+        let (client, edit) = (clients[0].clone(), world.sign(1, &clients[1], &["f"], "edit"));
+        let mut plan = Plan::from(world.wait(0, async move { writing(&client, &["f", "g"], "new").await }));
+        plan.remake =
+            Some(Arc::new(|_| Box::pin(async { Ok(Some(vec![Wish::Splice(0..0, "new\n".into())])) })));
+        let [client, other] = [0, 1].map(|it| clients[it].clone());
+        world.spawn(1, async move { other.deliver(&edit).await });
+        let landing = world.spawn(0, async move { client.land(plan, "").await });
+        world.run_for(delay);
+        landing.abort();
+        world.strike(Fault::Freeze, NodeId(0));
+        world.run_for(10);
+        let Some(change) = clients[0].unconfirmed().unwrap().pop() else { continue };
+        let client = clients[1].clone();
+        let sending = world.spawn(1, async move { Ok(client.deliver(&change.parcel).await?.held) });
+        world.run_for(900);
+        world.process(NodeId(0)).unwrap().is_paused = false;
+        let is_held = world.finish("the repeat", sending).unwrap();
+        world.run_for(5000);
+        assert_eq!(is_held, world.text(1, &clients[1], "g") == "text\n", "{delay} ms");
+        answers.insert(is_held);
+    }
+    assert_eq!(answers.len(), 2);
 }

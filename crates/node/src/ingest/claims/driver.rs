@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, try_join};
 use ogv_core::api::{Driving, Hindrance, SetFacts, Verdict};
 use ogv_core::{Allowance, Attempt, Body, Claim, ClaimKind, Code, Cut, Error, FileId, OpId, Position};
 use ogv_core::{Result, Signed, Step, Token, fail};
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::judgement::{Contest, Next};
 use super::tuning::*;
-use super::witness::Testimony;
+use super::witness::{Plea, Testimony};
 use super::{Claims, Stage, reach};
 use crate::cluster::PeerCall;
 use crate::feed::Entrant;
@@ -230,10 +230,13 @@ impl Driver {
         let (mut looked, mut may_look_again) = (self.look().await?, self.edits() <= 2 * WIDE);
         loop {
             let token = self.live.view.now()?.token;
-            let Some(Verdict { rivals, obstacles, .. }) = self.trial(&mut own, &token).await? else {
+            let Some((Verdict { rivals, obstacles, .. }, standing)) = self.trial(&mut own, &token).await?
+            else {
                 return Ok(None);
             };
-            let obstacles = match contest.next(&rivals, self.not_allowed(obstacles, &token).await?) {
+            let twins = Vec::from_iter(standing.pending.into_iter().filter(|&it| it != own.id));
+            let has_others = !driving.is_new && twins.len() + standing.voided.len() > 0;
+            let obstacles = match contest.next(&rivals, &twins, self.not_allowed(obstacles, &token).await?) {
                 Next::Await(rivals) => {
                     self.check_deadline()?;
                     self.await_ends(&rivals).await;
@@ -266,7 +269,7 @@ impl Driver {
             // Only its author may withdraw a claim that waits for their step.
             let last = if change.op.claim_kind() == Some(ClaimKind::Author) { Step::Void } else { step };
             self.end(&mut own, Some(last)).await?;
-            let may_have_twin = step == Step::Withdraw || self.began.elapsed() > FRESH_LOOK;
+            let may_have_twin = step == Step::Withdraw || has_others || self.began.elapsed() > FRESH_LOOK;
             return self.outcome(obstacles, may_have_twin).await.map(Some);
         }
     }
@@ -283,7 +286,7 @@ impl Driver {
     }
 
     /// `None` if the attempt has ended, or is ended here because its change has.
-    async fn trial(&self, own: &mut Own, token: &Token) -> Result<Option<Verdict>> {
+    async fn trial(&self, own: &mut Own, token: &Token) -> Result<Option<(Verdict, Standing)>> {
         let query = &self.claims.query;
         let (verdict, facts) = join(query.trial(own.id, token), self.facts(token)).await;
         let facts = facts?;
@@ -298,7 +301,7 @@ impl Driver {
         }
         let mut verdict = verdict?;
         verdict.rivals.retain(|(_, rival)| !facts.attempts.contains(rival));
-        Ok(Some(verdict))
+        Ok(Some((verdict, standing)))
     }
 
     /// Leaves out the obstacles that the author has allowed.
@@ -374,22 +377,31 @@ impl Driver {
     async fn ask_witnesses(&self, own: &mut Own, cut: &Cut) -> Vec<FileId> {
         let (peers, witnesses, began) = (&self.claims.query.peers, own.attempt.witnesses, Instant::now());
         let slack = DRIVING_AN_EDIT * self.edits() as u32;
+        let (tried_at, has_condition) = (self.claims.signer.clock.now(), self.claim().read.is_some());
         loop {
             for witness in witnesses {
-                // Once one may have signed, a failed condition could end nothing.
+                if own.may_void && self.claims.feeds.has_frozen_since(began) {
+                    return Vec::new();
+                }
                 let is_first = std::mem::replace(&mut own.may_void, false);
-                let tests = is_first && self.claim().read.is_some();
-                let call = PeerCall::Publish { attempt: own.id, cut: cut.clone(), tests };
+                let in_doubt = witnesses.into_iter().find(|&other| other != witness && !is_first);
+                let call = PeerCall::Publish(Plea {
+                    attempt: own.id,
+                    cut: cut.clone(),
+                    tried_at,
+                    has_condition,
+                    in_doubt,
+                });
                 let testimony = tokio::select! {
                     biased;
                     testimony = peers.call(witness, &call) => testimony.ok(),
-                    () = peers.overdue(witness, if tests { APPLYING } else { WITNESS_WAIT } + slack) => None,
+                    () = peers.overdue(witness, if has_condition { APPLYING } else { WITNESS_WAIT } + slack) => None,
                 };
                 match testimony {
                     Some(Testimony::Published) => return Vec::new(),
                     Some(Testimony::Declined(changed)) => {
                         own.may_void = is_first;
-                        if !changed.is_empty() {
+                        if is_first && !changed.is_empty() {
                             return changed;
                         }
                     }
@@ -459,6 +471,14 @@ impl Driver {
     async fn outcome(&self, obstacles: Obstacles, looks: bool) -> Result<Landing> {
         if looks {
             self.claims.look(&self.live, false).await?;
+            // It may be landing in another form.
+            let pending = self.live.view.pending_claims().into_iter().filter(|it| it.attempt.is_some());
+            let alike = Vec::from_iter(
+                pending.filter(|it| Some(it.age) == self.request.change.age()).map(|it| it.id),
+            );
+            while !self.await_ends(&alike).await {
+                self.check_deadline()?;
+            }
         }
         loop {
             let Standing { published_at, pending, voided, last } = self.standing().await?;
@@ -482,11 +502,20 @@ impl Driver {
         }
     }
 
+    /// A change that is made again has the steps of its first form too, as whoever sent that again has been told of them.
     async fn facts(&self, token: &Token) -> Result<SetFacts> {
-        match self.claims.query.set_alone(self.request.change.id, token).await? {
+        let of = async |change| match self.claims.query.set_alone(change, token).await? {
             Some(facts) => Ok(facts),
             None => fail!(Behind, "this region does not have the change yet"),
+        };
+        let Some(age) = self.claim().first.filter(|_| self.allowance().is_some()) else {
+            return of(self.request.change.id).await;
+        };
+        let (mut facts, first) = try_join(of(self.request.change.id), of(age.first)).await?;
+        if first.claimant.driver == Some(ClaimKind::Change) {
+            facts.steps.extend(first.steps);
         }
+        Ok(facts)
     }
 
     async fn standing(&self) -> Result<Standing> {

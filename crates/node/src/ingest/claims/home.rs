@@ -1,7 +1,7 @@
 //! Any two rivals must meet somewhere. With `regional` placement that is the home region, which saves every claim and step.
 
 use ogv_core::api::{Call, Reply, Request, Response, Saved, Saving, no_home};
-use ogv_core::{Code, Cut, Error, Group, Layout, PublicKey, Result, Token, error};
+use ogv_core::{Body, Code, Cut, Edit, Error, Group, Layout, Operation, PublicKey, Result, Token, error};
 use tokio::time::{Instant, sleep};
 
 use super::tuning::{DRIVING, HOME_LOST, WITNESS_PAUSE};
@@ -13,8 +13,15 @@ use crate::views::LiveView;
 /// Whether a group may have saved an attempt or a step: it is of the home, or of a region that was the home before.
 fn has_claims(layout: &Layout, group: usize) -> bool {
     let is_left = |it: &Group| it.seats.iter().any(|&seat| !layout.node(seat).is_removed());
-    let was_home = |it| layout.groups[..=group].iter().all(|it| it.retired) && is_left(it);
-    layout.groups.get(group).is_none_or(|it| layout.is_at_home(it.seats[0]) || was_home(it))
+    let was_home = |it: &Group| layout.homes().any(|home| layout.node(it.seats[0]).region == home);
+    layout.groups.get(group).is_none_or(|it| was_home(it) && is_left(it))
+}
+
+/// Whether only the home may save an operation. A move or a delete with no claim could split a change that lands there.
+pub fn is_for_home(op: &Operation) -> bool {
+    let renames = |edit: &Edit| matches!(edit, Edit::Name { change: Some(_), .. });
+    matches!(op.body, Body::Claim(_) | Body::Step { .. })
+        || !op.is_claimed() && op.edits().iter().any(renames)
 }
 
 impl Claims {
@@ -55,7 +62,7 @@ impl Claims {
             && lacks_one(self.feeds.latest(Wait::Briefly).await.unheard)
     }
 
-    /// The answer to a call with a claim or a step, unless this node is to save it.
+    /// The answer to a call with something [for the home](is_for_home), unless this node is to save it.
     pub async fn pass_home(
         &self,
         key: PublicKey,

@@ -15,10 +15,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 pub use driver::{Landing, Request};
+pub use home::is_for_home;
 use ogv_core::{Body, Cut, OpId, Result, Step};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+pub use witness::Plea;
 
 use crate::feed::Feeds;
 use crate::ingest::{Keys, Signer};

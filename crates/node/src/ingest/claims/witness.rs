@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ogv_core::api::{Health, Hindrance};
 use ogv_core::{Attempt, Body, Cut, FileId, Layout, NodeId, OpId, Position, Result, Signed, Step, fail};
@@ -32,6 +33,18 @@ enum Word {
     Refuse,
 }
 
+/// Asks a witness to publish an attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plea {
+    pub attempt: OpId,
+    /// What it was tried on, and the cluster's time when that was done.
+    pub cut: Cut,
+    pub tried_at: u64,
+    pub has_condition: bool,
+    /// The other witness, if that may have signed a `Publish` already.
+    pub in_doubt: Option<NodeId>,
+}
+
 /// A witness's answer. After an error, it may or may not have signed.
 #[derive(Serialize, Deserialize)]
 pub enum Testimony {
@@ -46,7 +59,7 @@ fn is_seated(layout: &Layout, attempt: &Attempt, seat: NodeId) -> bool {
 }
 
 impl Claims {
-    /// The witnesses for a new attempt, in the order in which to ask them. No one fault should take away two of them and
+    /// The witnesses for a new attempt, in the order in which to ask them. No one fault should take away one of them and
     /// this node, so they are in other regions if there are enough.
     pub(super) fn choose_witnesses(&self) -> [NodeId; 2] {
         let (peers, topology) = (&self.query.peers, self.query.peers.topology());
@@ -64,7 +77,7 @@ impl Claims {
         let all = seats.clone();
         let is_alone = |seat| all.iter().filter(|&&other| region(other) == region(seat)).count() == 1;
         seats.sort_by_cached_key(|&seat| {
-            (has_stopped(&[seat]), is_alone(seat), topology.is_near(seat), seat == peers.me)
+            (has_stopped(&[seat]), seat == peers.me, is_alone(seat), topology.is_near(seat))
         });
         seats.truncate(2);
         let mut seats = peers.by_distance(&seats);
@@ -128,12 +141,12 @@ impl Claims {
         }
     }
 
-    /// Publishes an attempt that its driver has tried on `cut`. With `tests`, it first tests the change's condition again.
-    pub async fn testify(self: &Arc<Self>, attempt: OpId, cut: Cut, tests: bool) -> Result<Testimony> {
+    /// Publishes an attempt. If that has a condition, or its trial has grown old, it first tries it again.
+    pub async fn testify(self: &Arc<Self>, plea: Plea) -> Result<Testimony> {
         let claims = self.clone();
         // Once its word is given, it must not be dropped with its caller's connection.
         let testimony = tokio::spawn(async move {
-            match claims.seal_publish(attempt, cut, tests).await {
+            match claims.seal_publish(plea).await {
                 Ok(Ok(pack)) => claims.query.store.saved(pack).await.map(|()| Testimony::Published),
                 Ok(Err(changed)) => Ok(Testimony::Declined(changed)),
                 Err(error) => {
@@ -146,20 +159,18 @@ impl Claims {
     }
 
     /// Unless it gives a pack, it has sealed nothing.
-    async fn seal_publish(
-        &self,
-        attempt: OpId,
-        cut: Cut,
-        tests: bool,
-    ) -> Result<Result<Position, Vec<FileId>>> {
+    async fn seal_publish(&self, plea: Plea) -> Result<Result<Position, Vec<FileId>>> {
+        let Plea { attempt, cut, tried_at, has_condition, in_doubt } = plea;
         let (live, asked) = (self.query.views.any()?, Instant::now());
+        let is_old = Duration::from_millis(self.signer.clock.now().saturating_sub(tried_at)) > FRESH_LOOK;
         reach(&live, &cut).await?;
-        if tests {
-            self.look(&live, true).await?;
-            let obstacles = self.query.trial(attempt, &live.view.now()?.token).await?.obstacles.into_iter();
-            let changed =
-                Vec::from_iter(obstacles.filter(|(_, it)| *it == Hindrance::Changed).map(|(file, _)| file));
-            if !changed.is_empty() {
+        // While a witness that may have signed is down, only a `Publish` can end the attempt.
+        if (has_condition || is_old) && !in_doubt.is_some_and(|other| self.query.peers.is_down(other)) {
+            self.look(&live, has_condition).await?;
+            let obstacles = self.query.trial(attempt, &live.view.now()?.token).await?.obstacles;
+            let with = |kind| Vec::from_iter(obstacles.iter().filter(|it| it.1 == kind).map(|it| it.0));
+            let changed = with(Hindrance::Changed);
+            if !changed.is_empty() || is_old && !with(Hindrance::Displaces).is_empty() {
                 return Ok(Err(changed));
             }
         }

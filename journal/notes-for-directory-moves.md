@@ -29,6 +29,17 @@ It also made each new file in a directory wait for a second round trip between r
 - **The view keeps notes apart from clashing paths.** There any rename stirs every file of the clash, so each new file under a reused name would have stirred all that had been moved away.
 - **A Git import still moves Git's new files after a move that people made.** Its commits pass every note, so their trees are Git's. Passing alone would have left those files behind in silence.
 
+## What a breaker found in keeping a move
+
+| Before the keep | What went wrong | The rule now |
+|---|---|---|
+| An earlier keep, or an equal move, was undone | That undo's note led back, and the kept files followed it. So the keep closed the conflict and moved nothing. | A change misses no note along which one of its renames would end where the file is. |
+| A decision on it was undone | The undo copies the held edits, but no note. So the keep left none, and took no later file along. | The keep reads the notes of the change that was copied. To copy a note would put it in a conflict. |
+| A rival had moved the directory elsewhere | The keep looked for later files at the old path only, and left those in the rival's directory. | Both ends of the move are followed along notes. |
+
+The last showed in about one in six seeded histories of stale moves, new files and keeps on a real node.
+Those also showed that a decision restored a deleted file alone in its old directory. It now follows, as it does after an undo.
+
 ## What it costs
 
 A client that lives long follows every move since its first request, even one that it has seen, until it says `anew`. Its result names each such file. A file that crosses a move now needs a decision, where its client used to move it.

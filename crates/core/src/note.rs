@@ -49,10 +49,18 @@ impl NoteSet {
 
     /// Where a note's directory is by now.
     pub fn end_of(&self, note: &Note) -> RepoPath {
-        let within = RepoPath::new([note.from.as_bytes(), b"/"].concat());
-        self.follow(&within, |it| it == note)
+        self.follow(&within(&note.from), |it| it == note)
             .and_then(|it| it.directories().last())
             .unwrap_or(note.to.clone())
+    }
+
+    /// A directory, and then each path to which a move of it, or of one above it, has led by now.
+    pub fn whereabouts(&self, directory: &RepoPath) -> Vec<RepoPath> {
+        let within = within(directory);
+        let ends = self
+            .above(&within)
+            .filter_map(|note| self.follow(&within, |it| it == note)?.directories().last());
+        [directory.clone()].into_iter().chain(ends).collect()
     }
 
     /// Where a file that was meant for `path` belongs, if a note above it is `missed`. It goes along the oldest of those,
@@ -67,6 +75,11 @@ impl NoteSet {
             }
         }
     }
+}
+
+/// Stands for any file in a directory.
+fn within(directory: &RepoPath) -> RepoPath {
+    RepoPath::new([directory.as_bytes(), b"/"].concat())
 }
 
 impl Extend<Note> for NoteSet {

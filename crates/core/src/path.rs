@@ -40,6 +40,11 @@ impl RepoPath {
         Self(Vec::from_iter(parts).join(&b'/').into())
     }
 
+    /// The same for a new path. An absolute one stays so, for [`check`](Self::check) to refuse.
+    pub fn as_typed_anew(bytes: impl AsRef<[u8]>) -> Self {
+        if bytes.as_ref().starts_with(b"/") { Self::new(bytes) } else { Self::as_typed(bytes) }
+    }
+
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }

@@ -47,9 +47,22 @@ pub fn apply_without<'a>(
     if edit.is_entry()
         && let Edit::Content { hunks, .. } = edit.to_mut()
     {
+        let is_unfinished = view.lines.text.last().is_some_and(|&byte| byte != b'\n');
+        let gaps = items(if is_unfinished { &view.gaps } else { &[] });
+        let gaps = Vec::from_iter(gaps.map(|(maker, start)| Span {
+            edit: view.source(maker).edit,
+            start,
+            count: 1,
+        }));
         for gap in hunks.iter_mut().flat_map(|hunk| &mut hunk.spends) {
             while let Some(earlier) = absent(gap.edit).and_then(|maker| replaced_by(maker, gap.start)) {
                 *gap = earlier;
+            }
+            // A line that lacks its newline stands last.
+            if let [.., above, end] = &gaps[..]
+                && gap == end
+            {
+                *gap = *above;
             }
         }
     }

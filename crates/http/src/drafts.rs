@@ -289,7 +289,8 @@ impl Wish {
         }
         let (mut moved, mut directories) = (0, BTreeSet::new());
         for DirectoryMove { path, to } in move_directories.into_iter().take(limits::CLAIM_PATHS + 1) {
-            let [from, to] = [path.into_bytes()?, to.into_bytes()?].map(RepoPath::as_typed);
+            let (from, to) =
+                (RepoPath::as_typed(path.into_bytes()?), RepoPath::as_typed_anew(to.into_bytes()?));
             if directories.insert(from.clone()) {
                 let files = client.list(from.clone(), true).take(MOVED_FILES + 1);
                 moved = files.try_fold(moved, async |count, _| Ok(count + 1)).await?;

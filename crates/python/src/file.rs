@@ -42,7 +42,11 @@ pub fn create(path: Place, content: Text, mode: &str, anew: bool) -> PyResult<Ed
 pub fn move_directory(path: Place, to: Place, anew: bool) -> Edit {
     Edit {
         anew,
-        ..Change::MoveDirectory { from: Place::scope(Some(path)), to: Place::scope(Some(to)) }.into()
+        ..Change::MoveDirectory {
+            from: Place::scope(Some(path)),
+            to: ogv_core::RepoPath::as_typed_anew(to.0.0),
+        }
+        .into()
     }
 }
 

@@ -43,11 +43,25 @@ impl Client {
             named.iter().map(|it| it.1.op).filter(|op| !reading.operations.contains_key(op)),
         );
         let others = self.by_id(unread).await?;
+        // A change that moves files back along a note means the old directory, as a move does once its keeping is undone.
+        let is_reversed = |note: &&Note| {
+            let leads_to = |view: &FileView| {
+                let wanted = held_name(view, reading.id).and_then(|it| it.1.as_ref()).map(|it| &it.path);
+                let wanted = wanted.filter(|it| view.in_tree && **it != view.last_entry.path);
+                wanted
+                    .and_then(|it| notes.follow(it, |it| it == *note))
+                    .is_some_and(|it| it == view.last_entry.path)
+            };
+            views.iter().any(leads_to)
+        };
+        let reversed = Vec::from_iter(notes.iter().filter(is_reversed));
         for (file, id, path) in named {
             let signed = reading.operations.get(&id.op).or(others.get(&id.op));
             let edit = signed.and_then(|it| it.op.edits().get(id.index as usize));
-            let is_missed =
-                |note: &Note| edit.is_none_or(|it| !it.terms().passes.contains(&note.file.0.short_id()));
+            let is_missed = |note: &Note| {
+                !reversed.contains(&note)
+                    && edit.is_none_or(|it| !it.terms().passes.contains(&note.file.0.short_id()))
+            };
             moved.extend(notes.follow(path, is_missed).map(|to| (file, [path.clone(), to])));
         }
         Ok(moved)

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use ogv_core::api::{Listed, Target};
-use ogv_core::{DirectoryMove, Edit, EditId, FileId, FileView, NoteSet, RepoPath, Result, Wanted};
-use ogv_edit::{Draft, Left};
+use ogv_core::{
+    DirectoryMove, Edit, EditId, FileId, FileView, Note, NoteSet, RepoPath, Result, Signed, Wanted,
+};
+use ogv_edit::{Draft, Left, UNDO_LABEL};
 
 use crate::Client;
 use crate::log::no_lines;
@@ -86,7 +88,9 @@ impl Client {
                 path.is_within(from) && renames.get(&view.file) == Some(&Some(path.moved(from, to)))
             })
         };
-        for op in reading.operations.values().map(|signed| &signed.op) {
+        let originals =
+            if renames.is_empty() { Vec::new() } else { Box::pin(self.originals_of(reading)).await? };
+        for op in reading.operations.values().chain(&originals).map(|signed| &signed.op) {
             let of_format_2 = op.claim().into_iter().flat_map(|claim| claim.moves.clone());
             moves.extend(
                 op.edits().iter().filter_map(move_of).chain(of_format_2).map(|moved| (op, moved, None)),
@@ -104,12 +108,18 @@ impl Client {
                 }
             }
         }
-        for (op, moved, note) in moves {
+        let ends = moves.iter().flat_map(|(_, it, _)| [it.from.clone(), it.to.clone()]);
+        let since = self.at(reading.cut.clone()).notes(&Vec::from_iter(ends)).await?;
+        for (op, meant, note) in moves {
+            // Others may have moved either end meanwhile. A file that was deleted before that still has the old path.
+            let targets = since.whereabouts(&meant.to);
+            let made = since.whereabouts(&meant.from).into_iter().rev().find_map(|from| {
+                let to = targets.iter().find(|to| !to.is_within(&from) && is_made(&from, to))?.clone();
+                Some(DirectoryMove { from, to })
+            });
+            let Some(moved) = made.filter(|made| !draft.notes().any(|it| *it == made.from)) else { continue };
             let DirectoryMove { from, to } = &moved;
-            if !is_made(from, to) || draft.notes().any(|it| it == from) {
-                continue;
-            }
-            match note {
+            match note.filter(|_| moved == meant) {
                 Some(note) => draft.restore(note, note.last_entry.clone())?,
                 None => self.leave_notes(draft, vec![moved.clone()]).await?,
             }
@@ -120,7 +130,9 @@ impl Client {
             for view in added {
                 // Its own author has put a later file there knowingly.
                 let by = view.source(view.named_by);
-                if authors.get(by.author).grant.key == authors.get(op.author).grant.key && by.stamp > op.stamp
+                if *from == meant.from
+                    && authors.get(by.author).grant.key == authors.get(op.author).grant.key
+                    && by.stamp > op.stamp
                 {
                     draft.leave_in_place(&view)?;
                 } else {
@@ -132,7 +144,52 @@ impl Client {
         }
         let notes = self.at(reading.cut.clone()).notes_over(draft.paths()).await?;
         draft.pass(&notes);
+        for (view, _) in Vec::from_iter(reading.case().files()) {
+            if view.entry.is_none()
+                && !view.gaps.is_empty()
+                && renames.get(&view.file) == Some(&Some(view.last_entry.path.clone()))
+            {
+                Box::pin(self.follow_on_return(draft, view, &notes)).await?;
+            }
+        }
         Ok(())
+    }
+
+    /// Has a deleted file that a draft restores follow the moves since its delete, if that path is free.
+    async fn follow_on_return(&self, draft: &mut Draft, view: &FileView, notes: &NoteSet) -> Result<()> {
+        let (from, deleted) = (&view.last_entry.path, view.source(view.named_by).stamp);
+        let is_missed = |note: &Note| note.stamp > deleted && !draft.changes(note.file);
+        let Some(to) = notes.follow(from, is_missed).filter(|to| to != from) else { return Ok(()) };
+        let is_own = draft.paths().chain(draft.notes()).any(|it| it.clashes_with(&to));
+        let is_free =
+            !is_own && self.live().occupants([to.clone()].into(), &BTreeSet::new(), 1).await?.is_empty();
+        let (reason, path) = if is_free {
+            draft.redirect(view.file, &to, notes);
+            (format!("its directory has been moved, so it is here and not at {from:?}"), to)
+        } else {
+            (format!("its directory has been moved, and it could not follow to {to:?}"), from.clone())
+        };
+        draft.account.left.push((Left { path, line: None, reason }, None));
+        Ok(())
+    }
+
+    /// If an undo has held some renames again, the change that first made them. It has copied none of its notes.
+    async fn originals_of(&self, reading: &Reading) -> Result<Vec<Signed>> {
+        let copied = |signed: &Signed| {
+            let edits = signed.op.edits().iter().filter(|_| signed.op.labels.contains_key(UNDO_LABEL));
+            let names = edits.filter(|edit| matches!(edit, Edit::Name { .. }) && edit.entry().is_some());
+            BTreeSet::from_iter(names.filter_map(|edit| Some(edit.terms().after.get(1)?.op)))
+        };
+        let mut todo = BTreeSet::from_iter(reading.operations.values().flat_map(copied));
+        let (mut originals, mut read) = (Vec::<Signed>::new(), BTreeSet::new());
+        while let Some(op) = todo.pop_first() {
+            if read.insert(op) && originals.iter().all(|it| it.id != op) {
+                let change = self.change_of(op).await?.operations;
+                todo.extend(change.iter().flat_map(copied));
+                originals.extend(change);
+            }
+        }
+        Ok(originals)
     }
 
     /// Where an undo empties a directory by moving files back along a note, that goes, and another leads the other way.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use ogv_core::FileView;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::contest::contenders;
+use crate::contest::{contenders, copied_lines};
 use crate::decide::lines_by;
 use crate::diff::diff;
 use crate::line::{Line, LineId, ids, line_ids};
@@ -27,6 +27,10 @@ impl Given {
     pub fn new(view: &FileView) -> Self {
         let winners = contenders(view).filter(|each| each.in_tree && !each.settles.is_empty());
         let placed = winners.flat_map(|each| lines_by(view, each)).filter_map(|line| line.id());
+        // What an undo has taken out and holds again is on offer once more.
+        let held = contenders(view).filter(|each| !each.in_tree && each.settles.is_empty());
+        let again = FxHashSet::from_iter(held.flat_map(|each| copied_lines(view, each)));
+        let placed = placed.filter(|id| !again.contains(id));
         let standing = line_ids(view, &view.lines).zip((0..).map(|at| Some((at, STANDS))));
         Self(placed.map(|id| (id, None)).chain(standing).collect())
     }

@@ -34,6 +34,11 @@ A label names the held edit's two blobs. Where there is none, or the base is a m
 - People who have made Git's whole change, and gone on from it, are not asked. A keep and its undo leave a view that has the whole change too, so 2 of the 7 stories dropped it in silence. That check now applies only while nothing is held.
 - In the other 5, people moved a line after the hold. That is a fault of decisions: see [moved lines](moved-lines-in-a-decision.md).
 
+## Squashes that no export explains
+
+A clone may lack the exported branch, or a squash may rewrite one exported line. Its other lines then came back though people had undone them. So a change is also held if it adds a line that people wrote in that file,
+at a place where they have since worked. Leaving that line out unasked would lose it whenever Git's author had meant it. An undone removal, or an undone new file, looks like any commit that does the same, and comes in.
+
 ## What it costs
 
 A later commit to any lines of the file waits until the conflict is decided. The conflict names one of people's edits, so other authors in those stretches are shown as having rewritten it, and `--mine` does not list it for them.

@@ -51,7 +51,7 @@ impl Importer<'_> {
         let file = &self.stretch.files[&id];
         let standing = file.start.text();
         if old == new && file.exported.is_empty() {
-            return Ok(Some(standing));
+            return Ok(file.is_diverged.then_some(standing));
         }
         let mut from = held.as_mut().map_or(Ok(old.clone()), |held| held.base_of(self.git, old.clone()))?;
         if from != old {
@@ -67,6 +67,12 @@ impl Importer<'_> {
         let past = Past::new(self.client, id, self.exported_cut().await?);
         let mut texts = Comparison::new(&base, &standing.bytes, &theirs);
         self.part_coincidences(&mut texts, &standing.blame, &past).await?;
+        let brings_back = self.brings_back(id, &texts).await?;
+        let file = self.stretch.files.get_mut(&id).expect("it was touched");
+        file.is_diverged |= brings_back;
+        if !file.is_diverged {
+            return Ok(None);
+        }
         let joined = texts.clashes().then(|| texts.with_both()).flatten();
         if let Some(joined) = &joined
             && self.client.rules().await?.keeps_all(&self.stretch.files[&id].start.view.last_entry.path)
@@ -87,9 +93,9 @@ impl Importer<'_> {
             found.inherit(&Text::default(), &traced);
         }
         let is_deleted = self.stretch.files[&id].start.view.entry.is_none();
-        let text = if texts.clashes() || is_deleted && !found.taken.is_empty() {
+        let text = if texts.clashes() || brings_back || is_deleted && !found.taken.is_empty() {
             self.outbox.settle().await?;
-            if held.is_some_and(|it| it.has(TrackKind::Content)) || !past.has_had(&base, &theirs).await? {
+            if !texts.clashes() && brings_back || held.is_some_and(|it| it.has(TrackKind::Content)) || !past.has_had(&base, &theirs).await? {
                 if !found.missing().is_empty() {
                     let mut guesses = found.base.clone();
                     past.recall(&base, &mut guesses).await?;
@@ -114,7 +120,8 @@ impl Importer<'_> {
     fn texts_to_merge(&self, id: FileId, after: &Version) -> Result<Option<[Bytes; 2]>> {
         let file = &self.stretch.files[&id];
         let view = &file.start.view;
-        if !file.is_diverged || view.gaps.is_empty() || !has_text(view) {
+        let is_worked_on = file.is_diverged || view.sources.iter().any(|it| it.vouched.is_none());
+        if !is_worked_on || view.gaps.is_empty() || !has_text(view) {
             return Ok(None);
         }
         let Some((was, old)) = file.shared(self.git)? else { return Ok(None) };

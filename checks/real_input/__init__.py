@@ -1,0 +1,1 @@
+"""The main job on the history of a real Git repository, while nodes fail."""

@@ -67,7 +67,7 @@ impl Importer<'_> {
         let past = Past::new(self.client, id, self.exported_cut().await?);
         let mut texts = Comparison::new(&base, &standing.bytes, &theirs);
         self.part_coincidences(&mut texts, &standing.blame, &past).await?;
-        let brings_back = self.brings_back(id, &texts).await?;
+        let brings_back = !self.stretch.repeated.contains(&after.entry.path) && self.brings_back(id, &texts).await?;
         let file = self.stretch.files.get_mut(&id).expect("it was touched");
         file.is_diverged |= brings_back;
         if !file.is_diverged {

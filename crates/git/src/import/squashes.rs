@@ -60,14 +60,14 @@ impl Unmerged {
         Ok(all)
     }
 
-    /// The newest export whose change to a file is within one that a child of `parent` makes. `bases` keeps what each
-    /// export has in common with that parent.
+    /// The newest export whose change to a file is within one that a child of `parent` makes, and whether Git only
+    /// repeats it. `bases` keeps what each export has in common with that parent.
     fn within(
         &self,
         git: &Git,
         (parent, change): (ObjectId, &Change),
         bases: &mut BTreeMap<usize, Option<ObjectId>>,
-    ) -> Result<Option<usize>> {
+    ) -> Result<Option<(usize, bool)>> {
         let Some(versions) = self.versions.get(change.path()) else { return Ok(None) };
         let (before, after) = (git.snapshot(change.before.as_ref())?, git.snapshot(change.after.as_ref())?);
         for (place, version) in versions.iter().rev().take(VERSIONS).cloned() {
@@ -83,7 +83,7 @@ impl Unmerged {
             let shared = exported.merged_with(git, before.clone(), &[])?;
             if shared != before && is_on_the_way(&before, &shared, &after) {
                 let is_repeat = was_taken_before(git, (base, parent), change.path(), &exported)?;
-                return Ok((!is_repeat).then_some(place));
+                return Ok(Some((place, is_repeat)));
             }
         }
         Ok(None)
@@ -158,8 +158,9 @@ impl Importer<'_> {
         let [parent] = commit.parents[..] else { return Ok(()) };
         let (mut found, mut bases) = (BTreeMap::<usize, BTreeSet<RepoPath>>::new(), BTreeMap::new());
         for change in changes {
-            if let Some(place) = self.unmerged.within(self.git, (parent, change), &mut bases)? {
-                found.entry(place).or_default().insert(change.path().clone());
+            if let Some((place, is_repeat)) = self.unmerged.within(self.git, (parent, change), &mut bases)? {
+                let paths = if is_repeat { &mut self.stretch.repeated } else { found.entry(place).or_default() };
+                paths.insert(change.path().clone());
             }
         }
         for (place, paths) in found {

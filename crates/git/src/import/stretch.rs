@@ -23,6 +23,8 @@ pub(super) struct Stretch {
     pub named: BTreeMap<RepoPath, FileId>,
     /// The last version that a side commit has put at each path.
     pub versions: BTreeMap<RepoPath, Version>,
+    /// The paths at which Git has made an export's change a second time, and so has meant it.
+    pub repeated: BTreeSet<RepoPath>,
     /// What the open draft gives each file that it creates.
     creating: BTreeMap<RepoPath, Drafted>,
 }

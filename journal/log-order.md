@@ -24,4 +24,6 @@ That costs two more writes of each row of a change, and one record.
 Searches by date still go by stamps, or `--since 2020` would list all of an import. An operation whose stamp is over 10 s from its pack's time is filed under terms of its own, which such a search scans from the top.
 Others are found by their time, as before.
 
+`--at TIME` took the imported commit with the newest date by then. If that was on a branch, it rested on all that the base had at the merge: in `pallets/click`, 4 of 11 dates brought 21 to 93 later commits. Such a commit is now left out.
+
 A pack that comes late, as after a partition, can change what `--at OP` means. No rule avoids that, so a bisection should note the tokens that it tests.

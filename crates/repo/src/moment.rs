@@ -35,7 +35,16 @@ impl Client {
             let last = self.counts_from(first.id).await?;
             // An import's stamps are old, though it rests on all that was there when it was made.
             packs = match first.vouched {
-                Some(_) => vec![last],
+                Some(_) => {
+                    // A branch's commits come after all that its base had at the merge. Only a wrong clock is beyond now.
+                    let later = self.at_packs(&[last]).by_date(time.saturating_add(1)..self.cluster().now());
+                    let later = later.try_filter(|op| future::ready(op.vouched.is_some())).map_ok(|op| op.position);
+                    let imported = newest.iter().filter(|op| op.vouched.is_some()).map(|op| op.position);
+                    match &later.try_collect::<Vec<_>>().await?[..] {
+                        [] => vec![last],
+                        later => self.without(later, &Vec::from_iter(BTreeSet::from_iter(imported))).await?,
+                    }
+                }
                 None => {
                     let later =
                         self.first_after(time.saturating_add(IN_FLIGHT), |op| op.vouched.is_none()).await?;

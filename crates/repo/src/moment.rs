@@ -38,7 +38,8 @@ impl Client {
                 Some(_) => {
                     // A branch's commits come after all that its base had at the merge. Only a wrong clock is beyond now.
                     let later = self.at_packs(&[last]).by_date(time.saturating_add(1)..self.cluster().now());
-                    let later = later.try_filter(|op| future::ready(op.vouched.is_some())).map_ok(|op| op.position);
+                    let later =
+                        later.try_filter(|op| future::ready(op.vouched.is_some())).map_ok(|op| op.position);
                     let imported = newest.iter().filter(|op| op.vouched.is_some()).map(|op| op.position);
                     match &later.try_collect::<Vec<_>>().await?[..] {
                         [] => vec![last],

@@ -11,6 +11,7 @@ for has_branch in True, False:
     git(G, "add", "-A")
     git(G, "commit", "-qm", "Base")
     cli("git", "import", G)
+    repo.latest()
     edits = (repo.read(path).splice(12, 12, "skip_checks\nretries = 0\n") for path in "ab")
     risky = repo.land(*edits, message="Risky")
     cli("git", "export", G)

@@ -67,7 +67,8 @@ impl Importer<'_> {
         let past = Past::new(self.client, id, self.exported_cut().await?);
         let mut texts = Comparison::new(&base, &standing.bytes, &theirs);
         self.part_coincidences(&mut texts, &standing.blame, &past).await?;
-        let brings_back = !self.stretch.repeated.contains(&after.entry.path) && self.brings_back(id, &texts).await?;
+        let brings_back =
+            !self.stretch.repeated.contains(&after.entry.path) && self.brings_back(id, &texts).await?;
         let file = self.stretch.files.get_mut(&id).expect("it was touched");
         file.is_diverged |= brings_back;
         if !file.is_diverged {
@@ -95,7 +96,10 @@ impl Importer<'_> {
         let is_deleted = self.stretch.files[&id].start.view.entry.is_none();
         let text = if texts.clashes() || brings_back || is_deleted && !found.taken.is_empty() {
             self.outbox.settle().await?;
-            if !texts.clashes() && brings_back || held.is_some_and(|it| it.has(TrackKind::Content)) || !past.has_had(&base, &theirs).await? {
+            if !texts.clashes() && brings_back
+                || held.is_some_and(|it| it.has(TrackKind::Content))
+                || !past.has_had(&base, &theirs).await?
+            {
                 if !found.missing().is_empty() {
                     let mut guesses = found.base.clone();
                     past.recall(&base, &mut guesses).await?;

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use ogv_client::Client;
 use ogv_core::api::{OpKind, Summary, Target};
 use ogv_core::{
-    Code, Cut, EditId, Fate, FileId, FileView, Piece, Position, Result, Source, TrackKind, Wanted, split_lines,
+    Code, Cut, EditId, Fate, FileId, FileView, Piece, Position, Result, Source, TrackKind, Wanted,
+    split_lines,
 };
 use tokio::sync::OnceCell;
 
@@ -102,9 +103,14 @@ impl<'a> Past<'a> {
         let own =
             self.history().await?.iter().filter(|op| op.vouched.is_none() && !self.is_exported(op.position));
         let found = self.client.operations(&Vec::from_iter(own.map(|op| op.id).take(SEARCHED))).await?;
-        let edits = found.iter().flat_map(|(it, _)| (0..).map(|index| EditId { op: it.id, index }).zip(it.op.edits()));
-        let mut pieces = edits.filter(|(id, edit)| edit.file(*id) == self.file).flat_map(|(_, edit)| edit.pieces());
-        Ok(pieces.any(|it| matches!(it, Piece::Text(text) if split_lines(text).any(|line| lines.contains(bare(line))))))
+        let edits = found
+            .iter()
+            .flat_map(|(it, _)| (0..).map(|index| EditId { op: it.id, index }).zip(it.op.edits()));
+        let mut pieces =
+            edits.filter(|(id, edit)| edit.file(*id) == self.file).flat_map(|(_, edit)| edit.pieces());
+        Ok(pieces.any(
+            |it| matches!(it, Piece::Text(text) if split_lines(text).any(|line| lines.contains(bare(line)))),
+        ))
     }
 
     /// Finds who wrote the lost lines of a version of Git's.

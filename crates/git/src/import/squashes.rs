@@ -143,7 +143,8 @@ impl Importer<'_> {
         let is_peoples =
             Vec::from_iter(predict::items(&view.gaps).map(|(maker, _)| !past.is_shared(view.source(maker))));
         let is_worked_on = |it: &&Region| is_peoples[it.ours.start..=it.ours.end].contains(&true);
-        let lines = texts.taken().into_iter().filter(is_worked_on).flat_map(|it| &texts.theirs[it.theirs.clone()]);
+        let lines =
+            texts.taken().into_iter().filter(is_worked_on).flat_map(|it| &texts.theirs[it.theirs.clone()]);
         let mut added = BTreeSet::from_iter(lines.filter(|line| is_telling(line)).map(|line| bare(line)));
         texts.base.iter().chain(&texts.ours).for_each(|line| _ = added.remove(bare(line)));
         if added.is_empty() {
@@ -159,7 +160,8 @@ impl Importer<'_> {
         let (mut found, mut bases) = (BTreeMap::<usize, BTreeSet<RepoPath>>::new(), BTreeMap::new());
         for change in changes {
             if let Some((place, is_repeat)) = self.unmerged.within(self.git, (parent, change), &mut bases)? {
-                let paths = if is_repeat { &mut self.stretch.repeated } else { found.entry(place).or_default() };
+                let paths =
+                    if is_repeat { &mut self.stretch.repeated } else { found.entry(place).or_default() };
                 paths.insert(change.path().clone());
             }
         }

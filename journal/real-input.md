@@ -1,0 +1,38 @@
+# The main job on real input
+
+## The problem
+
+The other checks start from files that they make up. None imported a real history, and then had programs and working copies decide each other's conflicts in every way while nodes failed.
+
+## The check
+
+`python3 -m checks.real_input REPO` imports a Git repository into nine nodes in three regions, 20 to 40 ms apart. Six agents and three working copies edit the first twelve lines of four files, add list entries and files, and move those files' directories.
+The agents keep a side, keep all, drop, merge by words, by hand and with a tool, and undo a decision. Meanwhile up to three nodes are killed or paused, or a region is cut off.
+
+Each new line has a text of its own. In the end it must be in the tree once, unless an edit removed it or a decision that showed it chose against it. Each imported line must be there as often as it was.
+No conflict may stay open, each working copy must have the tree's files, `verify --every-region` must pass, and a backup must restore to the same digests.
+
+It has three blind spots. A removal excuses its line even if it is later dropped. Keeping a held side excuses all other lines of its stretch. And a cut parts only the nodes, so a client can cross it.
+
+## The runs
+
+All were of `pallets/click`, with 3,460 commits, on three cores of a busy machine. Every one verified and restored. `Required` lines are those that nothing excuses.
+
+| Seed | Placement | Seconds | Faults | Edits, lands and new files | Directory moves | Decisions | Lines written | Required | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | `global` | 40 | 5 | 827 | 45 | 173 | 1,731 | 1,267 | 5 lost, 2 doubled |
+| 2 | `regional` | 45 | 6 | 616 | 43 | 152 | 1,265 | 940 | 1 lost |
+| 3 | `global` | 60 | 8 | 822 | 58 | 215 | 1,705 | 1,206 | Right |
+| 4 | `regional` | 60 | 8 | 957 | 52 | 182 | 2,022 | 1,431 | Right |
+| 5 | `global` | 60 | 7 | 984 | 68 | 324 | 2,059 | 1,173 | Right |
+| 6 | `regional` | 60 | 7 | 817 | 46 | 205 | 1,674 | 1,206 | Right |
+
+Seeds 2 and 3 had the failed fix below. Those after them did not.
+
+## What went wrong
+
+- **A tool dropped a change that an undo held again** (seed 1, five lines). Lines that a decision had placed, and that had gone since, were put in the tool's base. Now they are not, if a held edit offers them again.
+- **A second land was kept beside the first** (seed 1, one line). This is a known issue, and the later runs only missed the race. A land that replaces a held one is saved before that is withdrawn, and if it is stale, both can be decided for a moment.
+  Making it a claim did not help, as a stale claim on one file is listed at once. Withdrawing first would leave the work only in the copy. Comparing the two by text would lose one of two equal edits under one key. It needs the second land to record what it replaces.
+- **The driver's own merge** put back a line that the other side had removed (seed 1, one line). It now merges three ways.
+- **The account did not know what an undo removes** (seed 2). An undo of a decision was itself held, and showed that it removes the line. Such a line is now excused by a decision on that undo.

@@ -215,7 +215,9 @@ def has_changed(history: History, file: str, since: Cut, cut: Cut) -> bool:
     """Whether a cut has a new change to the file, and if that is a claim, has published it."""
     new = (change for change in history.visible(file, cut) if not history.cuts.holds(since, change["op"]))
     both = since | {stream: max(number, since.get(stream, 0)) for stream, number in cut.items()}
-    kinds = {kind for kind, _ in history.sequels_between(file, since, both)}
+    # Two attempts at one change may both be published, and the second changes nothing.
+    landed = {sequel for sequel in history.sequels_between(file, {}, since) if sequel[0] == "publish"}
+    kinds = {kind for kind, _ in set(history.sequels_between(file, since, both)) - landed}
     return kinds - {"attempt"} == {"publish"} or any(change["op"] not in history.claims for change in new)
 
 

@@ -479,6 +479,14 @@ def a_published_attempt_is_voided(history, events):
     )
 
 
+@lie("no_change_is_taken_back")
+def a_published_change_is_called_withdrawn(history, events):
+    published = {op["sequel"][1][0] for op in history.operations if op.get("sequel", [""])[0] == "publish"}
+    event = next(event for event, op in history.acknowledgements if op in published and "body" in event)
+    refusal = {"error": {"message": "it is withdrawn"}}
+    event["answer"] |= refusal | {"results": [refusal] * len(event["body"]["operations"])}
+
+
 @lie("landed_edits_stay")
 def a_stale_author_pushes_out_an_old_edit(history, events):
     take_out(history, act(history, "append")["adds"][0])

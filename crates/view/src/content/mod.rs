@@ -219,7 +219,8 @@ impl Contents {
         let (file, now) = self.now(ix);
         let (snapshot, chains) = (snapshot.cloned().unwrap_or(now), &self.chains);
         let is_whole = |kind| chains.is_whole_at(file.track(ix, kind), file.chain(kind), &snapshot);
-        if is_whole(TrackKind::Name)? && is_whole(TrackKind::Content)? {
+        let has_all_names = is_whole(TrackKind::Name)?;
+        if has_all_names && is_whole(TrackKind::Content)? {
             let Some(current) = self.catch_up(&mut loaded, ix, &file, effort)? else { return Ok(None) };
             self.reweigh(ix, &cached, current);
             let rival = self.namespace.rival(ix, &snapshot)?;
@@ -235,13 +236,16 @@ impl Contents {
         if effort == Effort::Quick {
             return Ok(None);
         }
+        // A name seldom changes, and that of a file in many changes has a long track.
+        let names = loaded.as_ref().map(|it| it.names.clone());
+        let names = names.filter(|it| has_all_names && it.progress.through == file.names.tail);
         let (then, mut later) = match self.tracks.peek(&ix) {
             Some(tracked) => (tracked.earlier.at(&snapshot), tracked.version_past(snapshot.upper)),
             None => (None, None),
         };
         if let Some(then) = then {
             drop(loaded);
-            let (names, rival) = self.names_at(ix, &file, &snapshot)?;
+            let (names, rival) = self.names_at(ix, &file, names, &snapshot)?;
             return Ok(Some(match ask_image(chains, &names, &then.image, rival.as_ref(), ask)? {
                 Some(answer) => Looked::Image(answer, snapshot),
                 None => Looked::Track(self.seen(names, then.reduced.clone(), rival, snapshot)),
@@ -252,7 +256,7 @@ impl Contents {
             later = self.track(current, &file, effort, true)?;
         }
         drop(loaded);
-        self.look_back(ix, &file, later, snapshot, ask).map(Some)
+        self.look_back(ix, &file, [names, later], snapshot, ask).map(Some)
     }
 
     /// `later` is the content's track with at least the links of `snapshot`, if one is at hand.
@@ -260,12 +264,12 @@ impl Contents {
         &self,
         ix: FileIx,
         file: &File,
-        later: Option<Arc<Reduced>>,
+        [names, later]: [Option<Arc<Reduced>>; 2],
         snapshot: Snapshot,
         ask: impl FnOnce(ImageState) -> Result<Option<T>>,
     ) -> Result<Looked<'_, T>> {
         let (chains, id) = (&self.chains, file.track(ix, TrackKind::Content));
-        let (names, rival) = self.names_at(ix, file, &snapshot)?;
+        let (names, rival) = self.names_at(ix, file, names, &snapshot)?;
         let mut content = match self.tracks.peek(&ix).and_then(|tracked| tracked.earlier.rewound(&snapshot)) {
             None => later.map(|later| self.rewound(&later, &snapshot)).transpose()?.flatten(),
             known => known,
@@ -284,14 +288,16 @@ impl Contents {
         Ok(Looked::Track(self.seen(names, content.expect("it has been reduced"), rival, snapshot)))
     }
 
+    /// `known` is the name track at `snapshot`, if that is at hand.
     fn names_at(
         &self,
         ix: FileIx,
         file: &File,
+        known: Option<Arc<Reduced>>,
         snapshot: &Snapshot,
     ) -> Result<(Arc<Reduced>, Option<PathClaim>)> {
-        let names = self.chains.reduce_at(file.track(ix, TrackKind::Name), &file.names, snapshot)?;
-        Ok((Arc::new(names), self.namespace.rival(ix, snapshot)?))
+        let reduce = || self.chains.reduce_at(file.track(ix, TrackKind::Name), &file.names, snapshot);
+        Ok((known.map_or_else(|| reduce().map(Arc::new), Ok)?, self.namespace.rival(ix, snapshot)?))
     }
 
     fn rewound(&self, later: &Arc<Reduced>, snapshot: &Snapshot) -> Result<Option<Arc<Reduced>>> {

@@ -24,7 +24,7 @@ pub struct Patch {
     pub edits: Vec<(u32, Edit)>,
 }
 
-/// What a patch is to its file. Only the first three have edits.
+/// What a patch is to its file. A `Listing`, a `Step` and a `Hold` have no edits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     /// Its edits are unclaimed.
@@ -39,6 +39,8 @@ pub enum Role {
     Step(Step, Vec<(TrackKind, EditId)>),
     /// These edits wait.
     Hold(Vec<(TrackKind, EditId)>),
+    /// A `Part` and its `Listing` in one: its operation is a change, and this attempt, of this age, lists all its edits.
+    Attempted(Age, OpId),
 }
 
 impl Signed {
@@ -89,6 +91,13 @@ impl Signed {
     /// Of a claim, its change's age.
     pub fn age(&self) -> Option<Age> {
         Some(self.op.claim()?.age(self.op.stamp, self.id))
+    }
+
+    /// The role in which the patches of this change can stand for those of `attempt` too, if that lists them whole.
+    pub fn attempted_by(&self, attempt: &Signed) -> Option<Role> {
+        let is_whole = |it: &crate::Listing| (it.op, it.start, it.count as usize) == (self.id, 0, self.op.edits().len());
+        let is_own = self.op.claim_kind()? == crate::ClaimKind::Change && attempt.op.attempt()?.change == self.id;
+        (is_own && attempt.op.claim()?.lists.iter().any(is_whole)).then_some(Role::Attempted(attempt.age()?, attempt.id))
     }
 
     /// Of a claim, the edits that it lists in each file, its own included. `find` gives its parents.
@@ -147,6 +156,12 @@ impl Patch {
         Self::bare(claim, Role::Listing(age, edits))
     }
 
+    /// The listing that an [`Attempted`](Role::Attempted) patch has in it.
+    pub fn own_listing(&self) -> Option<Self> {
+        let Role::Attempted(age, attempt) = self.role else { return None };
+        Some(Self::listing(attempt, age, self.edits_on_tracks().collect()))
+    }
+
     /// Tells a file of a step of `claim`, which lists these of its edits: the claim's own, and those of its listing.
     pub fn step(claim: OpId, step: Step, edits: Vec<(TrackKind, EditId)>) -> Self {
         Self::bare(claim, Role::Step(step, edits))
@@ -162,12 +177,12 @@ impl Patch {
 
     /// Whether its edits enter the tree only when a claim is published.
     pub fn is_claimed(&self) -> bool {
-        matches!(self.role, Role::Part | Role::Claim(_))
+        matches!(self.role, Role::Part | Role::Claim(_) | Role::Attempted(..))
     }
 
     pub fn touches(&self, track: TrackKind) -> bool {
         match &self.role {
-            Role::Edits | Role::Part | Role::Claim(_) => self.edits.iter().any(|(_, edit)| edit.is_on(track)),
+            Role::Edits | Role::Part | Role::Claim(_) | Role::Attempted(..) => self.edits.iter().any(|(_, edit)| edit.is_on(track)),
             Role::Listing(..) | Role::Step(..) | Role::Hold(_) => self.marked(track).next().is_some(),
         }
     }
@@ -175,7 +190,7 @@ impl Patch {
     /// The edits on this track that it lists, holds or gives a step, without holding them itself.
     pub fn marked(&self, track: TrackKind) -> impl Iterator<Item = EditId> {
         let edits = match &self.role {
-            Role::Edits | Role::Part | Role::Claim(_) => &[][..],
+            Role::Edits | Role::Part | Role::Claim(_) | Role::Attempted(..) => &[][..],
             Role::Listing(_, edits) | Role::Step(_, edits) | Role::Hold(edits) => edits,
         };
         edits.iter().filter(move |(on, _)| *on == track).map(|(_, edit)| *edit)

@@ -13,7 +13,7 @@ use crate::chain::{Chain, Incoming, with_edits};
 use crate::conflicts::Stir;
 use crate::files::{File, Place};
 use crate::history::{Rows, Work};
-use crate::sets::{Effect, FEW_TRACKS, Kind, Member};
+use crate::sets::{Effect, FEW_TRACKS, Kind, Member, Whose};
 use crate::shards::Pass;
 use crate::slice::{ClaimOutline, Item, Piece, Slice, TrackPatch};
 use crate::storage::{FileIx, expanded_size};
@@ -39,8 +39,8 @@ struct Batch<'a> {
     touched: BTreeMap<FileIx, Touched>,
     /// The members of the sets whose patches have just come.
     gathered: FxHashMap<OpId, Vec<Member>>,
-    /// The last claim that came, with the shards of its own edits. Its first attempt comes next.
-    last_claim: (OpId, Vec<ogv_core::Shard>),
+    /// Those of the last claim that came. Its first attempt may come next.
+    last_members: Vec<Member>,
     events: Vec<Event>,
 }
 
@@ -115,7 +115,7 @@ impl View {
 
 impl<'a> Batch<'a> {
     fn new(view: &'a View, shards: ShardSet, is_backfill: bool) -> Self {
-        let (pack, time, rows, steps, touched, gathered, last_claim, events) = Default::default();
+        let (pack, time, rows, steps, touched, gathered, last_members, events) = Default::default();
         Self {
             view,
             pass: Pass { shards, is_backfill },
@@ -125,7 +125,7 @@ impl<'a> Batch<'a> {
             steps,
             touched,
             gathered,
-            last_claim,
+            last_members,
             events,
         }
     }
@@ -152,13 +152,13 @@ impl<'a> Batch<'a> {
         members
     }
 
-    /// Notes a step of a set, and gives the members that must hear of it.
-    fn add_step(&mut self, set: (OpId, Kind), step: Step, op: OpId) -> Result<Vec<Member>> {
-        let members = self.view.sets.add_step(set, (step, op), self.pack, self.pass)?;
+    /// Notes a step of a set, and gives the members that must hear of it, with its change if it is an attempt.
+    fn add_step(&mut self, set: (OpId, Kind), step: Step, op: OpId) -> Result<(Vec<Member>, Option<OpId>)> {
+        let (members, change) = self.view.sets.add_step(set, (step, op), self.pack, self.pass)?;
         Ok(if members.is_empty() || !self.steps.insert((set.0, step)) {
-            Vec::new()
+            (Vec::new(), change)
         } else {
-            self.own(members)
+            (self.own(members), change)
         })
     }
 
@@ -179,7 +179,7 @@ impl<'a> Batch<'a> {
             Item::Publish(op, parts) => {
                 for part in parts {
                     for Member { ix, track, at, effect, .. } in
-                        self.add_step((part, Kind::Staged), Step::Publish, op)?
+                        self.add_step((part, Kind::Staged), Step::Publish, op)?.0
                     {
                         let (chains, file) = (&self.view.chains, self.touch(ix, track, effect));
                         chains.link_parked(file.track(ix, track), file.chain_mut(track), pack, at);
@@ -190,14 +190,14 @@ impl<'a> Batch<'a> {
                 if step == Step::Publish {
                     history.add_publish(claim, self.cursor(0))?;
                 }
-                let mut members = self.add_step((claim, Kind::Claim), step, op)?;
+                let (mut members, change) = self.add_step((claim, Kind::Claim), step, op)?;
                 members.sort_by_key(|member| (member.ix, member.track));
                 for same in members.chunk_by(|a, b| (a.ix, a.track) == (b.ix, b.track)) {
                     let Member { ix, track, effect, .. } = same[0];
                     let effect =
                         if same.iter().all(|it| it.effect == effect) { effect } else { Effect::Unknown };
                     let edits = same.iter().flat_map(|member| &member.edits);
-                    let edits = edits.map(|&(op, index)| (track, EditId { op: op.unwrap_or(claim), index }));
+                    let edits = edits.map(|&(whose, index)| (track, EditId { op: whose.op(claim, change), index }));
                     self.link(ix, track, effect, Incoming::of(Patch::step(claim, step, edits.collect())));
                 }
             }
@@ -257,7 +257,7 @@ impl<'a> Batch<'a> {
                 ix,
                 track,
                 at,
-                edits: claimed.into_iter().map(|index| (None, index)).collect(),
+                edits: claimed.into_iter().map(|index| (Whose::Own, index)).collect(),
                 effect,
             });
         }
@@ -279,15 +279,21 @@ impl<'a> Batch<'a> {
     }
 
     /// Tells the tracks of the edits that a claim lists of other operations, and notes its set.
-    fn add_claim(&mut self, mut claim: ClaimOutline) -> Result<()> {
-        let (last, shards) = std::mem::replace(&mut self.last_claim, (claim.id, claim.shards.clone()));
-        if claim.attempt().is_some_and(|it| it.change == last) {
-            claim.shards = shards;
+    fn add_claim(&mut self, claim: ClaimOutline) -> Result<()> {
+        let change = claim.attempt().map(|it| it.change);
+        let mut members = self.gathered.remove(&claim.id).unwrap_or_default();
+        let mut of_change = std::mem::replace(&mut self.last_members, members.clone());
+        if claim.is_with_change {
+            of_change.iter_mut().flat_map(|it| &mut it.edits).for_each(|(whose, _)| *whose = Whose::Change);
+            members.append(&mut of_change);
         }
         let mut listed: BTreeMap<(FileIx, TrackKind), (Vec<_>, Effect)> = BTreeMap::new();
         let lists = if claim.driver.kind() == ClaimKind::Change { &[][..] } else { &claim.lists };
         for listings in lists.chunk_by(|a, b| a.op == b.op) {
             let op = listings[0].op;
+            if claim.is_with_change && change == Some(op) {
+                continue;
+            }
             let is_listed = |index: &u32| {
                 let before = &listings[..listings.partition_point(|it| it.start <= *index)];
                 before.last().is_some_and(|it| index - it.start < it.count)
@@ -297,7 +303,7 @@ impl<'a> Batch<'a> {
             {
                 for index in edits
                     .into_iter()
-                    .filter(|(other, _)| other.is_none())
+                    .filter(|(other, _)| *other == Whose::Own)
                     .map(|(_, index)| index)
                     .filter(is_listed)
                 {
@@ -307,7 +313,6 @@ impl<'a> Batch<'a> {
                 }
             }
         }
-        let mut members = self.gathered.remove(&claim.id).unwrap_or_default();
         for ((ix, track), (edits, effect)) in listed {
             let listing = Patch::listing(claim.id, claim.age(), edits.clone());
             // An attempt is told as its change, which is its one parent here.
@@ -317,7 +322,7 @@ impl<'a> Batch<'a> {
                 }
                 None => Patch { author: claim.author, stamp: claim.stamp, ..listing },
             });
-            let edits = edits.into_iter().map(|(_, edit)| (Some(edit.op), edit.index)).collect();
+            let edits = edits.into_iter().map(|(_, edit)| (Whose::Other(edit.op), edit.index)).collect();
             let at = self.link(ix, track, effect, patch);
             members.push(Member { ix, track, at, edits, effect });
         }

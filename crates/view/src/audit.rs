@@ -31,6 +31,9 @@ impl View {
                 bytes += replay_bytes(&patch);
                 if patch.edits.is_empty() || with_edits.insert(patch.op) {
                     patches.push(patch);
+                } else {
+                    // Each copy of a change may have another attempt.
+                    patches.extend(patch.own_listing());
                 }
                 if patches.len() > most_patches || bytes > REPLAY_BYTES {
                     return Ok(false);

@@ -269,7 +269,7 @@ impl View {
         let (mut held, mut is_in_doubt) = (BTreeSet::new(), false);
         for patch in self.patches_between(ix, TrackKind::Content, one, other) {
             match patch? {
-                Patch { role: Role::Part | Role::Claim(_) | Role::Listing(..), .. } => {}
+                Patch { role: Role::Part | Role::Claim(_) | Role::Listing(..) | Role::Attempted(..), .. } => {}
                 Patch { role: Role::Step(Step::Publish, _), .. } => return Ok(true),
                 Patch { role: Role::Step(..), .. } => is_in_doubt = true,
                 Patch { role: Role::Hold(edits), .. } => held.extend(edits.iter().map(|(_, edit)| edit.op)),
@@ -345,6 +345,7 @@ impl View {
             let patch = decoder.head(&link?)?.0;
             let (claim, change) = match patch.role {
                 Role::Claim(_) => (patch.op, patch.op),
+                Role::Attempted(_, attempt) => (attempt, patch.op),
                 Role::Listing(..) => (patch.op, patch.parents.first().copied().unwrap_or(patch.op)),
                 _ => continue,
             };

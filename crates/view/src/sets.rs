@@ -69,9 +69,28 @@ pub struct Member {
     pub track: TrackKind,
     /// Where the log has its patch.
     pub at: u64,
-    /// If they are claimed: the operation of each, unless that is the set's own, and its index there.
-    pub edits: Vec<(Option<OpId>, u32)>,
+    /// If they are claimed: the operation of each, and its index there.
+    pub edits: Vec<(Whose, u32)>,
     pub effect: Effect,
+}
+
+/// The operation that has an edit of a set.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Whose {
+    Own,
+    /// The change at which the set is an attempt.
+    Change,
+    Other(OpId),
+}
+
+impl Whose {
+    pub fn op(self, set: OpId, change: Option<OpId>) -> OpId {
+        match self {
+            Whose::Own => set,
+            Whose::Change => change.expect("only an attempt has such edits"),
+            Whose::Other(op) => op,
+        }
+    }
 }
 
 /// What a patch is known to do without reducing it.
@@ -266,24 +285,24 @@ impl Sets {
     }
 
     /// Notes a step, or the `Publish` of a staged part. Gives the set's members, unless they have heard the same from
-    /// an earlier pack of its stream.
+    /// an earlier pack of its stream, and its change.
     pub fn add_step(
         &self,
         (set, kind): (OpId, Kind),
         (step, op): (Step, OpId),
         Applied { position, tick, .. }: Applied,
         pass: Pass,
-    ) -> Result<Vec<Member>> {
+    ) -> Result<(Vec<Member>, Option<OpId>)> {
         if step == Step::Renew {
             self.claims.lock().pending.entry(set).and_modify(|claim| {
                 claim.renewed = claim.renewed.max(tick);
             });
-            return Ok(Vec::new());
+            return Ok(Default::default());
         }
         if kind == Kind::Claim {
             self.claims.lock().end(set, (!pass.is_backfill).then_some(tick));
         }
-        let Some(mut row) = self.get(set)?.filter(|row| row.kind == kind) else { return Ok(Vec::new()) };
+        let Some(mut row) = self.get(set)?.filter(|row| row.kind == kind) else { return Ok(Default::default()) };
         let (op, mut is_news, mut is_noted) = (row.own.is_some().then_some(op), true, false);
         for &(other_step, at, other) in &row.steps {
             let at = self.storage.position(at)?;
@@ -296,7 +315,7 @@ impl Sets {
             row.steps.push((step, self.storage.shorten(position), op));
             self.storage.rows.put(Key::Set(set), &row);
         }
-        Ok(if is_news { row.members } else { Vec::new() })
+        Ok((if is_news { row.members } else { Vec::new() }, row.change))
     }
 
     pub fn add_refusal(&self, attempt: OpId, seat: NodeId) {

@@ -95,9 +95,11 @@ pub(crate) struct ClaimOutline {
     pub stamp: u64,
     pub first: Option<Age>,
     pub driver: Driver,
-    /// Those of the files of its own edits.
+    /// Those of the files of its own edits, or of its change's if it is with that.
     pub shards: Vec<Shard>,
     pub lists: Vec<Listing>,
+    /// It is an attempt, and the patches of its change have just told their tracks of it.
+    pub is_with_change: bool,
     pub read: Option<Basis>,
 }
 
@@ -110,7 +112,10 @@ pub fn pieces(
     mut take: impl FnMut(Option<Shard>, Piece),
 ) {
     let mut give = |shard: Option<Shard>, item: Item| take(shard, Piece(item));
+    let mut attempted = None;
     for (place, signed) in (0..).zip(pack) {
+        let next = pack.get(place as usize + 1).and_then(|next| signed.attempted_by(next));
+        let is_with_change = std::mem::replace(&mut attempted, next).is_some();
         let (id, op, is_staged) = (signed.id, &signed.op, matches!(signed.op.body, Body::Staged(_)));
         if shards.contains(Shard::of_op(id)) {
             let about = (!matches!(op.body, Body::Chunk(_))).then(|| About {
@@ -122,9 +127,10 @@ pub fn pieces(
             give(Some(Shard::of_op(id)), Item::Operation(Sighting { id, place, is_staged, about }));
         }
         let has_content = |file: FileId| shards.contains(Shard::of_file(file));
-        for (file, patch) in
+        for (file, mut patch) in
             signed.patches_where(|file, edit| has_content(file) || edit.is_on(TrackKind::Name))
         {
+            patch.role = attempted.clone().unwrap_or(patch.role);
             let item =
                 |track, patch| Item::Patch(Box::new(TrackPatch::new(file, track, place, is_staged, patch)));
             if patch.touches(TrackKind::Name) {
@@ -143,8 +149,9 @@ pub fn pieces(
                 stamp: op.stamp,
                 first: claim.first,
                 driver: claim.driver.clone(),
-                shards: ShardSet::from_iter(op.files(id).into_iter().map(Shard::of_file)).iter().collect(),
+                shards: shards_of(&pack[place as usize - usize::from(is_with_change)..=place as usize]),
                 lists: claim.lists.clone(),
+                is_with_change,
                 read: claim.read.clone(),
             }))),
             Body::Publish(parts) => Some(Item::Publish(id, parts.clone())),
@@ -154,6 +161,11 @@ pub fn pieces(
         };
         item.into_iter().for_each(|item| give(None, item));
     }
+}
+
+fn shards_of(ops: &[Signed]) -> Vec<Shard> {
+    let files = ops.iter().flat_map(|signed| signed.op.files(signed.id));
+    ShardSet::from_iter(files.map(Shard::of_file)).iter().collect()
 }
 
 impl ClaimOutline {

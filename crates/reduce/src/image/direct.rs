@@ -73,6 +73,8 @@ impl Image {
                     |image: &Image| image.is_pending(patch.op) || image.maker_of(patch.op).is_some();
                 self.enter(patch, receipt).or_else(|| is_repeat(self).then(Vec::new))
             }
+            // A repeat may have another attempt.
+            Role::Attempted(..) => self.enter(patch, receipt),
             Role::Listing(age, _) => {
                 let pending =
                     self.only_marked(patch).map(|at| &mut self.pending[at]).filter(|it| it.age.is_none())?;
@@ -90,8 +92,12 @@ impl Image {
     }
 
     fn enter(&mut self, patch: &Patch, receipt: Receipt) -> Option<Vec<ConflictChange>> {
-        let ((index, edit), age) =
-            (plain_edit(patch)?, if let Role::Claim(age) = patch.role { Some(age) } else { None });
+        let (index, edit) = plain_edit(patch)?;
+        let (age, claim) = match patch.role {
+            Role::Claim(age) => (Some(age), patch.op),
+            Role::Attempted(age, attempt) => (Some(age), attempt),
+            _ => (None, patch.op),
+        };
         let id = EditId { op: patch.op, index };
         let turns = self.list.as_ref().map(|list| list.turns_of(edit, patch.stamp));
         let turn = turns.filter(|[earliest, latest]| edit.is_entry() && earliest == latest).map(|[it, _]| it);
@@ -126,7 +132,7 @@ impl Image {
         }
         let mut patch = patch.clone();
         patch.edits.retain(|(other, _)| *other == index);
-        self.pending.push(Pending { claim: patch.op, patch, receipt, depth, turn, age });
+        self.pending.push(Pending { claim, patch, receipt, depth, turn, age });
         Some(Vec::from_iter(age.map(|age| ConflictChange {
             edit: source,
             before: None,

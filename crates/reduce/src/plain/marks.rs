@@ -24,6 +24,7 @@ impl Marks {
         let own = patch.edits_on_tracks().filter(|(on, _)| *on == track).map(|(_, edit)| edit);
         match patch.role {
             Role::Edits | Role::Part => {}
+            Role::Attempted(..) => patch.own_listing().iter().for_each(|listing| self.add(track, listing)),
             Role::Claim(age) | Role::Listing(age, _) => {
                 for edit in own.chain(patch.marked(track)) {
                     self.listings.entry(edit).or_insert_with(|| Vec::with_capacity(1)).push((patch.op, age));

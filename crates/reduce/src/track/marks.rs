@@ -136,7 +136,7 @@ impl Record {
                 count(&mut attempt.listings);
             }
             Role::Step(step, _) => count(&mut attempt.steps[step as usize]),
-            Role::Edits | Role::Part | Role::Hold(_) => {}
+            Role::Edits | Role::Part | Role::Attempted(..) | Role::Hold(_) => {}
         }
         let (new, age, spelt) = (attempt.state(), attempt.age, |age: &Option<Age>| age.unwrap_or(own_age));
         old.inspect(|&state| marks.states[state as usize] -= 1);
@@ -152,6 +152,8 @@ impl Record {
 impl Work<'_> {
     /// Takes in a listing, a step or a hold, or with `by` of -1 takes one back.
     pub fn mark_all(&mut self, patch: &Patch, by: i32) -> Result<()> {
+        let listing = patch.own_listing();
+        let patch = listing.as_ref().unwrap_or(patch);
         for id in patch
             .marked(self.track.records.kind)
             .filter(|_| !matches!(patch.role, Role::Step(Step::Renew, _)))

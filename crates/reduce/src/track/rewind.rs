@@ -37,12 +37,17 @@ impl Track {
         let (mut unmarking, mut repeated) = (Vec::new(), Vec::new());
         for other in recent.iter().filter(|patch| !recorded.contains(&patch.locator)) {
             let patch = archive.patch(other.locator)?;
-            if patch.edits.is_empty() {
-                unmarking.extend((!other.stays).then_some(patch));
-            } else if let Some(first) = self.records.group(patch.op, archive)?.filter(|_| other.stays)
+            if !other.stays {
+                unmarking.push(patch);
+            } else if !patch.edits.is_empty()
+                && let Some(first) = self.records.group(patch.op, archive)?
                 && going.binary_search_by(|edit| first.edits.start.cmp(edit)).is_ok()
             {
                 // The operation stays after all, with the receipt of its first copy that does.
+                // An attempt that came with the copy which goes does not.
+                if patch.is_claimed() {
+                    unmarking.push(archive.patch(self.records.header(first.edits.start, archive)?.locator)?);
+                }
                 going.retain(|edit| !first.edits.contains(edit));
                 staying.extend(first.edits.clone());
                 repeated.push((first.edits, receipt_of(patch.op, other.locator)));

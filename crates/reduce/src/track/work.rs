@@ -110,9 +110,12 @@ impl<'a> Work<'a> {
             false => records.group(patch.op, self.archive)?,
         };
         if known.is_some() {
-            return Ok(());
+            // A change may come again with another attempt.
+            return self.mark_all(patch, 1);
         }
         self.track.latest = self.track.latest.max(patch.stamp);
+        let listing = patch.own_listing();
+        let claim = if let Role::Claim(_) = patch.role { Some(patch) } else { listing.as_ref() };
         let sharers = edits.clone().filter(|(_, edit)| !edit.hunks().is_empty()).count();
         for (own, (index, edit)) in siblings.clone().zip(edits) {
             self.track.records.is_note |= edit.leads_to().is_some();
@@ -150,8 +153,8 @@ impl<'a> Work<'a> {
             self.track.weavers += u32::from(record.shape.weaves);
             self.track.records.push(record);
             self.consider_deepest(own)?;
-            if let Role::Claim(_) = patch.role {
-                self.mark(own, patch, 1)?;
+            if let Some(claim) = claim {
+                self.mark(own, claim, 1)?;
             }
             if malformed {
                 self.touched.insert(own);

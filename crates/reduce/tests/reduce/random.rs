@@ -8,7 +8,7 @@ use ogv_reduce::plain::Replay;
 use ogv_reduce::{FileState, MemoryArchive, Recent, Repository, Track};
 use rand::prelude::*;
 
-use crate::world::{World, everything, patches_of, shuffled, singly};
+use crate::world::{World, everything, patches_at, shuffled, singly};
 
 pub fn seeds(usual: u64) -> std::ops::Range<u64> {
     0..std::env::var("OGV_SEEDS").map_or(usual, |count| count.parse().unwrap())
@@ -56,7 +56,7 @@ fn batches_with_repeats_and_checkpoints_equal_the_definition() {
         let file = world.files()[0];
         let order = shuffled(&world.log, &mut rng);
         let patches: Vec<Patch> =
-            order.iter().flat_map(|signed| patches_of(&world.log, signed, file)).collect();
+            (0..).zip(&order).flat_map(|(at, signed)| patches_at(at, &world.log, signed, file)).collect();
         let mut tracks = [TrackKind::Name, TrackKind::Content].map(|kind| {
             let mut archive = MemoryArchive::default();
             patches.iter().for_each(|patch| _ = archive.push(patch.clone()));
@@ -99,7 +99,7 @@ fn a_rewound_track_equals_one_that_never_had_the_patches() {
         let log =
             order.iter().zip(&repeats).flat_map(|(&new, &old)| [Some(new), rng.gen_bool(0.1).then_some(old)]);
         let log = Vec::from_iter(log.flatten());
-        let patches = Vec::from_iter(log.iter().map(|signed| patches_of(&world.log, signed, file)));
+        let patches = Vec::from_iter((0..).zip(&log).map(|(at, signed)| patches_at(at, &world.log, signed, file)));
         let whole = tracks_of(file, patches.iter().flatten().map(|patch| (patch, true)), &mut rng);
         for _ in 0..6 {
             let (from, chance, mut kept) = (rng.gen_range(0..log.len()), rng.r#gen::<f64>(), BTreeSet::new());

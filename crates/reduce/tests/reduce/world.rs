@@ -57,6 +57,13 @@ pub fn patches_of(log: &[Signed], signed: &Signed, file: FileId) -> Vec<Patch> {
     patches
 }
 
+/// The same for the operation at this place in some order. At two places in three, a change has its attempt with it.
+pub fn patches_at(place: usize, log: &[Signed], signed: &Signed, file: FileId) -> Vec<Patch> {
+    let role = log.iter().find_map(|it| signed.attempted_by(it)).filter(|_| !place.is_multiple_of(3));
+    let patches = patches_of(log, signed, file).into_iter();
+    patches.map(|patch| Patch { role: role.clone().unwrap_or(patch.role), ..patch }).collect()
+}
+
 /// Each gap or line of some runs, alone, by the edit of this file that has it.
 pub fn singly(view: &FileView, runs: &[Span<SourceIx>]) -> Vec<Span> {
     let each = |run: &Span<SourceIx>| {

@@ -37,8 +37,10 @@ enum Named {
 enum ShortRole {
     Edits,
     FirstClaim,
-    /// With the indexes of its claim's own edits.
-    Step(Step, Vec<u32>),
+    /// A change that replaces none, with this attempt.
+    Attempted(OpId),
+    /// With the one operation whose edits it names, and their indexes.
+    Step(Step, Named, Vec<u32>),
     Other(Role),
 }
 
@@ -101,10 +103,11 @@ pub(super) fn append_patch(
     let role = match &patch.role {
         Role::Edits => ShortRole::Edits,
         Role::Claim(age) if *age == (Age { stamp: patch.stamp, first: patch.op }) => ShortRole::FirstClaim,
+        Role::Attempted(age, attempt) if *age == (Age { stamp: patch.stamp, first: patch.op }) => ShortRole::Attempted(*attempt),
         Role::Step(step, edits)
-            if edits.iter().all(|(track, edit)| (*track, edit.op) == (id.kind, patch.op)) =>
+            if !edits.is_empty() && edits.iter().all(|(track, edit)| (*track, edit.op) == (id.kind, edits[0].1.op)) =>
         {
-            ShortRole::Step(*step, edits.iter().map(|(_, edit)| edit.index).collect())
+            ShortRole::Step(*step, name(&edits[0].1.op), edits.iter().map(|(_, edit)| edit.index).collect())
         }
         other => ShortRole::Other(other.clone()),
     };
@@ -187,7 +190,9 @@ impl<'a> Decoder<'a> {
         let role = match role {
             ShortRole::Edits => Role::Edits,
             ShortRole::FirstClaim => Role::Claim(Age { stamp, first: op }),
-            ShortRole::Step(step, own) => {
+            ShortRole::Attempted(attempt) => Role::Attempted(Age { stamp, first: op }, attempt),
+            ShortRole::Step(step, op, own) => {
+                let op = self.resolve(op)?;
                 Role::Step(step, own.into_iter().map(|index| (self.id.kind, EditId { op, index })).collect())
             }
             ShortRole::Other(role) => role,

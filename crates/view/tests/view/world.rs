@@ -284,6 +284,21 @@ impl Writer<'_> {
                 );
                 vec![part, claim]
             }
+            (9 | 10, ..) => {
+                let is_change = |it: &&&Signed| it.op.claim_kind() == Some(ClaimKind::Change);
+                // It may have been sent to two nodes.
+                let change = match claims.iter().rfind(is_change).filter(|_| self.random.gen_bool(0.2)) {
+                    Some(&again) => again.clone(),
+                    None => {
+                        let ((edits, after), driver) = (self.edits(true), Driver::Change(Allowance::default()));
+                        self.sign(Body::Claim(Box::new(Claim { driver, ..Claim::new(edits) })), &after)
+                    }
+                };
+                let (withdraws, cluster, driver, witnesses, nonce) = Default::default();
+                let attempt = Attempt { change: change.id, author: change.op.author, withdraws, cluster, driver, witnesses, nonce };
+                let attempt = self.sign(Body::Claim(Box::new(attempt.claim(&change))), &[]);
+                vec![change, attempt]
+            }
             _ => {
                 let (edits, after) = self.edits(true);
                 vec![self.sign(Body::Claim(Box::new(Claim::new(edits))), &after)]

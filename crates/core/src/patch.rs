@@ -95,9 +95,12 @@ impl Signed {
 
     /// The role in which the patches of this change can stand for those of `attempt` too, if that lists them whole.
     pub fn attempted_by(&self, attempt: &Signed) -> Option<Role> {
-        let is_whole = |it: &crate::Listing| (it.op, it.start, it.count as usize) == (self.id, 0, self.op.edits().len());
-        let is_own = self.op.claim_kind()? == crate::ClaimKind::Change && attempt.op.attempt()?.change == self.id;
-        (is_own && attempt.op.claim()?.lists.iter().any(is_whole)).then_some(Role::Attempted(attempt.age()?, attempt.id))
+        let is_whole =
+            |it: &crate::Listing| (it.op, it.start, it.count as usize) == (self.id, 0, self.op.edits().len());
+        let is_own =
+            self.op.claim_kind()? == crate::ClaimKind::Change && attempt.op.attempt()?.change == self.id;
+        (is_own && attempt.op.claim()?.lists.iter().any(is_whole))
+            .then_some(Role::Attempted(attempt.age()?, attempt.id))
     }
 
     /// Of a claim, the edits that it lists in each file, its own included. `find` gives its parents.
@@ -182,7 +185,9 @@ impl Patch {
 
     pub fn touches(&self, track: TrackKind) -> bool {
         match &self.role {
-            Role::Edits | Role::Part | Role::Claim(_) | Role::Attempted(..) => self.edits.iter().any(|(_, edit)| edit.is_on(track)),
+            Role::Edits | Role::Part | Role::Claim(_) | Role::Attempted(..) => {
+                self.edits.iter().any(|(_, edit)| edit.is_on(track))
+            }
             Role::Listing(..) | Role::Step(..) | Role::Hold(_) => self.marked(track).next().is_some(),
         }
     }

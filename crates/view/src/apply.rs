@@ -197,7 +197,8 @@ impl<'a> Batch<'a> {
                     let effect =
                         if same.iter().all(|it| it.effect == effect) { effect } else { Effect::Unknown };
                     let edits = same.iter().flat_map(|member| &member.edits);
-                    let edits = edits.map(|&(whose, index)| (track, EditId { op: whose.op(claim, change), index }));
+                    let edits =
+                        edits.map(|&(whose, index)| (track, EditId { op: whose.op(claim, change), index }));
                     self.link(ix, track, effect, Incoming::of(Patch::step(claim, step, edits.collect())));
                 }
             }

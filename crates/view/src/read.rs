@@ -269,7 +269,9 @@ impl View {
         let (mut held, mut is_in_doubt) = (BTreeSet::new(), false);
         for patch in self.patches_between(ix, TrackKind::Content, one, other) {
             match patch? {
-                Patch { role: Role::Part | Role::Claim(_) | Role::Listing(..) | Role::Attempted(..), .. } => {}
+                Patch {
+                    role: Role::Part | Role::Claim(_) | Role::Listing(..) | Role::Attempted(..), ..
+                } => {}
                 Patch { role: Role::Step(Step::Publish, _), .. } => return Ok(true),
                 Patch { role: Role::Step(..), .. } => is_in_doubt = true,
                 Patch { role: Role::Hold(edits), .. } => held.extend(edits.iter().map(|(_, edit)| edit.op)),

@@ -302,7 +302,9 @@ impl Sets {
         if kind == Kind::Claim {
             self.claims.lock().end(set, (!pass.is_backfill).then_some(tick));
         }
-        let Some(mut row) = self.get(set)?.filter(|row| row.kind == kind) else { return Ok(Default::default()) };
+        let Some(mut row) = self.get(set)?.filter(|row| row.kind == kind) else {
+            return Ok(Default::default());
+        };
         let (op, mut is_news, mut is_noted) = (row.own.is_some().then_some(op), true, false);
         for &(other_step, at, other) in &row.steps {
             let at = self.storage.position(at)?;

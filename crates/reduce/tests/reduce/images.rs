@@ -128,7 +128,9 @@ fn an_image_and_its_readers_agree_with_the_track_and_the_definition() {
         let (mut kept, mut pictures) = (Kept::new(file), [None::<Picture>, None, None]);
         for (count, signed) in (1..).zip(&order) {
             let repeat = rng.gen_bool(0.15).then(|| order[rng.gen_range(0..count)]);
-            for patch in [*signed].into_iter().chain(repeat).flat_map(|it| patches_at(count, &world.log, it, file)) {
+            for patch in
+                [*signed].into_iter().chain(repeat).flat_map(|it| patches_at(count, &world.log, it, file))
+            {
                 if count % 4 > 0 && kept.patches.iter().any(|it| it.own_listing().as_ref() == Some(&patch)) {
                     continue;
                 }

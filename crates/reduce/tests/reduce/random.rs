@@ -99,7 +99,8 @@ fn a_rewound_track_equals_one_that_never_had_the_patches() {
         let log =
             order.iter().zip(&repeats).flat_map(|(&new, &old)| [Some(new), rng.gen_bool(0.1).then_some(old)]);
         let log = Vec::from_iter(log.flatten());
-        let patches = Vec::from_iter((0..).zip(&log).map(|(at, signed)| patches_at(at, &world.log, signed, file)));
+        let patches =
+            Vec::from_iter((0..).zip(&log).map(|(at, signed)| patches_at(at, &world.log, signed, file)));
         let whole = tracks_of(file, patches.iter().flatten().map(|patch| (patch, true)), &mut rng);
         for _ in 0..6 {
             let (from, chance, mut kept) = (rng.gen_range(0..log.len()), rng.r#gen::<f64>(), BTreeSet::new());

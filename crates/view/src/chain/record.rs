@@ -103,9 +103,12 @@ pub(super) fn append_patch(
     let role = match &patch.role {
         Role::Edits => ShortRole::Edits,
         Role::Claim(age) if *age == (Age { stamp: patch.stamp, first: patch.op }) => ShortRole::FirstClaim,
-        Role::Attempted(age, attempt) if *age == (Age { stamp: patch.stamp, first: patch.op }) => ShortRole::Attempted(*attempt),
+        Role::Attempted(age, attempt) if *age == (Age { stamp: patch.stamp, first: patch.op }) => {
+            ShortRole::Attempted(*attempt)
+        }
         Role::Step(step, edits)
-            if !edits.is_empty() && edits.iter().all(|(track, edit)| (*track, edit.op) == (id.kind, edits[0].1.op)) =>
+            if !edits.is_empty()
+                && edits.iter().all(|(track, edit)| (*track, edit.op) == (id.kind, edits[0].1.op)) =>
         {
             ShortRole::Step(*step, name(&edits[0].1.op), edits.iter().map(|(_, edit)| edit.index).collect())
         }

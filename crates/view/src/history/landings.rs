@@ -10,17 +10,37 @@ use super::{History, Term};
 use crate::slice::ClaimOutline;
 use crate::storage::Key;
 
-/// The rows that the operation which is being applied has got so far, each with its stamp.
+/// The rows that the operation which is being applied has got so far.
 #[derive(Default)]
 pub struct Rows {
     op: OpId,
-    rows: Vec<(Term, u64, LogCursor)>,
+    rows: Copies,
+}
+
+/// The copies of an operation, each with its stamp, its place and the terms of its rows.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Copies(Vec<(u64, LogCursor, Vec<Term>)>);
+
+impl Copies {
+    /// Says whether the row differs from the last. The two tracks of a file give the same.
+    pub(super) fn add(&mut self, term: &Term, stamp: u64, at: LogCursor) -> bool {
+        match self.0.last_mut().filter(|(_, place, _)| *place == at) {
+            Some((.., terms)) if terms.last() == Some(term) => return false,
+            Some((.., terms)) => terms.push(term.clone()),
+            None => self.0.push((stamp, at, vec![term.clone()])),
+        }
+        true
+    }
+
+    fn rows(&self) -> impl Iterator<Item = (&Term, &u64, &LogCursor)> {
+        self.0.iter().flat_map(|(stamp, at, terms)| terms.iter().map(move |term| (term, stamp, at)))
+    }
 }
 
 impl Rows {
-    pub(super) fn of(&mut self, op: OpId) -> &mut Vec<(Term, u64, LogCursor)> {
+    pub(super) fn of(&mut self, op: OpId) -> &mut Copies {
         if std::mem::replace(&mut self.op, op) != op {
-            self.rows.clear();
+            self.rows.0.clear();
         }
         &mut self.rows
     }
@@ -33,7 +53,7 @@ struct Listed {
     change: Option<OpId>,
     /// The operations that land with it, if they are parts or of the same change.
     others: Vec<OpId>,
-    rows: Vec<(Term, u64, LogCursor)>,
+    rows: Copies,
     /// Ascending.
     landings: Vec<LogCursor>,
 }
@@ -45,7 +65,7 @@ impl History {
 
     fn save(&self, op: OpId, listed: &Listed) {
         let packs = Vec::from_iter(listed.landings.iter().map(|at| self.storage.shorten(at.position)));
-        for (term, stamp, own) in listed.rows.iter().filter(|_| !packs.is_empty()) {
+        for (term, stamp, own) in listed.rows.rows().filter(|_| !packs.is_empty()) {
             self.put(term.clone(), *stamp, *own, &packs);
             for (earlier, at) in listed.landings.iter().enumerate() {
                 let at = LogCursor {
@@ -61,14 +81,14 @@ impl History {
 
     pub fn add_part(&self, op: OpId, rows: &mut Rows) -> Result<()> {
         let mut listed = self.listed(op)?.unwrap_or_default();
-        listed.rows.append(rows.of(op));
+        listed.rows.0.append(&mut rows.of(op).0);
         self.save(op, &listed);
         Ok(())
     }
 
     pub fn add_claim(&self, claim: &ClaimOutline, rows: &mut Rows) -> Result<()> {
         let (mut listed, change) = (self.listed(claim.id)?.unwrap_or_default(), claim.age().first);
-        listed.rows.append(rows.of(claim.id));
+        listed.rows.0.append(&mut rows.of(claim.id).0);
         listed.change = Some(change);
         listed.others =
             claim.lists.iter().map(|it| it.op).chain([change]).filter(|op| *op != claim.id).collect();

@@ -12,6 +12,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
+use landings::Copies;
 pub use landings::Rows;
 use ogv_core::api::{LogCursor, LogFilter, ON_TIME};
 use ogv_core::{Cut, Hash, OpId, Position, Result, TrackKind, codec};
@@ -178,9 +179,10 @@ impl History {
         self.storage.rows.put_raw(self.key(Timing::of(stamp, at.time).mark(term), &at), &row);
     }
 
-    fn add(&self, term: Term, stamp: u64, at: LogCursor, rows: &mut Vec<(Term, u64, LogCursor)>) {
-        self.put(term.clone(), stamp, at, &[]);
-        rows.push((term, stamp, at));
+    fn add(&self, term: Term, stamp: u64, at: LogCursor, rows: &mut Copies) {
+        if rows.add(&term, stamp, at) {
+            self.put(term, stamp, at, &[]);
+        }
     }
 
     pub fn add_operation(&self, Sighting { id, about, .. }: &Sighting, at: LogCursor, rows: &mut Rows) {

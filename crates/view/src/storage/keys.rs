@@ -120,7 +120,7 @@ impl Key<'_> {
 pub fn filtered(key: &[u8]) -> Option<&[u8]> {
     match key.first()? {
         b'g' | b'k' | b'o' => key.get(..33),
-        b'S' => key.get(..1 + SET_ID),
+        b'L' | b'S' => key.get(..1 + SET_ID),
         b's' => key.get(..6 + SPILLED_KEY),
         b'b' => key.get(..17),
         b'l' => key.get(..5),

@@ -290,12 +290,21 @@ impl Writer<'_> {
                 let change = match claims.iter().rfind(is_change).filter(|_| self.random.gen_bool(0.2)) {
                     Some(&again) => again.clone(),
                     None => {
-                        let ((edits, after), driver) = (self.edits(true), Driver::Change(Allowance::default()));
+                        let ((edits, after), driver) =
+                            (self.edits(true), Driver::Change(Allowance::default()));
                         self.sign(Body::Claim(Box::new(Claim { driver, ..Claim::new(edits) })), &after)
                     }
                 };
                 let (withdraws, cluster, driver, witnesses, nonce) = Default::default();
-                let attempt = Attempt { change: change.id, author: change.op.author, withdraws, cluster, driver, witnesses, nonce };
+                let attempt = Attempt {
+                    change: change.id,
+                    author: change.op.author,
+                    withdraws,
+                    cluster,
+                    driver,
+                    witnesses,
+                    nonce,
+                };
                 let attempt = self.sign(Body::Claim(Box::new(attempt.claim(&change))), &[]);
                 vec![change, attempt]
             }

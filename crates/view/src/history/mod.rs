@@ -331,6 +331,7 @@ impl History {
                         } else if before.is_none_or(|before| entry < before)
                             && stamps.contains(&entry.time.wrapping_sub(delay.cast_unsigned()))
                             && cut.contains(entry.position)
+                            && entry.stored.is_none_or(|copy| cut.contains(copy))
                             && since.is_none_or(|since| !since.contains(entry.position))
                             && !self.has_any(cut, superseded)?
                         {

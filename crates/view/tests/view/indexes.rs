@@ -237,7 +237,11 @@ async fn a_trial_on_the_views_is_the_models_verdict() {
                     obstacles.insert(file, obstacles.get(&file).cloned().max(Some(hindrance)).unwrap());
                 }
             }
-            let expected = model.verdict(claim.id).unwrap();
+            // Any other claim lands only by an attempt, and so is nobody's rival.
+            let mut expected = model.verdict(claim.id).unwrap();
+            let is_attempt =
+                |op| world.operations(cut).any(|(_, it)| it.id == op && it.op.attempt().is_some());
+            expected.rivals.retain(|&(_, rival)| is_attempt(rival));
             assert_eq!(
                 (rivals, format!("{obstacles:?}")),
                 (expected.rivals, format!("{:?}", expected.obstacles))
@@ -276,11 +280,18 @@ async fn a_search_finds_every_copy_that_passes_newest_first() {
                 })
                 .map(|(id, edit)| edit.file(id)),
         );
+        let is_within = |signed: &Signed| signed.patches().keys().any(|file| within.contains(file));
+        // A change is in the logs of the files of its parts too.
+        let has_part_within = |signed: &Signed| {
+            let mut parts =
+                signed.op.claim().filter(|it| it.first.is_none()).into_iter().flat_map(|it| &it.lists);
+            parts.any(|part| world.operations(cut).any(|(_, it)| it.id == part.op && is_within(it)))
+        };
         let passes = |signed: &Signed| {
             filter.by.as_ref().is_none_or(|by| by.grants.contains(&signed.op.author))
                 && filter.labels.keys().all(|key| signed.op.labels.contains_key(key))
                 && filter.stamps.as_ref().is_none_or(|stamps| stamps.contains(&signed.op.stamp))
-                && (filter.scope.0.is_empty() || signed.patches().keys().any(|file| within.contains(file)))
+                && (filter.scope.0.is_empty() || is_within(signed) || has_part_within(signed))
         };
         let mut found = BTreeSet::new();
         for view in views {

@@ -39,8 +39,8 @@ for its path, and each edit that a delete knows.
 
 ## What it costs
 
-A change that meets nobody is three operations in two packs, where it was two. Each of its tracks gets one more small patch, which an image still takes without its track. The client makes one call, where
-it made two. The driver has the `Publish` from its own store before the witness hears that it is saved, so there are as many round trips as before. None of this was timed at a real load.
+A change that meets nobody is three operations in two packs, where it was two. The client makes one call, where
+it made two. The driver has the `Publish` from its own store before the witness hears that it is saved, so there are as many round trips as before. [What a change costs](cost-of-a-change.md) has the figures under load.
 
 ## What a second reader found
 

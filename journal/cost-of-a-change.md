@@ -1,0 +1,60 @@
+# What a change to several files costs
+
+## The problem
+
+[Nodes drive claims](witnesses.md) now, and that had never been under load. `peak` and `fleet` gave right answers on it, with no half change, but cost more than 0.3.
+These are single runs of three nodes and the generator on three cores of a busy machine, with round trips of 60, 100 and 150 ms. The new build also ran under a profiler. Trust the counts, and not the times.
+
+| For each operation | `peak` at 700, 0.3 | Before this | `fleet` at 500 with `--lock-share 1`, 0.3 | Before this |
+|---|---|---|---|---|
+| Nodes' µs | 1,710 | 2,140 | 2,560 | 2,920 |
+| Calls | 3.1 | 3.1 | 4.2 | 3.9 |
+| Operations saved | 1.12 | 1.24 | 1.17 | 1.30 |
+| Bytes of a region's disk | 1,490 | 2,450 | 1,460 | 3,300 |
+| p99 of a change, in round trips | 9.8 | 17 | 12 | 14 |
+
+To see a change alone, a throwaway build of the generator made every operation but the hot file's a change, at 120 a second. One took 9,800 to 10,500 µs, 9 calls, 220 ms at the median, and **20 kB of disk**.
+Of that, 2.6 kB were its packs, 5.7 the view's log, 4.5 its table, and 7.8 its stash.
+
+## What each step gained
+
+The steps were run together. Each has its own functions and files, so its gain is read from those, in samples of the profile and in bytes.
+
+| Step | Before | After |
+|---|---|---|
+| **A change and its attempt are one patch** (`Role::Attempted`). Links on each track | 3 | 2 |
+| Catching files up, of 13,000 samples | 2,311 | 1,859 |
+| Logging links, and the rows of sets | 552 | 427 |
+| The stash; the log, in kB a change | 7.8; 5.7 | 0.01; 3.9 |
+| **The log's rows of a change** name their place once, and have a filter. Samples | 288 | 176 |
+| The table in kB a change, with the first step's shorter rows of sets | 4.5 | 3.1 |
+| **A look at a past cut takes the name track from memory,** if that has no later link. With the lock file, of 20,000 samples | 1,733 | 708 |
+| All: samples; with the lock file | 13,002; 20,103 | 12,030; 17,966 |
+| All: kB of disk a change | 20 | 7.3 |
+
+The stash was the surprise. A file is stashed once loading it takes three links, and the listings on its two tracks took every file of every change past that.
+
+The lock file's name track is long because every change that read it before it was firm keeps its name. Each conflict that was read at a past cut reduced all of those again.
+
+### One patch for two operations
+
+The attempt follows its change in one pack, so no cut has one without the other. But a change that was sent to two nodes comes twice, each time with another attempt. So a repeat is no longer nothing:
+its attempt counts, and a rewind takes that back. The view's sampled replay dropped repeats, and so took sound views for damaged in 5 of 60 runs of the simulator. The view's random histories had no
+attempts at all. They have now, and they found that too, and that a search listed a copy of a change which its cut did not have.
+
+## Not done
+
+| Idea | Why not |
+|---|---|
+| A mark in place of the edit that keeps a name | All work on those edits was 5% of a change, by a rough reading of the profile and before a third of their links went. They have fates, rank and a place in digests, so a mark needs a second form of name track. |
+| Rivals by slot | The walk over pending claims is 0.8% with the lock file at about 130 changes a second. It grows with their square, so it may matter at ten times that. |
+| Trials without tracks | An image answers them already, unless the file is contested. Trials are 2 to 3% in all. |
+| Claims and steps only to their files' shards | A driver, its witnesses and its rivals' drivers wait on their own views for an attempt to end, whatever their shards. Not measured on more than three nodes. |
+
+## How far it is from the roofline
+
+Six files at the floor of about 100 µs an edit, and two more signatures, make about 800 µs. A change takes twelve times that at this low rate, where little is batched. What is its own is small: trials 2%,
+the driver and the witness 3%, and the rows of sets and of the log 3%. The rest is what any edit pays for each file, and the conflicts of the 8% that are held.
+
+The lock file's full rate was not reached: 160 changes a second filled the three cores, a third of them with the generator. There the largest costs are reads of conflicts at past cuts, which rewind its
+track, and sending its text: 600 kB a change.

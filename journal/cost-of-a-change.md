@@ -3,7 +3,7 @@
 ## The problem
 
 [Nodes drive claims](witnesses.md) now, and that had never been under load. `peak` and `fleet` gave right answers on it, with no half change, but cost more than 0.3.
-These are single runs of three nodes and the generator on three cores of a busy machine, with round trips of 60, 100 and 150 ms. The new build also ran under a profiler. Trust the counts, and not the times.
+These are single runs of three nodes and the generator on three cores of a busy machine, with round trips of 60, 100 and 150 ms. The new build also ran under a profiler, and had no link-time optimisation. Trust the counts, and not the times.
 
 | For each operation | `peak` at 700, 0.3 | Before this | `fleet` at 500 with `--lock-share 1`, 0.3 | Before this |
 |---|---|---|---|---|
@@ -35,6 +35,15 @@ The steps were run together. Each has its own functions and files, so its gain i
 The stash was the surprise. A file is stashed once loading it takes three links, and the listings on its two tracks took every file of every change past that.
 
 The lock file's name track is long because every change that read it before it was firm keeps its name. Each conflict that was read at a past cut reduced all of those again.
+
+On the whole loads, one more run of each, with no profiler and with others' work of that day, shows the gain in disk. Any gain in processor time is within the noise.
+The figure for disk varies by a quarter between such short runs.
+
+| For each operation | `peak`, 0.3 | Now | `fleet`, 0.3 | Now |
+|---|---|---|---|---|
+| Nodes' µs | 1,740 | 2,090 | 2,760 | 2,940 |
+| Bytes of a region's disk | 1,190 | 1,350 | 1,760 | 1,780 |
+| p99 of a change, in round trips | 7.7 | 9.8 | 8.7 | 9.0 |
 
 ### One patch for two operations
 

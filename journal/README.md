@@ -15,6 +15,26 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [Version 0.2 on separate machines](whole-changes-at-scale.md) | Why it carries a quarter of the load that 0.1 did, and what to try |
 | [What the fixes of 0.3.0 cost](what-the-fixes-cost.md) | Both releases in turn, on one machine |
 
+## Version 0.4
+
+These replace what the pages below say on the same subjects.
+
+| Page | About |
+|---|---|
+| [Nodes drive claims, and a witness publishes](witnesses.md) | How nodes land a change, so that no fault takes it back |
+| [A held edit has no turn of its own](holds.md) | Why a stale edit needs no announcing |
+| [Notes for directory moves](notes-for-directory-moves.md) | How a late file learns of a move |
+| [A list's entry is an edit that cannot conflict](entries.md) | Insertions that cannot conflict |
+| [Git has one held edit in each file](one-held-edit-of-gits.md) | Imports beside people's work |
+| [A decision judges each moved line](moved-lines-in-a-decision.md) | Keeping a side without losing a moved line |
+| [The order of the log](log-order.md) | Why each state along the log is a tree to test |
+| [A write outlives a region, wherever the seats are](outliving-a-region.md) | What a write waits for with two regions |
+| [The admission window](admission-window.md) | How an overloaded cluster goes on landing |
+| [What a change to several files costs](cost-of-a-change.md) | Where the time of a change to several files goes |
+| [One release at a time](one-release-at-a-time.md) | What old releases are owed |
+| [The promises at level 5](promises-at-level-5.md) | Every run of the check of promises |
+| [The main job on real input](real-input.md) | The main job on a public repository, under faults |
+
 ## The rule and its formats
 
 | Page | About |

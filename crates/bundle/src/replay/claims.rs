@@ -1,13 +1,15 @@
 //! Brings each claim's listings and steps to the files that it lists, and checks who signed them.
 //!
 //! A step names only its claim, and a listing only an operation. So steps are first grouped with their claim, and
-//! what the claim lists then with the operation that has those edits.
+//! what the claim lists then with the operation that has those edits. Another key's edits are last grouped with the
+//! claim again, which must adopt each.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ogv_core::{
-    Age, Body, Claimant, EditId, FileId, Listing, OpId, Patch, Result, Signed, Step, TrackKind, codec,
+    Age, Body, ClaimKind, Claimant, Code, EditId, Error, FileId, Listing, OpId, Patch, Result, Signed, Step,
+    TrackKind, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +24,8 @@ enum OfClaim {
     Itself {
         claimant: Claimant,
         age: Age,
-        /// Each with the listing as it was signed, if that may be of new files which the claim adopts.
-        lists: Vec<(Listing, Option<Listing>)>,
+        /// Each with whether it may be of new files which the claim adopts.
+        lists: Vec<(Listing, bool)>,
     },
     Step {
         op: OpId,
@@ -35,16 +37,33 @@ enum OfClaim {
 /// What is said of a part or a claim, as the operation that has some edits.
 #[derive(Serialize, Deserialize)]
 enum OfEdits {
-    /// With each edit's file, and whether it is on each of the tracks.
-    Itself(Claimant, Vec<(FileId, [bool; 2])>),
+    Itself(Claimant, Vec<Outline>),
     Listed {
         claim: OpId,
         author: OpId,
         age: Age,
         edits: Range<u32>,
         steps: BTreeSet<Step>,
-        adopted: Option<Listing>,
+        may_adopt: bool,
+        /// A change must have the right to what it lists, though only its attempts put that anywhere.
+        is_change: bool,
     },
+}
+
+/// What a listing needs to know of an edit.
+#[derive(Serialize, Deserialize)]
+struct Outline {
+    file: FileId,
+    /// For each of the tracks.
+    is_on: [bool; 2],
+    adopts: bool,
+}
+
+/// What a claim does with a new file that is not its own.
+#[derive(Serialize, Deserialize)]
+enum Adoption {
+    Lists(FileId),
+    Adopts(FileId),
 }
 
 pub struct Claims {
@@ -69,23 +88,16 @@ impl Claims {
         if let Some(claim) = op.claim() {
             let own = Listing { op: *id, start: 0, count: claim.edits.len() as u32 };
             let first = claim.first.map(|age| Listing { op: age.first, start: 0, count: 0 });
-            // A change must have the right to what it lists, though only its attempts put that anywhere.
-            let is_change = claim.driver.kind() == ogv_core::ClaimKind::Change;
             let lists = claim.lists.iter().copied().chain(first).chain([own]);
-            let lists = lists
-                .map(|it| {
-                    (
-                        if is_change { Listing { count: 0, ..it } } else { it },
-                        op.may_adopt_from(it.op).then_some(it),
-                    )
-                })
-                .collect();
+            let lists = lists.map(|it| (it, op.may_adopt_from(it.op))).collect();
             let itself = OfClaim::Itself { claimant: op.claimant(), age: claim.age(op.stamp, *id), lists };
             self.claims.push(&id.0, &codec::encode(&itself))?;
         }
         if op.is_claimed() {
-            let edits = (0..).zip(op.edits()).map(|(index, edit)| {
-                (edit.file(EditId { op: *id, index }), TrackKind::BOTH.map(|track| edit.is_on(track)))
+            let edits = (0..).zip(op.edits()).map(|(index, edit)| Outline {
+                file: edit.file(EditId { op: *id, index }),
+                is_on: TrackKind::BOTH.map(|track| edit.is_on(track)),
+                adopts: edit.adopts().is_some(),
             });
             self.edits.push(&id.0, &codec::encode(&OfEdits::Itself(op.claimant(), edits.collect())))?;
         }
@@ -96,10 +108,14 @@ impl Claims {
     pub fn reach_files(self, authors: &Authors, files: &Files, turn: Turn) -> Result<()> {
         let Self { claims, edits } = self;
         claims.fold(|(), claim, said| gather_steps(OpId(*claim), said, authors, &edits), |(), ()| ())?;
+        let adoptions = Spill::new()?;
         let tell = |(): &mut (), op: &Key, said: Values| {
-            tell_files(OpId(*op), said, authors, |file, patch| files.push(turn, file, false, &patch))
+            tell_files(OpId(*op), said, authors, &adoptions, |file, patch| {
+                files.push(turn, file, false, &patch)
+            })
         };
-        edits.fold(tell, |(), ()| ())
+        edits.fold(tell, |(), ()| ())?;
+        adoptions.fold(|(), claim, said| check_adoptions(OpId(*claim), said), |(), ()| ())
     }
 }
 
@@ -118,14 +134,15 @@ fn gather_steps(claim: OpId, said: Values, authors: &Authors, edits: &Spill) -> 
     let (_, age, lists) = itself.expect("only a claim may have steps");
     let steps =
         BTreeSet::from_iter(signed.into_iter().map(|(.., step)| step).filter(|&step| step != Step::Renew));
-    lists.into_iter().try_for_each(|(Listing { op, start, count }, adopted)| {
+    lists.into_iter().try_for_each(|(Listing { op, start, count }, may_adopt)| {
         let listed = OfEdits::Listed {
             claim,
             author: claimant.author,
             age,
             edits: start..start + count,
             steps: steps.clone(),
-            adopted,
+            may_adopt,
+            is_change: claimant.driver == Some(ClaimKind::Change),
         };
         edits.push(&op.0, &codec::encode(&listed))
     })
@@ -136,26 +153,38 @@ fn tell_files(
     op: OpId,
     said: Values,
     authors: &Authors,
+    adoptions: &Spill,
     tell: impl Fn(FileId, Patch) -> Result<()>,
 ) -> Result<()> {
-    let (mut claimant, mut files) = (UNCLAIMED, Vec::new());
+    let (mut claimant, mut outlines) = (UNCLAIMED, Vec::new());
     for each in said {
-        let (claim, author, age, edits, steps, adopted) = match codec::decode(&each?)? {
-            OfEdits::Listed { claim, author, age, edits, steps, adopted } => {
-                (claim, author, age, edits, steps, adopted)
+        let (claim, author, age, edits, steps, may_adopt, is_change) = match codec::decode(&each?)? {
+            OfEdits::Listed { claim, author, age, edits, steps, may_adopt, is_change } => {
+                (claim, author, age, edits, steps, may_adopt, is_change)
             }
-            OfEdits::Itself(its_claimant, its_files) => {
-                (claimant, files) = (its_claimant, its_files);
+            OfEdits::Itself(its_claimant, its_outlines) => {
+                (claimant, outlines) = (its_claimant, its_outlines);
                 continue;
             }
         };
         let creates =
-            |index: u32| files.get(index as usize).is_some_and(|(file, _)| file.0 == EditId { op, index });
-        if !adopted.is_some_and(|it| (it.start..it.start + it.count).all(creates)) {
-            authors.grant(author, claim)?.0.permits_listing(author, &claimant).map_err(about(claim))?;
-        }
+            |index: u32| outlines.get(index as usize).is_some_and(|it| it.file.0 == EditId { op, index });
+        let is_foreign = match authors.grant(author, claim)?.0.permits_listing(author, &claimant) {
+            Ok(()) => false,
+            Err(_) if may_adopt && claimant.is_claimed && edits.clone().all(creates) => true,
+            Err(error) => return Err(about(claim)(error)),
+        };
         let mut listed = BTreeMap::<FileId, Vec<(TrackKind, EditId)>>::new();
-        for (index, (file, is_on)) in edits.map_while(|index| Some((index, files.get(index as usize)?))) {
+        for (index, Outline { file, is_on, adopts }) in
+            edits.map_while(|index| Some((index, outlines.get(index as usize)?)))
+        {
+            if is_foreign || *adopts {
+                let said = if is_foreign { Adoption::Lists(*file) } else { Adoption::Adopts(*file) };
+                adoptions.push(&claim.0, &codec::encode(&said))?;
+            }
+            if is_change {
+                continue;
+            }
             let tracks = TrackKind::BOTH.into_iter().zip(is_on).filter(|(_, is_on)| **is_on);
             listed.entry(*file).or_default().extend(tracks.map(|(track, _)| (track, EditId { op, index })));
         }
@@ -167,4 +196,17 @@ fn tell_files(
         }
     }
     Ok(())
+}
+
+fn check_adoptions(claim: OpId, said: Values) -> Result<()> {
+    let (mut listed, mut adopted) = (BTreeSet::new(), BTreeSet::new());
+    for each in said {
+        match codec::decode(&each?)? {
+            Adoption::Lists(file) => listed.insert(file),
+            Adoption::Adopts(file) => adopted.insert(file),
+        };
+    }
+    let Some(FileId(edit)) = listed.difference(&adopted).next() else { return Ok(()) };
+    let why = format!("a key may not claim the edits of another key, such as {edit}, unless it adopts them");
+    Err(about(claim)(Error::new(Code::Forbidden, why)))
 }

@@ -5,6 +5,6 @@ from story import *
 A, B, C = start("ABC", stored="edit-held-again-returns-with-its-file")
 redo = "ce74030cad05"
 scene("a" in held())
-said = C.undo(redo)["said"]
+said = C.redo_of_level_0(redo)["said"]
 words = [] if "feature level 0" in said else text("f").split()
 verdict("a" in words + held(), said)

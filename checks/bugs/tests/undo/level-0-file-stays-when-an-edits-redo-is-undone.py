@@ -3,7 +3,7 @@ from story import *
 
 A, B, C = start("ABC", stored="file-stays-when-an-edits-redo-is-undone")
 redo_edit = "1abdba412827"
-last = C.undo(redo_edit)
+last = C.redo_of_level_0(redo_edit)
 there = [it.path for it in admin().ls()] == ["f"]
 words = text("f").split() if there else []
 verdict(words == (["a", "1", "2"] if "feature level 0" in last["said"] else ["1", "2"]), last["said"])

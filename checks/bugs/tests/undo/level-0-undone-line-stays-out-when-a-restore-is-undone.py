@@ -3,7 +3,7 @@ from story import *
 
 A, B, C = start("ABC", stored="undone-line-stays-out-when-a-restore-is-undone")
 restore = "ab11d224d39f"
-last = C.undo(restore)
+last = C.redo_of_level_0(restore)
 there = [it.path for it in admin().ls()] == ["f"]
 words = text("f").split() if there else []
 verdict("a" not in words, last["said"])

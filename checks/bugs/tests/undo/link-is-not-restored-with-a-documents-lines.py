@@ -8,5 +8,5 @@ link = D.land(g.write("target"), g.chmod("symlink"), f.delete())
 g = read("g")
 edit = A.land(g.write("text\n"), g.chmod("file"))
 for op in (edit, link) if CONTROL else (link, edit):
-    A.undo(op)
+    A.undo(op, ".")
 verdict(read("g").mode == "file", read("g").mode)

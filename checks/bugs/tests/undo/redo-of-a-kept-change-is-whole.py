@@ -15,11 +15,14 @@ kept = ada.decide(ada.conflicts()[0], keep=held.op)
 undone = ada.undo(kept.op)
 cy.observe(undone.token)
 CONTROL or ada.observe(cy.land(cy.read("f1").write("cy1\ncy2\n"), message="cy").token)
+before = tree(ada), listed(ada)
 try:
     said = ada.undo(undone.op).left
 except ogv.Error as refusal:
     if CONTROL or refusal.code != "ambiguous":
         raise
     said = refusal
+    if not before[1] or before != (tree(ada), listed(ada)):
+        verdict(False, f"after the refusal the change is not held as it was: {before}, {listed(ada)}")
 t = tree(ada)
 verdict(("ada0" in t["f0"]) == ("ada1" in t["f1"]), f"{t}, {said}, conflicts {listed(ada)}")

@@ -16,6 +16,8 @@ use crate::voids::{Moment, NOW};
 
 /// Past this many pairs of blocks to compare, lines keep their old places.
 const PAIRS: usize = 1 << 24;
+/// How far a chain of held lines, each written beside the next, is followed.
+const CHAIN: usize = 8;
 
 pub(crate) struct Order<'a, 'l> {
     pub view: &'a FileView,
@@ -35,11 +37,13 @@ pub(crate) enum Place {
     Standing(usize),
 }
 
+/// Each time that a line was in the file, with its place in the sequence.
+type Times = Vec<(Range<Moment>, usize)>;
+
 /// Lines of one writer that have always come and gone together. All but `slots` is about the first.
 struct Block {
     id: LineId,
-    /// Each time that it was in the file, with its place in the sequence.
-    times: Vec<(Range<Moment>, usize)>,
+    times: Times,
     /// Where its lines are among those that the file will have, if all take their old places.
     slots: Option<Range<usize>>,
     count: usize,
@@ -48,8 +52,8 @@ struct Block {
     has_returned: bool,
     /// If it was held, the line that its writer had put it beside.
     anchor: Option<Anchor>,
-    /// Those of its anchor.
-    anchors_times: Vec<(Range<Moment>, usize)>,
+    /// That anchor with its times, then the anchor of that if it was held too, and so on.
+    anchors: Vec<(Anchor, Times)>,
 }
 
 /// What is known of the order of two blocks.
@@ -88,11 +92,15 @@ impl Block {
     }
 
     fn is_meant_above(&self, other: &Block) -> Option<bool> {
-        match (self.anchor?, seen(&self.anchors_times, &other.times)) {
-            (Anchor { line, is_above }, _) if line == other.id => Some(is_above),
-            (_, Known::Seen(is_above)) => Some(is_above),
-            _ => None,
+        for (anchor, times) in &self.anchors {
+            match seen(times, &other.times) {
+                _ if anchor.line == other.id => return Some(anchor.is_above),
+                Known::Seen(is_above) => return Some(is_above),
+                Known::Nothing => {}
+                _ => break,
+            }
         }
+        None
     }
 
     fn goes_on_with(&self, next: &Block) -> bool {
@@ -195,8 +203,8 @@ impl Order<'_, '_> {
             let slot = places.iter().find_map(|(.., at, _)| filled.binary_search(at).ok());
             let is_coming = slot.is_some_and(|slot| matches!(sequence[filled[slot]], Place::Ghost(_)));
             let slots = slot.map(|slot| slot..slot + 1);
-            let (anchor, anchors_times) = (self.anchors.get(&id).copied(), Vec::new());
-            let block = Block { id, times, slots, count: 1, is_coming, has_returned, anchor, anchors_times };
+            let (anchor, chain) = (self.anchors.get(&id).copied(), Vec::new());
+            let block = Block { id, times, slots, count: 1, is_coming, has_returned, anchor, anchors: chain };
             // An anchor is a block of its own.
             let may_join = |last: &Block| !anchors.contains(&last.id) && !anchors.contains(&id);
             match blocks.last_mut().filter(|last| may_join(last) && last.goes_on_with(&block)) {
@@ -208,9 +216,10 @@ impl Order<'_, '_> {
             }
         }
         for at in 0..blocks.len() {
-            let anchor =
-                blocks[at].anchor.and_then(|it| blocks.binary_search_by_key(&it.line, |it| it.id).ok());
-            blocks[at].anchors_times = anchor.map(|it| blocks[it].times.clone()).unwrap_or_default();
+            let block_of = |anchor: &Anchor| blocks.binary_search_by_key(&anchor.line, |it| it.id).ok();
+            let chain = std::iter::successors(blocks[at].anchor, |it| self.anchors.get(&it.line).copied());
+            let timed = |it| (it, block_of(&it).map(|it| blocks[it].times.clone()).unwrap_or_default());
+            blocks[at].anchors = chain.take(CHAIN).map(timed).collect();
         }
         blocks
     }

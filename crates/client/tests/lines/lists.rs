@@ -166,3 +166,17 @@ async fn lists_unknown_to_b(world: &World) -> [Arc<FileView>; 2] {
     world.land('A', [create(".ogvrules", "log=all\nother=all\n")]).await;
     lists
 }
+
+#[test]
+fn replaced_lines_return_around_an_entry_that_was_redone() {
+    run(async |world| {
+        let [log, _] = world.start_with([("log", "1 2 3 4"), (".ogvrules", "log=all")]).await;
+        let entry = world.land('A', [splice(&log, 1..1, "a")]).await;
+        world.clock.fetch_add(5, Relaxed);
+        let replacement = world.land('B', [splice(&log, 0..2, "b")]).await;
+        let undo = world.undo(entry.op).await;
+        world.undo(undo.op).await;
+        world.undo(replacement.op).await;
+        assert_eq!(world.blame("log").await, "1 a@A 2 3 4");
+    })
+}

@@ -50,6 +50,8 @@ struct Follower {
     todo: BTreeSet<(Ref, u32)>,
     /// By gap, in order.
     ghosts: BTreeMap<(Ref, u32), Vec<Ghost>>,
+    /// For the line below each traced entry that has left the file, the turn of the last edit that took one out.
+    gone_entries: Map<(Ref, u32), u64>,
     moves: usize,
 }
 
@@ -323,6 +325,12 @@ impl Follower {
                 self.followed.insert(reader.identify(line)?);
                 self.todo.insert((edit, index));
             }
+            if let Some(below) = hunk.after.filter(|_| record.shape.is_entry()) {
+                for spent in record.spent_among(hunk.gaps(edit)) {
+                    let last = self.gone_entries.entry((below.maker, below.number)).or_default();
+                    *last = reader.record(spent.by)?.turn().max(*last);
+                }
+            }
             for gap in (hunk.first_gap..hunk.last_gap()).filter(|_| !record.spent.is_empty()) {
                 let line =
                     record.shape.line_after(edit, gap).expect("only a hunk's last gap may end the file");
@@ -359,6 +367,12 @@ impl Follower {
         // Those below an entry that the hunk has spared stay below it, and not with the hunk's own lines.
         let above_entry =
             if reader.track.is_woven() && last > 0 { in_a_row(reader, &removed)? } else { count };
+        // So do those below one that was taken out later, as it may come back.
+        let was_parted = |line: &Line| {
+            last > 0
+                && self.gone_entries.get(&(line.maker, line.number)).is_some_and(|&it| it > record.turn())
+        };
+        let above_entry = (1..above_entry).find(|&at| was_parted(&removed[at])).unwrap_or(above_entry);
         let spent = record.shape.spends_of(hunk).iter();
         for (at, gap) in
             spent.flat_map(|it| (it.start..it.start + it.count).map(|gap| (it.edit, gap))).enumerate()

@@ -58,7 +58,7 @@ impl Versions {
         let common =
             FxHashSet::from_iter(ogv_core::split_lines(&self.ours).filter(|line| theirs.contains(line)));
         let adds = |side| crate::diff::diff_lines(&self.base, side).iter().any(|it| !it.after.is_empty());
-        let is_emptied = merged.is_empty() && (adds(&self.ours) || adds(&self.theirs));
+        let is_emptied = size(merged) == 0 && (adds(&self.ours) || adds(&self.theirs));
         if is_emptied || 2 * size(merged) < common.into_iter().map(size).sum() {
             fail!(
                 Invalid, "the merge command's result lacks most of what the two sides have";

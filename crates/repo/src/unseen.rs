@@ -5,11 +5,9 @@ use std::sync::Arc;
 
 use ogv_core::api::Target;
 use ogv_core::{
-    Code, ConflictId, ConflictKind, EditId, FileId, FileView, Lines, Proposal, Result, Source, Wanted, fail,
-    split_lines,
+    Code, ConflictId, ConflictKind, EditId, FileId, Proposal, Result, Source, Wanted, fail, split_lines,
 };
-use ogv_edit::predict::items;
-use ogv_edit::{Decision, Implied, Loss};
+use ogv_edit::{Decision, Implied, KeptSide, Loss};
 
 use crate::decide::contenders;
 use crate::reading::{Reading, open};
@@ -64,22 +62,11 @@ impl Client {
     ) -> Result<()> {
         let &Decision::Keep(kept) = decision else { return Ok(()) };
         for (then, conflict) in reading.case().files() {
-            let own = |view: &FileView, lines: &Lines| {
-                let written = items(&lines.origins).filter(|(by, _)| view.source(*by).edit.op == kept.op);
-                BTreeSet::from_iter(written.map(|(_, number)| number))
-            };
-            let standing = conflict.contenders.iter().filter(|it| it.in_tree);
-            let sides = standing
-                .flat_map(|it| if let Proposal::Hunks(sides) = &it.proposal { &sides[..] } else { &[] });
-            let shown =
-                &BTreeSet::from_iter(sides.flat_map(|side| own(then, &side.lines))) & &own(then, &then.lines);
-            if shown.is_empty() || !then.in_tree {
-                continue;
-            }
+            let Some(side) = KeptSide::of(then, conflict, kept.op) else { continue };
             let now = self.live().read(Target::File(then.file), Wanted::default()).await?;
-            if !now.in_tree || !shown.is_subset(&own(&now, &now.lines)) {
+            if !side.stands_in(&now) {
                 fail!(
-                    Invalid, "nothing was decided: lines of the side that you keep have left {:?} since you saw it", now.last_entry.path;
+                    Invalid, "nothing was decided: the side that you keep has changed in {:?} since you saw it", now.last_entry.path;
                     "look at it, then decide again"
                 );
             }

@@ -469,9 +469,11 @@ impl Play {
             Err(error) if error.message.starts_with("two different files of the change claim") => {
                 return if is_fresh { self.part_files(step, conflict, how, &error).await } else { Ok(()) };
             }
-            Err(error)
-                if !is_fresh && error.message.contains("lines of the side that you keep have left") =>
-            {
+            Err(error) if error.message.contains("the side that you keep has changed") => {
+                let then = self.states.iter().find(|it| it.token == conflict.seen.token);
+                let none = Default::default();
+                let is_changed = then.is_some_and(|it| it.tree(&none) != before.tree(&none));
+                require!(is_changed, "a keep was refused, though the tree is as it was shown: {error}");
                 return Ok(());
             }
             Err(error) if error.message.starts_with("the change needs the path") => {

@@ -74,6 +74,8 @@ fn a_written_merge_that_lost_stays_open_until_it_is_shown() {
             world.land('A', [splice(&world.read("f").await, 1..2, word)]).await;
         }
         assert!(world.race(world.by('C'), merge).await.unwrap().held);
+        let refusal = world.by('D').choose(&first.seen, keep("A"), "").await.unwrap_err();
+        assert!(refusal.message.contains("the side that you keep has changed"), "{refusal}");
         world.by('D').choose(&first.seen, Choice::Drop, "").await.unwrap();
         assert!(world.open().await.iter().any(|it| held_text(it).contains("merged")));
     })

@@ -280,6 +280,12 @@ impl Draft {
         Ok(())
     }
 
+    /// The files in which an undo would only mark its place.
+    pub fn only_marked(&self) -> Vec<FileId> {
+        let marked = self.changed.iter().filter(|(_, it)| it.edits.is_empty() && it.place.is_some());
+        marked.map(|(file, _)| *file).collect()
+    }
+
     /// Gives up moving a file, and keeps the rest of what it does to it. Returns whether the two can be parted.
     pub fn stay(&mut self, file: FileId) -> bool {
         let Some(file) = self.changed.get_mut(&file).filter(|file| !file.is_retyped) else { return false };

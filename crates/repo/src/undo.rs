@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use ogv_core::api::{Filter, OpKind, Summary};
+use ogv_core::api::{Filter, OpKind, Summary, Whose};
 use ogv_core::filing::{Tag, conflict_id};
 use ogv_core::{
     Body, Code, Edit, Fate, FileId, FileView, Format, Kind, Level, OpId, RepoPath, Result, Signed, fail,
@@ -54,6 +54,8 @@ struct Chosen {
     only_moved: BTreeMap<FileId, bool>,
     /// The files that the decisions among them give each path.
     named: BTreeMap<RepoPath, BTreeSet<FileId>>,
+    /// The new files that the undos among them hold again, each with the operation that first wrote it.
+    held_again: BTreeMap<FileId, OpId>,
     /// The earliest of their stamps.
     since: Option<u64>,
 }
@@ -72,10 +74,17 @@ impl Chosen {
                 signed.id,
                 matches!(edit, Edit::Name { .. }) && edit.entry().is_some() && edit.adopts().is_none(),
             );
+            self.held_again.extend(edit.held_again().map(|first| (file, first.lines.edit.op)));
             if let Some(entry) = edit.entry().filter(|_| is_decision) {
                 self.named.entry(entry.path.clone()).or_default().insert(file);
             }
         }
+    }
+
+    /// Whether they only held a file again, and another's decision has kept it since. It then stays with its change.
+    fn only_held(&self, view: &FileView) -> bool {
+        let stays = |op: &OpId| !self.ops.contains_key(op);
+        self.held_again.get(&view.file).is_some_and(stays) && adopter(view).as_ref().is_some_and(stays)
     }
 
     fn add_stamp(&mut self, stamp: u64) {
@@ -150,11 +159,12 @@ impl Client {
         if paths.is_empty()
             && (splits(&change, &plan.draft) || is_held && !plan.draft.account.left.is_empty())
         {
+            let listed = self.listing(&plan.draft).await?;
+            let first = if is_held { "decide it in its conflict" } else { "undo those later edits first" };
             fail!(
-                           Ambiguous, "this would take back only part of a change to several files:{}", self.listing(&plan.draft).await?;
-                           "{}, or take back the rest by naming paths, such as `.`",
-            if is_held { "decide it in its conflict" } else { "undo those later edits first" }
-                       );
+                Ambiguous, "this would take back only part of a change to several files:{listed}";
+                "{first}, or take back the rest by naming paths, such as `.`"
+            );
         }
         Ok(plan)
     }
@@ -268,9 +278,11 @@ impl Client {
             }
         }
         let files = Vec::from_iter(chosen.files.keys().copied());
+        let mut parted = BTreeSet::new();
         for (copy, whole) in client.copies_of(&undos, &chosen.ops, &files).await? {
             chosen.add(&copy, whole);
             undos.part_from(copy.id);
+            parted.insert(copy.id);
         }
         let (mut draft, mut todo) = (Draft::new(), Vec::from_iter(chosen.files.keys().copied()));
         let (mut decisions, mut in_place, mut removed) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
@@ -288,8 +300,12 @@ impl Client {
             let reads = files
                 .iter()
                 .map(|file| (*file, chosen.files[file].clone(), chosen.only_moved.get(file) != Some(&true)));
-            let views =
+            let mut views =
                 client.within(client.traces(reads.collect()).await?, paths, since, &mut unmet).await?;
+            views.retain(|view| !chosen.only_held(view) || chosen.files[&view.file] != [view.file.0.op]);
+            for view in views.iter().filter(|view| chosen.only_held(view)) {
+                copies.entry(view.file).or_insert_with(|| chosen.ops.clone()).remove(&view.file.0.op);
+            }
             let fuller = client.with_histories(&views, &chosen.ops, &undos).await?;
             let needed = fuller.iter().flat_map(|(view, _)| needs_operations(view, &chosen.ops));
             let operations = client.with_claims(client.by_id(needed.collect()).await?).await?;
@@ -302,7 +318,8 @@ impl Client {
                     made_room.map(|(undone, _)| undone).or(copies.get(&view.file)).unwrap_or(&chosen.ops);
                 let own = &chosen.files[&view.file];
                 let targets = own.iter().copied().chain(first_writers(view).filter(|_| own.is_empty()));
-                let targets = targets.filter(|op| undone.contains_key(op));
+                // To list a copy would void the undo that made it, and only in the files that the two share.
+                let targets = targets.filter(|op| undone.contains_key(op) && !parted.contains(op));
                 planned.insert(view.file, view.last_entry.path.clone());
                 draft.targets.insert(view.file, (targets.collect(), false));
                 draft.undo_after(view, undone, earlier, &operations)?;
@@ -344,11 +361,10 @@ impl Client {
             let takers = views
                 .iter()
                 .flat_map(|view| {
-                    taker(view, &chosen)
-                        .into_iter()
-                        .chain(movers(view))
-                        .chain(placers(view))
-                        .chain(adopter(view).filter(|_| chosen.ops.contains_key(&view.file.0.op)))
+                    taker(view, &chosen).into_iter().chain(movers(view)).chain(placers(view)).chain(
+                        adopter(view)
+                            .filter(|_| chosen.ops.contains_key(&view.file.0.op) && !chosen.only_held(view)),
+                    )
                 })
                 .chain(reopeners);
             let takers = BTreeSet::from_iter(
@@ -429,8 +445,28 @@ impl Client {
             let listed = self.listing(&draft).await?;
             fail!(Invalid, "nothing is left to undo: it was undone or replaced already{listed}"; "blame shows who has the lines now");
         }
+        self.unmark_the_forbidden(&mut draft, &planned).await?;
         draft.weigh(&client.by_id(draft.to_weigh(Level::SUPPORTED)).await?);
         Ok(Plan { summary: format!("Undo {what}"), is_undo: true, ..draft.into() })
+    }
+
+    /// A key takes back nothing in a file that it may not write, so it has no place to mark there.
+    async fn unmark_the_forbidden(
+        &self,
+        draft: &mut Draft,
+        paths: &BTreeMap<FileId, RepoPath>,
+    ) -> Result<()> {
+        let marked = draft.only_marked();
+        if !marked.is_empty()
+            && let Some(own) = self.live().keys(Whose::Grant(self.signer().author)).await?.pop()
+        {
+            let is_forbidden = |file: &FileId| paths.get(file).is_some_and(|it| !own.limits.may_write(it));
+            for file in marked.into_iter().filter(is_forbidden) {
+                draft.forget(file);
+                draft.targets.remove(&file);
+            }
+        }
+        Ok(())
     }
 
     /// The decisions that took `chosen` edits of a deleted file. Each comes with the file that it had been joined to, and

@@ -74,6 +74,15 @@ Those are the slowest changes to several files, which nodes drive only in the ne
 
 **Watchers.** With 1,250 Python watchers, 12 nodes on four cores and 440 a second, a restart and a freeze left 0.3.0 at 195 a second with a p99 of 36 s. Now it is 447 and 0.57 s. The script's full size of 14 cores was not run.
 
+## Floods of writes
+
+3,000 Python tasks created files without reading, at one node, with three nodes on one core. Writes kept 600 calls in hand against a window of 23, so no read ever had room.
+Beside them, 150 HTTP clients landed and read back 96, 0, 0, 0 and 0 files in each 3 s. With 0.3.0 it was 44, 78, 0, 34 and 55. Now 16 calls pass each time that the door has been shut for 250 ms, and it is 250, 124, 127, 192 and 175.
+The flood landed 36,000 against 38,300 before, and 25,000 with 0.3.0. Every acknowledged file was there.
+
+Still weak: writes that are put off are booked at the rate of reads, so the time to come back reaches its limit of 10 s, and some calls took 20 s. In the model, at 60% of capacity,
+a pause of 200 ms in every 2.5 s starts a window and has calls wait for up to 340 ms, though one in every 2.7 s does not.
+
 ## What failed
 
 - **A target of 40 ms collapsed** (55 / 13), with over 3,000 calls in hand. The waits for a thread level off at 20 to 40 ms, and the rest of the queue stands between the stages of a write.

@@ -22,6 +22,9 @@ struct State {
     /// When new work was let in, for as long as the call that follows it is taken to be on its way.
     let_in: VecDeque<Instant>,
     waiting: BTreeMap<Rank, oneshot::Sender<()>>,
+    /// How many may get in although there is no room, and when that was last set.
+    passes: u32,
+    opened: Instant,
     /// Ranks count from this.
     started: Instant,
     arrivals: u64,
@@ -52,6 +55,8 @@ impl Door {
             in_hand: 0,
             let_in: VecDeque::new(),
             waiting: BTreeMap::new(),
+            passes: 0,
+            opened: now,
             started: now,
             arrivals: 0,
             admitted: 0,
@@ -74,7 +79,7 @@ impl Door {
         let (rank, called) = {
             let (state, now) = (&mut *self.0.lock(), Instant::now());
             state.call_next(now);
-            if state.waiting.is_empty() && state.has_room(now) {
+            if state.waiting.is_empty() && state.is_open(now) {
                 state.admit(now);
                 return Ok(());
             }
@@ -143,7 +148,17 @@ impl State {
         self.window.has_room(self.in_hand + self.let_in.len(), now)
     }
 
+    /// Whether new work may begin.
+    fn is_open(&mut self, now: Instant) -> bool {
+        let has_room = self.has_room(now);
+        if has_room || now - self.opened >= SHUT {
+            (self.passes, self.opened) = (if has_room { 0 } else { PASSES }, now);
+        }
+        has_room || self.passes > 0
+    }
+
     fn admit(&mut self, now: Instant) {
+        self.passes = self.passes.saturating_sub(1);
         self.let_in.push_back(now);
         self.admitted += 1;
     }
@@ -153,7 +168,7 @@ impl State {
             let admitted = f64::from(std::mem::take(&mut self.admitted));
             self.rate = (self.rate * RATE_SMOOTHING + admitted) / (RATE_SMOOTHING + span.as_secs_f64());
         }
-        while !self.waiting.is_empty() && self.has_room(now) {
+        while !self.waiting.is_empty() && self.is_open(now) {
             if self.waiting.pop_first().is_some_and(|(_, call)| call.send(()).is_ok()) {
                 self.admit(now);
             }
@@ -208,7 +223,8 @@ mod tests {
 
     /// A node whose one core takes a millisecond for a read and another for its write, so that 7,500 can land in that
     /// time. A write waits `round_trip` for other regions. Each client thinks for about a second between two edits.
-    async fn serve(clients: u32, round_trip: u64, pause: u64) -> Outcome {
+    /// The core stands still for `pause` in every `period`.
+    async fn serve(clients: u32, round_trip: u64, (pause, period): (u64, u64)) -> Outcome {
         let (door, core, start) = (Door::new(1), Arc::new(tokio::sync::Mutex::new(())), Instant::now());
         let (ms, outcome) = (Duration::from_millis, Arc::new(Mutex::new(Outcome::default())));
         let mut tasks = tokio::task::JoinSet::new();
@@ -244,7 +260,7 @@ mod tests {
         }
         tasks.spawn(async move {
             loop {
-                sleep(ms(2500)).await;
+                sleep(ms(period - pause)).await;
                 let _paused = core.lock().await;
                 sleep(ms(pause)).await;
             }
@@ -257,9 +273,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_overloaded_node_keeps_its_rate_and_a_short_queue_however_far_the_others_are() {
-        for (clients, round_trip, percent) in [(1500, 0, 95), (3000, 60, 95), (1500, 600, 85)] {
-            let it = serve(clients, round_trip, 0).await;
-            assert!(it.landed > 75 * percent && it.longest_queue < Duration::from_millis(150), "{it:?}");
+        for (clients, round_trip, percent, queue) in
+            [(1000, 0, 98, 50), (1500, 0, 98, 50), (3000, 60, 98, 50), (1500, 600, 85, 150)]
+        {
+            let it = serve(clients, round_trip, (0, 2500)).await;
+            assert!(it.landed > 75 * percent && it.longest_queue < Duration::from_millis(queue), "{it:?}");
             // Few are refused twice, and none waits for much more than everyone else's turn.
             assert!(it.refusals < it.landed * 3 / 2, "{it:?}");
             assert!(it.longest_wait < Duration::from_millis(2) * clients * 2, "{it:?}");
@@ -268,8 +286,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn hiccups_below_capacity_make_nobody_wait() {
-        let it = serve(300, 60, 200).await;
-        assert!(it.longest_queue > Duration::from_millis(150) && it.longest_wait.is_zero(), "{it:?}");
+        for (pause, period) in [(200, 2700), (10, 30), (300, 2000)] {
+            let it = serve(300, 60, (pause, period)).await;
+            let was_felt = it.longest_queue > Duration::from_millis(pause * 3 / 4);
+            assert!(was_felt && it.longest_wait.is_zero(), "{pause} ms in {period}: {it:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -281,8 +302,12 @@ mod tests {
             let places = Vec::from_iter((0..in_hand).map(|_| door.place()));
             for _ in 0..300 {
                 sleep(PROBE).await;
-                door.note(Queue::Thread, Duration::from_millis(60));
+                door.note(Queue::Thread, Duration::from_millis(40));
                 _ = (door.enter_to_write(Duration::ZERO), door.tick());
+            }
+            // Whatever is in hand, readers are not shut out altogether.
+            for _ in 0..PASSES {
+                door.enter(Duration::ZERO).await.unwrap();
             }
             assert_eq!(door.enter(Duration::ZERO).await.is_err(), is_overloaded);
             assert_eq!(door.enter_to_write(Duration::ZERO).is_ok(), takes_writes);

@@ -53,6 +53,9 @@ pub const FOLLOW_UP: Duration = Duration::from_millis(25);
 /// Writes are put off once so many windows are in hand, and at least so many calls.
 pub const WRITE_WINDOWS: usize = 4;
 pub const LEAST_WRITES: usize = 512;
+/// So writes alone can keep the window full. Each time that it has had no room for this long, so many get in anyway.
+pub const SHUT: Duration = Duration::from_millis(250);
+pub const PASSES: u32 = 16;
 
 /// New work waits at the door for as long as it has waited before, within these bounds. A client that has not been
 /// told of the overload would take more than the first for a fault.

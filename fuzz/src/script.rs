@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
 use ogv_core::api::{
-    Answer, Call, ConflictFilter, FileAnswer, Filter, Query, Reading, Reply, Request, Response, Submission,
-    Target,
+    Answer, Call, ConflictFilter, FileAnswer, Filter, Query, Reading, Reply, Request, Response, Saved,
+    Submission, Target,
 };
 use ogv_core::*;
 use ogv_reduce::Picture;
@@ -124,9 +124,12 @@ impl Script<'_> {
             Ok(response) => {
                 self.tokens.push(response.token);
                 match response.reply {
-                    Reply::Save(acks) => {
-                        self.saved.extend(sent.into_iter().zip(acks).filter(|it| it.1.is_ok()).map(|it| it.0))
-                    }
+                    Reply::Save(acks) => self.saved.extend(
+                        sent.into_iter()
+                            .zip(acks)
+                            .filter(|it| it.1.as_ref().ok().and_then(Saved::ack).is_some())
+                            .map(|it| it.0),
+                    ),
                     Reply::Answer(Answer::Files(files)) => {
                         for file in files {
                             match file {

@@ -30,7 +30,7 @@ def operations(path: Path) -> Iterator[Operation]:
             (stream, number), _rests_on = record.position(), record.cut()
             packs[stream] = number
             yield from map(decode, record.each(record.string))
-            _time = kind == PACK and record.option(record.number)
+            _time = record.option(record.number) if kind == PACK else None
         elif record.cut() == packs:
             return bundle.end()
         else:

@@ -26,6 +26,8 @@ All were of `pallets/click`, with 3,460 commits, on three cores of a busy machin
 | 4 | `regional` | 60 | 8 | 957 | 52 | 182 | 2,022 | 1,431 | Right |
 | 5 | `global` | 60 | 7 | 984 | 68 | 324 | 2,059 | 1,173 | Right |
 | 6 | `regional` | 60 | 7 | 817 | 46 | 205 | 1,674 | 1,206 | Right |
+| 7 | `global` | 60 | 8 | 950 | 55 | 193 | 1,989 | 1,426 | Right |
+| 8 | `regional` | 60 | 8 | 779 | 49 | 185 | 1,556 | 1,077 | Right |
 
 Seeds 2 and 3 had the failed fix below. Those after them did not.
 

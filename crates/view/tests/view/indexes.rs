@@ -204,6 +204,7 @@ async fn a_change_is_found_by_its_attempts_in_all_its_files_though_it_has_been_c
 
 #[tokio::test]
 async fn a_trial_on_the_views_is_the_models_verdict() {
+    let met = std::cell::Cell::new(0);
     at_cuts(8, |views, world, (token, cut), _| {
         let model = world.repository(cut);
         for (_, claim) in world.operations(cut).filter(|(_, it)| it.op.claim().is_some()) {
@@ -242,6 +243,7 @@ async fn a_trial_on_the_views_is_the_models_verdict() {
             let is_attempt =
                 |op| world.operations(cut).any(|(_, it)| it.id == op && it.op.attempt().is_some());
             expected.rivals.retain(|&(_, rival)| is_attempt(rival));
+            met.set(met.get() + expected.rivals.len());
             assert_eq!(
                 (rivals, format!("{obstacles:?}")),
                 (expected.rivals, format!("{:?}", expected.obstacles))
@@ -249,6 +251,7 @@ async fn a_trial_on_the_views_is_the_models_verdict() {
         }
     })
     .await;
+    assert!(met.get() > 0);
 }
 
 #[tokio::test]

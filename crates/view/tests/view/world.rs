@@ -161,6 +161,11 @@ impl Writer<'_> {
         };
         match self.random.gen_range(0..30) {
             0 => vec![rename(None)],
+            1 if self.level == Level::FORMAT_3 => {
+                let mut edit = rename(Some(self.entry()));
+                edit.terms_mut().manner = Manner::Defers;
+                vec![edit]
+            }
             1 | 2 => vec![rename(Some(self.entry()))],
             _ => {
                 let first = self.random.gen_range(0..=view.total_lines as usize);

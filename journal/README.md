@@ -483,6 +483,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Undoing a late decision that was kept says what stays](undone-late-decision-gives-back-its-drop.md)
 - [Lines that were undone stay out](undone-lines-stay-out.md)
 - [Undos had no place, or no record, in some files](undos-list-no-targets-in-a-kept-new-file.md)
+- [Undos out of order split a held change](undos-out-of-order-split-a-held-change.md)
 - [Undoing a drop holds the work on a new file again](work-on-a-new-file-is-held-again.md)
 
 ### Clients

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ogv_core::api::{Aim, Call, Pace, Reply, Request, Response, Target};
+use ogv_core::api::{Aim, Call, Pace, Query, Reply, Request, Response, Target};
 use ogv_core::{Code, Error, NodeId, RepoPath, Result, Shard};
 use ogv_net::HEDGE_DELAY;
 
@@ -13,6 +13,11 @@ use crate::rpc::answer::Caller;
 
 /// How many other nodes of each region are tried for a call that this one cannot answer.
 const FORWARDS: usize = 3;
+
+/// Whether it is aimed at one shard, though any node answers it by asking others. A change's attempts may be in any.
+fn asks_other_shards(call: &Call) -> bool {
+    matches!(call, Call::Contents { .. } | Call::Operations { .. } | Call::Query(Query::Set(_)))
+}
 
 impl Service {
     pub(super) async fn forward(&self, caller: Caller, mut request: Request, own: Error) -> Result<Response> {
@@ -64,11 +69,11 @@ impl Service {
         answer
     }
 
-    /// Whether it is a call about all shards, and this node reaches no node of one of them.
+    /// Whether it is a call that may need any shard, and this node reaches no node of one of them.
     fn lacks_a_shard_for(&self, call: &Call) -> bool {
         let topology = self.peers.topology();
         let is_down = |&id: &NodeId| id != self.peers.me && self.peers.is_down(id);
-        matches!(call.aim(), (Aim::Any, Pace::Sweep))
+        (matches!(call.aim(), (Aim::Any, Pace::Sweep)) || matches!(call, Call::Query(Query::Set(_))))
             && self.views.any().is_ok()
             && Shard::all().any(|shard| topology.serving(shard).iter().all(is_down))
     }
@@ -79,9 +84,7 @@ impl Service {
         let nearest = topology.nearest.iter().copied();
         let serving = |shard| (topology.serving(shard).to_vec(), true);
         match request.call.aim().0 {
-            Aim::Shard(shard) if !matches!(request.call, Call::Contents { .. } | Call::Operations { .. }) => {
-                serving(shard)
-            }
+            Aim::Shard(shard) if !asks_other_shards(&request.call) => serving(shard),
             Aim::Path(path) => {
                 self.shard_of(path, request).map_or_else(|_| (nearest.collect(), false), serving)
             }

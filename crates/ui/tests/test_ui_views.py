@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import ogv
+import pytest
 from playwright.sync_api import expect
 
 Http = runpy.run_path(Path(__file__).parents[3] / "examples/http_agent.py")["Repository"]
@@ -100,7 +101,8 @@ def test_activity_marks_a_change_that_is_withdrawn_after_it_was_shown(page, clus
     other.land({"first": b"1\n"})
     # Its condition holds, so it is saved. Then it is found stale.
     change = [{"path": f"{scope}/first", "at": at, "text": "late\n"}]
-    late.land("Untested", change=change, if_unchanged={"since": at, "paths": [f"{scope}/tested"]})
+    with pytest.raises(RuntimeError, match="withdrawn"):
+        late.land("Untested", change=change, if_unchanged={"since": at, "paths": [f"{scope}/tested"]})
     row = page.locator(".feed .op", has_text="Untested")
     expect(row).to_be_visible()
     other.land({"second": b"2\n"})

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use ogv_client::Client;
 use ogv_core::api::Target;
-use ogv_core::{FileView, OpId};
+use ogv_core::{FileView, OpId, Placement};
 use ogv_edit::Draft;
 use tokio::task::JoinHandle;
 
@@ -16,7 +16,8 @@ use crate::harness::{Cluster, eventually};
 const WRITERS: usize = 6;
 
 /// Each writer appends to its own file, and every fifth time also rewrites a line that all of them share.
-/// Every third time it then appends to a pair of files of its own, as a whole change.
+/// Every third time it then appends to a pair of files of its own, as a whole change. With regional placement only those
+/// of the home region do, since a partition stops the changes of the others.
 pub struct Load {
     stopping: Arc<AtomicBool>,
     writers: Vec<(Arc<AtomicUsize>, JoinHandle<Written>)>,
@@ -92,6 +93,9 @@ impl Drop for Load {
 /// Retryable errors are retried. Any other, or a read that lacks the writer's own edits, fails the test.
 async fn write(client: Client, number: usize, count: Arc<AtomicUsize>, stopping: Arc<AtomicBool>) -> Written {
     let (path, mut written) = (format!("own/{number}"), Written::default());
+    let layout = client.cluster().layout().layout.clone();
+    let makes_changes =
+        layout.placement == Placement::Global || number.is_multiple_of(layout.regions().len());
     while !stopping.load(Relaxed) {
         let own = persist(|| client.read_path(&*path)).await;
         let (end, mut draft) = (own.total_lines, Draft::new());
@@ -106,7 +110,7 @@ async fn write(client: Client, number: usize, count: Arc<AtomicUsize>, stopping:
         plan.each_file = true;
         let sealed = client.seal(plan, "").unwrap();
         written.own.push(persist(|| client.land_sealed(&sealed)).await.op);
-        if end % 3 == 0 {
+        if end % 3 == 0 && makes_changes {
             let mut draft = Draft::new();
             for view in read_pair(&client, number).await {
                 draft

@@ -194,7 +194,7 @@ fn status_shows_an_edit_that_was_displaced_later() {
     ann.put("f", "low").land();
     assert_eq!(ann.json(&["status"])["conflicts"], serde_json::json!([]));
 
-    // Of two rivals the earlier stamp wins, so one from a slow clock displaces hers on arrival.
+    // Of two rivals the later second wins, so one from a fast clock displaces hers on arrival.
     with_client(&cluster, async |client| {
         let imported = client.log(Default::default()).try_collect::<Vec<_>>().await.unwrap();
         let packs =
@@ -203,7 +203,8 @@ fn status_shows_an_edit_that_was_displaced_later() {
         let mut draft = Draft::new();
         draft.write(&view, "high\n").unwrap();
         // As if the two had raced, no node compares it with hers.
-        let ops = draft.seal(client.signer(), &About::default()).unwrap().submissions().concat();
+        let about = About { stamp: client.cluster().now() + 2000, ..client.about("") };
+        let ops = draft.seal(client.signer(), &about).unwrap().submissions().concat();
         client.save(Saving { ops, checked_ms_ago: Some(0), ..Saving::default() }).await.remove(0).unwrap();
     });
     assert_eq!(ann.json(&["status"])["conflicts"][0]["in_tree"], false);

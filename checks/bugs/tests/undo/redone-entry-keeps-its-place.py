@@ -1,4 +1,3 @@
-# Known issue: An entry that is undone and redone can come back one line too high, if an earlier edit of that list had removed its last line and its final newline, and was undone. Move the line by hand. [wrong answer]
 # Input: A rewords a list's last line. B appends an entry. A, who has not seen that, removes the last line and the newline before it, which is undone. The entry is undone and redone.
 # Right: the entry is back at the end. CONTROL=1: A leaves the newline.
 from story import *

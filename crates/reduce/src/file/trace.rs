@@ -502,7 +502,9 @@ impl Follower {
                 Some(&(_, gap, _)) => rest.push((gap, Ghost { sticks: true, is_form: true, ..ghost })),
                 None => {
                     ghost.is_replaced &= ghost.by != edit || news[next] > 0;
-                    ghost.sticks &= ghost.is_replaced;
+                    // What had replaced it may go too, with nothing in its place.
+                    let is_bare = news[next] == 0 && last_removed.get(&next).is_some_and(|&last| at < last);
+                    ghost.sticks &= ghost.is_replaced && !is_bare;
                     // As if the hunk had only the lines between those two.
                     let goes_last = last_removed.get(&next).map_or(ghost.sticks, |&last| last < at);
                     let first = next.checked_sub(1).map_or(0, |previous| back[previous].1 + 1);

@@ -34,6 +34,8 @@ These replace what the pages below say on the same subjects.
 | [One release at a time](one-release-at-a-time.md) | What old releases are owed |
 | [The promises at level 5](promises-at-level-5.md) | Every run of the check of promises |
 | [The main job on real input](real-input.md) | The main job on a public repository, under faults |
+| [What level 5 costs](what-level-5-costs.md) | This version and 0.3.0 in turn |
+| [The plain edit on the node](plain-edit-on-the-node.md) | Local changes that gained nothing |
 
 ## The rule and its formats
 

@@ -57,3 +57,16 @@ With both corrections, the record of seed 5103 passes. A second reader took the 
 |---|---|---|
 | `lands_once` | It allows an undo two operations. An undo signs one for each rival that it holds again, as in 0.3.0. | Allow one that acts, and waiting copies with distinct parents. |
 | `no_line_is_lost` | The undo of a kept edit also takes back what the keep did for it. The judge allows that only if the edit waited just before the keep, and a rival decision had settled it by then. | Also count the edit that the keep names. |
+
+## The last runs
+
+These used the release build. The first two are of `bdd246f1`, and the others of `14c42c59`.
+
+| Seed | Placement | Reported |
+|---|---|---|
+| 9101 | `global` | `decisions_do_as_told`, 1 of 430: after a keep in a `path_taken` conflict, the kept file's lines were not in the tree (`s/sides-5002`). |
+| 9102 | `regional` | The same check, 1 of 384: a kept change lacked one line (`s/claims-17030`). |
+| 9103 | `global` | `no_line_is_lost`, 1 of 1,504, after an undo (`s/claims-17013`), and `undo_restores`, 1 of 187 (`s/claims-19016`). Also `saved` and `replaced_work_stays`, once each, by a false alarm: a working copy took back its own held line, which only withdraws it. |
+| 9104 | `regional` | Nothing |
+
+The other four cases are not diagnosed.

@@ -61,11 +61,22 @@ def failures(history: History) -> list[Json]:
     return calls + [event for event in history.events("command") if event["status"] and not event["killed"]]
 
 
+def refused_keeps(history: History) -> Iterator[int]:
+    """The lines of drafts that keep a side which was shown in the tree, and are refused as it has changed since."""
+    shown = [it for event in history.calls("sides") for it in event["answer"]["items"]]
+    standing = {each["edit"] for it in shown for each in it["contenders"] if each["in_tree"]}
+    for event in failures(history):
+        is_refused = event.get("call") == "drafts" and "the side that you keep" in event["answer"]["error"]["message"]
+        if is_refused and event["body"]["change"][0]["decide"].get("keep") in standing:
+            yield event["line"]
+
+
 def errors_are_retryable(history: History) -> Found:
     decisions = {
         it["op"] for it in history.changes if any("decides" in each for each in it["files"].values())
     }
     too_late = {event["line"] for event, op in history.withdrawals if op in decisions}
+    too_late |= set(refused_keeps(history))
     for event in failures(history):
         if event["type"] == "command":
             if event["status"] != TRY_AGAIN:

@@ -27,9 +27,13 @@ fn nine_nodes_killed_at_once_come_back_at_their_addresses_with_everything() {
     let digests = load.finish(&cluster);
     assert!(cluster.nodes.iter().zip(before).all(|(now, then)| now.url == then.url && now.pid != then.pid));
 
+    // A witness may yet add a step that changes no file.
+    let saved = cluster.ogv.json(&["verify"]);
     kill_all(&cluster);
     cluster.start(&[]);
-    assert_eq!(agreed(&cluster), digests);
+    let now = agreed(&cluster);
+    ["tree", "attribution", "conflicts"].into_iter().for_each(|it| assert_eq!(now[it], digests[it], "{it}"));
+    assert_eq!(cluster.ogv.json(&["verify", "--at", saved["token"].as_str().unwrap()]), saved);
 }
 
 #[test]

@@ -53,9 +53,17 @@ fn history() -> Vec<Signed> {
     ops
 }
 
-/// The same history in format 2, but for the ids that it names, and then each kind that format 2 adds. No node would
+/// The same history in each later format, but for the ids that it names, and each kind that the format adds. No node would
 /// admit them all, so they are only for decoders.
-pub fn of_format_2() -> Vec<Signed> {
+pub fn of_later_formats() -> Vec<Signed> {
+    let at = |level, body| Operation::new(GENESIS.id, GENESIS.id, 1, body, &[]).at_level(level).sign(&ADMIN);
+    let history = || OPS.iter().map(|signed| signed.op.body.clone());
+    let two = history().chain(new_in_format_2()).map(|body| at(Level::READ_CLAIMS, body));
+    let three = history().chain(new_in_format_3()).map(|body| at(Level::FORMAT_3, body));
+    two.chain(three).collect::<Result<_>>().unwrap()
+}
+
+fn new_in_format_2() -> Vec<Body> {
     let (claim, file) = (OPS[2].id, file());
     let mut edits = OPS[2].op.edits().to_vec();
     let lines = Span { edit: file.0, start: 0, count: 1 };
@@ -65,11 +73,10 @@ pub fn of_format_2() -> Vec<Signed> {
     let (first, read) =
         (Some(Age { stamp: 1, first: claim }), Some(Basis { cut: Cut::default(), paths: vec!["d".into()] }));
     let limits = Limits { write: Some(vec!["d".into()]), expires: Some(9), can_grant: true };
-    let bodies = [
-        Body::Level(Raise { level: Level::KNOWN, admits_format_1: true }),
+    vec![
+        Body::Level(Raise { level: Level::READ_CLAIMS, admits_format_1: true }),
         Body::Hold(vec![Held { file, track: TrackKind::Content, edit: EditId { op: claim, index: 0 } }]),
         Body::Part(edits.clone()),
-        Body::Part(vec![Edit::note("d".into(), "e".into())]),
         Body::Claim(Box::new(Claim {
             first,
             lists: Listing::covering([file.0]),
@@ -79,9 +86,28 @@ pub fn of_format_2() -> Vec<Signed> {
         })),
         Body::Step { claim, step: Step::Publish },
         Body::LimitedGrant(OPS[7].op.grant().unwrap().clone(), limits),
-    ];
-    let new = bodies.map(|body| Operation::new(GENESIS.id, GENESIS.id, 1, body, &[]));
-    let all = OPS.iter().map(|signed| signed.op.clone()).chain(new);
-    let level = |op: &Operation| if op.claim().is_some() { Level::READ_CLAIMS } else { Level::KNOWN };
-    all.map(|op| op.clone().at_level(level(&op)).sign(&ADMIN).unwrap()).collect()
+    ]
+}
+
+fn new_in_format_3() -> Vec<Body> {
+    let (change, known, file) = (OPS[2].id, vec![file().0.short_id()], file());
+    let inserting = |manner| {
+        let spends = vec![Span { edit: file.0, start: 1, count: 1 }];
+        let hunks = vec![Hunk { spends, lines: vec![Piece::Text("fir\n".into())] }];
+        let terms = Terms { manner, ..Terms::default() };
+        Body::Edits(vec![Edit::Content { file: file.0, hunks, settles: Vec::new(), keeps: Vec::new(), terms }])
+    };
+    let mut note = Edit::note("d".into(), "e".into());
+    note.terms_mut().passes = known.clone();
+    let allowance = Allowance { withdraws: true, pathless: vec![file], deletes: vec![(file, known)] };
+    let (cluster, driver, witnesses) = (ClusterId(1), NodeId(0), [NodeId(1), NodeId(2)]);
+    let attempt = Attempt { change, author: GENESIS.id, withdraws: false, cluster, driver, witnesses, nonce: 1 };
+    let (first, lists) = (Some(Age { stamp: 1, first: change }), Listing::covering([EditId { op: change, index: 0 }]));
+    vec![
+        inserting(Manner::Entry),
+        inserting(Manner::Yields),
+        Body::Claim(Box::new(Claim { driver: Driver::Change(allowance), ..Claim::new(vec![note]) })),
+        Body::Claim(Box::new(Claim { first, driver: Driver::Attempt(attempt), lists, ..Claim::new(Vec::new()) })),
+        Body::Refuse { attempt: change, seat: driver },
+    ]
 }

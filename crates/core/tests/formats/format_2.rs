@@ -60,10 +60,10 @@ fn every_kind() -> Vec<Body> {
     ]
 }
 
-#[test]
-fn every_kind_of_body_keeps_its_id_and_its_patches() {
+/// The short ids of operations, each of which decodes to itself, as do its patches.
+pub fn ids_of(ops: impl Iterator<Item = Signed>) -> String {
     let mut ids = Vec::new();
-    for op in every_kind().into_iter().map(|body| signed(body).unwrap()) {
+    for op in ops {
         assert_eq!(Signed::decode(op.bytes.clone()).as_ref(), Ok(&op));
         for patch in op.patches().into_values().flat_map(|patch| [patch.names_only(), patch]) {
             let encoded = codec::encode(&patch);
@@ -73,8 +73,21 @@ fn every_kind_of_body_keeps_its_id_and_its_patches() {
         }
         ids.push(op.id.short());
     }
+    ids.join(" ")
+}
+
+pub fn assert_every_byte_counts(op: Signed) {
+    for at in 0..op.bytes.len() - 64 {
+        let mut bytes = op.bytes.to_vec();
+        bytes[at] ^= 1;
+        assert!(!Signed::decode(bytes.into()).is_ok_and(|other| other.id == op.id), "byte {at} of {op:?}");
+    }
+}
+
+#[test]
+fn every_kind_of_body_keeps_its_id_and_its_patches() {
     assert_eq!(
-        ids.join(" "),
+        ids_of(every_kind().into_iter().map(|body| signed(body).unwrap())),
         "d2a4e69e4dd6 dbf2dc40e2f2 1ea51bce5c09 5445f87aabeb a7a72c394b81 107d7047d11e 2e7dfaa34758 \
          13793ed700a0 c1ac7f4acfb7 1925a4c80c07 908de07f9099 f1d5302a648d dc1a67dd9de2"
     );
@@ -120,16 +133,7 @@ fn the_seed_changes_the_id_and_stands_only_beside_text() {
 
 #[test]
 fn no_byte_before_the_signature_can_change_and_keep_the_id() {
-    for op in every_kind().into_iter().map(|body| signed(body).unwrap()) {
-        for at in 0..op.bytes.len() - 64 {
-            let mut bytes = op.bytes.to_vec();
-            bytes[at] ^= 1;
-            assert!(
-                !Signed::decode(bytes.into()).is_ok_and(|other| other.id == op.id),
-                "byte {at} of {op:?}"
-            );
-        }
-    }
+    every_kind().into_iter().map(|body| signed(body).unwrap()).for_each(assert_every_byte_counts);
 }
 
 #[test]

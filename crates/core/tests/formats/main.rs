@@ -2,6 +2,7 @@
 
 mod canonical;
 mod format_2;
+mod format_3;
 mod golden;
 mod layouts;
 mod paths;

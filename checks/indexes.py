@@ -35,7 +35,7 @@ def known_issues() -> str:
 def journal_of_bugs() -> str:
     areas = [*AREAS.values(), "Checks"]
     lines: dict[str, list[str]] = {}
-    for page in sorted((TOP / "journal").glob("*.md")):
+    for page in sorted((TOP / "journal/bugs").glob("*.md")):
         if head := re.match(r"# (?P<title>.+)\n+Area: (?P<area>.+)", page.read_text()):
             if head["area"] not in areas:
                 raise ValueError(f"{page}: the area must be one of {areas}")
@@ -43,7 +43,7 @@ def journal_of_bugs() -> str:
     return under_headings(lines, areas)
 
 
-LISTS = {"README.md": known_issues, "journal/README.md": journal_of_bugs}
+LISTS = {"README.md": known_issues, "journal/bugs/README.md": journal_of_bugs}
 
 
 def up_to_date(name: str) -> str:

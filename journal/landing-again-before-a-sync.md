@@ -29,7 +29,7 @@ cannot share an operation with the new edit, because naming the old one as a par
 The drop was first sent after the new edit. A test that reads the conflict at every cut of such a land counted 2, 3 and 2
 contenders: in the middle one both attempts were open, and `decide --all` would keep both. Now the two are signed and saved
 together, and the drop is acknowledged before the new edit is sent, which gives 2, 0 and 2. One batch for both was weighed, but
-a node admits a batch's operations in no fixed order. That order [lost work, and has since been changed](a-replacement-goes-first.md).
+a node admits a batch's operations in no fixed order. That order [lost work, and has since been changed](bugs/a-replacement-goes-first.md).
 
 ## Saying a line again was the fault
 

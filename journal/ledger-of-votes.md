@@ -24,7 +24,7 @@ A second label, which every undo has, lets the log's index find them. Only undos
 shows the others. The search starts an hour before that target's stamp. An undo that it misses, like one of version 0.2, counts as an ordinary edit.
 
 Tracing a file's whole history would be exact, and would cost what the trace was made to save. So an undo adds only the edits that last worked at its
-targets' places, and the held edits that those settled. It has since been given [the file's latest edits](undo-sees-the-latest-edits.md) too. Where a line is not as the traced edits left it, an unknown edit has voted.
+targets' places, and the held edits that those settled. It has since been given [the file's latest edits](bugs/undo-sees-the-latest-edits.md) too. Where a line is not as the traced edits left it, an unknown edit has voted.
 
 ## What went wrong
 
@@ -52,7 +52,7 @@ The account's checks of an undo leave out these cases, so a pass says nothing ab
 | No undone line returns | One whose undo was held, has been undone, or deleted a file that has been restored. |
 | No two lines swap | A line that has been seen in both orders beside another, or that a decision put back which no longer stands. |
 
-The third hid a wrong answer: an edit that was held, and [kept at the second try](undo-of-a-side-kept-at-second-try-restores-its-rival.md), restored nothing.
+The third hid a wrong answer: an edit that was held, and [kept at the second try](bugs/undo-of-a-side-kept-at-second-try-restores-its-rival.md), restored nothing.
 
 Some of its checks were wrong. The first four corrections left out more than they had to, and have since been narrowed to these cases.
 
@@ -95,11 +95,11 @@ Each seed is 50 histories, about 1,000 steps, at both levels. The steps are thos
 | `357511d`, before its last fix | 20000 to 20391 | 401,000 | 400,000 | 1 |
 | With all of these fixes | 40000 to 40504 | 514,000 | 520,000 | 5 |
 
-None of these builds passed a million steps with no failure. These stories were open then, and [most have since been ended](undos-list-no-targets-in-a-kept-new-file.md):
+None of these builds passed a million steps with no failure. These stories were open then, and [most have since been ended](bugs/undos-list-no-targets-in-a-kept-new-file.md):
 
 | Seeds | What happens | What was tried | Script, in `checks/bugs/tests/undo` |
 |---|---|---|---|
-| 40422 | The file that a decision made of a held new one returns although one of two undos stands. Neither is recorded in that file. | [Recording them](undos-list-no-targets-in-a-kept-new-file.md), which made another story worse. | `kept-new-file-stays-gone-while-one-undo-stands.py` |
+| 40422 | The file that a decision made of a held new one returns although one of two undos stands. Neither is recorded in that file. | [Recording them](bugs/undos-list-no-targets-in-a-kept-new-file.md), which made another story worse. | `kept-new-file-stays-gone-while-one-undo-stands.py` |
 | 40015 | An undo that left a file alone counts for its lines but not for its mode, so a redo makes a link of a document. | Nothing: it was found after the last fix. | `redo-makes-no-link-of-lines-that-stay.py` |
 | 10246 | An undo with no edit of a file is placed by its stamp. If the clock is then set back, it outvotes a later merge. | A later stamp, which did not help. An edit in each such file would place it, but would make most undos by author changes to several files. | `merged-line-returns-after-the-clock-is-set-back.py` |
 | 10348 | A copy of an undo is newer than the redo that was built on its original, so the ledger takes it to have struck the redo's line. | Nothing. The trace does not say what a held edit is built on. | `undone-line-stays-out-after-a-displaced-redo.py` |

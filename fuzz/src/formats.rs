@@ -31,7 +31,11 @@ pub fn operation(input: &[u8]) {
 }
 
 pub fn operations() -> Vec<Vec<u8>> {
-    OPS.iter().chain([&*GENESIS]).chain(&sample::of_later_formats()).map(|signed| signed.bytes.to_vec()).collect()
+    OPS.iter()
+        .chain([&*GENESIS])
+        .chain(&sample::of_later_formats())
+        .map(|signed| signed.bytes.to_vec())
+        .collect()
 }
 
 pub fn patches() -> Vec<Vec<u8>> {
@@ -40,8 +44,11 @@ pub fn patches() -> Vec<Vec<u8>> {
         Patch::listing(claim, Age { stamp: 1, first: claim }, listed.clone()),
         Patch::step(claim, Step::Void, listed),
     ];
-    let own =
-        OPS.iter().cloned().chain(sample::of_later_formats()).flat_map(|signed| signed.patches().into_values());
+    let own = OPS
+        .iter()
+        .cloned()
+        .chain(sample::of_later_formats())
+        .flat_map(|signed| signed.patches().into_values());
     let sound = own.chain(marking).map(|patch| codec::encode(&patch));
     // With its parents out of order, it once decoded and could not be encoded again.
     let (ids, drop) = ([3, 2, 1].map(|byte| OpId([byte; 32])), [0u8, 1, 0, 0, 0, 0, 0]);

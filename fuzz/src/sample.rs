@@ -95,19 +95,32 @@ fn new_in_format_3() -> Vec<Body> {
         let spends = vec![Span { edit: file.0, start: 1, count: 1 }];
         let hunks = vec![Hunk { spends, lines: vec![Piece::Text("fir\n".into())] }];
         let terms = Terms { manner, ..Terms::default() };
-        Body::Edits(vec![Edit::Content { file: file.0, hunks, settles: Vec::new(), keeps: Vec::new(), terms }])
+        Body::Edits(vec![Edit::Content {
+            file: file.0,
+            hunks,
+            settles: Vec::new(),
+            keeps: Vec::new(),
+            terms,
+        }])
     };
     let mut note = Edit::note("d".into(), "e".into());
     note.terms_mut().passes = known.clone();
     let allowance = Allowance { withdraws: true, pathless: vec![file], deletes: vec![(file, known)] };
     let (cluster, driver, witnesses) = (ClusterId(1), NodeId(0), [NodeId(1), NodeId(2)]);
-    let attempt = Attempt { change, author: GENESIS.id, withdraws: false, cluster, driver, witnesses, nonce: 1 };
-    let (first, lists) = (Some(Age { stamp: 1, first: change }), Listing::covering([EditId { op: change, index: 0 }]));
+    let attempt =
+        Attempt { change, author: GENESIS.id, withdraws: false, cluster, driver, witnesses, nonce: 1 };
+    let (first, lists) =
+        (Some(Age { stamp: 1, first: change }), Listing::covering([EditId { op: change, index: 0 }]));
     vec![
         inserting(Manner::Entry),
         inserting(Manner::Yields),
         Body::Claim(Box::new(Claim { driver: Driver::Change(allowance), ..Claim::new(vec![note]) })),
-        Body::Claim(Box::new(Claim { first, driver: Driver::Attempt(attempt), lists, ..Claim::new(Vec::new()) })),
+        Body::Claim(Box::new(Claim {
+            first,
+            driver: Driver::Attempt(attempt),
+            lists,
+            ..Claim::new(Vec::new())
+        })),
         Body::Refuse { attempt: change, seat: driver },
     ]
 }

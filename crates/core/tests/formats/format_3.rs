@@ -21,7 +21,8 @@ fn every_kind() -> Vec<Signed> {
         deletes: vec![(FileId(edit(5, 0)), known)],
     };
     let edits = vec![inserting("c\n", Manner::Plain), Edit::note("a".into(), "b".into())];
-    let change = signed(Body::Claim(Box::new(Claim { driver: Driver::Change(allowance), ..Claim::new(edits) })));
+    let change =
+        signed(Body::Claim(Box::new(Claim { driver: Driver::Change(allowance), ..Claim::new(edits) })));
     let attempt = Attempt {
         change: change.id,
         author: change.op.author,
@@ -47,8 +48,11 @@ fn every_kind() -> Vec<Signed> {
 #[test]
 fn every_kind_of_body_keeps_its_id_and_its_patches() {
     assert!(every_kind().iter().all(|op| op.bytes[0] == 3));
-    assert_eq!(ids_of(every_kind().into_iter()), "52fac843a89d a8df130a2ee2 cfade31765f1 9fc4c0603913 5d1ea3de269b a8c96b00b075 756491285318 \
-         253f7adc70cc");
+    assert_eq!(
+        ids_of(every_kind().into_iter()),
+        "52fac843a89d a8df130a2ee2 cfade31765f1 9fc4c0603913 5d1ea3de269b a8c96b00b075 756491285318 \
+         253f7adc70cc"
+    );
 }
 
 #[test]

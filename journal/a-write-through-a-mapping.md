@@ -1,13 +1,0 @@
-# A write through a mapping
-
-Area: Working copies
-
-Found by a tester of clients. If a command ran while a file was mapped, later writes through that mapping were never seen.
-
-**Cause.** A write to a page that is dirty already changes no time.
-
-**Fix.** A file's times are not trusted if it had a writer when it was read. Only Linux tells that, and only to the file's owner.
-
-**Cost.** Four more system calls for each file that is hashed; not measured.
-
-**Test.** [`write-through-a-mapping-is-seen.sh`](../checks/bugs/tests/copies/write-through-a-mapping-is-seen.sh).

@@ -1,0 +1,26 @@
+# Squashes, stalled mirrors and the log of imported history
+
+Area: Git
+
+**Found by** using import and export as a team with pull requests and releases would.
+
+**A squash brought undone lines back.** It has an export's changes, and neither descends from it nor need name it. Three ways to know one were weighed.
+
+| Way | Why, or why not |
+|---|---|
+| Its trailers | Hosts replace the message. A cherry-pick has them too, without the export's earlier changes. |
+| The file's history in ogv | It cannot tell a squash from a change that Git means to make again. |
+| **Each file against the exports on the repository's branches** | It needs the branch in the clone. It covers new files, deletes and renames, through the code for true merges. |
+
+A file counts if its diff from the parent is no shorter than the way through the export. A rewrite of lines that the export removed passes that test too, so the export must also add a line, or merge cleanly.
+If Git has had the change before, it is Git's own. A squash that rewrites an exported line is not known in that file.
+
+**One file stalled a mirror,** and the changes behind it then became one commit. Ending the mirror would tell its operator sooner, but any key could still stop it. So the branch keeps its last good version of that file. Leaving the file out would delete it in a merge.
+
+**`log --since` missed a rebased commit.** The stamp is now the commit's date, as Git filters by. Going by the time of import would list all of history after a first import, so that only gives a hint.
+
+**A range between tags had main's commits.** A tag on a branch gets its cut after the merge. Importing the branch first would cost main's commits their tokens. So the visit lists the commits that the tag lacks, and the log leaves those out, for one more indexed call.
+
+**An undo of the importer took back its visits,** which bear its name. An undo by author now passes over an import's operations that have no author in Git.
+
+**Tests.** `squashed-*`, `one-attribute-*`, `mirror-keeps-authors-*` and `log-*` in [`checks/bugs/tests/git`](../../checks/bugs/tests/git), and `crates/git/tests/git/export.rs`.

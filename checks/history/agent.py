@@ -239,10 +239,13 @@ class Agent:
             self._send(self.rng.choice(self._confirmed))
 
     def _send(self, operations: list[Json]) -> bool:
+        """Whether their end is known. The token then has it, also if they are withdrawn."""
         try:
             self.token = self.ask("operations", {"after": self.token}, {"operations": operations})["token"]
         except NoAnswer as refusal:
-            return is_withdrawal(refusal.args[0])
+            if is_final := is_withdrawal(answer := refusal.args[0]):
+                self.token = answer["token"]
+            return is_final
         self.project.tokens.append(self.token)
         self._confirmed.append(operations)
         return True

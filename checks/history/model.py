@@ -72,7 +72,7 @@ class History:
         self.claims = {operation["op"] for operation in self.operations if operation.get("is_claim")}
         self._sequels = self._find_sequels()
 
-    def _find_sequels(self) -> dict[str, tuple[list[Sequel], Subset]]:
+    def _find_sequels(self) -> dict[str, tuple[dict[str, Sequel], Subset]]:
         """For each file, the steps, attempts and holds that follow its changes, and where those are."""
         files = {change["op"]: set(change["files"]) for change in self.changes}
         found: dict[str, dict[str, Sequel]] = {file: {} for file in self.changes_of}
@@ -81,7 +81,7 @@ class History:
             files[operation["op"]] = {file for op in followed for file in files.get(op, ())}
             for file in files[operation["op"]] if kind not in ("renew", "refuse") else ():
                 found[file][operation["op"]] = kind, followed[0]
-        return {file: (list(ops.values()), Subset(self.cuts, list(ops))) for file, ops in found.items()}
+        return {file: (ops, Subset(self.cuts, list(ops))) for file, ops in found.items()}
 
     @cached_property
     def _times_apart(self) -> list[Json]:
@@ -132,7 +132,14 @@ class History:
     def sequels_between(self, file: str, old: Cut, new: Cut) -> list[Sequel]:
         """A file's sequels that are in only one of two cuts."""
         bits = reversed(bin(self.state(file, old)[1] ^ self.state(file, new)[1]))
-        return [sequel for sequel, bit in zip(self._sequels[file][0], bits, strict=False) if bit == "1"]
+        return [it for it, bit in zip(self._sequels[file][0].values(), bits, strict=False) if bit == "1"]
+
+    def has_moved_on(self, file: str, token: str, by: float, but: str = "") -> bool:
+        """Whether a change to a file, drafted by that time, is missing at a token or has a sequel that is."""
+        cut = self.cuts.of(token) or {}
+        followed = {op for it, (_, op) in self._sequels[file][0].items() if not self.cuts.holds(cut, it)}
+        others = (it["op"] for it in self.changes_of[file] if it["end"] < by and it["op"] != but)
+        return any(op in followed or not self.cuts.holds(cut, op) for op in others)
 
     def visible(self, file: str, cut: Cut) -> list[Json]:
         bits = reversed(bin(self.mask(file, cut)))

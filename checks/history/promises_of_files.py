@@ -129,11 +129,15 @@ def read_back(history: History) -> list[Json]:
 
 
 def own_edit_has_a_fate(history: History) -> Found:
+    """A change that is withdrawn may be open for a moment, if a second node is sent it late."""
+    told = {op: ("acknowledged", "withdrawn", event) for event, op in reversed(history.acknowledgements)}
+    told |= {op: ("called withdrawn", "applied", event) for event, op in reversed(history.withdrawals)}
     for event in read_back(history):
-        op = event["query"]["fates"]
-        fates = [fate["fate"] for fate in fates_in([event])[op]]
-        if not fates or ("open" in fates and not event["answer"]["open_conflicts"]):
-            yield violation(f"{op} was acknowledged, and is neither applied nor in a conflict", event)
+        op, conflicts = event["query"]["fates"], event["answer"]["open_conflicts"]
+        fates, (word, ruled_out, sending) = [fate["fate"] for fate in fates_in([event])[op]], told[op]
+        if not fates or ruled_out in fates or ("open" in fates and not conflicts):
+            text = f"{op} was {word}, and has the fates {fates} in a file with {conflicts} conflicts"
+            yield violation(text, event, sending)
 
 
 def decisions_are_drafted(history: History) -> Found:

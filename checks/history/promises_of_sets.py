@@ -61,22 +61,34 @@ def failures(history: History) -> list[Json]:
     return calls + [event for event in history.events("command") if event["status"] and not event["killed"]]
 
 
-def refused_keeps(history: History) -> Iterator[int]:
-    """The lines of drafts that keep a side which was shown in the tree, and are refused as it has changed since."""
-    shown = [it for event in history.calls("sides") for it in event["answer"]["items"]]
-    standing = {each["edit"] for it in shown for each in it["contenders"] if each["in_tree"]}
-    for event in failures(history):
-        is_refused = event.get("call") == "drafts" and "the side that you keep" in event["answer"]["error"]["message"]
-        if is_refused and event["body"]["change"][0]["decide"].get("keep") in standing:
-            yield event["line"]
+def refused_keeps(history: History) -> Iterator[Json]:
+    """The drafts that keep a side which was in the tree at their token, and are refused as its file has moved on."""
+    standing = {
+        (event["query"]["at"], conflict["id"], each["edit"])
+        for event in history.calls("sides")
+        for conflict in event["answer"]["items"]
+        for each in conflict["contenders"]
+        if each["in_tree"]
+    }
+    for event in (it for it in failures(history) if it.get("call") == "drafts"):
+        if "the side that you keep" in event["answer"]["error"]["message"]:
+            wish = event["body"]["change"][0]
+            was_standing = (wish["at"], wish["decide"]["conflict"], wish["decide"].get("keep")) in standing
+            if was_standing and history.has_moved_on(wish["file"], wish["at"], event["end"]):
+                yield event
+
+
+def withdrawn_decisions(history: History) -> Iterator[Json]:
+    """The sendings of decisions that are withdrawn as one of their files has moved on."""
+    effects = {change["op"]: change["files"] for change in history.changes}
+    for event, op in history.withdrawals:
+        bases = ((file, it["base"]) for file, it in effects[op].items() if "decides" in it)
+        if any(history.has_moved_on(file, base, event["end"], but=op) for file, base in bases):
+            yield event
 
 
 def errors_are_retryable(history: History) -> Found:
-    decisions = {
-        it["op"] for it in history.changes if any("decides" in each for each in it["files"].values())
-    }
-    too_late = {event["line"] for event, op in history.withdrawals if op in decisions}
-    too_late |= set(refused_keeps(history))
+    too_late = {event["line"] for event in (*refused_keeps(history), *withdrawn_decisions(history))}
     for event in failures(history):
         if event["type"] == "command":
             if event["status"] != TRY_AGAIN:
@@ -133,10 +145,10 @@ def never_older(history: History) -> Found:
             if event["client"] in last:
                 yield from covers(event, cut, last[event["client"]])
             last[event["client"]] = event["answer"]["token"]
-    for event, op in history.acknowledgements:
+    for event, op in history.acknowledgements + history.withdrawals:
         own = history.cuts.of(event["answer"]["token"])
         if own is not None and event.get("args", [""])[0] != "tag" and not history.cuts.holds(own, op):
-            yield violation(f"the acknowledgement's token lacks {op}", event)
+            yield violation(f"the token that was given for {op} lacks it", event)
 
 
 def exactly_at(history: History) -> Found:

@@ -2,6 +2,7 @@
 
 import base64
 import copy
+from unittest import mock
 
 import pytest
 
@@ -14,6 +15,22 @@ from ..survey import survey
 from ..workshop import connect
 
 LIES = []
+
+
+def withdraw_a_decision(ada, bob):
+    """Bob's change to two files is held. He drafts a decision on it, and sends that after Ada's has landed."""
+    project = ada.project
+    bases = [ada.read(project.ids[f"{project.root}/{name}"]) for name in ("hot/0", "shared/0")]
+    for agent in (ada, bob):
+        mark, agent.token = f"{agent.api.name}-both", ada.token
+        wishes, effects = zip(*(agent.splice(it, mark, n, True) for n, it in enumerate(bases)), strict=True)
+        effects = {base["file"]: effect for base, effect in zip(bases, effects, strict=True)}
+        assert agent.land(agent.draft(mark, {"change": wishes}, effects), list(effects))
+    with mock.patch.object(bob, "land") as put_off:
+        bob.decide("hot")
+    ada.token = bob.token
+    ada.decide("hot")
+    assert bob.land(*put_off.call_args.args)
 
 
 @pytest.fixture(scope="module")
@@ -39,6 +56,7 @@ def sound(plan):
                 drafted = agent.draft(f"{agent.api.name}-{kind}", {"change": [wish]}, {base["file"]: effect})
                 assert agent.land(drafted, [base["file"]])
         bob.decide("journal")
+        withdraw_a_decision(ada, bob)
         bob.trace()
         for call in ("latest", "digest"):
             bob.survey(call)
@@ -291,6 +309,72 @@ def one_file_of_a_change_lags(history, events):
 @lie("own_edit_has_a_fate")
 def a_client_does_not_see_its_edit(history, events):
     next(e for e in history.calls("file") if "fates" in e["query"])["answer"]["fates"] = []
+
+
+def read_back_of(history, op):
+    return next(event for event in history.calls("file") if event["query"].get("fates") == op)
+
+
+@lie("own_edit_has_a_fate")
+def an_acknowledged_edit_is_withdrawn(history, events):
+    read_back_of(history, history.changes[1]["op"])["answer"]["fates"][0]["fate"] = "withdrawn"
+
+
+@lie("own_edit_has_a_fate")
+def a_client_does_not_see_its_withdrawn_decision(history, events):
+    read_back_of(history, history.withdrawals[0][1])["answer"]["fates"] = []
+
+
+@lie("own_edit_has_a_fate")
+def a_withdrawn_decision_is_applied(history, events):
+    read_back_of(history, history.withdrawals[0][1])["answer"]["fates"][0]["fate"] = "applied"
+
+
+@lie("never_older")
+def the_token_of_a_withdrawal_lacks_it(history, events):
+    event = history.withdrawals[0][0]
+    event["answer"]["token"] = event["query"]["after"]
+
+
+def test_a_withdrawn_decision_is_read_back_after_its_refusal(sound):
+    history = History(sound)
+    refusal, op = history.withdrawals[-1]
+    assert read_back_of(history, op)["query"]["after"] == refusal["answer"]["token"]
+
+
+@lie("errors_are_retryable")
+def a_decision_is_withdrawn_for_no_reason(history, events):
+    op = history.withdrawals[0][1]
+    for effect in next(it for it in history.changes if it["op"] == op)["files"].values():
+        effect["base"] = history.final["token"]
+
+
+def refuse_a_keep(history, events, in_tree=True, has_moved_on=True):
+    sides = history.calls("sides")[0]
+    conflict, query = sides["answer"]["items"][0], sides["query"]
+    kept = next(each["edit"] for each in conflict["contenders"] if each["in_tree"] == in_tree)
+    body = {"change": [{**query, "decide": {"conflict": conflict["id"], "keep": kept}}]}
+    error = {"code": "invalid", "message": "the side that you keep has changed", "retryable": False}
+    end = (history.final if has_moved_on else sides)["end"]
+    events.append(
+        sides | {"call": "drafts", "body": body, "status": 400, "answer": {"error": error}, "end": end}
+    )
+
+
+@lie("errors_are_retryable")
+def a_keep_is_refused_though_its_file_is_as_it_was(history, events):
+    refuse_a_keep(history, events, has_moved_on=False)
+
+
+@lie("errors_are_retryable")
+def a_keep_of_a_held_side_is_refused(history, events):
+    refuse_a_keep(history, events, in_tree=False)
+
+
+def test_a_keep_may_be_refused_once_its_file_has_moved_on(sound):
+    events = copy.deepcopy(sound)
+    refuse_a_keep(History(events), events)
+    assert not violations(History(events))["errors_are_retryable"]
 
 
 @lie("decisions_are_drafted")

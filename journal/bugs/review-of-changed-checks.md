@@ -30,3 +30,14 @@ A second reader went through the 26 commits from `1a4f806` to `2258465` that cha
 | The bound of 7 shards for the layout of 2, 3 and 4 nodes | No, but the old bound cannot hold with the fix that trades shards. It is the measured 6.83, rounded up. |
 
 The history check's two allowances [were narrowed](history-check-allows-only-two-cases.md).
+
+## The changes for level 5
+
+| Change | As strict as before? |
+|---|---|
+| The history check accepts a refused keep, and a withdrawn decision | No: neither needed a cause. [Both do now](withdrawn-decision-is-read-back-after-its-refusal.md). |
+| In an upgrade it compares no log of 0.3 with a later one, and passes over a claim whose steps are all from 0.3 | Yes. The order of the log has changed, and one step from the new build is enough to be judged. Other runs have neither exception. |
+| `nine_nodes_killed_at_once…` allows more operations after the second restart | No, by a witness's late step. Nothing can be lost unseen: all four digests at the earlier token must still be the same. |
+| With `regional` placement, only the home's writers in the command line's fault tests made whole changes | No: only the region that is cut off has to stop. The third region's writers make them again, through the cut. |
+| The test of a toll was replaced | Yes, for the new rule that an overloaded node is not left. It counts every call exactly. A call that is put off is now sent twice, where the old test allowed 3% more than once. |
+| `dead-claim-blocks-nothing-in-a-cut` restarts the dead node before it judges | No: it would have passed if only the restart ended the claim, or if no claim had been saved. A witness must now void it while the node is down. |

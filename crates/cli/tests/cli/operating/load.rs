@@ -16,8 +16,8 @@ use crate::harness::{Cluster, eventually};
 const WRITERS: usize = 6;
 
 /// Each writer appends to its own file, and every fifth time also rewrites a line that all of them share.
-/// Every third time it then appends to a pair of files of its own, as a whole change. With regional placement only those
-/// of the home region do, since a partition stops the changes of the others.
+/// Every third time it then appends to a pair of files of its own, as a whole change. With regional placement those of
+/// the last region do not, since a test cuts that off from the home.
 pub struct Load {
     stopping: Arc<AtomicBool>,
     writers: Vec<(Arc<AtomicUsize>, JoinHandle<Written>)>,
@@ -95,7 +95,7 @@ async fn write(client: Client, number: usize, count: Arc<AtomicUsize>, stopping:
     let (path, mut written) = (format!("own/{number}"), Written::default());
     let layout = client.cluster().layout().layout.clone();
     let makes_changes =
-        layout.placement == Placement::Global || number.is_multiple_of(layout.regions().len());
+        layout.placement == Placement::Global || !(number + 1).is_multiple_of(layout.regions().len());
     while !stopping.load(Relaxed) {
         let own = persist(|| client.read_path(&*path)).await;
         let (end, mut draft) = (own.total_lines, Draft::new());

@@ -34,6 +34,11 @@ impl Shard {
         Self(op.0[0])
     }
 
+    /// Where the key's watches are best kept.
+    pub fn of_key(key: crate::PublicKey) -> Self {
+        Self(key.0[1])
+    }
+
     pub fn of_file(file: FileId) -> Self {
         Self(file.0.op.0[1].wrapping_add((file.0.index as u8).wrapping_mul(159)))
     }

@@ -9,6 +9,7 @@
 //! | `views` | Opens this node's views, and says how far they are |
 //! | `feed` | Brings saved packs to views |
 //! | `search` | Finds lines and files in one view |
+//! | `mail` | Gathers every shard's notices for this node's watchers |
 //! | `query` | Answers reads |
 //! | `ingest` | Checks operations, and seals them into packs for `ogv_store` |
 //! | `duties` | The work that a node signs itself |
@@ -22,6 +23,7 @@ mod duties;
 mod feed;
 mod health;
 mod ingest;
+mod mail;
 mod node;
 mod query;
 mod rpc;

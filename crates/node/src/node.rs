@@ -89,6 +89,7 @@ impl Node {
             genesis: genesis.clone(),
             receipts,
             vitals: vitals.clone(),
+            mailboxes: crate::mail::Mailboxes::new(views.clone(), peers.clone()),
         });
 
         let packer = Packer::start(

@@ -168,13 +168,13 @@ impl Client {
             let stream = news.get_or_insert_with(|| client.notices(Subject::Author(read_back.author), since));
             let hear = async {
                 while let Some(heard) = stream.try_next().await? {
-                    if !heard.is_complete
+                    if !heard.is_complete()
                         || heard.notices.iter().any(|it| read_back.files.contains_key(&it.file))
                     {
-                        return client.observe(&heard.cursor.since);
+                        break;
                     }
                 }
-                Ok(())
+                Result::<_>::Ok(())
             };
             // So may one that was displaced and came back at once, which is rare.
             pause = if waits { LONGEST_PAUSE.min(4 * pause) } else { SECOND_LOOK };

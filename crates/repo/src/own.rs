@@ -3,104 +3,83 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{self, NoticeCursor, Notices, Subject, Target};
-use ogv_core::{Fate, FileView, OpId, RepoPath, Result, Shard, ShardSet, Token, Wanted, WantedConflicts};
+use ogv_core::api::{self, Notices, OpenConflict, Subject};
+use ogv_core::{Fate, FileView, OpId, RepoPath, Result, Shard, Token};
 use ogv_transport::in_order;
 
 use crate::report::{Conflict, Credit};
 use crate::{Client, Happened, Notice, Stream, Update};
 
-/// How far a watch has heard. Each shard has its own node, and so its own cut.
-struct Progress {
-    token: Token,
-    shards: BTreeMap<Shard, Token>,
-}
-
-impl Progress {
-    /// Notes that `shards` are heard up to `token`.
-    fn reach(&mut self, shards: ShardSet, token: &Token) {
-        self.shards.extend(shards.iter().map(|shard| (shard, token.clone())));
-        if self.shards.len() == Shard::all().count() {
-            let all = self.shards.values().fold(token.packs.clone(), |all, each| all.meet(&each.packs));
-            self.token.packs.join(&all);
-            self.token.cluster = token.cluster;
-        }
-    }
-}
+/// Some conflicts with all their files, and the cut at which they are so.
+type Outlines = (Vec<OpenConflict>, Token);
 
 impl Client {
     pub(crate) fn pushed(&self, since: Token, author: OpId, scope: RepoPath) -> Stream<Update> {
-        let (client, polls) = (self.clone(), self.polls(Subject::Author(author), since.clone()));
-        let progress = Progress { token: since, shards: BTreeMap::new() };
-        let updates = stream::try_unfold((progress, polls), move |(mut progress, mut polls)| {
+        let (client, polls) = (self.clone(), self.polls(Subject::Author(author), since.clone(), true));
+        let updates = stream::try_unfold((since, polls), move |(since, mut polls)| {
             let (client, scope) = (client.clone(), scope.clone());
             async move {
-                let Some((from, heard)) = polls.try_next().await? else { return Ok(None) };
-                let (since, shards) = (progress.token.clone(), heard.shards);
-                let (notices, reached) = client.without_gap(author, from, heard).await?;
-                progress.reach(shards, &reached);
-                let update = Update { since, token: progress.token.clone(), ..Update::default() };
-                Ok(Some((client.told(update, author, &scope, notices).await?, (progress, polls))))
+                let Some(heard) = polls.try_next().await? else { return Ok(None) };
+                let token = heard.cursor.since.clone();
+                let (notices, outlines) = client.without_gap(author, &since, heard).await?;
+                let update = Update { since, token: token.clone(), ..Update::default() };
+                Ok(Some((client.told(update, author, &scope, notices, outlines).await?, (token, polls))))
             }
         });
         updates.boxed()
     }
 
-    /// The notices of one answer, and the cut up to which its shards are heard then. A node that has not been heard
-    /// before may have forgotten some, or may have met the packs in another order, so what it had already is worked out.
+    /// The notices of one answer. Where a node has forgotten some, they are worked out.
     async fn without_gap(
         &self,
         author: OpId,
-        from: NoticeCursor,
+        since: &Token,
         heard: Notices,
-    ) -> Result<(Vec<api::Notice>, Token)> {
-        self.take_in(&heard)?;
-        if heard.is_complete && (!heard.is_by_token || heard.notices.is_empty()) {
-            return Ok((heard.notices, heard.cursor.since));
+    ) -> Result<(Vec<api::Notice>, Option<Outlines>)> {
+        if heard.is_complete() {
+            return Ok((heard.notices, heard.outlines));
         }
-        self.observe(&from.since)?;
+        let Notices { mut notices, missed, .. } = heard;
         let exact = self.snapshot().await?;
         self.observe(&exact.token())?;
-        Ok((exact.happened(Subject::Author(author), from.since, heard.shards).await?, exact.token()))
+        notices.retain(|notice| !missed.contains(Shard::of_file(notice.file)));
+        notices.extend(exact.happened(Subject::Author(author), since.clone(), missed).await?);
+        Ok((notices, None))
     }
 
-    /// Makes this client read what an answer tells of. A notice may be newer than its cursor.
-    pub(crate) fn take_in(&self, heard: &Notices) -> Result<()> {
-        let mut newest = heard.cursor.since.clone();
-        let deciders = heard.notices.iter().filter_map(|it| Some(&it.decision.as_ref()?.0));
-        let edits = heard.notices.iter().map(|notice| &notice.edit).chain(deciders);
-        newest.packs.extend(edits.map(|source| source.receipt.position));
-        newest.cluster = self.token().cluster;
-        self.observe(&newest)
-    }
-
-    /// Adds to `update` what the nodes' notices mean for the author.
+    /// Adds to `update` what the nodes' notices mean for the author. `outlines` are read unless they came along.
     pub(crate) async fn told(
         &self,
         mut update: Update,
         author: OpId,
         scope: &RepoPath,
         mut notices: Vec<api::Notice>,
+        outlines: Option<Outlines>,
     ) -> Result<Update> {
+        let count = notices.len();
         notices.retain(|notice| notice.path.is_within(scope));
+        let outlines = outlines.filter(|_| notices.len() == count);
         let named =
             notices.iter().flat_map(|it| it.holder.map(|it| it.1).into_iter().chain([it.edit.author]));
         let own = self.of_same_key(author, named.collect()).await?;
+        notices.retain(|notice| notice.addressees().any(|grant| own.contains(&grant)));
         let deciders = notices.iter().filter_map(|it| Some(it.decision.as_ref()?.0.author));
-        let (authors, mut reads) = (self.authors(Vec::from_iter(deciders)).await?, BTreeMap::new());
-        for api::Notice { file, path, edit, before, fate, holder, decision } in notices {
+        let (authors, mut wholes) = (self.authors(Vec::from_iter(deciders)).await?, BTreeMap::new());
+        let opened = match outlines {
+            Some(outlines) => self.as_outlined(outlines).await?,
+            None => Box::pin(self.waited_in(&notices)).await?,
+        };
+        for api::Notice { path, edit, before, fate, holder, decision, are_whole, .. } in notices {
+            let named = [Some(edit.edit.op), holder.map(|(edit, _)| edit.op)].into_iter().zip(are_whole);
+            wholes.extend(named.filter_map(|(op, is_whole)| op.filter(|_| is_whole)).map(|op| (op, op)));
             let (op, is_own) = (edit.edit.op, own.contains(&edit.author));
             let by = decision.map(|decision| Credit::of(&decision.0, &authors));
             let mut tell = |op, happened, conflict, by| {
                 update.notices.push(Notice { op, path: path.clone(), happened, conflict, by })
             };
             match (before, fate, holder) {
-                (_, Fate::Open(id), _) => {
-                    reads.entry(file).or_insert_with(Vec::new).push(op);
-                    if is_own && before.is_none() {
-                        tell(op, Happened::Held, Some(id), None);
-                    }
-                }
+                (None, Fate::Open(id), _) if is_own => tell(op, Happened::Held, Some(id), None),
+                (_, Fate::Open(_), _) => {}
                 (None, _, Some((lines, writer))) if own.contains(&writer) => {
                     tell(lines.op, Happened::Removed, None, by)
                 }
@@ -112,36 +91,51 @@ impl Client {
                 _ => {}
             }
         }
-        let read = |(file, ops)| {
-            let wanted =
-                Wanted { lines: Some(0..0), conflicts: WantedConflicts::Own(ops), fates: Vec::new() };
-            (Target::File(file), wanted)
-        };
-        let (views, shown) = self.read_at_one_cut(reads.into_iter().map(read).collect()).await?;
-        let mut opened = BTreeMap::<_, Vec<&FileView>>::new();
-        views.iter().for_each(|view| {
-            view.conflicts.iter().for_each(|it| opened.entry(it.id).or_default().push(view))
-        });
-        for (id, files) in opened {
-            let conflict = self.outline_from_some(id, &files, files.len(), &shown, true).await?;
+        for conflict in opened {
             let own = self
                 .of_same_key(author, conflict.contenders.iter().map(|it| it.credit.grant).collect())
                 .await?;
             update.notices.extend(contested(&conflict, own));
             update.opened.push(conflict);
         }
-        update.notices = self.by_change(update.notices).await?;
+        update.notices = self.by_change(update.notices, wholes).await?;
         Ok(update)
     }
 
+    async fn as_outlined(&self, (conflicts, token): Outlines) -> Result<Vec<Conflict>> {
+        let mut all = Vec::new();
+        for OpenConflict { id, files, file_count } in &conflicts {
+            all.push(self.outline(*id, &Vec::from_iter(files), *file_count as usize, &token).await?);
+        }
+        Ok(all)
+    }
+
+    /// The conflicts in which the edits of some notices still wait.
+    async fn waited_in(&self, notices: &[api::Notice]) -> Result<Vec<Conflict>> {
+        let (views, shown) = self.read_at_one_cut(api::Notice::readings(notices)).await?;
+        let (mut opened, mut all) = (BTreeMap::<_, Vec<&FileView>>::new(), Vec::new());
+        for view in &views {
+            view.conflicts.iter().for_each(|it| opened.entry(it.id).or_default().push(view));
+        }
+        for (id, files) in opened {
+            all.push(self.outline_from_some(id, &files, files.len(), &shown, true).await?);
+        }
+        Ok(all)
+    }
+
     /// Calls each operation what its landing did, and tells of it once: of a removal, once for each file.
-    async fn by_change(&self, mut notices: Vec<Notice>) -> Result<Vec<Notice>> {
+    /// `wholes` has those for which that is known.
+    async fn by_change(
+        &self,
+        mut notices: Vec<Notice>,
+        mut wholes: BTreeMap<OpId, OpId>,
+    ) -> Result<Vec<Notice>> {
         let whole = |(place, op)| {
             let client = self.clone();
             async move { Ok(vec![(place, (op, client.whole_of_edits(op).await?))]) }
         };
-        let ops = BTreeSet::from_iter(notices.iter().map(|notice| notice.op)).into_iter();
-        let wholes = BTreeMap::from_iter(in_order(ops.enumerate().map(whole).collect()).await?);
+        let ops = BTreeSet::from_iter(notices.iter().map(|it| it.op).filter(|op| !wholes.contains_key(op)));
+        wholes.extend(in_order(ops.into_iter().enumerate().map(whole).collect()).await?);
         let mut told = HashSet::new();
         notices.retain_mut(|notice| {
             notice.op = wholes[&notice.op];

@@ -124,8 +124,7 @@ impl Resolver {
             let heard = if files.is_empty() { Some(news.next().await) } else { news.next().now_or_never() };
             match heard {
                 None => return Ok(self.decide(files).await),
-                Some(Some(Ok(heard))) if heard.is_complete => {
-                    self.client.observe(&heard.cursor.since)?;
+                Some(Some(Ok(heard))) if heard.is_complete() => {
                     let opened = heard.notices.into_iter().filter(|it| matches!(it.fate, Fate::Open(_)));
                     let ruled = opened.filter(|it| self.rules.iter().any(|rule| rule.matches(&it.path)));
                     files.extend(ruled.map(|it| (it.file, it.path)));

@@ -9,7 +9,7 @@ use ogv_core::{ConflictId, FileId, OpId, RepoPath, Result, Shard, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::report::{Conflict, Credit};
-use crate::{Client, Stream, wrong_reply};
+use crate::{Client, Stream};
 
 /// The least time between two looks, so that a busy repository gives larger updates rather than more.
 pub(crate) const PACE: Duration = Duration::from_millis(50);
@@ -115,10 +115,9 @@ impl Client {
         let Some(author) = watching.author else {
             return self.at(self.wait_past(since.clone()).await?).update_since(since, &watching).await;
         };
-        let heard = self.notices(Subject::Author(author), since.clone()).try_next().await?;
+        self.notices(Subject::Author(author), since.clone()).try_next().await?;
         let client = self.live();
         client.observe(&since)?;
-        client.take_in(&heard.ok_or_else(wrong_reply)?)?;
         client.update_since(since, &watching).await
     }
 
@@ -131,7 +130,7 @@ impl Client {
                 let notices = exact
                     .happened(Subject::Author(author), update.since.clone(), Shard::all().collect())
                     .await?;
-                update = exact.told(update, author, &watching.scope, notices).await?;
+                update = exact.told(update, author, &watching.scope, notices, None).await?;
             }
             None => exact.compare_files(&mut update, &watching.scope).await?,
         }

@@ -8,6 +8,7 @@ mod levels;
 mod losses;
 mod notes;
 mod stalls;
+mod watches;
 
 use std::time::Duration;
 

@@ -21,7 +21,7 @@ pub(crate) struct Watch<'a> {
     pub(crate) pace: Pace,
     /// `None` unless it saves something.
     pub(crate) bytes_saved: Option<usize>,
-    /// If it waits for something to happen, the time by which it is answered.
+    /// If it waits for something to happen, how long its connection may be quiet before the node is pinged.
     pub(crate) poll: Option<Duration>,
     /// The node is in another region, and the next is a neighbour that is quicker while this one is being connected.
     pub(crate) is_detour: bool,
@@ -38,13 +38,8 @@ impl Watch<'_> {
                 return;
             }
         }
-        let due = self.sent + self.expected();
-        // Pings for every idle subscriber would be most of a node's packets. The client's other calls stand in for them.
-        while self.poll.is_some() && Instant::now() + MEMORY < due && !self.peer.reads.is_suspect() {
-            sleep(MEMORY).await;
-        }
-        if self.poll.is_none() || !self.peer.reads.is_suspect() {
-            sleep_until(due).await;
+        if self.poll.is_none() {
+            sleep_until(self.sent + self.expected()).await;
         }
         Box::pin(async {
             tokio::select! {
@@ -66,7 +61,6 @@ impl Watch<'_> {
     fn expected(&self) -> Duration {
         let usual = match self.pace {
             Pace::Quick => self.peer.reads.usual().unwrap_or(FIRST_GUESS[0]),
-            Pace::Poll => return self.poll.unwrap_or_default(),
             _ => self.peer.writes.usual().unwrap_or(FIRST_GUESS[1]),
         };
         (usual + usual / 4 + LATE).min(HEDGE_DELAY) + self.sending()
@@ -84,6 +78,9 @@ impl Watch<'_> {
             wait = wait.max(LONGEST_PING_WAIT);
         }
         loop {
+            if let Some(quiet) = self.poll {
+                self.quiet_for(quiet).await;
+            }
             let rpc = self.link.ready();
             let before = rpc.as_ref().map(Rpc::signs_of_life);
             rpc.iter().for_each(Rpc::ping);
@@ -93,7 +90,20 @@ impl Watch<'_> {
             if before == after && !was_paused(due) && !self.is_transferring() {
                 return;
             }
-            wait = if self.pace == Pace::Poll { POLL_PING } else { LONGEST_PING_WAIT.min(2 * wait) };
+            wait = LONGEST_PING_WAIT.min(2 * wait);
+        }
+    }
+
+    /// Pings for every idle subscriber would be most of a node's packets. The client's other calls stand in for them,
+    /// so this returns only once those have gone unanswered, or nothing has come for a `period`.
+    async fn quiet_for(&self, period: Duration) {
+        let signs = || self.link.ready().map(|rpc| rpc.signs_of_life());
+        let (mut last, mut since) = (signs(), Instant::now());
+        while since.elapsed() < period && !self.peer.reads.is_suspect() {
+            sleep(MEMORY).await;
+            if std::mem::replace(&mut last, signs()) != last {
+                since = Instant::now();
+            }
         }
     }
 

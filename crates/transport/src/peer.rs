@@ -6,14 +6,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ogv_core::api::{Answers, Approach, Call, Chain, Envelope, NOTICE_WAIT, Pace, Proof, Ticket};
+use ogv_core::api::{Answers, Approach, Call, Chain, Envelope, Pace, Proof, Ticket};
 use ogv_core::{NodeId, PublicKey, Purpose, Result, SecretKey, Token, codec};
 use ogv_net::{Link, Rpc};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::health::Health;
-use crate::tuning::{BULK_BYTES, BULK_FILES, CALL_PING, OVERLOAD_MEMORY, POLL_PING, SMALL_FRAME};
+use crate::tuning::{BULK_BYTES, BULK_FILES, CALL_PING, OVERLOAD_MEMORY, POLL_PING, SMALL_FRAME, WATCH_PING};
 
 /// A key, and the ticket that it has been given.
 pub(crate) struct Bearer {
@@ -167,7 +167,7 @@ impl Line {
 /// If `chain` waits for something to happen, the time by which a sound node has answered it.
 pub(crate) fn patience_for_poll(chain: &Chain) -> Option<Duration> {
     let poll = chain.calls.iter().find(|call| call.aim().1 == Pace::Poll)?;
-    Some(if matches!(poll, Call::Wait) { POLL_PING } else { NOTICE_WAIT + POLL_PING })
+    Some(if matches!(poll, Call::Wait) { POLL_PING } else { WATCH_PING })
 }
 
 /// The bytes of the operations that `chain` saves.

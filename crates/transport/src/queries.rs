@@ -167,48 +167,31 @@ impl Client {
         items(self.pages(call, |reply| Ok(answer!(reply, Conflicts))))
     }
 
-    /// What happens to the subject's edits in conflicts after `since`, as each node has news. It waits out outages,
-    /// and may then repeat some.
+    /// What happens to the subject's edits in conflicts after `since`. It waits out outages, and may then repeat some.
+    /// This client's reads see all that it has been told of.
     pub fn notices(&self, subject: Subject, since: Token) -> Stream<Notices> {
-        let heard = self.polls(subject, since).map_ok(|(_, heard)| heard);
-        heard.try_filter(|heard| std::future::ready(!heard.notices.is_empty() || !heard.is_complete)).boxed()
+        let heard = self.polls(subject, since, false);
+        heard
+            .try_filter(|heard| std::future::ready(!heard.notices.is_empty() || !heard.is_complete()))
+            .boxed()
     }
 
-    /// The same with the answers that have no news, each after the cursor that it goes on from.
-    pub fn polls(&self, subject: Subject, since: Token) -> Stream<(NoticeCursor, Notices)> {
-        let (client, cursor) = (self.live().with_timeout(Duration::MAX), NoticeCursor { since, place: None });
-        let ask = move |subscription: Subscription| {
-            let (client, call) = (client.clone(), Call::Query(Query::Notices(subscription.clone())));
+    /// The same with the answers that have no news. Each poll goes first to the node of this client's key.
+    pub fn polls(&self, subject: Subject, since: Token, wants_outlines: bool) -> Stream<Notices> {
+        let (client, home) = (self.live().with_timeout(Duration::MAX), Shard::of_key(self.key().public()));
+        let poll = move |cursor| {
+            let subscription = Subscription { subject: subject.clone(), home, cursor, wants_outlines };
+            let (client, call) = (client.clone(), Call::Query(Query::Notices(subscription)));
             start(async move {
-                let reply =
-                    client.request(Request { token: Token::default(), exact: false, call }).await?.reply;
-                Ok::<_, ogv_core::Error>((subscription, answer!(reply, Notices)))
+                let response =
+                    client.request(Request { token: Token::default(), exact: false, call }).await?;
+                let heard = answer!(response.reply, Notices);
+                client.observe(&response.token)?;
+                let cursor = heard.cursor.clone();
+                Ok(Some((heard, cursor)))
             })
         };
-        let all = Subscription { subject, shards: Shard::all().collect(), cursor };
-        let heard =
-            stream::try_unfold((vec![all], stream::FuturesUnordered::new()), move |(wanted, mut polls)| {
-                polls.extend(wanted.into_iter().map(&ask));
-                async move {
-                    let Some((asked, heard)) = polls.try_next().await? else { return Ok(None) };
-                    let left = ShardSet::from_iter(
-                        asked.shards.iter().filter(|&shard| !heard.shards.contains(shard)),
-                    );
-                    if left == asked.shards {
-                        return Err(wrong_reply());
-                    }
-                    let again = Subscription {
-                        subject: asked.subject.clone(),
-                        shards: heard.shards,
-                        cursor: heard.cursor.clone(),
-                    };
-                    let from = asked.cursor.clone();
-                    let others =
-                        (left != ShardSet::default()).then_some(Subscription { shards: left, ..asked });
-                    Ok(Some(((from, heard), (others.into_iter().chain([again]).collect(), polls))))
-                }
-            });
-        heard.boxed()
+        stream::try_unfold(NoticeCursor { since, place: None }, poll).boxed()
     }
 
     /// What has happened to the subject's edits in `shards`, between `since` and this client's cut.

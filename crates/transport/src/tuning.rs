@@ -13,6 +13,8 @@ pub const LONGEST_PING_WAIT: Duration = Duration::from_secs(1);
 /// The longest between two pings while a call is unanswered, and while one waits for something to happen.
 pub const CALL_PING: Duration = Duration::from_millis(500);
 pub const POLL_PING: Duration = Duration::from_secs(5);
+/// The same for an author's watch, of which there may be one for every client.
+pub const WATCH_PING: Duration = Duration::from_secs(10);
 /// Before a call that is slow by nature, or one that a node is merely slow with, is also sent elsewhere.
 pub const LONG_DELAY: Duration = Duration::from_secs(2);
 /// What each byte of a write adds to its expected time.

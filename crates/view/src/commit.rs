@@ -74,11 +74,13 @@ impl View {
             chains: chains.clone(),
             namespace: namespace.clone(),
         });
+        let sets = Arc::new(Sets::new(storage.clone(), saved.pending, timeline.tick()));
         Ok(View {
             catalog: RwLock::new(Catalog::load(&genesis, &rows)?),
             history: history.clone(),
-            sets: Sets::new(storage.clone(), saved.pending, timeline.tick()),
+            sets: sets.clone(),
             conflicts: Conflicts {
+                sets,
                 timeline: timeline.clone(),
                 notices: Mutex::new(Notices::new(cache_bytes / NOTICES_SHARE, timeline.now())),
                 files: files.clone(),

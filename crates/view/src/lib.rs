@@ -96,7 +96,7 @@ pub struct View {
     files: Arc<files::Files>,
     operations: Arc<operations::Operations>,
     history: Arc<history::History>,
-    sets: sets::Sets,
+    sets: Arc<sets::Sets>,
     namespace: Arc<namespace::Namespace>,
     contents: Arc<content::Contents>,
     conflicts: conflicts::Conflicts,
@@ -349,10 +349,19 @@ impl View {
         self.conflicts.list_files(sought, snapshot)
     }
 
-    /// What has happened to the subject's edits in the files of `shards`.
-    pub fn notices(&self, from: From, subject: &Subject, shards: ShardSet) -> Heard {
-        let grants = self.grants_of(subject);
-        self.conflicts.notices.lock().after(from, subject, &grants, shards)
+    /// The notices of the files in `shards`, for keys whose [shards](Shard::of_key) are among `homes`.
+    pub fn notices(&self, from: From, shards: ShardSet, homes: ShardSet) -> Heard {
+        let catalog = self.catalog();
+        let is_at_home = |grant| catalog.key_of(grant).is_none_or(|key| homes.contains(Shard::of_key(key)));
+        self.conflicts.notices.lock().after(from, |notice| {
+            shards.contains(Shard::of_file(notice.file))
+                && (homes == ShardSet::ALL || notice.addressees().any(is_at_home))
+        })
+    }
+
+    /// How many notices it keeps.
+    pub fn room_for_notices(&self) -> usize {
+        self.conflicts.notices.lock().most
     }
 
     /// How many changed files wait for [`View::materialise`].
@@ -360,12 +369,11 @@ impl View {
         self.conflicts.index.lock().queue.len()
     }
 
-    /// Reduces up to `most` of the changed files that have waited longest, and saves checkpoints of them. It gives
-    /// the authors who have new notices. No other answer depends on it: it only keeps reads and lists short.
-    pub fn materialise(&self, most: usize) -> Result<Vec<OpId>> {
-        let grants = std::collections::BTreeSet::from_iter(self.conflicts.materialise(most)?);
-        let authors = grants.into_iter().flat_map(|grant| self.catalog().of_same_key(grant)).collect();
-        self.storage.make_room().map(|()| authors)
+    /// Reduces up to `most` of the changed files that have waited longest, and saves checkpoints of them. It says
+    /// whether there are new notices. No other answer depends on it: it only keeps reads and lists short.
+    pub fn materialise(&self, most: usize) -> Result<bool> {
+        let has_news = self.conflicts.materialise(most)?;
+        self.storage.make_room().map(|()| has_news)
     }
 
     /// The part of the digests that is for some of its shards.
@@ -394,7 +402,7 @@ impl View {
         self.limit_caches(self.sieves.eighths());
     }
 
-    pub fn metrics(&self) -> [(&'static str, f64); 14] {
+    pub fn metrics(&self) -> [(&'static str, f64); 15] {
         let [(cached_files, image_bytes), (cached_tracks, track_bytes)] = self.contents.load();
         let [saved_images, saved_tracks] =
             self.chains.checkpoint_bytes.each_ref().map(|it| it.load(Ordering::Relaxed));
@@ -405,6 +413,7 @@ impl View {
             ("view_operations", self.operations.count() as f64),
             ("view_unsettled_files", self.unmaterialised() as f64),
             ("view_open_conflicts", open_conflicts as f64),
+            ("view_reduced_patches_total", self.chains.reduced_patches.load(Ordering::Relaxed) as f64),
             ("view_log_bytes", self.log_bytes() as f64),
             ("view_table_bytes", self.storage.table_bytes() as f64),
             ("view_checkpoint_bytes_total", (saved_images + saved_tracks) as f64),

@@ -64,7 +64,7 @@ impl View {
         };
         let unsure = self.files.select(shards, may_conflict);
         self.operations.forget_recent();
-        self.conflicts.notices.lock().miss(tick);
+        self.conflicts.notices.lock().miss(&self.timeline.now());
         let (mut table, mut index) = (self.files.write(), self.conflicts.index.lock());
         table.forget_recent(tick);
         unsure

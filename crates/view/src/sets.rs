@@ -354,6 +354,11 @@ impl Sets {
         Ok(Some(SetFacts { claimant: *claimant, age, steps, claims, attempts }))
     }
 
+    /// Whether an operation that has edits on this view's tracks is known to be a change, and no part or attempt of one.
+    pub fn is_whole(&self, op: OpId) -> Result<bool> {
+        Ok(self.get(op)?.is_none_or(|set| set.author.is_some() && set.change.is_none()))
+    }
+
     /// Whether a step of this claim would take long to apply.
     pub fn is_wide(&self, claim: OpId) -> bool {
         self.claims.lock().pending.get(&claim).is_some_and(|claim| claim.tracks > FEW_TRACKS)

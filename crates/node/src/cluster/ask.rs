@@ -53,4 +53,20 @@ pub enum Ask {
         shards: ShardSet,
         after: Option<FileId>,
     },
+    Notices(Collecting),
+}
+
+/// A node asks a view for the notices that its watchers may want.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Collecting {
+    /// Of the files. Unless the view serves them all, and there are some, it answers at once.
+    pub shards: ShardSet,
+    /// Of the watchers' keys.
+    pub homes: ShardSet,
+    /// The view that last answered, and the number of its next notice.
+    pub place: Option<(u64, u64)>,
+    /// All that its packs caused has been heard. It is for a view that is not that of `place`.
+    pub since: Option<Token>,
+    /// The answer says whether the same then holds of this.
+    pub mark: Option<Token>,
 }

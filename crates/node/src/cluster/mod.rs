@@ -13,7 +13,7 @@ mod scatter;
 mod topology;
 
 pub use agreement::Agreement;
-pub use ask::{Ask, SearchPart};
+pub use ask::{Ask, Collecting, SearchPart};
 pub use ballot::{Mover, Vote};
 pub use membership::Membership;
 pub use message::{FeedRequest, PeerCall, Question, reply};

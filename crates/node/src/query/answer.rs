@@ -39,8 +39,7 @@ impl Query {
             }
             api::Query::Notices(subscription) => {
                 drop(live);
-                let notices = Box::pin(self.notices(subscription)).await?;
-                Ok(Response { token: request.token.clone(), reply: Reply::Answer(Answer::Notices(notices)) })
+                Box::pin(self.notices(subscription)).await
             }
             _ => Box::pin(self.answer_at_one_cut(live, request, query.clone())).await,
         }

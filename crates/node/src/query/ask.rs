@@ -29,6 +29,7 @@ impl Query {
             Ask::Happened { subject, since, shards, after } => {
                 reply(self.happened_here(subject, since, shards, after, &token).await)
             }
+            Ask::Notices(round) => reply(crate::mail::hand_over(&self.views, round).await),
             Ask::Grep(part) => reply(self.grep_here(part, &token).await),
             Ask::Summarise(places) => reply(self.summarise_places(places).await),
         }

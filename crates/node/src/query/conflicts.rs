@@ -1,14 +1,10 @@
-//! Lists of open conflicts, and notices of them.
+//! Lists of open conflicts, and what has happened in them between two cuts.
 
 use std::collections::BTreeMap;
 
-use ogv_core::api::{
-    ConflictFilter, FileNotices, LISTED_FILES, NOTICE_WAIT, NoticeCursor, Notices, OpenConflict, Page,
-    Subject, Subscription,
-};
-use ogv_core::{Code, ConflictId, FileId, Result, Shard, ShardSet, Token, fail};
-use ogv_view::{From, Heard, Listing, Snapshot, View};
-use tokio::time::Instant;
+use ogv_core::api::{ConflictFilter, FileNotices, LISTED_FILES, OpenConflict, Page, Subject};
+use ogv_core::{Code, ConflictId, FileId, Result, Shard, ShardSet, Token};
+use ogv_view::{Listing, Snapshot, View};
 
 use crate::cluster::Ask;
 use crate::cluster::SLOW_HEDGE_DELAY;
@@ -136,53 +132,5 @@ impl Query {
             Ok(Page { more: more || page.more, ..page })
         };
         live.slowly(look).await
-    }
-
-    /// Answers once there is a notice, or at once if this node serves only some of the shards.
-    pub async fn notices(
-        &self,
-        Subscription { subject, shards: asked, cursor }: &Subscription,
-    ) -> Result<Notices> {
-        self.check_token(&cursor.since)?;
-        let live = asked.iter().next().map_or_else(|| self.views.any(), |first| self.views.serving(first))?;
-        let shards = ShardSet::from_iter(asked.iter().filter(|&shard| live.shards.contains(shard)));
-        let mut next = cursor.place.filter(|(view, _)| *view == live.listeners.id).map(|(_, next)| next);
-        let since = if next.is_none() { Some(live.snapshot(&cursor.since, true).await?) } else { None };
-        if let Some(since) = &since {
-            // Only then is it known whether notices are missing, and no later one is of what came before.
-            live.materialise_by(since).await?;
-        }
-        let (mut listener, deadline, id) =
-            (live.listen(subject), Instant::now() + NOTICE_WAIT, live.listeners.id);
-        let mut has_had_turn = false;
-        loop {
-            if !live.is_ready() {
-                fail!(Unavailable, "this node's view has closed"; "ask another node");
-            }
-            let from =
-                next.map(From::Number).or(since.as_ref().map(From::Beyond)).expect("it has one or the other");
-            let Heard { notices, next: number, since: done, is_complete } =
-                live.view.notices(from, subject, shards);
-            let has_news = !notices.is_empty() || !is_complete;
-            // News sets off reads, and one wide change has news for hundreds. Most conflicts close while that waits.
-            if has_news
-                && !std::mem::replace(&mut has_had_turn, true)
-                && tokio::time::timeout_at(deadline, live.wait_if_overloaded()).await == Ok(true)
-            {
-                continue;
-            }
-            if has_news || shards != *asked || Instant::now() >= deadline {
-                let since = done.map_or_else(|| cursor.since.clone(), |done| Token::clone(&done));
-                return Ok(Notices {
-                    notices,
-                    shards,
-                    cursor: NoticeCursor { since, place: Some((id, number)) },
-                    is_complete,
-                    is_by_token: next.is_none(),
-                });
-            }
-            next = Some(number);
-            tokio::time::timeout_at(deadline, listener.changed()).await.ok();
-        }
     }
 }

@@ -10,6 +10,7 @@ mod file;
 mod gather;
 mod history;
 mod log;
+mod notices;
 mod operations;
 mod search;
 
@@ -21,6 +22,7 @@ use ogv_store::Store;
 
 use crate::cluster::Peers;
 use crate::feed::{Losses, Places};
+use crate::mail::Mailboxes;
 use crate::views::Views;
 use crate::vitals::Vitals;
 
@@ -33,4 +35,5 @@ pub struct Query {
     pub genesis: Arc<Signed>,
     pub receipts: ReceiptKey,
     pub vitals: Arc<Vitals>,
+    pub mailboxes: Mailboxes,
 }

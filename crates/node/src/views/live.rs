@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use ogv_core::api::{Subject, Target};
+use ogv_core::api::Target;
 use ogv_core::{Code, Cut, Error, Hash, Result, ShardSet, Token, Wanted, WantedConflicts, codec, fail};
 use ogv_disk::{background, blocking};
 use ogv_net::{Lease, Need};
 use ogv_view::{Slice, Snapshot, View};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedMutexGuard, watch};
+use tokio::sync::{Notify, OwnedMutexGuard};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::scheduler::{Queue, Scheduler, Turn, Work};
@@ -159,15 +159,7 @@ impl LiveView {
     pub(super) fn close(&self) {
         self.is_closed.store(true, Ordering::Release);
         self.is_ready.store(false, Ordering::Release);
-        self.listeners.wake_all();
-    }
-
-    /// What changes when the subject may have a new notice.
-    pub fn listen(&self, subject: &Subject) -> watch::Receiver<()> {
-        self.listeners.listen(match *subject {
-            Subject::Author(grant) if self.view.catalog().name(grant).is_some() => Some(grant),
-            _ => None,
-        })
+        self.listeners.wake();
     }
 
     /// Waits until it fails.

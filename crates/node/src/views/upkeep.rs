@@ -47,7 +47,10 @@ pub(super) async fn first_failure(tasks: &mut JoinSet<Result<()>>) -> Error {
 impl LiveView {
     /// Subscribers are woken even if the caller has given up.
     async fn materialise(self: Arc<Self>, most: usize) -> Result<()> {
-        blocking(move || self.view.materialise(most).map(|authors| self.listeners.wake(&authors))).await
+        blocking(move || {
+            self.view.materialise(most).map(|has_news| _ = has_news.then(|| self.listeners.wake()))
+        })
+        .await
     }
 
     /// Materialises the files that have changed by `snapshot`. A list that did not would reduce each for itself.

@@ -140,6 +140,10 @@ impl Catalog {
         self.grants.get(id).map_or_else(|| vec![id], |granted| self.of_key(granted.grant.key))
     }
 
+    pub fn key_of(&self, id: OpId) -> Option<PublicKey> {
+        self.grants.get(id).map(|granted| granted.grant.key)
+    }
+
     pub fn author(&self, id: OpId) -> Option<Author> {
         let granted = self.grants.get(id)?;
         let sponsor = self.grants.sponsors(&granted).last().map(|sponsor| sponsor.grant.name.clone());

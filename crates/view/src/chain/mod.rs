@@ -95,6 +95,8 @@ pub struct Chains {
     recent: Mutex<RecentOperations>,
     /// Of the images and of the tracks that have been saved since the view was opened.
     pub checkpoint_bytes: [AtomicU64; 2],
+    /// How often a patch has been added to an image or a track since then.
+    pub reduced_patches: AtomicU64,
 }
 
 impl Chains {
@@ -104,10 +106,19 @@ impl Chains {
         checkpoint_patches: u32,
         cache_bytes: u64,
     ) -> Self {
-        let (fresh, checkpoint_bytes) = Default::default();
+        let (fresh, checkpoint_bytes, reduced_patches) = Default::default();
         let recalled = archive::new_recalled(cache_bytes / RECALLED_SHARE);
         let recent = Mutex::new(RecentOperations::new(&receipts, cache_bytes / RECENT_SHARE));
-        Self { storage, receipts, checkpoint_patches, fresh, recalled, recent, checkpoint_bytes }
+        Self {
+            storage,
+            receipts,
+            checkpoint_patches,
+            fresh,
+            recalled,
+            recent,
+            checkpoint_bytes,
+            reduced_patches,
+        }
     }
 
     /// Logs a patch at the end of `chain`.

@@ -133,7 +133,9 @@ impl Chains {
         Ok(Reduced { track: Track::restore(&state)?, progress })
     }
 
+    /// For a patch that is being reduced.
     pub(super) fn receipt(&self, patch: &Patch, link: &Link) -> Receipt {
+        self.reduced_patches.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         self.receipts.issue(patch.op, link.pack.position)
     }
 

@@ -15,59 +15,6 @@ use crate::history::Work;
 use crate::storage::FileIx;
 use crate::timeline::{Snapshot, Tick};
 
-/// `seen` is the later look. `waited` may have the conflicts in which edits were between the two.
-/// `released` has edits that ceased to wait between them, of which some may have come back with no decision.
-pub(super) fn notices(
-    file: FileId,
-    seen: &Seen,
-    moves: Vec<Move>,
-    settlements: Vec<Settlement>,
-    waited: &BTreeMap<EditId, ConflictId>,
-    released: Vec<Source>,
-) -> Result<Vec<Notice>> {
-    let (state, mut notices, mut told) = (seen.state(), Vec::new(), BTreeSet::new());
-    let path = state.names.last_path().unwrap_or_default();
-    let closed = moves.iter().filter(|(.., [_, after])| after.is_none()).map(|((_, edit), ..)| edit.op);
-    let released = untold(seen, released, &moves, &settlements)?;
-    let closed = closed.chain(released.keys().map(|edit| edit.op));
-    let wanted = Wanted { lines: Some(0..0), fates: closed.collect(), ..Wanted::default() };
-    let fates = if wanted.fates.is_empty() { Vec::new() } else { state.view(&wanted)?.fates };
-    let (fates, moved) = (BTreeMap::from_iter(fates), BTreeSet::from_iter(moves.iter().map(|it| it.0.1)));
-    let mut tell = |edit, before, fate, holder| {
-        let decision = if let Fate::Settled(by) = fate { state.decision(by)?.map(Box::new) } else { None };
-        notices.push(Notice { file, path: path.clone(), edit, before, fate, holder, decision });
-        Result::<_>::Ok(())
-    };
-    for ((track, id), Party { edit, holder, .. }, [before, after]) in moves {
-        let fate = after.map(Fate::Open).or_else(|| fates.get(&id).copied()).unwrap_or(Fate::Withdrawn);
-        if told.insert((id, [before, after])) {
-            tell(edit.clone(), before, fate, holder)?;
-        }
-        let Some((track, archive)) = track.filter(|_| after.is_some()).map(|kind| seen.track(kind)) else {
-            continue;
-        };
-        let mut authors = BTreeSet::from_iter(holder.map(|(_, author)| author));
-        for rival in track.rivals_of(id, archive)?.into_iter().filter(|it| authors.insert(it.author)) {
-            tell(edit.clone(), after, fate, Some((rival.edit, rival.author)))?;
-        }
-    }
-    for Settlement { by, settled, removed } in settlements {
-        let fate = Fate::Settled(by.edit);
-        for edit in settled.iter().filter(|it| !moved.contains(&it.edit)) {
-            let conflict = waited.get(&edit.edit).copied();
-            conflict.map(|id| tell(edit.clone(), None, Fate::Open(id), None)).transpose()?;
-            tell(edit.clone(), conflict, fate, None)?;
-        }
-        for writer in removed.into_iter().filter(|writer| writer.author != by.author) {
-            tell(settled[0].clone(), None, fate, Some((writer.edit, writer.author)))?;
-        }
-    }
-    for (_, edit) in released.into_iter().filter(|(id, _)| fates.get(id) == Some(&Fate::Applied)) {
-        tell(edit, None, Fate::Applied, None)?;
-    }
-    Ok(notices)
-}
-
 /// Those of `edits` that no move or decision tells of. The edits of a claim are left out, as each waits while it lands.
 fn untold(
     seen: &Seen,
@@ -93,6 +40,79 @@ fn parties(seen: &Seen) -> Result<BTreeMap<Seat, Party>> {
 }
 
 impl Conflicts {
+    /// `seen` is the later look. `waited` may have the conflicts in which edits were between the two.
+    /// `released` has edits that ceased to wait between them, of which some may have come back with no decision.
+    pub(super) fn tell_of(
+        &self,
+        file: FileId,
+        seen: &Seen,
+        moves: Vec<Move>,
+        settlements: Vec<Settlement>,
+        waited: &BTreeMap<EditId, ConflictId>,
+        released: Vec<Source>,
+    ) -> Result<Vec<Notice>> {
+        if moves.is_empty() && settlements.is_empty() && released.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (state, mut notices, mut told) = (seen.state(), Vec::new(), BTreeSet::new());
+        let path = state.names.last_path().unwrap_or_default();
+        let closed = moves.iter().filter(|(.., [_, after])| after.is_none()).map(|((_, edit), ..)| edit.op);
+        let released = untold(seen, released, &moves, &settlements)?;
+        let closed = closed.chain(released.keys().map(|edit| edit.op));
+        let wanted = Wanted { lines: Some(0..0), fates: closed.collect(), ..Wanted::default() };
+        let fates = if wanted.fates.is_empty() { Vec::new() } else { state.view(&wanted)?.fates };
+        let (fates, moved) = (BTreeMap::from_iter(fates), BTreeSet::from_iter(moves.iter().map(|it| it.0.1)));
+        let mut tell = |edit: Source, before, fate, holder: Option<(EditId, OpId)>| {
+            let decision =
+                if let Fate::Settled(by) = fate { state.decision(by)?.map(Box::new) } else { None };
+            let are_whole = [
+                self.sets.is_whole(edit.edit.op)?,
+                holder.map_or(Ok(false), |(it, _)| self.sets.is_whole(it.op))?,
+            ];
+            notices.push(Notice {
+                file,
+                path: path.clone(),
+                edit,
+                before,
+                fate,
+                holder,
+                decision,
+                are_whole,
+            });
+            Result::<_>::Ok(())
+        };
+        for ((track, id), Party { edit, holder, .. }, [before, after]) in moves {
+            let fate = after.map(Fate::Open).or_else(|| fates.get(&id).copied()).unwrap_or(Fate::Withdrawn);
+            if told.insert((id, [before, after])) {
+                tell(edit.clone(), before, fate, holder)?;
+            }
+            let Some((track, archive)) =
+                track.filter(|_| before.is_none() && after.is_some()).map(|kind| seen.track(kind))
+            else {
+                continue;
+            };
+            let mut authors = BTreeSet::from_iter(holder.map(|(_, author)| author));
+            for rival in track.rivals_of(id, archive)?.into_iter().filter(|it| authors.insert(it.author)) {
+                tell(edit.clone(), after, fate, Some((rival.edit, rival.author)))?;
+            }
+        }
+        for Settlement { by, settled, removed } in settlements {
+            let fate = Fate::Settled(by.edit);
+            for edit in settled.iter().filter(|it| !moved.contains(&it.edit)) {
+                let conflict = waited.get(&edit.edit).copied();
+                conflict.map(|id| tell(edit.clone(), None, Fate::Open(id), None)).transpose()?;
+                tell(edit.clone(), conflict, fate, None)?;
+            }
+            for writer in removed.into_iter().filter(|writer| writer.author != by.author) {
+                tell(settled[0].clone(), None, fate, Some((writer.edit, writer.author)))?;
+            }
+        }
+        for (_, edit) in released.into_iter().filter(|(id, _)| fates.get(id) == Some(&Fate::Applied)) {
+            tell(edit, None, Fate::Applied, None)?;
+        }
+        Ok(notices)
+    }
+
     /// The subject's files whose conflicts may have changed between two cuts, with repeats.
     pub fn files_with_news(
         &self,
@@ -170,9 +190,8 @@ impl Conflicts {
             released.extend(self.chains.released(file.track(ix, kind), file.chain(kind), [since, now])?);
         }
         released.retain(|edit| is_meant(edit.author));
-        let mut notices = notices(file.id, &seen, moves, settlements, &BTreeMap::new(), released)?;
-        notices
-            .retain(|it| is_meant(it.edit.author) || it.holder.is_some_and(|(_, holder)| is_meant(holder)));
+        let mut notices = self.tell_of(file.id, &seen, moves, settlements, &BTreeMap::new(), released)?;
+        notices.retain(|it| is_meant(it.edit.author) || it.addressees().any(is_meant));
         Ok(notices)
     }
 

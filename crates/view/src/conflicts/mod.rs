@@ -16,7 +16,7 @@ pub use index::Index;
 use index::{Party, Update};
 pub use list::{Listing, Pending, Sought};
 pub use notices::{From, Heard, Notices};
-use ogv_core::{ConflictId, ConflictKind, OpId, Result, Source, TrackKind};
+use ogv_core::{ConflictId, ConflictKind, Result, Source, TrackKind};
 use parking_lot::{Mutex, RwLock};
 pub use queue::Stir;
 
@@ -25,6 +25,7 @@ use crate::content::{Contents, News, Seen};
 use crate::files::Files;
 use crate::history::History;
 use crate::namespace::Namespace;
+use crate::sets::Sets;
 use crate::storage::FileIx;
 use crate::timeline::{Snapshot, Tick, Timeline};
 
@@ -35,6 +36,7 @@ pub struct Conflicts {
     pub history: Arc<History>,
     pub namespace: Arc<Namespace>,
     pub contents: Arc<Contents>,
+    pub sets: Arc<Sets>,
     pub index: Mutex<Index>,
     pub notices: Mutex<Notices>,
     pub outlines: Outlines,
@@ -85,22 +87,18 @@ fn update_for(seen: &Seen, changes: Changes) -> Result<Update> {
 }
 
 impl Conflicts {
-    /// Reduces up to `most` of the files that have waited longest, and gives the authors who have new notices.
-    pub fn materialise(&self, most: usize) -> Result<Vec<OpId>> {
-        let (now, mut authors) = (self.timeline.now(), Vec::new());
+    /// Reduces up to `most` of the files that have waited longest, and says whether there are new notices.
+    pub fn materialise(&self, most: usize) -> Result<bool> {
+        let before = self.notices.lock().next();
         for _ in 0..most {
             let Some((ix, stir, since)) = self.index.lock().queue.take() else { break };
             let _looking = self.looking.read();
             match self.files.serves(self.files.get(ix).id) {
-                true => self.materialise_file(ix, stir, since, &mut authors)?,
+                true => self.materialise_file(ix, stir, since)?,
                 false => self.index.lock().queue.finish(ix, 0),
             }
         }
-        if self.index.lock().queue.behind(now.lower).next().is_none() {
-            let done = &mut self.notices.lock().done;
-            *done = std::cmp::max_by_key(now, done.clone(), |it| it.lower);
-        }
-        Ok(authors)
+        Ok(self.notices.lock().next() > before)
     }
 
     /// Forgets files that are served no more. After this, none of them is being looked at.
@@ -109,7 +107,7 @@ impl Conflicts {
         files.iter().for_each(|&ix| self.index.lock().remove(ix));
     }
 
-    fn materialise_file(&self, ix: FileIx, stir: Stir, since: Tick, authors: &mut Vec<OpId>) -> Result<()> {
+    fn materialise_file(&self, ix: FileIx, stir: Stir, since: Tick) -> Result<()> {
         let mut index = self.index.lock();
         let (is_open, is_restored) = (index.is_open(ix), index.take_restored(ix));
         // Of a restored file, nothing is told from the operations: its subscribers hear that they have missed some.
@@ -128,13 +126,11 @@ impl Conflicts {
             News::Stirred(ref seen, _) => seen.snapshot.lower,
         };
         if is_restored {
-            self.notices.lock().miss(tick);
+            self.notices.lock().miss(&self.timeline.now());
         }
         let (mut is_gone, mut told) = (false, 0);
         match news {
-            News::Stirred(seen, changes) => {
-                (is_gone, told) = (self.tell(ix, &seen, changes, since, authors)?, tick)
-            }
+            News::Stirred(seen, changes) => (is_gone, told) = (self.tell(ix, &seen, changes, since)?, tick),
             News::Quiet(_) if stir.is_renamed => self.index.lock().note_contested(ix, tick),
             News::Quiet(_) => {}
         }
@@ -180,14 +176,7 @@ impl Conflicts {
 
     /// Brings the index up to date with a file, and makes the notices of what has happened after `since`. Says whether
     /// it is deleted and has no conflict.
-    fn tell(
-        &self,
-        ix: FileIx,
-        seen: &Seen,
-        changes: Changes,
-        since: Tick,
-        authors: &mut Vec<OpId>,
-    ) -> Result<bool> {
+    fn tell(&self, ix: FileIx, seen: &Seen, changes: Changes, since: Tick) -> Result<bool> {
         let waited = changes.iter().flatten().filter_map(|(_, it)| Some((it.edit.edit, it.before?)));
         let (waited, tick, state) = (BTreeMap::from_iter(waited), seen.snapshot.lower, seen.state());
         let released = changes.iter().flatten().filter(|(_, it)| it.after.is_none());
@@ -196,13 +185,8 @@ impl Conflicts {
         let moves = self.index.lock().update(ix, tick, update);
         let settlements =
             state.settlements(self.operations_after(ix, since, |link| link.pack.tick <= tick)?)?;
-        let made = happened::notices(self.files.get(ix).id, seen, moves, settlements, &waited, released)?;
-        let mut notices = self.notices.lock();
-        for notice in made {
-            authors.extend(notice.holder.map(|(_, author)| author).into_iter().chain([notice.edit.author]));
-            notices.push(notice, tick);
-        }
-        drop(notices);
+        let made = self.tell_of(self.files.get(ix).id, seen, moves, settlements, &waited, released)?;
+        made.into_iter().for_each(|notice| self.notices.lock().push(notice, &seen.snapshot));
         Ok(!state.names.has_path() && state.open_conflicts()? == 0)
     }
 }

@@ -169,7 +169,7 @@ fn reads_checkpoints_and_commits_overlap_with_applying() {
                 });
             }
             for _ in 0..2 {
-                threads.spawn(move || repeat(&mut || drop(view.materialise(8).unwrap())));
+                threads.spawn(move || repeat(&mut || _ = view.materialise(8).unwrap()));
             }
             threads.spawn(move || repeat(&mut || hash_ahead(view)));
             threads.spawn(|| {

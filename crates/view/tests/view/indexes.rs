@@ -340,11 +340,11 @@ fn an_author_who_follows_the_notices_knows_which_of_their_edits_are_open() {
             if random.gen_bool(0.3) {
                 continue;
             }
-            let woken = view.materialise(ALL).unwrap();
-            let heard = view.notices(From::Number(next), &Subject::Author(AUTHORS[0]), view.shards());
-            assert_eq!((heard.is_complete, heard.notices.is_empty()), (true, !woken.contains(&AUTHORS[0])));
-            assert_eq!(heard.since, Some(view.now().unwrap().token));
-            for notice in heard.notices.into_iter().filter(|it| it.edit.author == AUTHORS[0]) {
+            let has_news = view.materialise(ALL).unwrap();
+            let heard = view.notices(From::Number(next), view.shards(), ogv_core::ShardSet::ALL);
+            assert_eq!((heard.missed, heard.is_all, heard.notices.is_empty()), (None, true, !has_news));
+            assert_eq!(view.files_behind(&view.now().unwrap()), 0);
+            for (notice, _) in heard.notices.into_iter().filter(|it| it.0.edit.author == AUTHORS[0]) {
                 notice.before.inspect(|&id| _ = open.remove(&(notice.edit.edit, id)));
                 open.extend(if let Fate::Open(id) = notice.fate {
                     Some((notice.edit.edit, id))

@@ -108,7 +108,7 @@ fn a_digest_is_the_plain_replay_while_others_hash_ahead_and_settle() {
         let random = &mut StdRng::seed_from_u64(seed);
         let world = &World::new(random, 120);
         let (view, is_done) = (&open(&MemoryDisk::new(seed), world), &AtomicBool::new(false));
-        let settle = |view: &View| drop(view.materialise(2).unwrap());
+        let settle = |view: &View| _ = view.materialise(2).unwrap();
         thread::scope(|threads| {
             let _ends_the_others = SetOnDrop(is_done);
             for step in [hash_ahead, hash_ahead, settle, settle] {

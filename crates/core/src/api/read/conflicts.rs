@@ -1,11 +1,14 @@
 //! Lists of open conflicts, and news of them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ConflictId, EditId, Fate, FileId, FileView, OpId, RepoPath, ShardSet, Source, Token};
+use super::Target;
+use crate::{ConflictId, EditId, Fate, FileId, FileView, OpId, RepoPath, Shard, ShardSet, Source, Token};
+use crate::{Wanted, WantedConflicts};
 
 /// A conflict passes if it meets every condition in some file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +31,20 @@ pub struct ConflictFilter {
 const MOST_ATTEMPTS: usize = 64;
 
 impl ConflictFilter {
+    /// For all the files of a conflict that `files` show, if it is a change's.
+    pub fn rest_of<'a>(id: ConflictId, files: impl IntoIterator<Item = &'a FileView>) -> Option<Self> {
+        let changes = files.into_iter().filter_map(|view| view.conflict(id)?.change.as_ref());
+        let attempts = changes.flat_map(|it| it.attempts.iter().copied().chain([it.age.first]));
+        let attempts = Vec::from_iter(BTreeSet::from_iter(attempts));
+        (!attempts.is_empty()).then(|| Self {
+            ids: Some(id..=id),
+            attempts,
+            pending_before: u64::MAX,
+            skips_closed: true,
+            ..Self::default()
+        })
+    }
+
     /// Its id and attempts, if it asks for one change's conflict and has no other condition.
     pub fn one_change(&self) -> Option<(ConflictId, &[OpId])> {
         let ids = self.ids.as_ref().filter(|ids| ids.start() == ids.end())?;
@@ -62,12 +79,14 @@ pub enum Subject {
     Scope(RepoPath),
 }
 
-/// A wish to hear of what happens in some shards. One node answers for as many of those as it serves.
+/// A wish to hear of what happens in every shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Subscription {
     pub subject: Subject,
-    pub shards: ShardSet,
+    /// [That of the author's key](Shard::of_key). Any node can answer, but those of this shard do at the least cost.
+    pub home: Shard,
     pub cursor: NoticeCursor,
+    pub wants_outlines: bool,
 }
 
 /// How far a subscriber has heard.
@@ -75,23 +94,28 @@ pub struct Subscription {
 pub struct NoticeCursor {
     /// It has heard of all that the packs of this token caused. Any node can go on from here, with some repeats.
     pub since: Token,
-    /// The view that it last heard from, and the number of that one's next notice. That view goes on with no repeats.
+    /// The mailbox that it last heard from, and the number of its next notice. That one goes on from there.
     pub place: Option<(u64, u64)>,
 }
 
+/// The token of the response has all that these tell of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notices {
-    /// Oldest first.
+    /// Those of one file are oldest first.
     pub notices: Vec<Notice>,
-    /// The shards that this answers for. If those are not all that were asked about, it came at once.
-    pub shards: ShardSet,
+    /// The shards of which some notices are lost. [`Query::Happened`](super::Query::Happened) makes up for them, from
+    /// the token of the cursor that was sent.
+    pub missed: ShardSet,
     pub cursor: NoticeCursor,
-    /// If not, the node has forgotten some notices, and [`Query::Happened`](super::Query::Happened) must make up
-    /// for them.
-    pub is_complete: bool,
-    /// Whether these were picked by the cursor's token, for want of a place. They may then repeat or contradict what
-    /// another node has told, which met the packs in another order.
-    pub is_by_token: bool,
+    /// If they were wanted, and are few: the conflicts in which the notices' edits still wait, each with all its files,
+    /// and the cut at which they are so.
+    pub outlines: Option<(Vec<OpenConflict>, Token)>,
+}
+
+impl Notices {
+    pub fn is_complete(&self) -> bool {
+        self.missed == ShardSet::default()
+    }
 }
 
 /// A file that was looked at, with its notices, of which there may be none.
@@ -107,7 +131,8 @@ pub struct FileNotices {
 /// |---|---|---|---|
 /// | None | Open | | It has begun to wait |
 /// | The same conflict | Open | Some | That edit is in its way too |
-/// | Some | Any other | | It waits there no more |
+/// | Some | Open, in another | | It has passed to that conflict, which is no news for its author |
+/// | Some | Any other | | It waits no more |
 /// | None | Settled | None | It was held and settled since the last look |
 /// | None | Applied | None | It was held since the last look, and has come back with no decision |
 /// | None | Settled | Some | The decision took lines of that edit out of the tree |
@@ -124,4 +149,33 @@ pub struct Notice {
     pub holder: Option<(EditId, OpId)>,
     /// If it is settled: by which edit, and whether that one's operation changes any of the file's lines.
     pub decision: Option<Box<(Source, bool)>>,
+    /// Whether the operations of `edit` and of `holder` are known to be changes, and not parts or attempts of one.
+    pub are_whole: [bool; 2],
+}
+
+impl Notice {
+    /// The grants for which it is news.
+    pub fn addressees(&self) -> impl Iterator<Item = OpId> + use<> {
+        let (to_author, to_holder) = match (self.before, self.fate) {
+            (before, Fate::Open(_)) => (before.is_none(), true),
+            (None, _) => (self.holder.is_none(), true),
+            (Some(_), _) => (true, false),
+        };
+        let holder = self.holder.map(|(_, author)| author).filter(|_| to_holder);
+        let author = Some(self.edit.author).filter(|&author| to_author && Some(author) != holder);
+        author.into_iter().chain(holder)
+    }
+
+    /// What to read for the conflicts that the edits of some notices wait in.
+    pub fn readings<'a>(notices: impl IntoIterator<Item = &'a Notice>) -> Vec<(Target, Wanted)> {
+        let mut waiting = BTreeMap::<_, BTreeSet<_>>::new();
+        for notice in notices.into_iter().filter(|it| matches!(it.fate, Fate::Open(_))) {
+            waiting.entry(notice.file).or_default().insert(notice.edit.edit.op);
+        }
+        let read = |(file, ops)| {
+            let conflicts = WantedConflicts::Own(Vec::from_iter(ops));
+            (Target::File(file), Wanted { lines: Some(0..0), conflicts, ..Wanted::default() })
+        };
+        waiting.into_iter().map(read).collect()
+    }
 }

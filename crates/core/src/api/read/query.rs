@@ -66,9 +66,7 @@ impl Query {
                 let aim = readings.first().map_or(Aim::Any, |first| first.target.aim());
                 (aim, if readings.len() <= FEW_FILES { Pace::Quick } else { Pace::Sweep })
             }
-            Query::Notices(subscription) => {
-                (subscription.shards.iter().next().map_or(Aim::Any, Aim::Shard), Pace::Poll)
-            }
+            Query::Notices(subscription) => (Aim::Shard(subscription.home), Pace::Poll),
             Query::Set(op) => (Aim::Shard(Shard::of_op(*op)), Pace::Quick),
             Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),
             Query::Conflicts { .. } | Query::Log { .. } | Query::Changes { .. } => (Aim::Any, Pace::Sweep),

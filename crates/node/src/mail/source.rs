@@ -1,0 +1,81 @@
+//! A view hands its notices to a collector.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::api::Notice;
+use ogv_core::{Result, ShardSet, Token, fail};
+use ogv_view::{From, Heard};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+
+use crate::cluster::Collecting;
+use crate::views::Views;
+
+/// The longest that a collector is kept waiting.
+pub const BEAT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+pub struct Batch {
+    /// The view's shards. The rest is about those of them that were asked for.
+    pub serves: ShardSet,
+    /// Oldest first, by the cut at which they were made.
+    pub notices: Vec<(Token, Vec<Notice>)>,
+    /// If some are left out before these, a cut that has all their causes.
+    pub missed: Option<Token>,
+    pub place: (u64, u64),
+    pub has_passed_mark: bool,
+}
+
+/// Answers once there is a notice, or after a [`BEAT`].
+pub async fn hand_over(
+    views: &Views,
+    Collecting { shards, homes, place, since, mark }: Collecting,
+) -> Result<Batch> {
+    let (live, deadline) = (views.any()?, Instant::now() + BEAT);
+    // A view that has lost shards and gained them again has no notices of the time between.
+    let id = live.listeners.id.wrapping_add(live.view.losses());
+    let mut next = place.filter(|(view, _)| *view == id).map(|(_, next)| next);
+    let since = match since.filter(|_| next.is_none()) {
+        Some(since) => Some(live.snapshot(&since, true).await?),
+        None => None,
+    };
+    if next.is_none() {
+        // Only then is it known whether notices are missing.
+        live.materialise_by(&live.watch(live.view.now())?).await?;
+    }
+    let is_served = shards != ShardSet::default() && live.shards.covers(&shards);
+    let shards =
+        if is_served { shards } else { shards.iter().filter(|&it| live.shards.contains(it)).collect() };
+    let mut listener = live.listeners.listen();
+    loop {
+        if !live.is_ready() {
+            fail!(Unavailable, "this node's view has closed"; "ask another node");
+        }
+        let from = next.map(From::Number).or(since.as_ref().map(From::Beyond)).unwrap_or(From::Lately);
+        let mark = mark.as_ref().and_then(|mark| live.view.at(mark).ok());
+        // This is asked first, as a file's notices are made before it leaves the queue.
+        let is_told = mark.is_some_and(|mark| live.view.files_behind(&mark) == 0);
+        let Heard { notices, next: number, is_all, missed } = live.view.notices(from, shards, homes);
+        if !notices.is_empty() || missed.is_some() || !is_served || Instant::now() >= deadline {
+            let mut by_cut = Vec::<(Arc<Token>, Vec<Notice>)>::new();
+            for (notice, cut) in notices {
+                match by_cut.last_mut().filter(|(last, _)| Arc::ptr_eq(last, &cut)) {
+                    Some((_, same)) => same.push(notice),
+                    None => by_cut.push((cut, vec![notice])),
+                }
+            }
+            return live.watch(Ok(Batch {
+                serves: live.shards,
+                notices: by_cut.into_iter().map(|(cut, notices)| (Token::clone(&cut), notices)).collect(),
+                missed: missed.as_deref().cloned(),
+                place: (id, number),
+                has_passed_mark: is_told && is_all,
+            }));
+        }
+        next = Some(number);
+        if is_all {
+            timeout_at(deadline, listener.changed()).await.ok();
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! A watcher's poll: its mail, with the conflicts that it tells of.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::api::{
+    Answer, Call, ConflictFilter, FileAnswer, NOTICE_WAIT, Notice, NoticeCursor, Notices, OpenConflict,
+    Reading, Reply, Request, Response, Subject, Subscription,
+};
+use ogv_core::{FileView, Result, Shard, ShardSet, Token, codec, fail};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::mail::{Mail, Reader};
+use crate::query::Query;
+use crate::query::bounds::ANSWER_BYTES;
+use crate::views::LiveView;
+
+/// A watcher who has news of more files reads their conflicts itself, in pages. So it does if they take longer.
+const OUTLINED_FILES: usize = 32;
+const OUTLINING: Duration = Duration::from_secs(2);
+/// For an author whose grant is on its way.
+const GRANT_WAIT: Duration = Duration::from_secs(1);
+
+impl Query {
+    /// Answers once there is a notice, or after [`NOTICE_WAIT`].
+    pub async fn notices(&self, subscription: &Subscription) -> Result<Response> {
+        let (since, deadline) = (&subscription.cursor.since, Instant::now() + NOTICE_WAIT);
+        self.check_token(since)?;
+        // A mailbox closes with its view, as when the node's shards change.
+        let (live, id, Mail { notices, missed, mut causes, next, done }) = loop {
+            let live = self.views.any()?;
+            if let Some((id, mail)) = self.wait_for_mail(&live, subscription, deadline).await? {
+                break (live, id, mail);
+            }
+        };
+        // A watcher may have come with a newer token.
+        let done = done.filter(|done| done.cut.covers(&since.packs));
+        let since = done.map_or_else(|| since.clone(), |done| Token::clone(&done.token));
+        causes.join(&since.packs);
+        let mut token = Token { cluster: self.peers.topology().layout().cluster, packs: causes };
+        let mut outlines = None;
+        if subscription.wants_outlines && missed == ShardSet::default() {
+            let outlining = timeout(OUTLINING, Box::pin(self.outlines(live, &notices, &token)));
+            outlines = outlining.await.ok().and_then(Result::ok);
+            outlines.iter().for_each(|(_, shown)| token.packs.join(&shown.packs));
+        }
+        let notices =
+            Notices { notices, missed, cursor: NoticeCursor { since, place: Some((id, next)) }, outlines };
+        Ok(Response { token, reply: Reply::Answer(Answer::Notices(notices)) })
+    }
+
+    /// With the id of its mailbox. `None` if that has closed.
+    async fn wait_for_mail(
+        &self,
+        live: &Arc<LiveView>,
+        Subscription { subject, cursor, .. }: &Subscription,
+        deadline: Instant,
+    ) -> Result<Option<(u64, Mail)>> {
+        let heard = live.snapshot(&cursor.since, true).await?.cut;
+        let (reader, homes) = match subject {
+            Subject::Scope(scope) => (Reader::Scope(scope), ShardSet::ALL),
+            Subject::Author(grant) => {
+                let key = || live.view.catalog().key_of(*grant);
+                timeout(GRANT_WAIT, live.until(|_| key().is_some())).await.ok();
+                let Some(key) = key() else {
+                    fail!(Behind, "this node knows no grant {grant}"; "try again");
+                };
+                (Reader::Key(key), ShardSet::from_iter([Shard::of_key(key)]))
+            }
+        };
+        let mailbox = self.mailboxes.having(live, homes);
+        let mut bell = mailbox.listen(&reader);
+        let mut start = cursor.place.filter(|(id, _)| *id == mailbox.id).map_or(0, |(_, next)| next);
+        let mut has_had_turn = false;
+        while !mailbox.is_closed() {
+            let mail = mailbox.take(&reader, start, &heard);
+            let has_news = !mail.notices.is_empty() || mail.missed != ShardSet::default();
+            // News sets off reads, and one wide change has news for hundreds. Most conflicts close while that waits.
+            if has_news
+                && !std::mem::replace(&mut has_had_turn, true)
+                && timeout_at(deadline, live.wait_if_overloaded()).await == Ok(true)
+            {
+                continue;
+            }
+            if has_news || Instant::now() >= deadline {
+                return Ok(Some((mailbox.id, mail)));
+            }
+            start = mail.next;
+            timeout_at(deadline, bell.changed()).await.ok();
+        }
+        Ok(None)
+    }
+
+    /// The conflicts in which the edits of some notices wait, at one cut that has `token`.
+    async fn outlines(
+        &self,
+        live: Arc<LiveView>,
+        notices: &[Notice],
+        token: &Token,
+    ) -> Result<(Vec<OpenConflict>, Token)> {
+        let readings = Notice::readings(notices).into_iter();
+        let readings =
+            Vec::from_iter(readings.map(|(target, wanted)| Reading { target, wanted, known: None }));
+        if readings.is_empty() {
+            return Ok((Vec::new(), token.clone()));
+        }
+        if readings.len() > OUTLINED_FILES {
+            fail!(TooLarge, "too many files have news");
+        }
+        let (shown, answers) = self.at_one_cut(&live, &readings, token).await?;
+        if answers.len() < readings.len() {
+            fail!(TooLarge, "the files' conflicts are too large");
+        }
+        let mut by_id = BTreeMap::<_, BTreeMap<_, FileView>>::new();
+        for answer in answers {
+            let (FileAnswer::View(view) | FileAnswer::Image { head: view, .. }) = answer?;
+            for conflict in &view.conflicts {
+                let alone = FileView { conflicts: vec![conflict.clone()], ..FileView::clone(&view) };
+                by_id.entry(conflict.id).or_default().insert(view.file, alone);
+            }
+        }
+        let (mut all, mut bytes) = (Vec::new(), 0);
+        for (id, mut files) in by_id {
+            if let Some(filter) = ConflictFilter::rest_of(id, files.values()) {
+                let snapshot = live.snapshot(&shown, true).await?;
+                let rest = self.open_conflicts(filter, None, 1, (&snapshot, true)).await?.items;
+                files.extend(rest.into_iter().flat_map(|it| it.files).map(|view| (view.file, view)));
+            }
+            let conflict =
+                OpenConflict { id, file_count: files.len() as u32, files: files.into_values().collect() };
+            bytes += codec::size(&conflict);
+            if bytes > ANSWER_BYTES {
+                fail!(TooLarge, "the files' conflicts are too large");
+            }
+            all.push(conflict);
+        }
+        Ok((all, shown))
+    }
+
+    /// A file that is alone is read at the cut of its own view, where that costs least.
+    async fn at_one_cut(
+        &self,
+        live: &Arc<LiveView>,
+        readings: &[Reading],
+        token: &Token,
+    ) -> Result<(Token, Vec<Result<FileAnswer>>)> {
+        if let [Reading { target: ogv_core::api::Target::File(file), .. }] = readings
+            && !live.view.serves(*file)
+        {
+            let ask = |_: &[usize]| crate::cluster::Ask::Files { readings: readings.to_vec(), exact: false };
+            let shard = std::iter::once(Shard::of_file(*file));
+            return Ok(self.ask_each(shard, token, ogv_net::HEDGE_DELAY, ask).await?.swap_remove(0).1);
+        }
+        let request = Request { token: token.clone(), exact: false, call: Call::Latest };
+        match self.files(live.clone(), &request, readings, true).await? {
+            Response { token, reply: Reply::Answer(Answer::Files(answers)) } => Ok((token, answers)),
+            _ => unreachable!("files are answered with files"),
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! A watch at one node hears of every shard, whichever node fails.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use ogv_client::{Happened, Watching};
+use ogv_core::{Level, OpId, Shard};
+use parking_lot::Mutex;
+
+use super::*;
+use crate::scenario::found_at;
+
+/// Enough to have some on each node of a region.
+const FILES: usize = 12;
+
+struct Scene {
+    world: World,
+    writer: Client,
+    /// The node of the watcher's region that has its key's shard.
+    home: NodeId,
+    heard: Arc<Mutex<BTreeSet<OpId>>>,
+    rounds: usize,
+}
+
+impl Scene {
+    /// The watcher is in the first region, and the writer, which has the same key, in the second.
+    fn new() -> Self {
+        let (mut world, clients) =
+            cluster(9, 3, Placement::Global, |world| found_at(world, Level::SUPPORTED, 0).unwrap());
+        let (watcher, heard) = (clients[0].clone(), Arc::<Mutex<BTreeSet<_>>>::default());
+        let (shard, layout) = (Shard::of_key(world.admin.public()), world.layout().clone());
+        let home = layout.in_region("r0").find(|&id| layout.node(id).shards.contains(shard)).unwrap();
+        let noted = heard.clone();
+        world.spawn(0, async move {
+            let watching = Watching { author: Some(watcher.signer().author), ..Watching::default() };
+            let mut updates = watcher.watch_for(watcher.token(), watching);
+            while let Some(update) = updates.try_next().await.unwrap() {
+                let held = update.notices.iter().filter(|it| it.happened == Happened::Held);
+                noted.lock().extend(held.map(|it| it.op));
+            }
+        });
+        world.run_for(4000);
+        Self { world, writer: clients[1].clone(), home, heard, rounds: 0 }
+    }
+
+    /// Has an edit held in each of some new files.
+    fn hold_edits(&mut self) -> BTreeSet<OpId> {
+        self.rounds += 1;
+        let hold = |file| {
+            let (client, path) = (self.writer.clone(), format!("{}-{file}", self.rounds));
+            async move {
+                client.land(creating(&path), "").await?;
+                let (view, mut last) = (client.read_path(path.as_str()).await?, None);
+                for text in ["first\n", "second\n"] {
+                    let mut draft = Draft::new();
+                    draft.write(&view, text)?;
+                    last = Some(client.land(draft, "").await?);
+                }
+                Ok(last.filter(|landed| landed.held).expect("the second is stale").op)
+            }
+        };
+        let all = futures::future::try_join_all(Vec::from_iter((0..FILES).map(hold)));
+        self.world.wait(1, all).into_iter().collect()
+    }
+
+    fn hears(&mut self, ops: &BTreeSet<OpId>, within: Time) -> bool {
+        self.world.run_until(within, |_| self.heard.lock().is_superset(ops))
+    }
+
+    fn hears_of_new_edits(&mut self, within: Time) -> bool {
+        let ops = self.hold_edits();
+        self.hears(&ops, within)
+    }
+
+    /// How many calls of a kind each node has ended.
+    fn calls(&self, kind: &str) -> Vec<u64> {
+        let of =
+            |id| self.world.status(id).and_then(|it| it.calls.get(kind).map(|it| it.calls())).unwrap_or(0);
+        self.world.layout().ids().map(of).collect()
+    }
+
+    /// The nodes that have ended calls of a kind while some edits were held and heard of.
+    fn busy_with(&mut self, kind: &str) -> Vec<NodeId> {
+        let before = self.calls(kind);
+        assert!(self.hears_of_new_edits(1000));
+        let after = self.calls(kind);
+        self.world.layout().ids().filter(|id| after[usize::from(id.0)] > before[usize::from(id.0)]).collect()
+    }
+}
+
+#[test]
+fn a_watcher_asks_one_node_and_is_told_without_a_look_at_the_past() {
+    let mut scene = Scene::new();
+    assert_eq!(scene.busy_with("notices"), [scene.home]);
+    assert_eq!(scene.calls("catch_up").iter().sum::<u64>(), 0);
+}
+
+#[test]
+fn a_watcher_hears_all_while_any_node_of_its_region_is_away_and_then_comes_home() {
+    for (struck, is_frozen) in
+        [0, 3, 6].into_iter().flat_map(|node| [(NodeId(node), false), (NodeId(node), true)])
+    {
+        let (mut scene, case) = (Scene::new(), format!("{struck:?}, frozen: {is_frozen}"));
+        let before = scene.hold_edits();
+        match is_frozen {
+            true => scene.world.process(struck).unwrap().is_paused = true,
+            false => scene.world.kill(struck).unwrap(),
+        }
+        assert!(scene.hears_of_new_edits(15_000) && scene.hears(&before, 0), "{case}");
+        scene.world.mend().unwrap();
+        assert!(scene.hears_of_new_edits(5000), "{case}");
+        scene.world.run_for(10_000);
+        assert!(scene.hears_of_new_edits(1000), "{case}");
+        scene.world.run_for(10_000);
+        assert_eq!(scene.busy_with("notices"), [scene.home], "{case}");
+        assert!(
+            scene.busy_with("peer_notices").iter().all(|id| id.0 % 3 == 0) || struck == scene.home,
+            "{case}"
+        );
+    }
+}
+
+#[test]
+fn a_watcher_hears_what_happened_while_its_whole_region_restarted_or_was_cut_off() {
+    for restarts in [false, true] {
+        let mut scene = Scene::new();
+        assert!(scene.hears_of_new_edits(1000));
+        scene.world.cut_off("r0");
+        let meanwhile = scene.hold_edits();
+        if restarts {
+            // Nobody is left who has the notices.
+            scene.world.run_for(11_000);
+            (0..9).for_each(|node| scene.world.kill(NodeId(node)).unwrap());
+        }
+        scene.world.mend().unwrap();
+        assert!(scene.hears(&meanwhile, 30_000), "restarts: {restarts}");
+    }
+}
+
+#[test]
+fn a_watcher_hears_all_while_shards_move() {
+    let mut scene = Scene::new();
+    let mut layout = scene.world.layout().clone();
+    layout.version += 1;
+    let shards = [3, 6, 0].map(|node| layout.nodes[node].shards);
+    [0, 3, 6].into_iter().zip(shards).for_each(|(node, shards)| layout.nodes[node].shards = shards);
+    let (next, admin) = (layout.sign(&scene.world.admin), scene.writer.clone());
+    scene.world.layouts.push(next.clone());
+    let before = scene.hold_edits();
+    scene.world.spawn(1, async move { admin.set_layout(next).await.unwrap() });
+    for round in 0..20 {
+        assert!(scene.hears_of_new_edits(5000) && scene.hears(&before, 0), "round {round}");
+    }
+}

@@ -69,7 +69,7 @@ fn contender_rows(rows: &mut Vec<String>, conflict: &Conflict, contender: &Conte
         false => "held",
     };
     let subject = page::subject(message.as_deref().unwrap_or_default());
-    rows.push(format!("{} {standing}, by {}: {subject}", credit.op.short(), page::who(credit)));
+    rows.push(format!("{} {standing}, by {}: {subject}", conflict.id_of(contender), page::who(credit)));
     let does = if contender.proposes == Proposes::Delete { Some("deletes it") } else { does.as_deref() };
     rows.extend(does.map(|does| format!("@ {}", one_line(does))));
     for side in conflict.contested_first(contender) {

@@ -33,7 +33,7 @@ pub fn whole(py: Python<'_>, conflict: Conflict) -> Made {
     };
     let contender = |it: &Contender| {
         let (message, sides) = (it.message.as_deref().unwrap_or_default(), each(py, &it.sides, side)?);
-        record!(py, Contender: credit(py, &it.credit)?, it.in_tree, message, &it.labels, it.proposes.name(), entry(py, it.entry.as_ref())?, sides)
+        record!(py, Contender: credit(py, &it.credit)?, it.in_tree, message, &it.labels, it.proposes.name(), entry(py, it.entry.as_ref())?, sides, it.edit.to_string())
     };
     fields(py, &conflict, each(py, &conflict.contenders, contender)?)
 }
@@ -44,7 +44,7 @@ pub fn lazy(py: Python<'_>, client: &Py<Client>, conflict: &Conflict) -> Made {
         // An outline has no lines, so it says of all that they were left out.
         let proposes = if it.proposes == Proposes::Omitted { Proposes::Lines } else { it.proposes };
         let later = || py.None();
-        record!(py, Contender: credit(py, &it.credit)?, it.in_tree, later(), later(), proposes.name(), entry(py, it.entry.as_ref())?, later())
+        record!(py, Contender: credit(py, &it.credit)?, it.in_tree, later(), later(), proposes.name(), entry(py, it.entry.as_ref())?, later(), it.edit.to_string())
     };
     let outline = fields(py, conflict, each(py, &conflict.contenders, contender)?)?;
     outline.call_method1(py, "_defer", (client, conflict.contenders.len() < conflict.total as usize))?;

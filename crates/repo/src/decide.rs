@@ -12,7 +12,7 @@ use ogv_core::{
 };
 use ogv_edit::predict::items;
 use ogv_edit::{
-    Case, Decision, Draft, Grain, MovedLines, Versions, Why, edits_to_merge, held_name, kept_with,
+    Case, Decision, Draft, Grain, MovedLines, Versions, Why, edits_to_merge, held_name,
     later_writers, versions,
 };
 
@@ -26,7 +26,7 @@ use crate::{Client, Landed, Plan, Seen, Sight, Tool, Wish, rewritten};
 #[derive(Clone)]
 pub enum Choice {
     /// Keeps one contender, and drops the others. Give its edit, the start of its operation's id, or its
-    /// author's name.
+    /// author's name. Either of the last two is refused if it fits two sides.
     Keep(String),
     /// Keeps every contender's lines, each block whole.
     All,
@@ -411,6 +411,7 @@ impl Client {
         }
         self.refuse_half_of_another(&now, decision).await?;
         self.refuse_doubling(&now, &draft).await?;
+        refuse_clash_within(&draft, &now)?;
         revert_type(&mut draft, &now, decision)?;
         self.carry_moves(&mut draft, &now).await?;
         plan.decides[0].is_partial = is_partial(&now, &plan.decides[0].decision);
@@ -487,77 +488,6 @@ impl Client {
         self.refuse_doubling(&reading, &plan.draft).await?;
         self.land(plan, message).await
     }
-
-    /// The contender that `name` means: its edit, the start of the id of its operation or of its whole change,
-    /// or its author's name.
-    pub async fn contender(&self, view: &FileView, conflict: &Conflict, name: &str) -> Result<EditId> {
-        self.meant(&self.reading_of(view.clone(), conflict.id).await?, name).await
-    }
-
-    async fn meant(&self, reading: &Reading, name: &str) -> Result<EditId> {
-        let case = reading.case();
-        let implied = case.files().flat_map(|(view, _)| case.implied(view)).map(|it| (it.source(), None));
-        let all =
-            Vec::from_iter(contenders(reading).map(|(source, each)| (source, Some(each))).chain(implied));
-        if let Some((source, _)) =
-            name.parse().ok().and_then(|edit| all.iter().find(|(source, _)| source.edit == edit))
-        {
-            return Ok(source.edit);
-        }
-        let authors = self.authors(Vec::from_iter(all.iter().map(|it| it.0.author))).await?;
-        // Ids are printed in lower case, so a name with a capital is not also the start of one.
-        let is_a_name = all.iter().any(|(source, _)| authors.name(source) == name);
-        let digits = if is_a_name { name.into() } else { name.to_ascii_lowercase() };
-        let is_named = |source: &Source| {
-            let sponsor = authors.get(source.author).sponsor.as_ref();
-            !name.is_empty() && source.edit.op.to_string().starts_with(&digits)
-                || authors.name(source) == name
-                || sponsor.is_some_and(|sponsor| format!("{sponsor}/{}", authors.name(source)) == name)
-        };
-        let mut parts = BTreeSet::new();
-        if !all.iter().any(|(source, _)| is_named(source)) {
-            match self.find(name).await {
-                Err(error) if !error.retryable() => {}
-                found => {
-                    parts.extend(self.change_of(found?).await?.operations.iter().map(|signed| signed.id))
-                }
-            }
-        }
-        let named = Vec::from_iter(
-            all.iter().filter(|(source, _)| is_named(source) || parts.contains(&source.edit.op)),
-        );
-        // The end of a held chain stands for all of it, and any edit of a held change for the whole.
-        let is_change = open(&reading.view, reading.id)?.change.is_some();
-        let under =
-            named.iter().flat_map(|(_, each)| *each).flat_map(|each| &each.builds_on).filter(|_| !is_change);
-        let under = BTreeSet::from_iter(under);
-        let mut ends = Vec::from_iter(
-            named.iter().filter(|(_, each)| each.is_none_or(|each| !under.contains(&each.source))),
-        );
-        // So does the last of a chain that forks.
-        let held = Vec::from_iter(named.iter().flat_map(|(_, each)| *each).filter(|each| !each.in_tree));
-        let draft = self.draft_for([&reading.view]).await?;
-        let takes_all = |each: &ogv_core::Contender| {
-            each.keeps.len() + 1 >= ends.len()
-                && kept_with(&draft, &reading.view, &held, each).len() == ends.len()
-        };
-        if let Some(last) = ends.iter().copied().find(|(_, each)| !is_change && each.is_some_and(takes_all)) {
-            ends = vec![last];
-        }
-        // One operation may be here as a change and as the drops that go with it.
-        let mut meant = Vec::from_iter(ends.into_iter().map(|(source, each)| {
-            let side = if is_change { Err(each.is_none_or(|each| each.in_tree)) } else { Ok(source.edit.op) };
-            (each.is_some_and(|each| each.proposal == Proposal::Drop), source.edit, side)
-        }));
-        meant.sort();
-        match meant.first() {
-            Some((_, edit, side)) if meant.iter().all(|other| other.2 == *side) => Ok(*edit),
-            Some(_) => {
-                fail!(Ambiguous, "{name:?} could be {} contenders", meant.len(); "give more of an operation's id")
-            }
-            None => fail!(NotFound, "{name:?} is no contender in this conflict"; "choose one that it lists"),
-        }
-    }
 }
 
 impl Plan {
@@ -606,6 +536,7 @@ impl Plan {
                 "move or delete that directory first, or drop the change"
             );
         }
+        refuse_clash_within(&self.draft, &reading)?;
         revert_type(&mut self.draft, &reading, &decision)?;
         let how = match &decision {
             Decision::Keep(kept) => format!("Keep {}", kept.op.short()),
@@ -644,6 +575,24 @@ fn renames_unseen(draft: &Draft, then: &Reading, now: &Reading) -> bool {
     // Keeping all joins a file to the one that has its path, and leaves that one's name alone.
     entries.keys().any(|file| !shown.contains_key(file) && draft.changes(*file))
         || named.map(|edit| edit.file(Default::default())).any(|file| shown.get(&file) != entries.get(&file))
+}
+
+/// A deleted file comes back at its last path. If the change gives that to another of its files, one would stay out.
+fn refuse_clash_within(draft: &Draft, reading: &Reading) -> Result<()> {
+    let named = draft.edits().filter_map(|it| Some((it.file(EditId::default()), it.entry()?)));
+    let named = Vec::from_iter(named.filter(|(_, entry)| !entry.is_note()));
+    let paths = BTreeMap::from_iter(named.iter().map(|(file, entry)| (*file, &entry.path)));
+    let was_deleted = |view: &FileView| view.entry.is_none() && !view.gaps.is_empty();
+    for (view, _) in reading.case().files().filter(|(view, it)| it.change.is_some() && was_deleted(view)) {
+        let Some(path) = paths.get(&view.file).filter(|_| draft.tolerant.contains(&view.file)) else { continue };
+        if named.iter().any(|(file, entry)| *file != view.file && entry.path.clashes_with(path)) {
+            fail!(
+                Ambiguous, "this would bring back {path:?}, and the change needs that path for another of its files";
+                "undo {}, move that file and decide again, or drop the change", view.source(view.named_by).edit.op.short()
+            );
+        }
+    }
+    Ok(())
 }
 
 fn is_partial(reading: &Reading, decision: &Decision) -> bool {

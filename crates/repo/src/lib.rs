@@ -25,6 +25,7 @@ mod land;
 mod landed;
 mod log;
 mod logged;
+mod meant;
 mod moment;
 mod notes;
 mod outbox;

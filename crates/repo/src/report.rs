@@ -91,7 +91,7 @@ pub enum Suggested {
 /// One of the edits, or whole changes, that a conflict names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contender {
-    /// What a decision names to keep this one. Its operation or its author's name will do too.
+    /// What a decision names to keep this one. Its operation or its author's name will do too, if no other has that.
     pub edit: EditId,
     /// Who made it.
     pub credit: Credit,

@@ -11,6 +11,7 @@ use ogv_core::{
 use ogv_core::{SourceIx, Span, TrackKind, split_lines};
 use ogv_edit::{Implied, chosen_by, held_name, is_binary, is_taken_back, only_adds};
 
+use crate::decide::sides_to_merge;
 use crate::reading::Reading;
 use crate::report::{CONTEXT, Conflict, Contender, Credit, Proposes, Side, Suggested};
 use crate::{Authors, Seen};
@@ -232,9 +233,6 @@ impl Reporter<'_> {
         }
         let (Some(page), Some(reading)) = (page, self.reading) else { return made };
         let (tree, empty) = (reading.tree(), Lines::default());
-        let is_moved_onto_another = || {
-            !each.in_tree && !view.gaps.is_empty() && view.file == reading.view.file && tree.file != view.file
-        };
         made.sides = match &chosen.unwrap_or(each).proposal {
             // The lines of a new file would stand in place of those of the file that has its path.
             Proposal::Hunks(sides) if view.gaps.is_empty() => {
@@ -250,13 +248,27 @@ impl Reporter<'_> {
                 vec![whole(view.last_entry.path.clone(), view, &view.lines, &empty)]
             }
             Proposal::Name(Some(note)) if note.is_note() => Vec::new(),
-            Proposal::Name(Some(entry)) if kind == ConflictKind::PathTaken || is_moved_onto_another() => {
+            Proposal::Name(Some(entry)) if kind == ConflictKind::PathTaken => {
                 let own = if each.in_tree { tree } else { view };
                 vec![whole(entry.path.clone(), tree, &empty, &own.lines)]
             }
+            Proposal::Name(Some(entry)) if !each.in_tree => Vec::from_iter(self.arrival(reading, view, entry)),
             _ => Vec::new(),
         };
         made
+    }
+
+    /// A file that a held change would put in place of another, or bring back from a delete, with that change's edits.
+    fn arrival(&self, reading: &Reading, view: &FileView, entry: &Entry) -> Option<Side> {
+        let conflict = view.conflict(self.id).filter(|it| it.change.is_some() && !view.gaps.is_empty())?;
+        let holder = reading.case().implied(view).into_iter().find_map(|it| match it {
+            Implied::Holder(holder) => Some(holder),
+            _ => None,
+        });
+        let now = holder.or(view.entry.is_none().then_some(view))?;
+        let edited = sides_to_merge(view, conflict).ok().and_then(|mut versions| versions.pop());
+        let edited = edited.map(|it| Lines { text: it.theirs, ..Lines::default() });
+        Some(whole(entry.path.clone(), now, &Lines::default(), edited.as_ref().unwrap_or(&view.lines)))
     }
 
     fn implied(&self, implied: Implied) -> Contender {

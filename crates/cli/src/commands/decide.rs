@@ -45,7 +45,7 @@ pub struct Args {
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 struct How {
-    /// Keep this contender, given by its operation or its author's name, and drop the others
+    /// Keep this contender, given by the id that `conflicts` shows or its author's name, and drop the others
     #[arg(long, value_name = "OP")]
     keep: Option<String>,
     /// Keep every contender's lines, each block whole

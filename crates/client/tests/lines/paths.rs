@@ -253,3 +253,83 @@ fn a_change_is_kept_only_once_each_of_its_files_has_its_path() {
         assert_eq!((refusal, &*world.tree().await), (Some(Code::Ambiguous), "f: b@B | g: b@B"));
     })
 }
+
+#[test]
+fn a_change_is_not_kept_while_a_file_that_it_restores_has_the_path_of_another_of_its_files() {
+    run(async |world| {
+        let [g] = world.start_with([("g", "1")]).await;
+        let late = world.plan('A', [put(&g, "1 a"), create("f", "a\n")]).await;
+        world.land('C', [to(&g, Wish::Move("f".into()))]).await;
+        let deleted = world.land('C', [to(&world.read("f").await, Wish::Delete)]).await.op;
+        assert!(world.by('A').land(late, "").await.unwrap().held);
+        let refusal = world.by('D').choose(&world.only_conflict().await.seen, keep("A"), "").await.err();
+        assert_eq!((refusal.map(|it| it.code), &*world.tree().await), (Some(Code::Ambiguous), ""));
+        world.undo(deleted).await;
+        world.land('C', [to(&world.read("f").await, Wish::Move("g".into()))]).await;
+        world.decide('D', keep("A")).await;
+        assert_eq!(world.tree().await, "f: a@A | g: 1 a@A");
+    })
+}
+
+#[test]
+fn an_id_that_two_contenders_share_keeps_neither_and_each_is_shown_with_its_own() {
+    for (in_tree, tree) in [(true, "f: 1@A"), (false, "f: 2@A")] {
+        run(async |world| {
+            let file = |text| Edit::Create {
+                entry: Entry { path: "f".into(), mode: Mode::File },
+                content: Some(Piece::Text(lines(text).into())),
+                terms: Terms::default(),
+            };
+            let (author, body) = (world.by('A'), Body::Edits(vec![file("1"), file("2")]));
+            let both = author.signer().sign(body, &author.about("")).unwrap();
+            let op = both.signed.id;
+            author.submit(vec![both.submission()]).await.unwrap();
+            let taken = world.only_conflict().await;
+            assert_eq!(Vec::from_iter(taken.contenders.iter().map(|it| it.credit.op)), [op; 2]);
+            let id = taken.id_of(taken.contenders.iter().find(|it| it.in_tree == in_tree).unwrap());
+            for name in [&op.to_string(), "A"] {
+                let refusal = world.by('E').choose(&taken.seen, keep(name), "").await.err().unwrap();
+                assert!(refusal.code == Code::Ambiguous && format!("{refusal:?}").contains(&id), "{refusal:?}");
+            }
+            world.decide('E', keep(&id)).await;
+            assert_eq!((&*world.tree().await, world.open().await.len()), (tree, 0));
+        })
+    }
+}
+
+/// The text of each side that a conflict's held contenders have at a path.
+fn held_at(conflict: &ogv_client::report::Conflict, path: &str) -> Vec<bytes::Bytes> {
+    let sides = conflict.contenders.iter().filter(|it| !it.in_tree).flat_map(|it| &it.sides);
+    sides.filter(|side| side.path == path.into()).filter_map(|side| side.text.clone()).collect()
+}
+
+#[test]
+fn a_held_move_onto_a_taken_path_shows_the_file_as_keeping_it_would_leave_it() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2 3")]).await;
+        let late = world.plan('A', [put(&f, "1 a 3"), to(&f, Wish::Move("new".into()))]).await;
+        world.land('B', [create("new", "b\n")]).await;
+        assert!(world.by('A').land(late, "").await.unwrap().held);
+        assert_eq!(held_at(&world.only_conflict().await, "new"), [lines("1 a 3")]);
+        world.decide('D', keep("A")).await;
+        assert_eq!(world.tree().await, "new: 1 a@A 3");
+    })
+}
+
+#[test]
+fn a_held_move_shows_the_lines_that_it_would_bring_whichever_file_of_its_change_comes_first() {
+    for (other, is_deleted) in [("a", false), ("z", false), ("a", true), ("z", true)] {
+        run(async |world| {
+            let [f, g] = world.start_with([("f", "1 2"), (other, "3")]).await;
+            let late = world.plan('A', [put(&g, "a"), to(&f, Wish::Move("new".into()))]).await;
+            let rival = if is_deleted { to(&f, Wish::Delete) } else { create("new", "b\n") };
+            world.land('B', [put(&g, "b"), rival]).await;
+            assert!(world.by('A').land(late, "").await.unwrap().held);
+            assert_eq!(held_at(&world.only_conflict().await, "new"), [lines("1 2")]);
+            let kept = world.decide('D', keep("A")).await;
+            assert_eq!(world.text("new").await, lines("1 2"));
+            world.undo(kept.op).await;
+            assert_eq!(held_at(&world.only_conflict().await, "new"), [lines("1 2")]);
+        })
+    }
+}

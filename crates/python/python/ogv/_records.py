@@ -159,6 +159,8 @@ class Contender(Credit):
     entry: Entry | None
     """With "name", where it would put the file."""
     sides: list[Side]
+    edit: str = field(default="", compare=False)
+    """What `keep` takes for this contender alone. Its `op` will do too, unless another has the same."""
 
 
 @dataclass(slots=True)

@@ -88,10 +88,10 @@ fn as_json(conflict: &Conflict) -> Value {
             "now": text(&side.now), "rewritten_by": rewritten_by,
         })
     };
-    let contender = |Contender { credit, in_tree, message, labels, does, sides, .. }: &Contender| {
+    let contender = |Contender { edit, credit, in_tree, message, labels, does, sides, .. }: &Contender| {
         let sides = Vec::from_iter(sides.iter().map(side));
         Who(credit).json(
-            json!({"in_tree": in_tree, "message": message, "labels": labels, "does": does, "sides": sides}),
+            json!({"edit": edit.to_string(), "in_tree": in_tree, "message": message, "labels": labels, "does": does, "sides": sides}),
         )
     };
     json!({

@@ -48,7 +48,7 @@ class Choice:
     conflict: ogv.Conflict
     token: str
     how: str  # keep, all, drop, merge or text
-    value: str = ""  # The operation to keep, or the merged text.
+    value: str = ""  # The operation or edit to keep, or the merged text.
 
 
 @dataclass

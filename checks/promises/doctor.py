@@ -299,26 +299,32 @@ def lasting_past_a_stall(h: History) -> None:
     displace(h, sent_late=False)
 
 
-def forget_base(h: History) -> None:
+@spoiler
+def if_unchanged(h: History) -> None:
     for intent in h.intents.values():
         if intent.event.get("if_unchanged"):
             intent.event["base"] = h.of["load"][0]["token"]
 
 
 @spoiler
-def if_unchanged(h: History) -> None:
-    forget_base(h)
-
-
-@spoiler
 def if_unchanged_in_a_cut(h: History) -> None:
-    """Says that east was cut off all along, and that those who landed in no real cut had read nothing."""
-    for intent in h.intents.values():
-        if intent.event.get("if_unchanged") and not any(a - 2 < intent.event["t"] < b for a, b, _ in h.cuts):
-            intent.event["base"] = h.of["load"][0]["token"]
-    h.run["placement"] = "regional"
+    """Says that one who landed on a condition had read nothing, at a node that was cut off all along."""
+
+    def nodes(intent: Intent) -> set[int]:
+        return {stream >> 48 for op in intent.ops for stream, _ in h.graph.ops[op]["packs"]}
+
+    intent, node = next(
+        (i, node)
+        for *_, end in h.scenes.values()
+        for i in end.inside
+        if i.event.get("if_unchanged") and i.landed and i.writes <= set(end.tree)
+        for node in nodes(i)
+        if all(nodes(other) != {node} for other in end.inside if other is not i)
+    )
+    intent.event["base"] = h.of["load"][0]["token"]
+    h.run["placement"], h.run["regions"][node] = "regional", "island"
     next(f for f in h.of["fault"] if "region" not in f).update(
-        region="east", began=0, t=h.of["latest"][-1]["t"]
+        region="island", began=0, t=h.of["latest"][-1]["t"]
     )
 
 

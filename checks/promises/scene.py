@@ -135,7 +135,9 @@ class Scene:
             hows += ["all", "all", "text", "text"] + ["merge"] * (client.via != "cli")
         how = how or self.dice.choice(hows)
         if how == "keep":
-            return Choice(conflict, token, how, self.dice.choice(conflict.contenders).op)
+            kept = self.dice.choice(conflict.contenders)
+            shares_op = sum(c.op == kept.op for c in conflict.contenders) > 1
+            return Choice(conflict, token, how, kept.edit if shares_op else kept.op)
         if how != "text":
             return Choice(conflict, token, how)
         # A merge by hand: most of the file, most of the held lines, and perhaps a line of the decider's own.

@@ -111,5 +111,5 @@ def show(events: list[Event], scene: str) -> int:
                     [" ".join((s[k] or "").split()) for k in ("base", "text", "now")] for s in c["sides"][:4]
                 ]
                 place = "in the tree" if c["in_tree"] else "held"
-                print(f"  !   {c['op']} {h.owner.get(c['op'], 'a node')} {place}, {c['proposes']}: {sides}")
+                print(f"  !   {c['edit']} {h.owner.get(c['op'], 'a node')} {place}, {c['proposes']}: {sides}")
     return 0

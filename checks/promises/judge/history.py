@@ -31,6 +31,11 @@ def own_lines(contender: Event) -> set[str]:
     return {m for side in contender["sides"] for m in markers(side["text"]) - markers(side["base"])}
 
 
+def is_named(contender: Event, name: str) -> bool:
+    """A keep names a contender by its operation, or by its edit if another has that operation too."""
+    return name in (contender["op"], contender["edit"])
+
+
 def side_lines(conflict: Event, *parts: str) -> set[str]:
     return {
         m
@@ -114,8 +119,7 @@ class Intent:
             shown |= file
         if how == "drop":
             return shown
-        chosen = [c for c in contenders if c["op"] == value and c["proposes"] != "delete"]
-        chosen = chosen if len(chosen) == 1 else []  # One undo may hold several rivals again, under one id.
+        chosen = [c for c in contenders if is_named(c, value) and c["proposes"] != "delete"]
         standing = side_lines(
             conflict, "now"
         )  # Keeping what is in the tree does not take back later rewrites.
@@ -151,7 +155,9 @@ class Step:
         for conflict in self.look["conflicts"]:
             found |= {m for c in conflict["contenders"] if not c["in_tree"] for m in own_lines(c)}
             if conflict["kind"] in FILE_KINDS or conflict["path"] not in self.look["files"]:
-                found |= markers(conflict["text"]) | side_lines(conflict, "now")
+                found |= markers(conflict["text"])
+            # Whichever of a held change's files it is, a deleted one is shown with its lines.
+            found |= side_lines(conflict, "now") - set(self.tree)
         return found
 
     @cached_property
@@ -186,6 +192,7 @@ class History:
             owner = self.intents.get(facts["message"]) or next(
                 map(self.owner.get, facts.get("first", [])), None
             )
+            owner = owner or self.owner.get(facts.get("change", "")) or self._taker_back(op)
             if facts["kind"] == "hold":
                 for held in facts["about"]:
                     self.holds[held].append(op)
@@ -200,6 +207,26 @@ class History:
                 self.owner[op] = owner
                 for part in facts.get("lists", []):
                     self.owner.setdefault(part, owner)
+
+    @cached_property
+    def _bare_lands(self) -> list[Intent]:
+        """The lands of working copies that only remove lines, and whose message no operation has."""
+        messages = {facts["message"] for facts in self.graph.ops.values()}
+        lands = (i for i in self.intents.values() if i.what == "edit" and i.event["via"] == "cli")
+        return [i for i in lands if i.id not in messages and not i.writes]
+
+    def _taker_back(self, op: str) -> Intent | None:
+        """A land that takes back all of its copy's held work only withdraws that, under a message of ogv's own."""
+        graph, facts = self.graph, self.graph.ops[op]
+        earlier = [self.owner[parent] for parent in facts["parents"] if parent in self.owner]
+        for land in self._bare_lands if facts["kind"] in ("edits", "claim") else []:
+            is_its_own = any(i.who == land.who and i.writes & land.takes for i in earlier)
+            if is_its_own and graph.signer(op) == land.who and not graph.has(graph.cut(land.event["knew"]), op):
+                if land.ack and graph.has(graph.cut(land.ack["token"]), op):
+                    return land
+                if land.refusal and land.refusal["unsure"]:
+                    return land
+        return None
 
     def _steps(self, claim: str, cut: Cut) -> set[str]:
         steps = self.steps.get(claim, {})

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .history import Case, History, Intent, Step, own_lines
+from .history import Case, History, Intent, Step, is_named, own_lines
 
 
 def writers_of(chain: list[Step]) -> dict[str, list[Intent]]:
@@ -30,7 +30,25 @@ def unsettled(step: Step) -> list[Intent]:
     return [i for i in step.inside if ops.intersection(i.ops)] + [i.target for i in step.waiting if i.target]
 
 
-def accounted(chain: list[Step]) -> Iterator[Case]:
+def stands_for(h: History, intent: Intent) -> set[Intent]:
+    """Itself, and those whose work it may hold again, carry or settle."""
+    behind = [*intent.carries, *filter(None, [intent.target]), *shown_as_held(h, intent)]
+    return {intent}.union(*(stands_for(h, other) for other in behind))
+
+
+def shown_as_held(h: History, intent: Intent) -> list[Intent]:
+    contenders = intent.event.get("conflict", {}).get("contenders", [])
+    return [h.owner[c["op"]] for c in contenders if not c["in_tree"] and c["op"] in h.owner]
+
+
+def kept_by(h: History, intent: Intent) -> list[Intent]:
+    """The held contenders of a decision, also if the request makes that decision again by undoing its undo."""
+    while intent.target and intent.target.target:
+        intent = intent.target.target
+    return shown_as_held(h, intent)
+
+
+def accounted(h: History, chain: list[Step]) -> Iterator[Case]:
     """A line is in the tree or in a conflict, unless someone who was shown it chose to remove it.
 
     Such a choice is spent once the line has been seen to outlive it, and cannot explain a later loss.
@@ -38,10 +56,11 @@ def accounted(chain: list[Step]) -> Iterator[Case]:
     """
     brought: dict[Intent, set[str]] = defaultdict(set)
     for before, step in pairwise(chain):
-        for intent in step.new:
+        for intent in (i for i in step.new if i.what != "edit"):
             # To undo an edit that a decision has kept is to take back what that decision did for it.
-            for source in [intent, *(before.waiting if intent.what == "decide" else [])]:
-                brought[source] |= set(step.tree) - set(before.tree) if intent.what != "edit" else set()
+            settled = set(before.waiting) - set(step.waiting) if intent.what == "decide" else set()
+            for source in {intent}.union(*(stands_for(h, i) for i in [*kept_by(h, intent), *settled])):
+                brought[source] |= set(step.tree) - set(before.tree)
     spent: set[tuple[Intent, str]] = set()
     verdicts: dict[str, Case] = {}
     for step in chain:
@@ -76,7 +95,7 @@ def accounted(chain: list[Step]) -> Iterator[Case]:
 
 def lines(h: History) -> Iterator[Case]:
     for chain in h.scenes.values():
-        yield from accounted(chain)
+        yield from accounted(h, chain)
         writers, verdicts = writers_of(chain), dict[tuple[str, str], Case]()
 
         def judge(
@@ -153,7 +172,7 @@ def decision_does(intent: Intent, before: Step, after: Step) -> Iterator[Case]:
     if any(c["kind"] == "path_taken" for c in after.look["conflicts"]):
         return  # The file that it changed may be the one that waits for its path.
     conflict, how, value = (intent.event[part] for part in ("conflict", "how", "value"))
-    kept = [c for c in conflict["contenders"] if not c["in_tree"] and (how == "all" or c["op"] == value)]
+    kept = [c for c in conflict["contenders"] if not c["in_tree"] and (how == "all" or is_named(c, value))]
     wanted = {m for c in kept for m in own_lines(c)}
     if how == "all":  # It keeps new lines, and not old ones that a held decision would have put back.
         wanted &= {m for other in before.waiting for m in other.writes}
@@ -166,8 +185,6 @@ def decision_does(intent: Intent, before: Step, after: Step) -> Iterator[Case]:
             return any(undo.target is intent and not undone(undo) for undo in undos)
 
         wanted &= {m for i in before.waiting if not undone(i) for m in i.writes}
-    elif len(kept) > 1:  # An undo has held several rivals again, and its id names only one of them.
-        return
     missing = sorted(wanted - set(after.tree))
     right = not missing and (how != "drop" or before.look["files"] == after.look["files"])
     if how == "text" and conflict["kind"] == "content":

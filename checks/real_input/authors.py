@@ -141,15 +141,13 @@ class Agent(Author):
         conflict = self.repo.at(token).conflict(conflict_id)
         held = [it for it in conflict.contenders if not it.in_tree]
         kept = self.rng.choice(conflict.contenders)
-        # The account does not know what an undo removes, until a decision shows it.
-        undos = (side for it in held if it.message.startswith("Undo") for side in it.sides)
-        gone = {line for it in undos for line in set(lines_of(it.base)) - set(lines_of(it.text))}
+        gone = set[str]()
         shown = asdict(conflict) | {"text": None, "seen": None}
         self.scene.cluster.recorder.add("decision", message=message, way=way, kept=kept.op, conflict=shown)
         how: dict[str, Any] = {"keep_all": True}
         if way == "keep":
-            how = {"keep": kept.op}
-            gone = self._own_lines([it for it in conflict.contenders if it.op != kept.op])
+            how = {"keep": kept.edit}
+            gone = self._own_lines([it for it in conflict.contenders if it.edit != kept.edit])
             gone.update(lines_of(*(side.now for side in kept.sides if not kept.in_tree)))
             gone.difference_update(lines_of(*(side.text for side in kept.sides)))
         elif way == "drop":

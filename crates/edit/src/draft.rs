@@ -41,7 +41,7 @@ pub struct Draft {
     pub tolerant: BTreeSet<FileId>,
     /// Of a decision, the key of each grant that has written in its files.
     pub keys: BTreeMap<OpId, PublicKey>,
-    /// Of a decision, the held undos that [contend with another](crate::may_be_lost_undos).
+    /// Of a decision, the held undos that [may have lost to another](crate::may_be_lost_undos), with all their operations.
     pub undos: BTreeMap<OpId, ogv_core::Signed>,
     /// Of a decision, the lines that its [later writers](crate::later_writers) have moved.
     pub moved: crate::MovedLines,

@@ -1,31 +1,51 @@
 //! The undo of a decision takes lines out in order to hold them again. If it loses to another decision that has kept
 //! those, it is no wish to be without them.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use ogv_core::{Contender, Edit, FileView, Manner, OpId, Piece};
 use rustc_hash::FxHashSet;
 
-use crate::Draft;
-use crate::contest::{in_tree, sides};
+use crate::contest::{contenders, copied_lines, in_tree, sides};
 use crate::decide::lines_by;
-use crate::line::LineId;
+use crate::line::{LineId, line_ids};
 use crate::version::Version;
+use crate::{Draft, UNDO_LABEL};
 
-/// The held operations that contend with a decision, and so may be such undos.
+/// The held operations that may be such undos: they contend with a decision, or remove a line that still stands.
 pub fn may_be_lost_undos(view: &FileView) -> impl Iterator<Item = OpId> {
-    let conflicts = view.conflicts.iter().filter(|it| in_tree(it).any(|each| !each.settles.is_empty()));
-    let held =
-        conflicts.flat_map(|it| &it.contenders).filter(|each| !each.in_tree && each.settles.is_empty());
-    let removes = |each: &&Contender| {
+    let removes = |each: &Contender| {
         !each.builds_on.is_empty() || sides(each).iter().any(|side| !side.base.origins.is_empty())
     };
-    held.filter(removes).map(|each| view.source(each.source).edit.op)
+    let standing = LazyCell::new(|| FxHashSet::from_iter(line_ids(view, &view.lines)));
+    let mut found = Vec::new();
+    for conflict in &view.conflicts {
+        let has_decision = in_tree(conflict).any(|each| !each.settles.is_empty());
+        let takes_out = |side| Version::of(view, side).difference()[1].iter().any(|id| standing.contains(id));
+        let held = conflict.contenders.iter().filter(|it| !it.in_tree && it.settles.is_empty() && removes(it));
+        found.extend(held.filter(|each| has_decision || sides(each).iter().any(takes_out)));
+    }
+    found.into_iter().map(|each| view.source(each.source).edit.op)
+}
+
+fn waits(edit: &Edit) -> bool {
+    edit.terms().manner == Manner::Waits || !edit.keeps().is_empty()
+}
+
+/// Whether an undo's edit holds a settled one again. That of a held change waits by its claim, and names its original.
+fn holds_again(edit: &Edit) -> bool {
+    waits(edit) || edit.terms().after.len() > 1
+}
+
+fn copied<'a>(edits: impl Iterator<Item = &'a Edit>) -> FxHashSet<LineId> {
+    let spans = edits.flat_map(Edit::pieces).filter_map(|it| if let Piece::Copy(span) = it { Some(span) } else { None });
+    spans.flat_map(|it| (it.start..it.start + it.count).map(|at| (it.edit, at))).collect()
 }
 
 impl Draft {
-    /// The lines that an undo among `edits` holds again, and that a decision which it has not seen has put in the tree.
-    /// None of the others removes them.
+    /// The lines that an undo among `edits` holds again, and that a decision which it has not seen has put in the tree:
+    /// a rival, or one that has closed their conflict. None of the others removes them.
     pub(crate) fn kept_meanwhile(
         &self,
         view: &FileView,
@@ -34,13 +54,17 @@ impl Draft {
     ) -> FxHashSet<LineId> {
         let op = |edit: &Contender| view.source(edit.source).edit.op;
         let (mut kept, mut undos) = (FxHashSet::default(), BTreeSet::new());
-        for undo in edits.iter().filter_map(|edit| self.undos.get(&op(edit))) {
-            let waits = |edit: &&Edit| edit.terms().manner == Manner::Waits || !edit.keeps().is_empty();
-            let pieces = undo.op.edits().iter().filter(waits).flat_map(Edit::pieces);
-            let copies = pieces.filter_map(|it| if let Piece::Copy(span) = it { Some(span) } else { None });
-            let again = FxHashSet::from_iter(
-                copies.flat_map(|it| (it.start..it.start + it.count).map(|at| (it.edit, at))),
-            );
+        for (edit, undo) in edits.iter().filter_map(|edit| Some((edit, self.undos.get(&op(edit))?))) {
+            let mut again = copied(undo.op.edits().iter().filter(|it| waits(it)));
+            let own = undo.op.edits().get(view.source(edit.source).edit.index as usize);
+            if own.is_some_and(|own| !holds_again(own)) {
+                let mark = undo.op.labels.get(UNDO_LABEL);
+                let apart = self.undos.values().filter(|it| mark.is_some() && it.op.labels.get(UNDO_LABEL) == mark);
+                again.extend(copied(apart.flat_map(|it| it.op.edits()).filter(|it| holds_again(it))));
+                let held = contenders(view).filter(|each| !each.in_tree);
+                let waiting = FxHashSet::from_iter(held.flat_map(|each| copied_lines(view, each)));
+                kept.extend(again.difference(&waiting));
+            }
             let unseen =
                 rivals.iter().filter(|it| !it.settles.is_empty() && !undo.op.parents.contains(&op(it)));
             let placed = unseen.flat_map(|rival| lines_by(view, rival)).filter_map(|line| line.id());

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use ogv_core::api::{ConflictFilter, Target};
+use ogv_core::api::{ConflictFilter, Filter, Target};
 use ogv_core::{
     Code, Conflict, ConflictId, Edit, EditId, FileId, FileView, Lines, OpId, Proposal, RepoPath, Result,
-    Side, Source, Wanted, WantedConflicts, fail,
+    Side, Signed, Source, Wanted, WantedConflicts, fail,
 };
 use ogv_edit::predict::items;
 use ogv_edit::{
-    Case, Decision, Draft, Grain, MovedLines, Versions, Why, edits_to_merge, held_name,
+    Case, Decision, Draft, Grain, MovedLines, UNDO_LABEL, Versions, Why, edits_to_merge, held_name,
     later_writers, versions,
 };
 
@@ -104,7 +104,7 @@ impl Client {
         self.refuse_half_of_another(&reading, &decision).await?;
         let known = self.draft_for(reading.case().files().map(|(view, _)| view)).await?;
         plan.draft.keys.extend(known.keys);
-        plan.draft.undos.extend(known.undos);
+        plan.draft.undos.extend(self.lost_undos(&reading, &decision).await?);
         plan.draft.moved.extend(self.moved_lines(&reading, &decision).await?);
         plan.decide(reading.clone(), decision)?;
         self.refuse_awaited_path(&reading, &plan.draft).await?;
@@ -137,18 +137,32 @@ impl Client {
         Ok(moved)
     }
 
-    /// An empty draft that knows which of the writers of some files have one key, and which undos have lost there.
+    /// The operations of the held undos that a decision would combine with the tree.
+    async fn lost_undos(&self, reading: &Reading, decision: &Decision) -> Result<BTreeMap<OpId, Signed>> {
+        if !matches!(decision, Decision::All | Decision::Merge(_)) {
+            return Ok(BTreeMap::new());
+        }
+        let held = reading.case().files().flat_map(|(view, _)| ogv_edit::may_be_lost_undos(view));
+        let mut undos = self.by_id(held.collect()).await?;
+        undos.retain(|_, signed| ogv_edit::TargetPage::named_by(signed).is_some());
+        let marks = undos.values().filter_map(|it| Some((it.op.author, it.op.labels.get(UNDO_LABEL)?.clone())));
+        for (author, mark) in BTreeSet::from_iter(marks) {
+            let labels = BTreeMap::from([(UNDO_LABEL.into(), mark)]);
+            let marked: Vec<_> = self.log(Filter { labels, ..Filter::default() }).try_collect().await?;
+            let own = marked.iter().filter(|it| it.author == author).map(|it| it.id);
+            undos.extend(self.with_parts(self.by_id(own.collect()).await?.into_values()).await?);
+        }
+        Ok(undos)
+    }
+
+    /// An empty draft that knows which of the writers of some files have one key.
     pub(crate) fn draft_for<'a>(
         &self,
         views: impl IntoIterator<Item = &'a FileView>,
     ) -> impl Future<Output = Result<Draft>> {
-        let views = Vec::from_iter(views);
-        let grants = BTreeSet::from_iter(views.iter().flat_map(|view| &view.sources).map(|it| it.author));
-        let held = BTreeSet::from_iter(views.into_iter().flat_map(ogv_edit::may_be_lost_undos));
+        let grants = BTreeSet::from_iter(views.into_iter().flat_map(|view| &view.sources).map(|it| it.author));
         async move {
             let mut draft = Draft::new();
-            draft.undos = self.by_id(held).await?;
-            draft.undos.retain(|_, signed| ogv_edit::TargetPage::named_by(signed).is_some());
             draft.keys.extend(self.authors(grants).await?.0.iter().map(|(grant, it)| (*grant, it.grant.key)));
             Ok(draft)
         }
@@ -367,6 +381,7 @@ impl Client {
         let (mut draft, known) =
             (self.draft_for(now.case().files().map(|(view, _)| view)).await?, parties(then));
         draft.moved = self.moved_lines(&now, decision).await?;
+        draft.undos = self.lost_undos(&now, decision).await?;
         if place(then) != place(&now)
             || draft.close(&Case { covered: Some(&covered), ..now.case() }, decision).is_err()
         {

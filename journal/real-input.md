@@ -37,4 +37,5 @@ Seeds 2 and 3 had the failed fix below. Those after them did not.
 - **A second land was kept beside the first** (seed 1, one line). This is a known issue, and the later runs only missed the race. A land that replaces a held one is saved before that is withdrawn, and if it is stale, both can be decided for a moment.
   Making it a claim did not help, as a stale claim on one file is listed at once. Withdrawing first would leave the work only in the copy. Comparing the two by text would lose one of two equal edits under one key. It needs the second land to record what it replaces.
 - **The driver's own merge** put back a line that the other side had removed (seed 1, one line). It now merges three ways.
-- **The account did not know what an undo removes** (seed 2). An undo of a decision was itself held, and showed that it removes the line. Such a line is now excused by a decision on that undo.
+- **Keeping all of a held undo removed a line that had been kept again** (seed 2). The check first excused such a line, as the undo's side showed its removal.
+  A second reader found [two ways to such a loss](bugs/keeping-a-lost-undo-spares-a-line-kept-again.md) by decisions that all keep everything. Both are fixed, and the excuse is gone.

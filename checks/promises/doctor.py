@@ -321,7 +321,7 @@ def if_unchanged_in_a_cut(h: History) -> None:
         for node in nodes(i)
         if all(nodes(other) != {node} for other in end.inside if other is not i)
     )
-    intent.event["base"] = h.of["load"][0]["token"]
+    intent.event["base"] = encode_token(decode_token(intent.event["base"])[0], [])
     h.run["placement"], h.run["regions"][node] = "regional", "island"
     next(f for f in h.of["fault"] if "region" not in f).update(
         region="island", began=0, t=h.of["latest"][-1]["t"]

@@ -13,4 +13,8 @@ Area: Undo
 **On the way.** Sparing the lines of a held decision that stands undone did not cover equal decisions, of which the loser is in no conflict. Sparing those of a copy that is kept with the undo
 failed where the copy's own conflict had been decided first.
 
-**Cost.** One more round trip to decide a conflict that has a decision in the tree.
+**Two more ways to the same loss.** The check on real input met one, and excused it. The fix knew only the copies in the undo's own operation, but an undo signs apart all but one of a file's.
+It also knew only a keep that was the undo's rival, and a plain edit may have held the undo first. Now a line is also spared if any operation of the undo holds it again, and no open conflict has it any more.
+The test is `keeping_all_of_a_held_undo_spares_the_lines_that_were_kept_again`. A merge tool is still shown the removal.
+
+**Cost.** One more round trip for `--all` or `--merge`, if the conflict has a decision in the tree or a held edit removes a line that still stands. A held undo of several operations takes a look at the log too.

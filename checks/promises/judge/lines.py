@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
+from ..record import markers
 from .history import Case, History, Intent, Step, is_named, own_lines
 
 
@@ -174,6 +175,8 @@ def decision_does(intent: Intent, before: Step, after: Step) -> Iterator[Case]:
     conflict, how, value = (intent.event[part] for part in ("conflict", "how", "value"))
     kept = [c for c in conflict["contenders"] if not c["in_tree"] and (how == "all" or is_named(c, value))]
     wanted = {m for c in kept for m in own_lines(c)}
+    # A file that it moves is shown whole, with any old lines beside its edits that others have removed since.
+    wanted -= {m for c in kept for side in c["sides"] for m in markers(side["base"])}
     if how == "all":  # It keeps new lines, and not old ones that a held decision would have put back.
         wanted &= {m for other in before.waiting for m in other.writes}
         wanted -= {m for other in before.inside if other.what == "edit" for m in other.takes}

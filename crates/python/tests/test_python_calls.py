@@ -191,6 +191,16 @@ def test_an_edit_to_a_deleted_file_is_held_and_can_restore_it(ada, bob, path):
     assert bob.read(path).text == his.text.replace("one", "1")
 
 
+def test_a_contender_is_kept_by_its_edit(ada, bob, path):
+    his = bob.read(path)
+    bob.observe(ada.land(ada.read(path).replace("one", "uno"), message="Hers").token)
+    landed = bob.land(his.replace("one", "1"), message="His")
+    [conflict] = bob.conflicts(path)
+    assert conflict.contenders[1].edit == f"{landed.op}.0"
+    bob.decide(conflict, keep=conflict.contenders[1].edit)
+    assert bob.read(path).text == his.text.replace("one", "1")
+
+
 def test_results_are_plain_data_and_still_work_as_copies(ada, bob, path):
     def copied(value):
         return pickle.loads(pickle.dumps(value))

@@ -23,7 +23,9 @@ BUSY_LINES = 12
 """Edits stay this near the top of a file, so that they collide."""
 WAYS = ("keep", "all", "drop", "words", "by hand", "tool", "undone")
 TOOL = '{ cat "$OURS"; grep -vxFf "$OURS" "$THEIRS" | grep -vxFf "$BASE"; true; } >"$MERGED"'
-MARKERS = re.compile(r"^<{7} yours\n(.*?)^\|{7} base\n(.*?)^={7}\n(.*?)^>{7} theirs\n", re.MULTILINE | re.DOTALL)
+MARKERS = re.compile(
+    r"^<{7} yours\n(.*?)^\|{7} base\n(.*?)^={7}\n(.*?)^>{7} theirs\n", re.MULTILINE | re.DOTALL
+)
 
 
 class Refused(Exception):
@@ -178,7 +180,9 @@ class Agent(Author):
 
     def _own_lines(self, contenders: list[ogv.Contender]) -> set[str]:
         """A held change goes with its uncontested files too, and a decision that lost with the lines that it kept."""
-        shown = (set(lines_of(side.text)) - set(lines_of(side.base)) for it in contenders for side in it.sides)
+        shown = (
+            set(lines_of(side.text)) - set(lines_of(side.base)) for it in contenders for side in it.sides
+        )
         return set[str]().union(*shown, *(self.account.written.get(it.message, ()) for it in contenders))
 
     def _path(self, name: str) -> str:

@@ -221,7 +221,11 @@ class History:
         earlier = [self.owner[parent] for parent in facts["parents"] if parent in self.owner]
         for land in self._bare_lands if facts["kind"] in ("edits", "claim") else []:
             is_its_own = any(i.who == land.who and i.writes & land.takes for i in earlier)
-            if is_its_own and graph.signer(op) == land.who and not graph.has(graph.cut(land.event["knew"]), op):
+            if (
+                is_its_own
+                and graph.signer(op) == land.who
+                and not graph.has(graph.cut(land.event["knew"]), op)
+            ):
                 if land.ack and graph.has(graph.cut(land.ack["token"]), op):
                     return land
                 if land.refusal and land.refusal["unsure"]:

@@ -51,7 +51,7 @@ The author's region had those edits first, so the edit never waited there. A nod
 
 ## Two more false alarms
 
-With both corrections, the record of seed 5103 passes. A second reader took the first, which is stricter for a plain undo. The second would only loosen its judge, and is not made.
+With both corrections, the record of seed 5103 passes. A second reader took the first, which is stricter for a plain undo. The second would only have loosened its judge, and was [made otherwise](#corrections-of-the-judge).
 
 | Check | The case | The correction |
 |---|---|---|
@@ -69,4 +69,29 @@ These used the release build. The first two are of `bdd246f1`, and the others of
 | 9103 | `global` | `no_line_is_lost`, 1 of 1,504, after an undo (`s/claims-17013`), and `undo_restores`, 1 of 187 (`s/claims-19016`). Also `saved` and `replaced_work_stays`, once each, by a false alarm: a working copy took back its own held line, which only withdraws it. |
 | 9104 | `regional` | Nothing |
 
-The other four cases are not diagnosed.
+## The four cases
+
+Their records were gone, and 340 more `claims` scenes on real nodes, with several times the decisions and undos, met none of them. So the scenes' steps were put in a throwaway test on one node in memory,
+with the judge's rules on lines. It plays a scene in a third of a second, and met the last two kinds within a few hundred. The first two came from reading the code, and a test then showed each.
+Each cause below gives just what was reported, by steps that the scene takes. With no record, that the scene took those very steps is sure only for the first.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `s/sides-5002` | A held change edits a file and creates another. Others move the first to the second's path, and delete it. Keeping the change restored it there, so one operation was both sides of a `path_taken` conflict. A keep by that id took whichever edit came first, and deleted the other file. | An id that fits two sides is refused, and listings give each side its edit. The keep that splits the change is refused too, as the manual said. |
+| `s/claims-17030` | A working copy's change moves a file onto a taken path, and edits it. The conflict showed the file at its new path without that edit, so with a line that keeping it rightly removed. | The side has the change's edits. |
+| `s/claims-19016` | The lines that a held move would bring were shown only if that file came first in its conflict. After an undo of the keep another came first, so the lines seemed gone, although a keep brought them back. The judge had the same fault for a deleted file. | Every file that a held change would move onto another, or restore, is shown whole. |
+| `s/claims-17013` | A false alarm. An edit is kept, the keep is undone, the copy is kept, and the edit is undone. The tree is then as before the first keep, without a line that the rival had removed. The judge counted the second keep for the undo that held the copy. | The judge follows copies. The manual now says what the undo of a kept edit does. |
+
+A wrong guess: that a decision which restores a file at a taken path names both files. The occupant keeps its own edit.
+
+## Corrections of the judge
+
+| Check | Before | Now |
+|---|---|---|
+| `decisions_do_as_told` | It passed over a keep whose id named several contenders. | Such a keep names the edit, and is judged. Old lines that a side shows around its own edits are not demanded. |
+| `no_line_is_lost` | What a decision brought counted for every edit that waited anywhere in the scene. | It counts for those that the decision showed or settled, and for the edits that they are copies of. |
+| All on lines | A deleted file's lines were held only if it was its conflict's first file. | They are held if any side shows them. |
+| `saved`, `replaced_work_stays` | A land that only withdraws had no operation. | It has the withdrawal, which must be in its token, and explains only the lines that it took back. |
+
+`--doctor` missed `if_unchanged_in_a_cut` because its spoiler left too much to chance. It needed a change that was sealed on the other side of an invented cut from all before it, and a token from the load that lacked one of those.
+It now picks one change, cuts off that one's node, and gives it an empty base.

@@ -23,7 +23,8 @@ pub fn may_be_lost_undos(view: &FileView) -> impl Iterator<Item = OpId> {
     for conflict in &view.conflicts {
         let has_decision = in_tree(conflict).any(|each| !each.settles.is_empty());
         let takes_out = |side| Version::of(view, side).difference()[1].iter().any(|id| standing.contains(id));
-        let held = conflict.contenders.iter().filter(|it| !it.in_tree && it.settles.is_empty() && removes(it));
+        let held =
+            conflict.contenders.iter().filter(|it| !it.in_tree && it.settles.is_empty() && removes(it));
         found.extend(held.filter(|each| has_decision || sides(each).iter().any(takes_out)));
     }
     found.into_iter().map(|each| view.source(each.source).edit.op)
@@ -39,7 +40,9 @@ fn holds_again(edit: &Edit) -> bool {
 }
 
 fn copied<'a>(edits: impl Iterator<Item = &'a Edit>) -> FxHashSet<LineId> {
-    let spans = edits.flat_map(Edit::pieces).filter_map(|it| if let Piece::Copy(span) = it { Some(span) } else { None });
+    let spans = edits
+        .flat_map(Edit::pieces)
+        .filter_map(|it| if let Piece::Copy(span) = it { Some(span) } else { None });
     spans.flat_map(|it| (it.start..it.start + it.count).map(|at| (it.edit, at))).collect()
 }
 
@@ -59,7 +62,8 @@ impl Draft {
             let own = undo.op.edits().get(view.source(edit.source).edit.index as usize);
             if own.is_some_and(|own| !holds_again(own)) {
                 let mark = undo.op.labels.get(UNDO_LABEL);
-                let apart = self.undos.values().filter(|it| mark.is_some() && it.op.labels.get(UNDO_LABEL) == mark);
+                let apart =
+                    self.undos.values().filter(|it| mark.is_some() && it.op.labels.get(UNDO_LABEL) == mark);
                 again.extend(copied(apart.flat_map(|it| it.op.edits()).filter(|it| holds_again(it))));
                 let held = contenders(view).filter(|each| !each.in_tree);
                 let waiting = FxHashSet::from_iter(held.flat_map(|each| copied_lines(view, each)));

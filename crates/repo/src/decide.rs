@@ -145,7 +145,8 @@ impl Client {
         let held = reading.case().files().flat_map(|(view, _)| ogv_edit::may_be_lost_undos(view));
         let mut undos = self.by_id(held.collect()).await?;
         undos.retain(|_, signed| ogv_edit::TargetPage::named_by(signed).is_some());
-        let marks = undos.values().filter_map(|it| Some((it.op.author, it.op.labels.get(UNDO_LABEL)?.clone())));
+        let marks =
+            undos.values().filter_map(|it| Some((it.op.author, it.op.labels.get(UNDO_LABEL)?.clone())));
         for (author, mark) in BTreeSet::from_iter(marks) {
             let labels = BTreeMap::from([(UNDO_LABEL.into(), mark)]);
             let marked: Vec<_> = self.log(Filter { labels, ..Filter::default() }).try_collect().await?;
@@ -160,7 +161,8 @@ impl Client {
         &self,
         views: impl IntoIterator<Item = &'a FileView>,
     ) -> impl Future<Output = Result<Draft>> {
-        let grants = BTreeSet::from_iter(views.into_iter().flat_map(|view| &view.sources).map(|it| it.author));
+        let grants =
+            BTreeSet::from_iter(views.into_iter().flat_map(|view| &view.sources).map(|it| it.author));
         async move {
             let mut draft = Draft::new();
             draft.keys.extend(self.authors(grants).await?.0.iter().map(|(grant, it)| (*grant, it.grant.key)));
@@ -599,7 +601,9 @@ fn refuse_clash_within(draft: &Draft, reading: &Reading) -> Result<()> {
     let paths = BTreeMap::from_iter(named.iter().map(|(file, entry)| (*file, &entry.path)));
     let was_deleted = |view: &FileView| view.entry.is_none() && !view.gaps.is_empty();
     for (view, _) in reading.case().files().filter(|(view, it)| it.change.is_some() && was_deleted(view)) {
-        let Some(path) = paths.get(&view.file).filter(|_| draft.tolerant.contains(&view.file)) else { continue };
+        let Some(path) = paths.get(&view.file).filter(|_| draft.tolerant.contains(&view.file)) else {
+            continue;
+        };
         if named.iter().any(|(file, entry)| *file != view.file && entry.path.clashes_with(path)) {
             fail!(
                 Ambiguous, "this would bring back {path:?}, and the change needs that path for another of its files";

@@ -36,7 +36,8 @@ impl report::Conflict {
     /// The short id by which to keep one of its contenders: its operation's, or its edit's if that has another side here.
     pub fn id_of(&self, contender: &report::Contender) -> String {
         let op = contender.credit.op;
-        let is_another = |it: &report::Contender| it.edit != contender.edit && !(it.in_tree && contender.in_tree);
+        let is_another =
+            |it: &report::Contender| it.edit != contender.edit && !(it.in_tree && contender.in_tree);
         match self.contenders.iter().any(|it| it.credit.op == op && is_another(it)) {
             true => short_edit(contender.edit),
             false => op.short().to_string(),
@@ -65,10 +66,13 @@ impl Client {
         // Ids are printed in lower case, so a name with a capital is not also the start of one.
         let is_a_name = all.iter().any(|(source, _)| authors.name(source) == name);
         let digits = if is_a_name { name.into() } else { name.to_ascii_lowercase() };
-        let numbered = digits.split_once('.').and_then(|(digits, index)| Some((digits, Some(index.parse().ok()?))));
+        let numbered =
+            digits.split_once('.').and_then(|(digits, index)| Some((digits, Some(index.parse().ok()?))));
         let (digits, index): (&str, Option<u32>) = numbered.unwrap_or((&digits, None));
         let has_the_id = |edit: EditId| {
-            !digits.is_empty() && edit.op.to_string().starts_with(digits) && index.is_none_or(|it| it == edit.index)
+            !digits.is_empty()
+                && edit.op.to_string().starts_with(digits)
+                && index.is_none_or(|it| it == edit.index)
         };
         let is_named = |source: &Source| {
             let sponsor = authors.get(source.author).sponsor.as_ref();

@@ -252,7 +252,9 @@ impl Reporter<'_> {
                 let own = if each.in_tree { tree } else { view };
                 vec![whole(entry.path.clone(), tree, &empty, &own.lines)]
             }
-            Proposal::Name(Some(entry)) if !each.in_tree => Vec::from_iter(self.arrival(reading, view, entry)),
+            Proposal::Name(Some(entry)) if !each.in_tree => {
+                Vec::from_iter(self.arrival(reading, view, entry))
+            }
             _ => Vec::new(),
         };
         made

@@ -537,13 +537,16 @@ fn a_merge_by_hand_starts_with_the_unopposed_lines_of_a_chain() {
 /// The undo holds two edits again, one in an operation of its own. It loses to a keep of that one, or to a plain edit.
 #[test]
 fn keeping_all_of_a_held_undo_spares_the_lines_that_were_kept_again() {
-    for (rival, tree) in [("", "1 a@A b@B c@C 2"), ("1 x 2", "1 x@A b@B c@C 2"), ("1 a x 2", "1 a@A x@A b@B c@C 2")] {
+    for (rival, tree) in
+        [("", "1 a@A b@B c@C 2"), ("1 x 2", "1 x@A b@B c@C 2"), ("1 a x 2", "1 a@A x@A b@B c@C 2")]
+    {
         run(async |world| {
             let [f] = world.start_with([("f", "1 2")]).await;
             for (who, text) in [('A', "1 a 2"), ('B', "1 b 2"), ('C', "1 c 2")] {
                 world.land(who, [put(&f, text)]).await;
             }
-            let undo = Undo { op: Some(world.decide('D', Choice::All).await.op.to_string()), ..Undo::default() };
+            let undo =
+                Undo { op: Some(world.decide('D', Choice::All).await.op.to_string()), ..Undo::default() };
             world.now().await;
             let undo = world.by('E').sign(world.by('E').plan_undo(&undo).await.unwrap(), "undo").unwrap();
             if rival.is_empty() {
@@ -555,7 +558,9 @@ fn keeping_all_of_a_held_undo_spares_the_lines_that_were_kept_again() {
                 world.land('A', [put(&world.read("f").await, rival)]).await;
             }
             assert!(world.by('E').deliver(&undo).await.unwrap().held);
-            while let Some(conflict) = world.open().await.into_iter().min_by_key(|it| it.names(world.by('E').signer().author)) {
+            while let Some(conflict) =
+                world.open().await.into_iter().min_by_key(|it| it.names(world.by('E').signer().author))
+            {
                 assert!(world.by('D').choose(&conflict.seen, Choice::All, "").await.unwrap().saved);
             }
             assert_eq!(world.blame("f").await, tree);

@@ -289,7 +289,10 @@ fn an_id_that_two_contenders_share_keeps_neither_and_each_is_shown_with_its_own(
             let id = taken.id_of(taken.contenders.iter().find(|it| it.in_tree == in_tree).unwrap());
             for name in [&op.to_string(), "A"] {
                 let refusal = world.by('E').choose(&taken.seen, keep(name), "").await.err().unwrap();
-                assert!(refusal.code == Code::Ambiguous && format!("{refusal:?}").contains(&id), "{refusal:?}");
+                assert!(
+                    refusal.code == Code::Ambiguous && format!("{refusal:?}").contains(&id),
+                    "{refusal:?}"
+                );
             }
             world.decide('E', keep(&id)).await;
             assert_eq!((&*world.tree().await, world.open().await.len()), (tree, 0));

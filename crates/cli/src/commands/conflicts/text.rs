@@ -58,7 +58,8 @@ impl Page<'_> {
             true => (style::GOOD, "in tree"),
             false => (style::BAD, "held"),
         };
-        let (place, op) = (palette.paint(colour, place), palette.paint(style::ID, self.conflict.id_of(contender)));
+        let (place, op) =
+            (palette.paint(colour, place), palette.paint(style::ID, self.conflict.id_of(contender)));
         let you = if self.me.contains(&credit.grant) { " (you)" } else { "" };
         Ok(write!(self.out, "  {place:7} {op} {}{you}", palette.paint(style::NAME, Who(credit)))?)
     }

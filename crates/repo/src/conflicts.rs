@@ -59,7 +59,8 @@ pub struct ConflictPage {
 }
 
 impl Client {
-    /// Open conflicts in outline, all at one cut. Unless this client is exact, some that close meanwhile are left out.
+    /// Open conflicts in outline. Unless this client is exact, each is as it stands when its turn comes, so one that opens
+    /// or closes meanwhile may be missing.
     pub fn list_conflicts(&self, listing: Listing) -> Stream<Conflict> {
         let skips_closed = !self.is_exact();
         let pages = stream::try_unfold(Some((self.clone(), None)), move |next| {
@@ -68,7 +69,7 @@ impl Client {
                 let Some((client, after)): Option<(Client, Option<String>)> = next else { return Ok(None) };
                 let limit = if after.is_none() { FIRST_PAGE } else { PAGE };
                 let page = client.page_of(&listing, after.as_deref(), limit, skips_closed).await?;
-                let next = page.next.map(|after| (client.at(page.token), Some(after)));
+                let next = page.next.map(|after| (client, Some(after)));
                 Result::<_>::Ok(Some((stream::iter(page.conflicts).map(Ok), next)))
             }
         });
@@ -103,13 +104,15 @@ impl Client {
         let files = page.items.iter().flat_map(|open| &open.files);
         self.authors(Vec::from_iter(files.flat_map(|view| &view.sources).map(|source| source.author)))
             .await?;
+        let later = page.items.iter().filter_map(|open| open.token.as_ref());
+        Vec::from_iter(later).chunk_by(|a, b| a == b).try_for_each(|same| self.observe(same[0]))?;
         let mut conflicts = Vec::with_capacity(page.items.len());
-        for OpenConflict { id, files, file_count } in &page.items {
-            let (files, count) = (Vec::from_iter(files), *file_count as usize);
+        for OpenConflict { id, files, file_count, token: later } in &page.items {
+            let (files, count, token) = (Vec::from_iter(files), *file_count as usize, later.as_ref().unwrap_or(&token));
             let is_all = listing.scope.0.is_empty() && listing.author.is_none() && files.len() == count;
             conflicts.push(match is_all {
-                true => self.outline(*id, &files, count, &token).await?,
-                false => self.outline_from_some(*id, &files, count, &token, skips_closed).await?,
+                true => self.outline(*id, &files, count, token).await?,
+                false => self.outline_from_some(*id, &files, count, token, skips_closed).await?,
             });
         }
         let next = page.items.last().filter(|_| page.more).map(|last| last.id.to_string());
@@ -296,10 +299,10 @@ impl Client {
                     ..ConflictFilter::default()
                 };
                 // At a past cut, one that is still open is far cheaper to find, and a whole id can be of no other.
-                let skips_closed = self.is_exact() && first == last;
+                let skips_closed = !self.is_exact() || first == last;
                 let cheap = ConflictFilter { skips_closed, ..filter.clone() };
                 match self.open_conflict_page(cheap, None, 2).await?.0.items {
-                    none if none.is_empty() && skips_closed => {
+                    none if none.is_empty() && skips_closed && self.is_exact() => {
                         self.open_conflict_page(filter, None, 2).await?.0.items
                     }
                     found => found,

@@ -33,6 +33,11 @@ macro_rules! answer {
     };
 }
 
+fn conflicts_of(reply: Reply) -> Result<Page<OpenConflict>> {
+    let Page { items, more } = answer!(reply, Conflicts);
+    Ok(Page { items: items.iter().map(|it| it.decode()).collect::<Result<_>>()?, more })
+}
+
 /// A read of some files that is about to be sent, alone or in a chain.
 pub struct FileReads(Vec<(Reading, Option<Arc<Picture>>)>);
 
@@ -156,7 +161,7 @@ impl Client {
         limit: u32,
     ) -> Result<(Page<OpenConflict>, Token)> {
         let response = self.call(Call::Query(Query::Conflicts { filter, after, limit })).await?;
-        Ok((answer!(response.reply, Conflicts), response.token))
+        Ok((conflicts_of(response.reply)?, response.token))
     }
 
     /// All the open conflicts that pass `filter`, by ascending id.
@@ -164,7 +169,7 @@ impl Client {
         let call = move |last: Option<&OpenConflict>, _| {
             Call::Query(Query::Conflicts { filter: filter.clone(), after: last.map(|it| it.id), limit: PAGE })
         };
-        items(self.pages(call, |reply| Ok(answer!(reply, Conflicts))))
+        items(self.pages(call, conflicts_of))
     }
 
     /// What happens to the subject's edits in conflicts after `since`. It waits out outages, and may then repeat some.

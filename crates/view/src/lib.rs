@@ -57,7 +57,7 @@ pub use content::Effort;
 pub use digest::{PartSums, Unhashed};
 pub use history::Found;
 use ogv_core::api::{
-    ConflictFilter, Conflicted, Listed, LogCursor, LogFilter, Notice, OpenConflict, Page, Subject, Target,
+    ConflictFilter, Conflicted, Listed, LogCursor, LogFilter, Notice, ListedConflict, Page, Subject, Target,
 };
 use ogv_core::{
     ClusterId, ConflictId, Cut, FileId, OpId, Position, ReceiptKey, RepoPath, Result, Shard, ShardSet,
@@ -228,7 +228,7 @@ impl View {
     }
 
     /// Some of the open conflicts, by ascending id. It is quickest once no file [is behind](View::files_behind).
-    pub fn conflicts(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<OpenConflict>> {
+    pub fn conflicts(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<ListedConflict>> {
         if let Some((id, attempts)) = listing.filter.one_change() {
             let found =
                 self.conflicts.in_files(id, self.files_of_claims(attempts)?, listing.shards, snapshot)?;
@@ -257,7 +257,7 @@ impl View {
         if let Subject::Author(author) = subject { self.catalog().of_same_key(*author) } else { Vec::new() }
     }
 
-    fn conflicts_by_grant(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<OpenConflict>> {
+    fn conflicts_by_grant(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<ListedConflict>> {
         let Listing { filter, is_exact, .. } = listing;
         let pending = match filter.pending_before {
             0 => conflicts::Pending::Claims(Vec::new()),
@@ -298,7 +298,7 @@ impl View {
 
     /// The shards in which a conflict may pass `filter`.
     pub fn shards_for_conflicts(&self, filter: &ConflictFilter) -> Result<ShardSet> {
-        let Some((_, attempts)) = filter.one_change() else { return Ok(ShardSet::ALL) };
+        let Some((_, attempts)) = filter.one_change() else { return self.conflicts.shards_for(filter) };
         let mut all = Vec::new();
         for &attempt in attempts {
             let Some(shards) = self.sets.get(attempt)?.and_then(|set| set.shards) else {

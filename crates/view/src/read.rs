@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use ogv_core::api::{Changed, Content, FileAnswer, OPERATIONS_PER_CHANGE, Page, Reading, Target};
 use ogv_core::{
     Edit, EditId, Entry, FileId, FileView, ImageUpdate, ImageVersion, OpId, Patch, Piece, RepoPath, Result,
@@ -128,18 +127,15 @@ impl View {
             let ix = self.find_served(target, snapshot.unwrap_or(&self.timeline.now()))?;
             let mut update = None;
             let by_image = |state: ImageState| {
-                let is_worth_sending = |it: &ImageUpdate| {
-                    wanted.lines.is_none()
-                        || it.base.as_ref().map_or(0, Bytes::len) + it.steps.len() <= SMALL_UPDATE
-                };
-                update = known.and_then(|known| state.image.since(known)).filter(is_worth_sending);
+                let most = if wanted.lines.is_none() { usize::MAX } else { SMALL_UPDATE };
+                update = known.and_then(|known| state.image.since_within(known, most));
                 match update {
                     Some(_) => state.head(wanted),
                     None if self.contents.has_track(ix) || state.image.weight() > SMALL_IMAGE => Ok(None),
                     None => state.view(wanted),
                 }
             };
-            let load = self.contents.begin_load(ix, effort);
+            let load = self.contents.begin_load(ix, snapshot, effort);
             let (at, view) = match self.contents.look_under_load(ix, snapshot, effort, by_image)? {
                 None => return Ok(None),
                 Some(Looked::Image(view, at)) => (at, view),
@@ -208,7 +204,7 @@ impl View {
             content => Ok(content.content()),
         };
         let (_load, by_image) =
-            (self.contents.begin_load(ix, Effort::Sweep), |state: ImageState| Ok(state.image.content()));
+            (self.contents.begin_load(ix, Some(snapshot), Effort::Sweep), |state: ImageState| Ok(state.image.content()));
         match self.contents.look_under_load(ix, Some(snapshot), Effort::Sweep, by_image)? {
             Some(Looked::Image(content, _)) => Ok(content),
             Some(Looked::Track(seen)) => by_tracks(&seen),

@@ -1,8 +1,6 @@
 //! Lists of open conflicts, and what has happened in them between two cuts.
 
-use std::collections::BTreeMap;
-
-use ogv_core::api::{ConflictFilter, FileNotices, LISTED_FILES, OpenConflict, Page, Subject};
+use ogv_core::api::{ConflictFilter, FileNotices, LISTED_FILES, ListedConflict, Page, Subject};
 use ogv_core::{Code, ConflictId, FileId, Result, Shard, ShardSet, Token};
 use ogv_view::{Listing, Snapshot, View};
 
@@ -25,20 +23,21 @@ impl Query {
         after: Option<ConflictId>,
         limit: u32,
         (snapshot, is_exact): (&Snapshot, bool),
-    ) -> Result<Page<OpenConflict>> {
+    ) -> Result<Page<ListedConflict>> {
         let limit = limit.clamp(1, CONFLICTS_PER_PAGE);
+        let is_live = !is_exact && filter.skips_closed;
         let (mut pages, is_exact) = (Vec::new(), is_exact && !filter.skips_closed);
         let live = self.views.any()?;
         let sought = live.watch(live.view.shards_for_conflicts(&filter))?;
         // A crowded file has them all on one node, so a page that comes out short is asked for in full.
-        for is_shared in [filter.scope.0.is_empty(), false] {
+        for is_shared in [filter.scope.0.is_empty() && sought == ShardSet::ALL, false] {
             let listing = |shards: ShardSet| {
                 let share = 2 * limit * shards.iter().count() as u32 / Shard::COUNT as u32 + SPARE_CONFLICTS;
                 let limit = if is_shared { share.min(limit) } else { limit } as usize;
-                Listing { filter: filter.clone(), shards, after, limit, is_exact }
+                Listing { filter: filter.clone(), shards, after, limit, is_exact, is_live }
             };
             pages = self.conflicts_across(sought, &snapshot.token, listing).await?;
-            let sure = Page::<OpenConflict>::end_of(&pages, |it| it.id);
+            let sure = Page::<ListedConflict>::end_of(&pages, |it| it.id);
             let count = pages
                 .iter()
                 .flat_map(|page| &page.items)
@@ -48,24 +47,20 @@ impl Query {
                 break;
             }
         }
-        let (end, mut merged) =
-            (Page::end_of(&pages, |it| it.id), BTreeMap::<ConflictId, OpenConflict>::new());
-        for part in
-            pages.into_iter().flat_map(|page| page.items).filter(|it| end.is_none_or(|end| it.id <= end))
-        {
-            let whole = merged.entry(part.id).or_insert(OpenConflict {
-                id: part.id,
-                files: Vec::new(),
-                file_count: 0,
-            });
+        let (end, mut merged) = (Page::end_of(&pages, |it| it.id), Vec::<ListedConflict>::new());
+        let mut parts = Vec::from_iter(pages.into_iter().flat_map(|page| page.items));
+        parts.sort_by_key(|part| part.id);
+        for part in parts.into_iter().take_while(|it| end.is_none_or(|end| it.id <= end)) {
+            let Some(whole) = merged.last_mut().filter(|last| last.id == part.id) else {
+                merged.push(part);
+                continue;
+            };
             whole.files.extend(part.files);
             whole.file_count += part.file_count;
+            whole.files.sort_by_key(|outline| outline.file);
+            whole.files.truncate(if filter.ids.is_some() { usize::MAX } else { LISTED_FILES });
         }
-        for conflict in merged.values_mut() {
-            conflict.files.sort_by_key(|view| view.file);
-            conflict.files.truncate(if filter.ids.is_some() { usize::MAX } else { LISTED_FILES });
-        }
-        let page = Page::of(merged.into_values().collect(), limit as usize);
+        let page = Page::of(merged, limit as usize);
         Ok(Page { more: page.more || end.is_some(), ..page })
     }
 
@@ -74,7 +69,7 @@ impl Query {
         shards: ShardSet,
         token: &Token,
         listing: impl Fn(ShardSet) -> Listing + Sync,
-    ) -> Result<Vec<Page<OpenConflict>>> {
+    ) -> Result<Vec<Page<ListedConflict>>> {
         // To ask itself as it asks others, a node would have to encode and decode every file.
         if self.views.covering(shards).is_ok() {
             match self.conflicts_here(listing(shards), token).await {
@@ -85,11 +80,12 @@ impl Query {
         self.ask_across(shards, token, SLOW_HEDGE_DELAY, |shards| Ask::Conflicts(listing(shards))).await
     }
 
-    pub(super) async fn conflicts_here(&self, listing: Listing, token: &Token) -> Result<Page<OpenConflict>> {
+    pub(super) async fn conflicts_here(&self, listing: Listing, token: &Token) -> Result<Page<ListedConflict>> {
         let live = self.views.covering(listing.shards)?;
         let work = if listing.filter.ids.is_some() { Work::Find } else { Work::List };
         let (snapshot, _turn) = (live.snapshot(token, true).await?, live.turn_with_room(work).await?);
-        if listing.filter.one_change().is_none() {
+        // A list of a few files looks at those by itself.
+        if listing.filter.one_change().is_none() && live.shards.iter().all(|it| listing.shards.contains(it)) {
             live.materialise_by(&snapshot).await?;
         }
         live.slowly(move |view| view.conflicts(&listing, &snapshot)).await

@@ -63,7 +63,7 @@ impl<'a> Reading<'a> {
     /// What each track has of a conflict. Only that of a change can be on both.
     fn parts(&self, id: ConflictId) -> impl Iterator<Item = (TrackKind, &'a Open)> + use<'a> {
         let tracks = [self.content.track, self.names.track].into_iter();
-        tracks.filter_map(move |track| Some((track.records.kind, track.ledger.conflicts.get(&id)?)))
+        tracks.filter_map(move |track| Some((track.records.kind, &**track.ledger.conflicts.get(&id)?)))
     }
 
     /// `None` unless it is open on a track.

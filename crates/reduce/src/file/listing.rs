@@ -1,11 +1,10 @@
 //! What a list of open conflicts asks of a file, at a cost that follows the answer.
 
-use alloc::{sync::Arc, vec, vec::Vec};
-use core::ops::ControlFlow;
+use alloc::{sync::Arc, vec::Vec};
 
-use ogv_core::{ConflictId, EditId, FileView, RepoPath, Result, Source, Wanted, WantedConflicts};
+use ogv_core::{ConflictId, EditId, RepoPath, Result, Source};
 
-use super::reader::{Reader, Sources};
+use super::reader::Reader;
 use super::{FileState, Reading};
 use crate::track::Lookup;
 use crate::track::ledger::{Place, Status};
@@ -35,7 +34,9 @@ pub struct Hindering {
 impl FileState<'_> {
     pub fn hindering(&self, id: ConflictId) -> Result<Hindering> {
         let mut found = Hindering::default();
-        let Some(mut reading) = self.reading()? else { return Ok(found) };
+        let is_only_of_lines = !self.names.has_change(id) && self.names.has_path();
+        let reading = if is_only_of_lines { None } else { self.reading()? };
+        let Some(mut reading) = reading else { return Ok(found) };
         match reading.held_name(id)?.as_ref().and_then(|record| record.shape.name.as_deref()) {
             Some(name) if name.deletes => {
                 for maker in Set::from_iter(self.content.runs.iter().map(|run| run.maker)) {
@@ -79,20 +80,6 @@ impl FileState<'_> {
             }
         }
         Ok(None)
-    }
-
-    /// The file with no lines and one conflict, if that is open: without sides, and with at most `limit` waiting edits.
-    pub fn outline(&self, id: ConflictId, limit: u32) -> Result<Option<FileView>> {
-        let Some(mut reading) = self.reading()? else { return Ok(None) };
-        let mut view = reading.view(&Wanted { lines: Some(0..0), ..Wanted::default() })?;
-        let mut sources = Sources::default();
-        sources.list = core::mem::take(&mut view.sources);
-        reading.each_conflict(&WantedConflicts::Page { id, after: None, limit }, |reading, mut found| {
-            found.waiting.truncate(limit as usize);
-            view.conflicts = vec![reading.outline(&found, &[], &mut sources)?];
-            Ok(ControlFlow::Break(()))
-        })?;
-        Ok((!view.conflicts.is_empty()).then_some(FileView { sources: sources.list, ..view }))
     }
 }
 

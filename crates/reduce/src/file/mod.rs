@@ -9,6 +9,7 @@ mod fates;
 mod imaged;
 mod leaves;
 mod listing;
+mod outlines;
 pub(crate) mod reader;
 mod seen;
 mod settling;

@@ -129,6 +129,11 @@ impl Image {
 
     /// What brings a reader from the version that it knows to this one. `None` if the file must be read from its track.
     pub fn since(&self, known: Option<ImageVersion>) -> Option<ImageUpdate> {
+        self.since_within(known, usize::MAX)
+    }
+
+    /// The same, unless that takes more than so many bytes.
+    pub fn since_within(&self, known: Option<ImageVersion>, most: usize) -> Option<ImageUpdate> {
         if self.base.is_empty() || self.contest.as_ref().is_some_and(|contest| contest.has_copies) {
             return None;
         }
@@ -136,12 +141,14 @@ impl Image {
             let at = usize::try_from(known.offset.checked_sub(self.first_offset)?).ok()?;
             self.tail.get(at..)?.strip_prefix(&known.hash)
         };
-        Some(match known.and_then(after) {
-            Some(steps) => {
-                ImageUpdate { base: None, steps: Bytes::copy_from_slice(steps), version: self.version() }
-            }
-            None => self.whole(),
-        })
+        match known.and_then(after) {
+            Some(steps) => (steps.len() <= most).then(|| ImageUpdate {
+                base: None,
+                steps: Bytes::copy_from_slice(steps),
+                version: self.version(),
+            }),
+            None => (self.base.len() + self.tail.len() - self.after_base as usize <= most).then(|| self.whole()),
+        }
     }
 
     /// The file's bytes. `None` if they must be read from its track.

@@ -1,5 +1,4 @@
-//! Compression of an image's text. Making a context costs more than using one, so each thread keeps its own, which is
-//! all that this crate takes from the standard library.
+//! Compression of an image's text. Making a context costs more than using one, so each thread keeps its own.
 
 extern crate std;
 

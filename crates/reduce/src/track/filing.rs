@@ -27,6 +27,9 @@ impl Work<'_> {
             }
         };
         let old = self.track.ledger.set(edit, &record, new);
+        if old == new {
+            self.track.ledger.disturb(edit);
+        }
         self.notes.iter_mut().for_each(|notes| _ = notes.entries.entry(edit).or_insert(old));
         let withs = [old, new].map(|entry| entry.and_then(|entry| entry.with));
         if withs[0] != withs[1] {

@@ -1,6 +1,12 @@
 //! The held edits that still matter, indexed so that a change finds those it affects and no others.
 
-use ogv_core::{Age, Cause, ConflictId, ConflictKind, EditId, Span, TrackKind};
+extern crate std;
+
+use alloc::{boxed::Box, sync::Arc};
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use ogv_core::{Age, Cause, ConflictId, ConflictKind, EditId, OpId, Span, TrackKind};
 use serde::{Deserialize, Serialize};
 
 use super::record::{RIGHT, Record, Ref};
@@ -52,6 +58,16 @@ pub struct Open {
     equal: u32,
     overruled: u32,
     pending: u32,
+    #[serde(skip)]
+    pub memo: Memo,
+}
+
+/// What readers have worked out about an open conflict since it was last [disturbed](Ledger::disturb). Copies of a track
+/// share it for as long as they share the conflict.
+#[derive(Clone, Debug, Default)]
+pub struct Memo {
+    pub outline: OnceLock<Bytes>,
+    pub authors: OnceLock<Box<[OpId]>>,
 }
 
 impl Open {
@@ -78,7 +94,7 @@ pub struct Ledger {
     followers: SharedSet<(Ref, Ref)>,
     /// (`twin`, edit), for the quiet copies and for the open edits.
     twins: [SharedSet<(Ref, Ref)>; 2],
-    pub conflicts: SharedMap<ConflictId, Open>,
+    pub conflicts: SharedMap<ConflictId, Arc<Open>>,
 }
 
 fn paired_with(pairs: &SharedSet<(Ref, Ref)>, first: Ref) -> impl Iterator<Item = Ref> {
@@ -152,6 +168,22 @@ impl Ledger {
         }
     }
 
+    /// Notes that an edit in the way of this one, or one that this is built on, may have come or gone.
+    pub fn disturb(&mut self, edit: Ref) {
+        self.conflict_of(edit).inspect(|&id| _ = self.change(id));
+    }
+
+    pub fn disturb_all(&mut self) {
+        let ids = alloc::vec::Vec::from_iter(self.conflicts.keys().copied());
+        ids.into_iter().for_each(|id| _ = self.change(id));
+    }
+
+    fn change(&mut self, id: ConflictId) -> &mut Open {
+        let open = Arc::make_mut(self.conflicts.get_mut(&id).expect("it is open"));
+        open.memo = Memo::default();
+        open
+    }
+
     /// Replaces an edit's entry, and returns the old one.
     pub fn set(&mut self, edit: Ref, record: &Record, new: Option<Entry>) -> Option<Entry> {
         let old = match new {
@@ -184,11 +216,12 @@ impl Ledger {
         else {
             return;
         };
-        let new = Open { place, waiting: SharedMap::default(), equal: 0, overruled: 0, pending: 0 };
         if !self.conflicts.contains_key(&conflict) {
-            self.conflicts.insert(conflict, new);
+            let (waiting, memo) = Default::default();
+            let new = Open { place, waiting, equal: 0, overruled: 0, pending: 0, memo };
+            self.conflicts.insert(conflict, Arc::new(new));
         }
-        let open = self.conflicts.get_mut(&conflict).expect("it is there");
+        let open = self.change(conflict);
         let counts = [
             (&mut open.equal, cause == Cause::Equal),
             (&mut open.overruled, cause == Cause::Overruled),
@@ -206,6 +239,6 @@ impl Ledger {
     }
 
     pub fn weight(&self) -> usize {
-        self.entries.len() * 224 + self.slots.len() * 32 + self.conflicts.len() * 320
+        self.entries.len() * 224 + self.slots.len() * 32 + self.conflicts.len() * 800
     }
 }

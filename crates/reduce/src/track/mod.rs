@@ -123,6 +123,10 @@ impl Track {
         self.pool.warm();
     }
 
+    pub fn file(&self) -> FileId {
+        self.records.file
+    }
+
     /// Whether the edit that creates the file has arrived. It may not be applied.
     pub fn exists(&self) -> bool {
         self.records.count() > 0
@@ -279,15 +283,14 @@ impl Track {
 
     /// No less than the bytes of these lines, and more by the rest of the runs at their ends.
     pub fn size_around(&self, lines: &core::ops::Range<u32>) -> u64 {
-        let (mut next, mut size) = (0, 0);
-        for run in self.line_runs() {
+        let (runs, skip) = self.runs.iter_from(lines.start.into());
+        let (mut next, mut size) = (u64::from(lines.start.saturating_sub(skip)), 0);
+        for run in runs.filter(|run| run.has_lines()) {
             if next >= u64::from(lines.end) {
                 break;
             }
             next += u64::from(run.count);
-            if next > u64::from(lines.start) {
-                size += self.pool.bytes(run.at, run.count).len() as u64;
-            }
+            size += self.pool.bytes(run.at, run.count).len() as u64;
         }
         size
     }

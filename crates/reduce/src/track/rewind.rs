@@ -57,6 +57,9 @@ impl Track {
             Some(&CREATE) => return Ok(Track::new(self.records.file, self.records.kind)),
             _ => self.clone(),
         };
+        if !repeated.is_empty() {
+            track.ledger.disturb_all();
+        }
         let mut work = Work::begin(&mut track, archive)?;
         for (edits, receipt) in repeated {
             edits

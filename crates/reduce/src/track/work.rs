@@ -431,8 +431,9 @@ impl<'a> Work<'a> {
         for slots in record.shape.others_slots() {
             self.track.ledger.spending(slots, |held| wanting.push(held));
             for held in wanting.drain(..) {
-                if !(is_coming && self.stays_filed(held, slots)?) {
-                    self.touched.insert(held);
+                match is_coming && self.stays_filed(held, slots)? {
+                    true => self.track.ledger.disturb(held),
+                    false => _ = self.touched.insert(held),
                 }
             }
         }

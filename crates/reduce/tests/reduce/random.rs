@@ -142,6 +142,41 @@ fn a_rewound_track_equals_one_that_never_had_the_patches() {
     assert!(repeated.get() > 0, "no patch that stayed repeated one that went");
 }
 
+#[test]
+fn what_is_kept_of_a_conflict_is_never_out_of_date_in_any_copy_of_its_track() {
+    for seed in seeds(400) {
+        let (world, mut rng) = (World::new(seed), StdRng::seed_from_u64(seed));
+        let (file, order) = (world.files()[0], shuffled(&world.log, &mut rng));
+        let patches = (0..).zip(&order).flat_map(|(at, signed)| patches_at(at, &world.log, signed, file));
+        let (mut archive, mut versions) = (MemoryArchive::default(), Vec::new());
+        let mut tracks = [TrackKind::Name, TrackKind::Content].map(|kind| Track::new(file, kind));
+        for patch in patches {
+            let locator = archive.push(patch.clone());
+            tracks.iter_mut().for_each(|it| it.add(&patch, Receipt::default(), locator, &archive).unwrap());
+            versions.push(tracks.clone());
+            let going = Vec::from_iter(
+                (locator.saturating_sub(rng.gen_range(0..4))..=locator).map(|locator| Recent { locator, stays: false }),
+            );
+            let rewound = tracks.each_ref().map(|it| it.rewound(&going, |_, _| Receipt::default(), &archive).unwrap());
+            for kept in [versions.choose(&mut rng).unwrap(), &rewound, &tracks] {
+                let fresh = kept.each_ref().map(|it| {
+                    Track::restore(&it.clone().checkpoint_keeping(u32::MAX).head).unwrap()
+                });
+                let told = |[names, content]: &[Track; 2]| {
+                    let state =
+                        FileState { names, content, rival: None, names_archive: &archive, content_archive: &archive };
+                    let ids = names.conflict_ids().chain(content.conflict_ids());
+                    Vec::from_iter(ids.map(|id| {
+                        let authors = [names, content].map(|it| it.authors_in(id, &archive).unwrap().to_vec());
+                        (id, state.outline(id).unwrap(), authors)
+                    }))
+                };
+                assert_eq!(told(kept), told(&fresh), "seed {seed}, patch {locator}");
+            }
+        }
+    }
+}
+
 /// Both tracks of the wanted patches, with rests and checkpoints on the way. A locator is a place in `log`.
 fn tracks_of<'a>(
     file: FileId,

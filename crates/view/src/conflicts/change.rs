@@ -3,34 +3,33 @@
 //! Each rival of a wide change asks for all of it, at a cut of its own. Most of the files are the same at all those cuts,
 //! so their outlines are kept.
 
-use std::sync::Arc;
-
-use ogv_core::api::OpenConflict;
-use ogv_core::{ConflictId, FileView, Result, Shard, ShardSet, api, codec};
+use ogv_core::api::{ListedConflict, Outline};
+use ogv_core::{ConflictId, Result, Shard, ShardSet, api};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use super::Conflicts;
+use super::look::Look;
 use crate::storage::FileIx;
 use crate::timeline::{Snapshot, Tick};
 
 const BYTES: u64 = 8 << 20;
-/// What an outline takes in memory, besides twice its encoding.
-const OVERHEAD: u64 = 1024;
+/// What an outline takes in memory, besides its encoding.
+const OVERHEAD: u64 = 512;
 /// Those of a change with fewer files in this view are quickly made again.
 const WIDE: usize = 8;
 
 /// With the ticks of the last links of the file's two tracks.
 type Key = (ConflictId, FileIx, [Tick; 2]);
 
-pub struct Outlines(Cache<Key, Arc<FileView>, BySize>);
+pub struct Outlines(Cache<Key, Outline, BySize>);
 
 #[derive(Clone)]
 struct BySize;
 
-impl Weighter<Key, Arc<FileView>> for BySize {
-    fn weight(&self, _: &Key, view: &Arc<FileView>) -> u64 {
-        OVERHEAD + 2 * codec::size(&**view) as u64
+impl Weighter<Key, Outline> for BySize {
+    fn weight(&self, _: &Key, outline: &Outline) -> u64 {
+        OVERHEAD + (outline.head.len() + outline.conflict.len()) as u64
     }
 }
 
@@ -48,7 +47,7 @@ impl Conflicts {
         mut files: Vec<FileIx>,
         shards: ShardSet,
         snapshot: &Snapshot,
-    ) -> Result<Option<OpenConflict>> {
+    ) -> Result<Option<ListedConflict>> {
         let only = api::ConflictFilter { ids: Some(id..=id), ..Default::default() };
         files.extend(self.index.lock().find(&only, id, 1, |_| true).into_iter().map(|(_, ix)| ix));
         let (files, mut views) = (self.files.by_id(files, None), Vec::new());
@@ -60,15 +59,15 @@ impl Conflicts {
                 self.outline(id, ix, snapshot)?
             });
         }
-        Ok((!views.is_empty()).then_some(OpenConflict { id, file_count: views.len() as u32, files: views }))
+        Ok((!views.is_empty()).then_some(ListedConflict { id, file_count: views.len() as u32, files: views }))
     }
 
-    fn outline(&self, id: ConflictId, ix: FileIx, snapshot: &Snapshot) -> Result<Option<FileView>> {
+    fn outline(&self, id: ConflictId, ix: FileIx, snapshot: &Snapshot) -> Result<Option<Outline>> {
         let seen = self.contents.visit_conflicted(ix, snapshot, true)?;
-        seen.map_or(Ok(None), |seen| seen.state().outline(id, api::LISTED_CONTENDERS))
+        seen.map_or(Ok(None), |seen| Look::new(seen, snapshot)?.outline(id))
     }
 
-    fn kept_outline(&self, id: ConflictId, ix: FileIx, snapshot: &Snapshot) -> Result<Option<FileView>> {
+    fn kept_outline(&self, id: ConflictId, ix: FileIx, snapshot: &Snapshot) -> Result<Option<Outline>> {
         let file = self.files.get(ix);
         let key @ (.., ticks) = (id, ix, [file.names.tick, file.content.tick]);
         // An outline depends on nothing but the file's links, and on whether another file has its path.
@@ -76,10 +75,10 @@ impl Conflicts {
             return self.outline(id, ix, snapshot);
         }
         if let Some(kept) = self.outlines.0.get(&key) {
-            return Ok(Some(FileView::clone(&kept)));
+            return Ok(Some(kept));
         }
         Ok(self
             .outline(id, ix, snapshot)?
-            .inspect(|made| self.outlines.0.insert(key, Arc::new(made.clone()))))
+            .inspect(|made| self.outlines.0.insert(key, made.clone())))
     }
 }

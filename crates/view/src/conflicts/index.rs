@@ -56,7 +56,8 @@ pub struct Index {
     rows: Rows,
     pub queue: Queue,
     open: FxHashMap<FileIx, OpenFile>,
-    by_id: BTreeSet<(ConflictId, FileIx)>,
+    /// With whether it is known to be in no other file.
+    by_id: BTreeMap<(ConflictId, FileIx), bool>,
     by_path: BTreeSet<(RepoPath, FileIx)>,
     /// With how many times a party names the author.
     by_author: BTreeMap<(OpId, ConflictId, FileIx), u32>,
@@ -117,6 +118,12 @@ impl Index {
         self.open.contains_key(&ix)
     }
 
+    /// The only file that can ever have this conflict, if that is known. Only a change's is in several.
+    pub fn only_file_of(&self, id: ConflictId) -> Option<FileIx> {
+        let (&(_, ix), &is_alone) = self.by_id.range((id, 0)..=(id, FileIx::MAX)).next()?;
+        is_alone.then_some(ix)
+    }
+
     /// How many conflicts are open, counted once for each file.
     pub fn len(&self) -> usize {
         self.by_id.len()
@@ -141,7 +148,7 @@ impl Index {
                 let Some(party) = party else { continue };
                 if count(&mut file.ids, party.id, is_added) {
                     _ = if is_added {
-                        self.by_id.insert((party.id, ix))
+                        self.by_id.insert((party.id, ix), party.holder.is_some())
                     } else {
                         self.by_id.remove(&(party.id, ix))
                     };
@@ -193,7 +200,7 @@ impl Index {
                     self.by_author.range((author, first, 0)..).take_while(move |(key, _)| key.0 == author);
                 Box::new(theirs.map(|(&(_, id, ix), _)| (id, ix)))
             }
-            None if scope.0.is_empty() || ids.is_some() => Box::new(self.by_id.range((first, 0)..).copied()),
+            None if scope.0.is_empty() || ids.is_some() => Box::new(self.by_id.range((first, 0)..).map(|(&key, _)| key)),
             None => {
                 let files = self
                     .by_path

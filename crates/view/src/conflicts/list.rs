@@ -1,22 +1,27 @@
 //! Lists of the conflicts that are open at a cut. The index has those of most files. The few that have been contested
 //! since the cut are reduced as they were then, or else only the conflicts that they still have are looked for there.
+//! A live list takes a busy file as it is now.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use ogv_core::api::{ConflictFilter, Conflicted, LISTED_CONTENDERS, LISTED_FILES, OpenConflict, Page};
+use ogv_core::api::{ConflictFilter, Conflicted, LISTED_FILES, ListedConflict, Page};
 use ogv_core::{
-    ConflictId, ConflictKind, FileId, OpId, RepoPath, Result, Shard, ShardSet, Source, TrackKind, Wanted,
+    ConflictId, ConflictKind, FileId, OpId, RepoPath, Result, Shard, ShardSet, TrackKind, Wanted,
     WantedConflicts, codec, limits,
 };
 use ogv_reduce::Hindering;
 use serde::{Deserialize, Serialize};
 
 use super::Conflicts;
+use super::look::Look;
 use crate::content::Seen;
 use crate::history::Work;
 use crate::storage::FileIx;
 use crate::timeline::Snapshot;
+
+/// A scope that has never had more files is listed by their nodes alone.
+const FEW_FILES: usize = 32;
 
 /// Which files with open conflicts to list, as the first release asks.
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,6 +43,8 @@ pub struct Listing {
     pub limit: usize,
     /// If not, it may leave out those that have been closed since the cut. Then no file is looked at in vain.
     pub is_exact: bool,
+    /// A conflict that is of no change may be told at a later cut.
+    pub is_live: bool,
 }
 
 /// The claims that a list may want and that are in no index, as they have not ended.
@@ -48,44 +55,62 @@ pub enum Pending {
     Claims(Vec<(ConflictId, FileIx)>),
 }
 
-/// The files of one conflict, each as it was at the cut if that has been worked out.
-type FilesOf<'a> = BTreeMap<FileId, (FileIx, Option<Rc<Seen<'a>>>)>;
+/// A conflict that may be listed in a file. It comes with a look at that file if it is known to pass the filter there.
+type Candidate<'a> = (ConflictId, FileId, FileIx, Option<Rc<Look<'a>>>);
+
+/// Sorts candidates, and keeps those of the first `most` conflicts. Gives how many that is.
+fn keep_first(found: &mut Vec<Candidate>, most: usize) -> usize {
+    found.sort_by_key(|&(id, file, ..)| (id, file));
+    found.dedup_by_key(|&mut (id, file, ..)| (id, file));
+    let (count, kept) =
+        found.chunk_by(|a, b| a.0 == b.0).take(most).fold((0, 0), |(count, kept), it| (count + 1, kept + it.len()));
+    found.truncate(kept);
+    count
+}
 
 impl Conflicts {
-    /// Whether a conflict that is open on a file's tracks passes a filter, but for its scope and ids.
-    fn passes(
-        &self,
-        seen: &Seen,
-        id: ConflictId,
-        filter: &ConflictFilter,
-        snapshot: &Snapshot,
-    ) -> Result<bool> {
-        let (mut is_theirs, mut is_pending) = (filter.author.is_none(), false);
-        for (track, archive) in TrackKind::BOTH.map(|kind| seen.track(kind)) {
-            let Some(outline) = track.outline(id, archive)? else { continue };
-            if outline.kind == ConflictKind::PendingChange
-                && outline.change.is_some_and(|age| age.stamp >= filter.pending_before)
-            {
-                return Ok(false);
-            }
-            is_pending |= outline.kind == ConflictKind::PendingChange;
-            let is_by = |edit: &Source| Some(edit.author) == filter.author;
-            is_theirs = is_theirs || outline.holder.as_ref().is_some_and(is_by);
-            let mut waiting = track.waiting_in(id, archive);
-            while !is_theirs && let Some(edit) = waiting.next().transpose()? {
-                is_theirs = is_by(&edit)
-                    || outline.kind != ConflictKind::PendingChange
-                        && track.rivals_of(edit.edit, archive)?.iter().any(is_by);
+    /// The shards in which a conflict may pass `filter`, as far as its id or its scope tell.
+    pub fn shards_for(&self, ConflictFilter { ids, scope, .. }: &ConflictFilter) -> Result<ShardSet> {
+        let only = ids.as_ref().filter(|ids| ids.start() == ids.end());
+        let files = match only.and_then(|ids| self.index.lock().only_file_of(*ids.start())) {
+            Some(ix) => Some(vec![ix]),
+            None if scope.0.is_empty() => None,
+            None => self.namespace.paths.within(scope, FEW_FILES)?.map(|mut files| {
+                files.extend(self.namespace.paths.sites().notes_within(scope));
+                files
+            }),
+        };
+        let shard_of = |ix| Shard::of_file(self.files.get(ix).id);
+        Ok(files.map_or(ShardSet::ALL, |files| files.into_iter().map(shard_of).collect()))
+    }
+
+    /// Whether a conflict passes a filter in a file, but for its ids. It may also say so of one that is not open there.
+    fn passes(&self, look: &Look, id: ConflictId, filter: &ConflictFilter) -> Result<bool> {
+        if !look.path.is_within(&filter.scope) {
+            return Ok(false);
+        }
+        if let Some(clash) = look.clash.as_ref().filter(|clash| clash.id == id) {
+            let names =
+                |author| clash.waiting.iter().chain([&clash.holder]).any(|edit| edit.author == author);
+            return Ok(filter.author.is_none_or(names));
+        }
+        let tracks = TrackKind::BOTH.map(|kind| look.seen.track(kind));
+        let pending_since = tracks.iter().filter_map(|(track, _)| track.pending_since(id)).max();
+        if pending_since.is_some_and(|stamp| stamp >= filter.pending_before) {
+            return Ok(false);
+        }
+        let Some(author) = filter.author else { return Ok(true) };
+        for (track, archive) in tracks {
+            if track.authors_in(id, archive)?.binary_search(&author).is_ok() {
+                return Ok(true);
             }
         }
-        match filter.author {
-            Some(author) if !is_theirs && !is_pending => self.is_hindered_by(author, seen, id, snapshot),
-            _ => Ok(is_theirs),
-        }
+        Ok(pending_since.is_none() && self.is_hindered_by(author, &look.seen, id)?)
     }
 
     /// Whether the author has an edit that is in a conflict's way from the file's other track, or from another file.
-    fn is_hindered_by(&self, author: OpId, seen: &Seen, id: ConflictId, snapshot: &Snapshot) -> Result<bool> {
+    fn is_hindered_by(&self, author: OpId, seen: &Seen, id: ConflictId) -> Result<bool> {
+        let snapshot = &seen.snapshot;
         let Hindering { edits, path, passes } = seen.state().hindering(id)?;
         let Some(path) = path else { return Ok(edits.iter().any(|edit| edit.author == author)) };
         self.has_path(author, self.namespace.offered(path, &passes, snapshot)?, id, snapshot)
@@ -115,30 +140,23 @@ impl Conflicts {
     }
 
     /// Up to `most` of each track's conflicts from `first` on that pass a filter, and the clash if that does.
-    fn passing(
-        &self,
-        seen: &Seen,
-        filter: &ConflictFilter,
-        first: ConflictId,
-        most: usize,
-        snapshot: &Snapshot,
-    ) -> Result<BTreeSet<ConflictId>> {
-        let (is_in_range, mut ids) =
-            (|id: &ConflictId| filter.ids.as_ref().is_none_or(|ids| id <= ids.end()), BTreeSet::new());
+    fn passing(&self, look: &Look, filter: &ConflictFilter, first: ConflictId, most: usize) -> Result<Vec<ConflictId>> {
+        let is_in_range = |id: &ConflictId| *id >= first && filter.ids.as_ref().is_none_or(|ids| id <= ids.end());
+        let passed = |id| self.passes(look, id, filter).map(|passes| passes.then_some(id)).transpose();
+        let clash = look.clash.iter().map(|clash| clash.id).filter(is_in_range);
+        let mut ids = Vec::from_iter(clash.filter_map(passed));
         for kind in TrackKind::BOTH {
-            let all = seen.track(kind).0.conflict_ids_from(first).take_while(is_in_range);
-            let passed = all.filter_map(|id| {
-                self.passes(seen, id, filter, snapshot).map(|passes| passes.then_some(id)).transpose()
-            });
-            ids.extend(passed.take(most).collect::<Result<Vec<_>>>()?);
+            let all = look.seen.track(kind).0.conflict_ids_from(first).take_while(is_in_range);
+            ids.extend(all.filter_map(passed).take(most));
         }
-        if let Some(clash) = seen.state().clash()?.filter(|clash| clash.id >= first && is_in_range(&clash.id))
-        {
-            let names =
-                |author| clash.waiting.iter().chain([&clash.holder]).any(|edit| edit.author == author);
-            ids.extend(filter.author.is_none_or(names).then_some(clash.id));
-        }
-        Ok(ids)
+        ids.into_iter().collect()
+    }
+
+    /// A file at `snapshot`, or with `is_live` as it is now. `None` if it has no conflict to list.
+    fn look(&self, ix: FileIx, filter: &ConflictFilter, snapshot: &Snapshot, is_live: bool) -> Result<Option<Rc<Look<'_>>>> {
+        let at = Some(snapshot).filter(|_| !is_live || self.files.get(ix).tick() <= snapshot.lower);
+        let seen = self.contents.visit_conflicted(ix, at, filter.pending_before > 0)?;
+        seen.map(|seen| Look::new(seen, snapshot).map(Rc::new)).transpose()
     }
 
     pub fn list(
@@ -146,7 +164,7 @@ impl Conflicts {
         listing: &Listing,
         pending: &Pending,
         snapshot: &Snapshot,
-    ) -> Result<Page<OpenConflict>> {
+    ) -> Result<Page<ListedConflict>> {
         let (mut items, mut after) = (Vec::new(), listing.after);
         loop {
             let rest = Listing { after, limit: listing.limit - items.len(), ..listing.clone() };
@@ -163,10 +181,10 @@ impl Conflicts {
     /// A page in which a conflict that has opened since the cut has no files.
     fn candidates(
         &self,
-        &Listing { ref filter, shards, after, limit, is_exact }: &Listing,
+        &Listing { ref filter, shards, after, limit, is_exact, is_live }: &Listing,
         pending: &Pending,
         snapshot: &Snapshot,
-    ) -> Result<Page<OpenConflict>> {
+    ) -> Result<Page<ListedConflict>> {
         let first = after.max(filter.ids.as_ref().map(|ids| *ids.start())).unwrap_or_default();
         let most = limit + 2;
         // The index has only one of the edits that are in a conflict's way, so the author's files are looked at.
@@ -197,10 +215,9 @@ impl Conflicts {
         let mut unsure = BTreeSet::from_iter(
             unsure.iter().chain(pending).chain(&edited).copied().filter(|&ix| is_asked(ix)),
         );
-        let mut found: BTreeMap<ConflictId, FilesOf> = BTreeMap::new();
-        for (id, ix) in index.find(filter, first, most, |ix| is_asked(ix) && !unsure.contains(&ix)) {
-            found.entry(id).or_default().insert(table.get(ix).id, (ix, None));
-        }
+        let indexed = index.find(filter, first, most, |ix| is_asked(ix) && !unsure.contains(&ix));
+        let mut found: Vec<Candidate> =
+            indexed.into_iter().map(|(id, ix)| (id, table.get(ix).id, ix, None)).collect();
         let is_in_range = |id| id >= first && filter.ids.as_ref().is_none_or(|ids| ids.contains(&id));
         let claims =
             claims.iter().filter(|&&(id, ix)| is_in_range(id) && is_asked(ix) && !unsure.contains(&ix));
@@ -216,44 +233,48 @@ impl Conflicts {
             )
         };
         for (id, file, ix) in claims {
-            if is_within(ix)? {
-                found.entry(id).or_default().insert(file, (ix, None));
-            }
+            found.extend(is_within(ix)?.then_some((id, file, ix, None)));
         }
+        let mut room = 2 * most;
         for ix in unsure {
-            if is_within(ix)? {
-                let Some(seen) =
-                    self.contents.visit_conflicted(ix, snapshot, filter.pending_before > 0)?.map(Rc::new)
-                else {
-                    continue;
-                };
-                for id in self.passing(&seen, filter, first, most, snapshot)? {
-                    found.entry(id).or_default().insert(self.files.get(ix).id, (ix, Some(seen.clone())));
-                }
+            if is_within(ix)?
+                && let Some(look) = self.look(ix, filter, snapshot, is_live)?
+            {
+                let ids = self.passing(&look, filter, first, most)?.into_iter();
+                found.extend(ids.map(|id| (id, look.file, ix, Some(look.clone()))));
             }
-            while found.len() > most {
-                found.pop_last();
+            if found.len() > room {
+                keep_first(&mut found, most);
+                room = 2 * most.max(found.len());
             }
         }
-        let (is_all, mut items, mut bytes) = (found.len() < most, Vec::new(), 0);
+        let (is_all, mut items, mut bytes) = (keep_first(&mut found, most) < most, Vec::new(), 0);
         let mut crowded = BTreeMap::new();
-        let mut found = found.into_iter().filter(|(id, _)| Some(*id) != after).peekable();
-        while let Some((id, files)) = found.next_if(|_| items.len() < limit && bytes < limits::PAGE_BYTES) {
-            let mut conflict = OpenConflict { id, files: Vec::new(), file_count: files.len() as u32 };
-            for (ix, seen) in
-                files.into_values().take(if filter.ids.is_some() { usize::MAX } else { LISTED_FILES })
-            {
-                let seen = seen.or_else(|| crowded.get(&ix).cloned());
-                let seen = seen.map_or_else(|| self.contents.visit(ix, snapshot).map(Rc::new), Ok)?;
-                if seen.state().content.conflict_ids().nth(1).is_some() {
-                    crowded.insert(ix, seen.clone());
+        let mut look_at = |ix, is_live| match crowded.get(&(ix, is_live)) {
+            Some(known) => Ok(Some(Rc::clone(known))),
+            None => self.look(ix, filter, snapshot, is_live).inspect(|look| {
+                crowded.extend(look.clone().filter(|it| it.is_crowded()).map(|it| ((ix, is_live), it)));
+            }),
+        };
+        let mut found = found.chunk_by(|a, b| a.0 == b.0).filter(|files| Some(files[0].0) != after).peekable();
+        while let Some(files) = found.next_if(|_| items.len() < limit && bytes < limits::PAGE_BYTES) {
+            let id = files[0].0;
+            let mut conflict = ListedConflict { id, files: Vec::new(), file_count: files.len() as u32 };
+            for (.., ix, passed) in files.iter().take(if filter.ids.is_some() { usize::MAX } else { LISTED_FILES }) {
+                let mut look = passed.clone().map_or_else(|| look_at(*ix, is_live), |it| Ok(Some(it)))?;
+                // All the files of a change are told at one cut.
+                let goes_back = look.as_ref().is_some_and(|it| it.is_later && it.has_change(id));
+                if goes_back {
+                    look = look_at(*ix, false)?;
                 }
-                let only = ConflictFilter { ids: Some(id..=id), ..filter.clone() };
-                let passes = self.passing(&seen, &only, id, 1, snapshot)?.contains(&id);
-                let outline = if passes { seen.state().outline(id, LISTED_CONTENDERS)? } else { None };
-                match outline.filter(|view| view.last_entry.path.is_within(&filter.scope)) {
-                    Some(view) => conflict.files.push(view),
-                    None => conflict.file_count -= 1,
+                match look {
+                    Some(look)
+                        if (passed.is_some() && !goes_back || self.passes(&look, id, filter)?)
+                            && let Some(outline) = look.outline(id)? =>
+                    {
+                        conflict.files.push(outline)
+                    }
+                    _ => conflict.file_count -= 1,
                 }
             }
             bytes += codec::size(&conflict);

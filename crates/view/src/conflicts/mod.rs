@@ -5,6 +5,7 @@ mod change;
 mod happened;
 mod index;
 mod list;
+mod look;
 mod notices;
 mod queue;
 

@@ -9,6 +9,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::versions::Versions;
 use crate::chain::{Changes, Imaged, Reduced};
+use crate::files::File;
 use crate::storage::FileIx;
 use crate::timeline::Tick;
 
@@ -44,16 +45,28 @@ pub struct Tracked {
     pub earlier: Arc<Versions>,
     /// As of when it was put in the cache, which needs it to stay the same, and asks for it under a lock.
     weight: u64,
+    /// The file's logged bytes at that time.
+    logged_bytes: u32,
 }
 
 impl Tracked {
     pub fn new(reduced: Reduced) -> Self {
-        Self { current: Arc::new(reduced), earlier: Arc::default(), weight: 0 }
+        Self { current: Arc::new(reduced), earlier: Arc::default(), weight: 0, logged_bytes: 0 }
     }
 
-    pub fn weighed(self) -> Self {
+    pub fn weighed(self, file: &File) -> Self {
         let weight = OVERHEAD + size_of::<Reduced>() + self.current.track.weight() + self.earlier.weight();
-        Self { weight: weight as u64, ..self }
+        Self { weight: weight as u64, logged_bytes: file.logged_bytes, ..self }
+    }
+
+    /// About the most bytes that it has once it has caught up with `file`.
+    pub fn size_by(&self, file: &File) -> u64 {
+        self.current.track.weight() as u64 + u64::from(file.logged_bytes.saturating_sub(self.logged_bytes))
+    }
+
+    /// That of the last link in its oldest version.
+    pub fn oldest_tick(&self) -> Tick {
+        self.earlier.past(0).unwrap_or(&self.current).progress.tick
     }
 
     /// The track, to be moved on. Its earlier versions may take `room` bytes.

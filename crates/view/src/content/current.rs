@@ -166,7 +166,7 @@ impl Contents {
     }
 
     fn keep_track(&self, ix: FileIx, tracked: Tracked) {
-        self.tracks.insert(ix, tracked.weighed());
+        self.tracks.insert(ix, tracked.weighed(&self.files.get(ix)));
     }
 
     pub(super) fn reweigh(&self, ix: FileIx, cached: &Cached, loaded: &Loaded) {

@@ -183,13 +183,17 @@ impl Contents {
         effort: Effort,
         ask: impl FnOnce(ImageState) -> Result<Option<T>>,
     ) -> Result<Option<Looked<'_, T>>> {
-        let _load = self.begin_load(ix, effort);
+        let _load = self.begin_load(ix, snapshot, effort);
         self.look_under_load(ix, snapshot, effort, ask)
     }
 
-    /// Waits for room to look at a file, if it is large.
-    pub fn begin_load(&self, ix: FileIx, effort: Effort) -> Option<Load<'_>> {
-        (effort != Effort::Quick).then(|| self.loads.begin(self.files.get(ix).logged_bytes.into()))?
+    /// Waits for room to look at a file, if that may take much. Its log bounds its size, but grows with every edit. So
+    /// one whose track is in memory as far back as `snapshot` goes by that, and by what has been logged since.
+    pub fn begin_load(&self, ix: FileIx, snapshot: Option<&Snapshot>, effort: Effort) -> Option<Load<'_>> {
+        let file = (effort != Effort::Quick).then(|| self.files.get(ix)).filter(is_large)?;
+        let tracked = self.tracks.peek(&ix).filter(|it| snapshot.is_none_or(|at| it.oldest_tick() <= at.lower));
+        let at_hand = tracked.filter(|_| self.is_loaded(ix)).map(|it| it.size_by(&file));
+        self.loads.begin(at_hand.unwrap_or(u64::MAX).min(file.logged_bytes.into()))
     }
 
     /// Waits for room to copy much text of a file whose log is small.
@@ -345,15 +349,16 @@ impl Contents {
         }
     }
 
-    /// The same, unless its image shows that it has no open conflict, or only pending claims that do not count.
-    pub fn visit_conflicted(
+    /// The same at `snapshot` or else now, unless its image shows that it has no open conflict, or only pending claims
+    /// that do not count.
+    pub fn visit_conflicted<'s>(
         &self,
         ix: FileIx,
-        snapshot: &Snapshot,
+        snapshot: impl Into<Option<&'s Snapshot>>,
         counts_pending: bool,
     ) -> Result<Option<Seen<'_>>> {
         let is_calm = |state: ImageState| Ok(is_calm(&state, counts_pending)?.then_some(()));
-        Ok(match self.look(ix, Some(snapshot), Effort::Sweep, is_calm)? {
+        Ok(match self.look(ix, snapshot.into(), Effort::Sweep, is_calm)? {
             Some(Looked::Track(seen)) => Some(*seen),
             _ => None,
         })

@@ -50,6 +50,10 @@ impl Sites {
         self.notes.keys().copied()
     }
 
+    pub fn notes_within(&self, scope: &RepoPath) -> impl Iterator<Item = FileIx> {
+        self.notes.iter().filter(|(_, path)| path.is_within(scope)).map(|(&ix, _)| ix)
+    }
+
     pub fn is_note(&self, ix: FileIx) -> bool {
         self.notes.contains_key(&ix)
     }

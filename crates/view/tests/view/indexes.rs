@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ogv_core::api::{By, ConflictFilter, LogCursor, LogFilter, Subject, Target};
+use ogv_core::api::{By, ConflictFilter, LISTED_CONTENDERS, LogCursor, LogFilter, OpenConflict, Subject, Target};
 use ogv_core::*;
 use ogv_disk::{DiskFaults, MemoryDisk};
 use ogv_edit::Case;
@@ -104,22 +104,73 @@ fn listed(
     limit: usize,
     is_exact: bool,
 ) -> Vec<(ConflictId, FileId)> {
-    let (snapshot, mut found) = (view.at(token).unwrap(), Vec::<(ConflictId, FileId)>::new());
+    let all = listed_whole(view, filter, token, limit, [is_exact, false]).into_iter();
+    all.flat_map(|it| it.files.into_iter().map(move |view| (it.id, view.file))).collect()
+}
+
+/// It asks only for the shards that a node would.
+fn listed_whole(
+    view: &View,
+    filter: &ConflictFilter,
+    token: &Token,
+    limit: usize,
+    [is_exact, is_live]: [bool; 2],
+) -> Vec<OpenConflict> {
+    let (snapshot, mut found) = (view.at(token).unwrap(), Vec::<OpenConflict>::new());
+    let sought = view.shards_for_conflicts(filter).unwrap();
+    let shards = ShardSet::from_iter(view.shards().iter().filter(|&shard| sought.contains(shard)));
     loop {
-        let (filter, shards, after) = (filter.clone(), view.shards(), found.last().map(|it| it.0));
-        let page =
-            view.conflicts(&ogv_view::Listing { filter, shards, after, limit, is_exact }, &snapshot).unwrap();
-        for conflict in page.items {
+        let (filter, after) = (filter.clone(), found.last().map(|it| it.id));
+        let listing = ogv_view::Listing { filter, shards, after, limit, is_exact, is_live };
+        let page = view.conflicts(&listing, &snapshot).unwrap();
+        for conflict in page.items.iter().map(|it| it.decode().unwrap()) {
             assert!(
                 conflict.files.iter().all(|it| it.conflicts[0].id == conflict.id)
                     && conflict.file_count as usize == conflict.files.len()
+                    && (is_live || conflict.token.is_none())
             );
-            found.extend(conflict.files.iter().map(|it| (conflict.id, it.file)));
+            found.push(conflict);
         }
         if !page.more {
             return found;
         }
     }
+}
+
+#[tokio::test]
+async fn a_live_list_has_all_that_stays_open_and_tells_each_as_it_is_at_its_own_cut() {
+    let later = std::cell::Cell::new(0);
+    at_cuts(8, |views, world, (token, _), random| {
+        let filter = ConflictFilter {
+            scope: RepoPath::from(*["", "", "a", "a/b", "f"].choose(random).unwrap()),
+            author: AUTHORS.choose(random).copied().filter(|_| random.gen_bool(0.4)),
+            pending_before: u64::MAX,
+            ..ConflictFilter::default()
+        };
+        for view in views {
+            let exact = |token| BTreeSet::from_iter(listed(view, &filter, token, 100, true));
+            let mut staying = &exact(token) & &exact(&view.now().unwrap().token);
+            for conflict in listed_whole(view, &filter, token, random.gen_range(1..5), [false, true]) {
+                let model = world.repository(&view.at(conflict.token.as_ref().unwrap_or(token)).unwrap().cut);
+                let page = WantedConflicts::Page { id: conflict.id, after: None, limit: LISTED_CONTENDERS };
+                let wanted = Wanted { lines: Some(0..0), conflicts: page, fates: Vec::new() };
+                let gist = |view: &FileView| {
+                    let (it, path) = (&view.conflicts[0], view.last_entry.path.clone());
+                    let each = it.contenders.iter().map(|each| (view.source(each.source).edit, each.in_tree));
+                    (path, view.in_tree, it.kind, it.waiting, Vec::from_iter(each))
+                };
+                for told in &conflict.files {
+                    assert_eq!(gist(told), gist(&model.read(&Target::File(told.file), &wanted).unwrap()));
+                    assert!(conflict.token.is_none() || told.conflicts[0].change.is_none());
+                    staying.remove(&(conflict.id, told.file));
+                }
+                later.set(later.get() + usize::from(conflict.token.is_some()));
+            }
+            assert!(staying.is_empty(), "{filter:?}: {staying:?}");
+        }
+    })
+    .await;
+    assert!(later.get() > 0);
 }
 
 #[tokio::test]

@@ -24,6 +24,7 @@ pub struct ConflictFilter {
     /// A change that is still landing passes only if its first attempt has an earlier stamp than this.
     pub pending_before: u64,
     /// One that has been closed since the cut may be left out even if the request is exact, which is far cheaper.
+    /// If it is not exact, one that is of no change may also be told as it is at a [later cut](OpenConflict::token).
     pub skips_closed: bool,
 }
 
@@ -62,6 +63,8 @@ pub struct OpenConflict {
     pub files: Vec<FileView>,
     /// How many there are. Unless the filter has `ids`, `files` stops at [`LISTED_FILES`].
     pub file_count: u32,
+    /// The cut at which it is told, if that is later than its page's.
+    pub token: Option<Token>,
 }
 
 pub const LISTED_CONTENDERS: u32 = 16;

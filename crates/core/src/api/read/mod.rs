@@ -4,6 +4,7 @@ mod claims;
 mod conflicts;
 mod keys;
 mod log;
+mod outline;
 mod query;
 mod search;
 
@@ -15,6 +16,7 @@ pub use claims::*;
 pub use conflicts::*;
 pub use keys::*;
 pub use log::*;
+pub use outline::*;
 pub use query::*;
 pub use search::*;
 use serde::{Deserialize, Serialize};

@@ -45,7 +45,7 @@ pub enum Query {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
     Files(Vec<Result<FileAnswer>>),
-    Conflicts(Page<OpenConflict>),
+    Conflicts(Page<ListedConflict>),
     Notices(Notices),
     Set(Option<SetFacts>),
     Log(LogPage),

@@ -1,0 +1,85 @@
+//! Conflicts in outline, for lists. What is worked out stays with the conflict until a patch disturbs that, so a list of a
+//! crowded file costs little more than copying it.
+
+use alloc::{collections::BTreeSet, vec::Vec};
+use core::ops::ControlFlow;
+
+use bytes::Bytes;
+use ogv_core::api::{LISTED_CONTENDERS, Outline};
+use ogv_core::{Conflict, ConflictId, ConflictKind, OpId, Result, TrackKind, WantedConflicts};
+
+use super::FileState;
+use super::reader::{Reader, Sources};
+use crate::track::Lookup;
+use crate::track::ledger::Place;
+use crate::{Archive, Track};
+
+impl FileState<'_> {
+    /// One conflict, if that is open: without sides, and with at most [`LISTED_CONTENDERS`] waiting edits. See
+    /// [`Outline::encode_conflict`].
+    pub fn outline(&self, id: ConflictId) -> Result<Option<Bytes>> {
+        let open = self.content.ledger.conflicts.get(&id).filter(|it| matches!(it.place, Place::Slot(..)));
+        if let Some(known) = open.and_then(|open| open.memo.outline.get()) {
+            return Ok(Some(known.clone()));
+        }
+        let Some(mut reading) = self.reading()? else { return Ok(None) };
+        let (mut sources, mut outline) = (Sources::default(), None);
+        let wanted = WantedConflicts::Page { id, after: None, limit: LISTED_CONTENDERS };
+        reading.each_conflict(&wanted, |reading, mut found| {
+            found.waiting.truncate(LISTED_CONTENDERS as usize);
+            outline = Some(reading.outline(&found, &[], &mut sources)?);
+            Ok(ControlFlow::Break(()))
+        })?;
+        let Some(outline) = outline else { return Ok(None) };
+        let encoded = Outline::encode_conflict(&outline, &sources.list);
+        if let Some(open) = open.filter(|_| is_self_contained(&outline)) {
+            open.memo.outline.get_or_init(|| encoded.clone());
+        }
+        Ok(Some(encoded))
+    }
+}
+
+/// If not, it tells how other held edits stand, and that can change without disturbing this conflict.
+fn is_self_contained(outline: &Conflict) -> bool {
+    let mut waiting = outline.contenders.iter().filter(|each| !each.in_tree);
+    waiting.all(|each| each.track == TrackKind::Content && each.settles.is_empty() && each.builds_on.is_empty())
+}
+
+impl Track {
+    /// The grants of the edits that wait in a conflict of this track, and of the applied ones in their way, ascending.
+    /// Those whom a claim would meet are not sought out while it is pending.
+    pub fn authors_in(&self, id: ConflictId, archive: &dyn Archive) -> Result<&[OpId]> {
+        let Some(open) = self.ledger.conflicts.get(&id) else { return Ok(&[]) };
+        if let Some(known) = open.memo.authors.get() {
+            return Ok(known);
+        }
+        let (mut reader, mut edits) = (Reader::new(self, archive), Vec::new());
+        if let Place::Slot(_, holder) = open.place {
+            edits.extend(holder);
+        }
+        for &edit in open.waiting.values() {
+            edits.push(edit);
+            if open.kind(self.records.kind) != ConflictKind::PendingChange {
+                let record = reader.record(edit)?;
+                reader.spenders(record.shape.others_slots(), &mut edits)?;
+            }
+        }
+        let authors = edits.into_iter().map(|edit| Ok(reader.header(edit)?.source.author));
+        let authors = authors.collect::<Result<BTreeSet<_>>>()?;
+        Ok(open.memo.authors.get_or_init(|| authors.into_iter().collect()))
+    }
+
+    /// The stamp of the first attempt, if this is the conflict of a change that is still landing.
+    pub fn pending_since(&self, id: ConflictId) -> Option<u64> {
+        let open = self.ledger.conflicts.get(&id)?;
+        match (open.place, open.kind(self.records.kind)) {
+            (Place::Change(age), ConflictKind::PendingChange) => Some(age.stamp),
+            _ => None,
+        }
+    }
+
+    /// Whether this is the conflict of a change, which may be open in other files too.
+    pub fn has_change(&self, id: ConflictId) -> bool {
+        self.ledger.conflicts.get(&id).is_some_and(|open| matches!(open.place, Place::Change(_)))
+    }
+}

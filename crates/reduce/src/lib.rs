@@ -17,7 +17,7 @@ mod verdict;
 
 pub use archive::{Archive, MemoryArchive};
 pub use file::{Clash, FileState, Hindering, ImageState, Obstacle, Settlement, Trial};
-pub use image::{Frame, Image, Picture, Unpacked};
+pub use image::{Frame, Image, Picture, Still, Unpacked};
 pub use paths::{PathClaim, PathClaim as Claim, Paths, best};
 pub use repository::Repository;
 pub use track::marks::State as ClaimState;

@@ -108,7 +108,8 @@ impl Client {
         Vec::from_iter(later).chunk_by(|a, b| a == b).try_for_each(|same| self.observe(same[0]))?;
         let mut conflicts = Vec::with_capacity(page.items.len());
         for OpenConflict { id, files, file_count, token: later } in &page.items {
-            let (files, count, token) = (Vec::from_iter(files), *file_count as usize, later.as_ref().unwrap_or(&token));
+            let (files, count, token) =
+                (Vec::from_iter(files), *file_count as usize, later.as_ref().unwrap_or(&token));
             let is_all = listing.scope.0.is_empty() && listing.author.is_none() && files.len() == count;
             conflicts.push(match is_all {
                 true => self.outline(*id, &files, count, token).await?,

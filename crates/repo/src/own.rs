@@ -104,7 +104,7 @@ impl Client {
 
     async fn as_outlined(&self, (conflicts, token): Outlines) -> Result<Vec<Conflict>> {
         let mut all = Vec::new();
-        for OpenConflict { id, files, file_count } in &conflicts {
+        for OpenConflict { id, files, file_count, .. } in &conflicts {
             all.push(self.outline(*id, &Vec::from_iter(files), *file_count as usize, &token).await?);
         }
         Ok(all)

@@ -57,7 +57,7 @@ pub use content::Effort;
 pub use digest::{PartSums, Unhashed};
 pub use history::Found;
 use ogv_core::api::{
-    ConflictFilter, Conflicted, Listed, LogCursor, LogFilter, Notice, ListedConflict, Page, Subject, Target,
+    ConflictFilter, Conflicted, Listed, ListedConflict, LogCursor, LogFilter, Notice, Page, Subject, Target,
 };
 use ogv_core::{
     ClusterId, ConflictId, Cut, FileId, OpId, Position, ReceiptKey, RepoPath, Result, Shard, ShardSet,

@@ -125,9 +125,8 @@ impl View {
     ) -> Result<Option<(Snapshot, FileView, Option<ImageUpdate>)>> {
         loop {
             let ix = self.find_served(target, snapshot.unwrap_or(&self.timeline.now()))?;
-            let mut update = None;
+            let (mut update, most) = (None, if wanted.lines.is_none() { usize::MAX } else { SMALL_UPDATE });
             let by_image = |state: ImageState| {
-                let most = if wanted.lines.is_none() { usize::MAX } else { SMALL_UPDATE };
                 update = known.and_then(|known| state.image.since_within(known, most));
                 match update {
                     Some(_) => state.head(wanted),
@@ -148,6 +147,9 @@ impl View {
                             || seen.state().waiting_edits() > QUICK_WAITING)
                     {
                         return Ok(None);
+                    }
+                    if let Some((still, known)) = seen.still.as_ref().zip(known) {
+                        update = still.since_within(known, most);
                     }
                     let head = update.is_some().then(|| Wanted { lines: Some(0..0), ..wanted.clone() });
                     let wanted = head.as_ref().unwrap_or(wanted);
@@ -204,7 +206,9 @@ impl View {
             content => Ok(content.content()),
         };
         let (_load, by_image) =
-            (self.contents.begin_load(ix, Some(snapshot), Effort::Sweep), |state: ImageState| Ok(state.image.content()));
+            (self.contents.begin_load(ix, Some(snapshot), Effort::Sweep), |state: ImageState| {
+                Ok(state.image.content())
+            });
         match self.contents.look_under_load(ix, Some(snapshot), Effort::Sweep, by_image)? {
             Some(Looked::Image(content, _)) => Ok(content),
             Some(Looked::Track(seen)) => by_tracks(&seen),

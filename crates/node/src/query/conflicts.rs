@@ -80,7 +80,11 @@ impl Query {
         self.ask_across(shards, token, SLOW_HEDGE_DELAY, |shards| Ask::Conflicts(listing(shards))).await
     }
 
-    pub(super) async fn conflicts_here(&self, listing: Listing, token: &Token) -> Result<Page<ListedConflict>> {
+    pub(super) async fn conflicts_here(
+        &self,
+        listing: Listing,
+        token: &Token,
+    ) -> Result<Page<ListedConflict>> {
         let live = self.views.covering(listing.shards)?;
         let work = if listing.filter.ids.is_some() { Work::Find } else { Work::List };
         let (snapshot, _turn) = (live.snapshot(token, true).await?, live.turn_with_room(work).await?);

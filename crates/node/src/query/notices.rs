@@ -125,10 +125,16 @@ impl Query {
             if let Some(filter) = ConflictFilter::rest_of(id, files.values()) {
                 let snapshot = live.snapshot(&shown, true).await?;
                 let rest = self.open_conflicts(filter, None, 1, (&snapshot, true)).await?.items;
-                files.extend(rest.into_iter().flat_map(|it| it.files).map(|view| (view.file, view)));
+                for outline in rest.iter().flat_map(|it| &it.files) {
+                    files.insert(outline.file, outline.decode()?.0);
+                }
             }
-            let conflict =
-                OpenConflict { id, file_count: files.len() as u32, files: files.into_values().collect() };
+            let conflict = OpenConflict {
+                id,
+                file_count: files.len() as u32,
+                files: files.into_values().collect(),
+                token: None,
+            };
             bytes += codec::size(&conflict);
             if bytes > ANSWER_BYTES {
                 fail!(TooLarge, "the files' conflicts are too large");

@@ -42,7 +42,8 @@ impl FileState<'_> {
 /// If not, it tells how other held edits stand, and that can change without disturbing this conflict.
 fn is_self_contained(outline: &Conflict) -> bool {
     let mut waiting = outline.contenders.iter().filter(|each| !each.in_tree);
-    waiting.all(|each| each.track == TrackKind::Content && each.settles.is_empty() && each.builds_on.is_empty())
+    waiting
+        .all(|each| each.track == TrackKind::Content && each.settles.is_empty() && each.builds_on.is_empty())
 }
 
 impl Track {

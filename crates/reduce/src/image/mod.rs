@@ -11,6 +11,7 @@ mod list;
 mod packing;
 mod picture;
 mod step;
+mod still;
 mod tracked;
 mod unpacked;
 
@@ -24,6 +25,7 @@ pub use packing::Frame;
 pub use picture::Picture;
 use serde::{Deserialize, Serialize};
 use step::{Known, Step};
+pub use still::Still;
 pub use unpacked::Unpacked;
 
 use crate::track::pool::make_room;
@@ -134,21 +136,25 @@ impl Image {
 
     /// The same, unless that takes more than so many bytes.
     pub fn since_within(&self, known: Option<ImageVersion>, most: usize) -> Option<ImageUpdate> {
-        if self.base.is_empty() || self.contest.as_ref().is_some_and(|contest| contest.has_copies) {
-            return None;
-        }
-        let after = |known: ImageVersion| {
-            let at = usize::try_from(known.offset.checked_sub(self.first_offset)?).ok()?;
-            self.tail.get(at..)?.strip_prefix(&known.hash)
-        };
-        match known.and_then(after) {
+        match self.can_be_sent().then(|| known.and_then(|known| self.steps_after(known)))? {
             Some(steps) => (steps.len() <= most).then(|| ImageUpdate {
                 base: None,
                 steps: Bytes::copy_from_slice(steps),
                 version: self.version(),
             }),
-            None => (self.base.len() + self.tail.len() - self.after_base as usize <= most).then(|| self.whole()),
+            None => {
+                (self.base.len() + self.tail.len() - self.after_base as usize <= most).then(|| self.whole())
+            }
         }
+    }
+
+    fn can_be_sent(&self) -> bool {
+        !self.base.is_empty() && self.contest.as_ref().is_none_or(|contest| !contest.has_copies)
+    }
+
+    fn steps_after(&self, known: ImageVersion) -> Option<&[u8]> {
+        let at = usize::try_from(known.offset.checked_sub(self.first_offset)?).ok()?;
+        self.tail.get(at..)?.strip_prefix(&known.hash)
     }
 
     /// The file's bytes. `None` if they must be read from its track.

@@ -2,7 +2,7 @@
 
 use ogv_core::*;
 use ogv_reduce::plain::Replay;
-use ogv_reduce::{FileState, Image, ImageState, MemoryArchive, Picture, Track};
+use ogv_reduce::{FileState, Image, ImageState, MemoryArchive, Picture, Still, Track};
 use rand::prelude::*;
 
 use crate::authors::{Set, deciding, edits, nth};
@@ -204,7 +204,7 @@ fn a_reader_of_a_large_file_is_sent_about_what_has_changed() {
     let mut kept = Kept::new(file);
     kept.add(create.patches().remove(&file).unwrap(), true);
     let mut picture = Picture::updated(None, &kept.image.since(None).unwrap()).unwrap();
-    let (mut sent, mut deepest) = (0, file.0);
+    let (mut sent, mut deepest, mut stills) = (0, file.0, Vec::<(Still, Image)>::new());
     for number in 0..1_400 {
         let (hunks, terms) = (
             vec![crate::story::hunk(file.0, 2 * number..2 * number + 2, &line())],
@@ -215,6 +215,9 @@ fn a_reader_of_a_large_file_is_sent_about_what_has_changed() {
             crate::world::sign_at(Level::FORMAT_2, 1_000 * u64::from(number), Body::Edits(vec![edit]), &[]);
         deepest = EditId { op: signed.id, index: 0 };
         assert!(kept.add(signed.patches().remove(&file).unwrap(), true));
+        if number % 7 == 0 {
+            stills.push((kept.image.still(stills.last().map(|it| &it.0)).unwrap(), kept.image.clone()));
+        }
         if number % 50 == 49 {
             let update = kept.image.since(Some(picture.version())).unwrap();
             sent += codec::size(&update);
@@ -222,6 +225,13 @@ fn a_reader_of_a_large_file_is_sent_about_what_has_changed() {
         }
     }
     assert!(sent < 1_400 * 170, "{sent}");
+    // A reader of an earlier version is sent what it would have been then.
+    let versions = stills.iter().step_by(9).map(|(_, image)| Some(image.since(None).unwrap().version));
+    for known in versions.chain([None]) {
+        for ((still, image), most) in stills.iter().zip([usize::MAX, 2_000].into_iter().cycle()) {
+            assert_eq!(still.since_within(known, most), image.since_within(known, most));
+        }
+    }
     let (track, image) = kept.states();
     for lines in [None, Some(2_000..2_100)] {
         let wanted = Wanted { lines, ..Wanted::default() };

@@ -155,19 +155,27 @@ fn what_is_kept_of_a_conflict_is_never_out_of_date_in_any_copy_of_its_track() {
             tracks.iter_mut().for_each(|it| it.add(&patch, Receipt::default(), locator, &archive).unwrap());
             versions.push(tracks.clone());
             let going = Vec::from_iter(
-                (locator.saturating_sub(rng.gen_range(0..4))..=locator).map(|locator| Recent { locator, stays: false }),
+                (locator.saturating_sub(rng.gen_range(0..4))..=locator)
+                    .map(|locator| Recent { locator, stays: false }),
             );
-            let rewound = tracks.each_ref().map(|it| it.rewound(&going, |_, _| Receipt::default(), &archive).unwrap());
+            let rewound =
+                tracks.each_ref().map(|it| it.rewound(&going, |_, _| Receipt::default(), &archive).unwrap());
             for kept in [versions.choose(&mut rng).unwrap(), &rewound, &tracks] {
-                let fresh = kept.each_ref().map(|it| {
-                    Track::restore(&it.clone().checkpoint_keeping(u32::MAX).head).unwrap()
-                });
+                let fresh = kept
+                    .each_ref()
+                    .map(|it| Track::restore(&it.clone().checkpoint_keeping(u32::MAX).head).unwrap());
                 let told = |[names, content]: &[Track; 2]| {
-                    let state =
-                        FileState { names, content, rival: None, names_archive: &archive, content_archive: &archive };
+                    let state = FileState {
+                        names,
+                        content,
+                        rival: None,
+                        names_archive: &archive,
+                        content_archive: &archive,
+                    };
                     let ids = names.conflict_ids().chain(content.conflict_ids());
                     Vec::from_iter(ids.map(|id| {
-                        let authors = [names, content].map(|it| it.authors_in(id, &archive).unwrap().to_vec());
+                        let authors =
+                            [names, content].map(|it| it.authors_in(id, &archive).unwrap().to_vec());
                         (id, state.outline(id).unwrap(), authors)
                     }))
                 };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ogv_core::{Patch, Receipt, Result, Source, TrackKind};
+use ogv_core::{OpId, Patch, Receipt, Result, Role, Source, Step, TrackKind};
 use ogv_reduce::{ConflictChange, Image, Recent, Track};
 
 use super::checkpoint::Head;
@@ -25,8 +25,31 @@ pub struct Reduced {
     pub progress: Progress,
 }
 
-/// What has happened in the conflicts of some tracks, oldest first. `None` if that is not known.
-pub type Changes = Option<Vec<(TrackKind, ConflictChange)>>;
+/// What has happened in the conflicts of some tracks. `None` if that is not known.
+pub type Changes = Option<Noted>;
+
+#[derive(Default)]
+pub struct Noted {
+    /// Oldest first.
+    pub moves: Vec<(TrackKind, ConflictChange)>,
+    /// The operations that have come or been published, and that may settle other edits.
+    pub decisions: Vec<OpId>,
+}
+
+impl Noted {
+    fn add(&mut self, kind: TrackKind, patches: &[Patch], moves: Vec<ConflictChange>) {
+        self.moves.extend(moves.into_iter().map(|it| (kind, it)));
+        for patch in patches {
+            match &patch.role {
+                Role::Edits if patch.edits.iter().any(|(_, edit)| !edit.settles().is_empty()) => {
+                    self.decisions.push(patch.op)
+                }
+                Role::Step(Step::Publish, edits) => self.decisions.extend(edits.iter().map(|(_, it)| it.op)),
+                _ => {}
+            }
+        }
+    }
+}
 
 impl Chains {
     /// The links after the one at `through`, up to the one at `tail`, that are in `snapshot` if there is one.
@@ -107,7 +130,7 @@ impl Chains {
             Some(last) => self.reduce(id, chain, last.offset)?,
             None => self.reduce_at(id, chain, since)?,
         };
-        let mut changes = Some(Vec::new());
+        let mut changes = Some(Noted::default());
         for pack in packs {
             match earlier {
                 [] => self.add(&mut reduced, pack, None, None, &mut changes)?,
@@ -116,7 +139,7 @@ impl Chains {
         }
         Ok(changes
             .into_iter()
-            .flatten()
+            .flat_map(|it| it.moves)
             .filter(|(_, it)| it.after.is_none())
             .map(|(_, it)| it.edit)
             .collect())
@@ -165,9 +188,9 @@ impl Chains {
                 (None, Some(_)) => track.add_noting(placed, &archive)?,
                 (None, None) => track.add_all(placed, &archive).map(|()| Vec::new())?,
             };
-            changes
-                .iter_mut()
-                .for_each(|changes| changes.extend(noted.iter().map(|it| (id.kind, it.clone()))));
+            if let Some(changes) = changes {
+                changes.add(id.kind, &patches, noted);
+            }
             batch.iter().for_each(|link| progress.pass(link));
         }
         track.rest();

@@ -77,8 +77,6 @@ impl Conflicts {
         if let Some(kept) = self.outlines.0.get(&key) {
             return Ok(Some(kept));
         }
-        Ok(self
-            .outline(id, ix, snapshot)?
-            .inspect(|made| self.outlines.0.insert(key, made.clone())))
+        Ok(self.outline(id, ix, snapshot)?.inspect(|made| self.outlines.0.insert(key, made.clone())))
     }
 }

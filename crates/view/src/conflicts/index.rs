@@ -200,7 +200,9 @@ impl Index {
                     self.by_author.range((author, first, 0)..).take_while(move |(key, _)| key.0 == author);
                 Box::new(theirs.map(|(&(_, id, ix), _)| (id, ix)))
             }
-            None if scope.0.is_empty() || ids.is_some() => Box::new(self.by_id.range((first, 0)..).map(|(&key, _)| key)),
+            None if scope.0.is_empty() || ids.is_some() => {
+                Box::new(self.by_id.range((first, 0)..).map(|(&key, _)| key))
+            }
             None => {
                 let files = self
                     .by_path

@@ -62,8 +62,10 @@ type Candidate<'a> = (ConflictId, FileId, FileIx, Option<Rc<Look<'a>>>);
 fn keep_first(found: &mut Vec<Candidate>, most: usize) -> usize {
     found.sort_by_key(|&(id, file, ..)| (id, file));
     found.dedup_by_key(|&mut (id, file, ..)| (id, file));
-    let (count, kept) =
-        found.chunk_by(|a, b| a.0 == b.0).take(most).fold((0, 0), |(count, kept), it| (count + 1, kept + it.len()));
+    let (count, kept) = found
+        .chunk_by(|a, b| a.0 == b.0)
+        .take(most)
+        .fold((0, 0), |(count, kept), it| (count + 1, kept + it.len()));
     found.truncate(kept);
     count
 }
@@ -140,8 +142,15 @@ impl Conflicts {
     }
 
     /// Up to `most` of each track's conflicts from `first` on that pass a filter, and the clash if that does.
-    fn passing(&self, look: &Look, filter: &ConflictFilter, first: ConflictId, most: usize) -> Result<Vec<ConflictId>> {
-        let is_in_range = |id: &ConflictId| *id >= first && filter.ids.as_ref().is_none_or(|ids| id <= ids.end());
+    fn passing(
+        &self,
+        look: &Look,
+        filter: &ConflictFilter,
+        first: ConflictId,
+        most: usize,
+    ) -> Result<Vec<ConflictId>> {
+        let is_in_range =
+            |id: &ConflictId| *id >= first && filter.ids.as_ref().is_none_or(|ids| id <= ids.end());
         let passed = |id| self.passes(look, id, filter).map(|passes| passes.then_some(id)).transpose();
         let clash = look.clash.iter().map(|clash| clash.id).filter(is_in_range);
         let mut ids = Vec::from_iter(clash.filter_map(passed));
@@ -153,7 +162,13 @@ impl Conflicts {
     }
 
     /// A file at `snapshot`, or with `is_live` as it is now. `None` if it has no conflict to list.
-    fn look(&self, ix: FileIx, filter: &ConflictFilter, snapshot: &Snapshot, is_live: bool) -> Result<Option<Rc<Look<'_>>>> {
+    fn look(
+        &self,
+        ix: FileIx,
+        filter: &ConflictFilter,
+        snapshot: &Snapshot,
+        is_live: bool,
+    ) -> Result<Option<Rc<Look<'_>>>> {
         let at = Some(snapshot).filter(|_| !is_live || self.files.get(ix).tick() <= snapshot.lower);
         let seen = self.contents.visit_conflicted(ix, at, filter.pending_before > 0)?;
         seen.map(|seen| Look::new(seen, snapshot).map(Rc::new)).transpose()
@@ -256,11 +271,14 @@ impl Conflicts {
                 crowded.extend(look.clone().filter(|it| it.is_crowded()).map(|it| ((ix, is_live), it)));
             }),
         };
-        let mut found = found.chunk_by(|a, b| a.0 == b.0).filter(|files| Some(files[0].0) != after).peekable();
+        let mut found =
+            found.chunk_by(|a, b| a.0 == b.0).filter(|files| Some(files[0].0) != after).peekable();
         while let Some(files) = found.next_if(|_| items.len() < limit && bytes < limits::PAGE_BYTES) {
             let id = files[0].0;
             let mut conflict = ListedConflict { id, files: Vec::new(), file_count: files.len() as u32 };
-            for (.., ix, passed) in files.iter().take(if filter.ids.is_some() { usize::MAX } else { LISTED_FILES }) {
+            for (.., ix, passed) in
+                files.iter().take(if filter.ids.is_some() { usize::MAX } else { LISTED_FILES })
+            {
                 let mut look = passed.clone().map_or_else(|| look_at(*ix, is_live), |it| Ok(Some(it)))?;
                 // All the files of a change are told at one cut.
                 let goes_back = look.as_ref().is_some_and(|it| it.is_later && it.has_change(id));

@@ -25,7 +25,8 @@ pub struct Look<'a> {
 impl<'a> Look<'a> {
     pub fn new(seen: Seen<'a>, listed_at: &Snapshot) -> Result<Self> {
         let (state, is_later) = (seen.state(), seen.snapshot.cut != listed_at.cut);
-        let (file, path, clash) = (state.names.file(), state.names.last_path().unwrap_or_default(), state.clash()?);
+        let (file, path, clash) =
+            (state.names.file(), state.names.last_path().unwrap_or_default(), state.clash()?);
         Ok(Self { seen, file, path, clash, is_later, head: OnceCell::new() })
     }
 

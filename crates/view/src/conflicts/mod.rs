@@ -9,7 +9,7 @@ mod look;
 mod notices;
 mod queue;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use change::Outlines;
@@ -17,7 +17,7 @@ pub use index::Index;
 use index::{Party, Update};
 pub use list::{Listing, Pending, Sought};
 pub use notices::{From, Heard, Notices};
-use ogv_core::{ConflictId, ConflictKind, Result, Source, TrackKind};
+use ogv_core::{ConflictId, ConflictKind, OpId, Result, Source, TrackKind};
 use parking_lot::{Mutex, RwLock};
 pub use queue::Stir;
 
@@ -64,7 +64,7 @@ fn update_for(seen: &Seen, changes: Changes) -> Result<Update> {
         ))
     };
     let (is_whole, mut parties) = (changes.is_none(), Vec::new());
-    for (kind, change) in changes.into_iter().flatten() {
+    for (kind, change) in changes.into_iter().flat_map(|it| it.moves) {
         parties.push(party(kind, change.edit, change.after)?);
     }
     for kind in TrackKind::BOTH.into_iter().filter(|_| is_whole) {
@@ -131,7 +131,14 @@ impl Conflicts {
         }
         let (mut is_gone, mut told) = (false, 0);
         match news {
-            News::Stirred(seen, changes) => (is_gone, told) = (self.tell(ix, &seen, changes, since)?, tick),
+            News::Stirred(seen, changes) => {
+                // A look that found the file quiet may have taken the news of a decision on its name.
+                let decisions = match changes.as_ref().filter(|_| !is_restored && !is_decided) {
+                    Some(noted) => noted.decisions.iter().copied().collect(),
+                    None => self.operations_after(ix, since, |link| link.pack.tick <= tick)?,
+                };
+                (is_gone, told) = (self.tell(ix, &seen, changes, decisions)?, tick)
+            }
             News::Quiet(_) if stir.is_renamed => self.index.lock().note_contested(ix, tick),
             News::Quiet(_) => {}
         }
@@ -175,17 +182,17 @@ impl Conflicts {
             && self.namespace.rival(ix, snapshot)?.is_none())
     }
 
-    /// Brings the index up to date with a file, and makes the notices of what has happened after `since`. Says whether
-    /// it is deleted and has no conflict.
-    fn tell(&self, ix: FileIx, seen: &Seen, changes: Changes, since: Tick) -> Result<bool> {
-        let waited = changes.iter().flatten().filter_map(|(_, it)| Some((it.edit.edit, it.before?)));
+    /// Brings the index up to date with a file, and makes the notices of what has happened there and of what `decisions`
+    /// have done. Says whether it is deleted and has no conflict.
+    fn tell(&self, ix: FileIx, seen: &Seen, changes: Changes, decisions: BTreeSet<OpId>) -> Result<bool> {
+        let noted = || changes.iter().flat_map(|it| &it.moves);
+        let waited = noted().filter_map(|(_, it)| Some((it.edit.edit, it.before?)));
         let (waited, tick, state) = (BTreeMap::from_iter(waited), seen.snapshot.lower, seen.state());
-        let released = changes.iter().flatten().filter(|(_, it)| it.after.is_none());
+        let released = noted().filter(|(_, it)| it.after.is_none());
         let released = Vec::from_iter(released.map(|(_, it)| it.edit.clone()));
         let update = update_for(seen, changes)?;
         let moves = self.index.lock().update(ix, tick, update);
-        let settlements =
-            state.settlements(self.operations_after(ix, since, |link| link.pack.tick <= tick)?)?;
+        let settlements = state.settlements(decisions)?;
         let made = self.tell_of(self.files.get(ix).id, seen, moves, settlements, &waited, released)?;
         made.into_iter().for_each(|notice| self.notices.lock().push(notice, &seen.snapshot));
         Ok(!state.names.has_path() && state.open_conflicts()? == 0)

@@ -15,7 +15,7 @@ use cache::{ByFile, Cached, Loaded, Tracked};
 pub use loads::is_much;
 use loads::{Load, Loads, is_large};
 use ogv_core::{Result, Source, TrackKind};
-use ogv_reduce::{Archive, FileState, Image, ImageState, PathClaim, Track};
+use ogv_reduce::{Archive, FileState, Image, ImageState, PathClaim, Still, Track};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
@@ -58,6 +58,8 @@ pub enum Looked<'a, T> {
 /// A file's tracks at some cut. It holds no lock.
 pub struct Seen<'a> {
     pub snapshot: Snapshot,
+    /// Of a busy file at a recent cut: what its readers were sent then.
+    pub still: Option<Still>,
     rival: Option<PathClaim>,
     names: (Arc<Reduced>, LogArchive<'a>),
     content: (Arc<Reduced>, LogArchive<'a>),
@@ -191,7 +193,8 @@ impl Contents {
     /// one whose track is in memory as far back as `snapshot` goes by that, and by what has been logged since.
     pub fn begin_load(&self, ix: FileIx, snapshot: Option<&Snapshot>, effort: Effort) -> Option<Load<'_>> {
         let file = (effort != Effort::Quick).then(|| self.files.get(ix)).filter(is_large)?;
-        let tracked = self.tracks.peek(&ix).filter(|it| snapshot.is_none_or(|at| it.oldest_tick() <= at.lower));
+        let tracked =
+            self.tracks.peek(&ix).filter(|it| snapshot.is_none_or(|at| it.oldest_tick() <= at.lower));
         let at_hand = tracked.filter(|_| self.is_loaded(ix)).map(|it| it.size_by(&file));
         self.loads.begin(at_hand.unwrap_or(u64::MAX).min(file.logged_bytes.into()))
     }
@@ -250,10 +253,9 @@ impl Contents {
         if let Some(then) = then {
             drop(loaded);
             let (names, rival) = self.names_at(ix, &file, names, &snapshot)?;
-            return Ok(Some(match ask_image(chains, &names, &then.image, rival.as_ref(), ask)? {
-                Some(answer) => Looked::Image(answer, snapshot),
-                None => Looked::Track(self.seen(names, then.reduced.clone(), rival, snapshot)),
-            }));
+            let mut seen = self.seen(names, then.reduced.clone(), rival, snapshot);
+            seen.still.clone_from(&then.still);
+            return Ok(Some(Looked::Track(seen)));
         }
         if later.is_none() && loaded.is_some() && self.has_track(ix) {
             let current = self.catch_up(&mut loaded, ix, &file, effort)?.expect("only a quick look gives up");
@@ -323,7 +325,7 @@ impl Contents {
     ) -> Box<Seen<'_>> {
         let [names, content] =
             [names, content].map(|reduced| (reduced.clone(), self.chains.archive(&reduced)));
-        Box::new(Seen { snapshot, rival, names, content })
+        Box::new(Seen { snapshot, still: None, rival, names, content })
     }
 
     /// What a file says at `snapshot`, by its image or else by its tracks.
@@ -378,10 +380,14 @@ impl Contents {
             self.catch_up(&mut loaded, ix, &file, Effort::Full)?.expect("only a quick look gives up");
         self.reweigh(ix, &cached, current);
         let Loaded { names, content, changes } = current;
-        let (changes, rival) = (changes.replace(Vec::new()), self.namespace.rival(ix, &now)?);
+        let (changes, rival) = (changes.replace(Default::default()), self.namespace.rival(ix, &now)?);
         let is_quiet = match is_open {
             _ if self.contested.lock().remove(&ix) => false,
-            true => !is_renamed && names.track.has_path() && changes.as_ref().is_some_and(Vec::is_empty),
+            true => {
+                !is_renamed
+                    && names.track.has_path()
+                    && changes.as_ref().is_some_and(|it| it.moves.is_empty())
+            }
             false => ask_image(&self.chains, names, &content.image, rival.as_ref(), |state| {
                 is_calm(&state, false)
             })?,

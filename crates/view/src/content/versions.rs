@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ogv_core::Cut;
-use ogv_reduce::Image;
+use ogv_reduce::{Image, Still};
 use parking_lot::Mutex;
 
 use crate::chain::{Progress, Reduced};
@@ -17,7 +17,7 @@ const SPACED_MS: u64 = 30_000;
 const MOST_SPACED: usize = 96;
 /// A crowded file also has every version of the last moments, as its conflicts are decided at the cuts of their reads.
 const RECENT_MS: u64 = 4000;
-const MOST_RECENT: usize = 256;
+const MOST_RECENT: usize = 1024;
 /// Whoever has listed a file's conflicts goes on to read them at that cut, so some rewound tracks are kept as long.
 const MOST_REWOUND: usize = 48;
 /// What a version does not share with the next is about this part of its weight, and so many bytes.
@@ -32,7 +32,9 @@ fn unshared_weight(reduced: &Reduced) -> usize {
 
 pub struct Recent {
     pub reduced: Arc<Reduced>,
-    pub image: Image,
+    pub still: Option<Still>,
+    /// What it takes beside the one before.
+    weight: usize,
     /// That of the first link that it lacks.
     next: Tick,
 }
@@ -55,8 +57,9 @@ pub struct Versions {
     outdated: usize,
     /// Readers add to this without the file's lock.
     rewound: Arc<Mutex<VecDeque<Rewound>>>,
-    /// The bytes of one of each kind, as of the last.
-    weights: [usize; 2],
+    /// The bytes of one that is spaced out or rewound, as of the last.
+    each_weight: usize,
+    recent_weight: usize,
 }
 
 fn is_within(version: &Reduced, now: &Reduced, ms: u64) -> bool {
@@ -65,8 +68,8 @@ fn is_within(version: &Reduced, now: &Reduced, ms: u64) -> bool {
 
 impl Versions {
     pub fn weight(&self) -> usize {
-        (self.spaced.len() + self.rewound.lock().len()) * self.weights[0]
-            + self.recent.len() * self.weights[1]
+        (self.spaced.len() + self.rewound.lock().len()) * self.each_weight
+            + self.recent_weight
             + self.outdated
     }
 
@@ -79,11 +82,11 @@ impl Versions {
 
     /// Those that are spaced out take about `room` bytes at most, and their checkpoints half as many.
     pub fn keep(&mut self, now: Arc<Reduced>, room: usize) {
-        self.weights[0] = unshared_weight(&now);
+        self.each_weight = unshared_weight(&now);
         self.spaced.retain(|version| is_within(version, &now, SPACED_MS));
-        self.recent.retain(|version| is_within(&version.reduced, &now, RECENT_MS));
+        self.trim_recent(&now, room);
         self.rewound.lock().retain(|it| now.track.latest().saturating_sub(it.made) < RECENT_MS);
-        let (most, mut places) = (MOST_SPACED.min(room / self.weights[0]), 0..);
+        let (most, mut places) = (MOST_SPACED.min(room / self.each_weight), 0..);
         if self.spaced.len() >= most {
             self.spaced.retain(|_| places.next().is_some_and(|at| at % 2 == 1 || at > most / 2));
         }
@@ -105,15 +108,22 @@ impl Versions {
 
     /// `image` is as far as `now`, and the next link has the tick `next`. These take about `room` bytes at most.
     pub fn keep_recent(&mut self, now: Arc<Reduced>, image: &Image, next: Tick, room: usize) {
-        // An image shares its base, which is the larger half.
-        self.weights[1] = unshared_weight(&now) + image.weight() / 2;
-        let most = MOST_RECENT.min(room / self.weights[1]);
-        self.recent.push_back(Arc::new(Recent { reduced: now.clone(), image: image.clone(), next }));
-        while self
-            .recent
-            .front()
-            .is_some_and(|it| self.recent.len() > most || !is_within(&it.reduced, &now, RECENT_MS))
+        let earlier = self.recent.back().and_then(|it| it.still.as_ref());
+        let still = image.still(earlier);
+        // So few patches come between two of these that they share far more than those that are spaced out.
+        let weight = unshared_weight(&now) / 2 + still.as_ref().map_or(0, |it| it.weight_beside(earlier));
+        self.recent_weight += weight;
+        self.recent.push_back(Arc::new(Recent { reduced: now.clone(), still, weight, next }));
+        self.trim_recent(&now, room);
+    }
+
+    fn trim_recent(&mut self, now: &Reduced, room: usize) {
+        while let Some(oldest) = self.recent.front()
+            && (self.recent.len() > MOST_RECENT
+                || self.recent_weight > room
+                || !is_within(&oldest.reduced, now, RECENT_MS))
         {
+            self.recent_weight -= oldest.weight;
             self.recent.pop_front();
         }
     }

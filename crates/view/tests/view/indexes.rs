@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ogv_core::api::{By, ConflictFilter, LISTED_CONTENDERS, LogCursor, LogFilter, OpenConflict, Subject, Target};
+use ogv_core::api::{
+    By, ConflictFilter, LISTED_CONTENDERS, LogCursor, LogFilter, OpenConflict, Subject, Target,
+};
 use ogv_core::*;
 use ogv_disk::{DiskFaults, MemoryDisk};
 use ogv_edit::Case;

@@ -47,7 +47,8 @@ impl Outline {
         }
         for each in &mut conflict.contenders {
             let settled = each.settles.iter_mut().map(|(source, _)| source);
-            for source in settled.chain(&mut each.keeps).chain(&mut each.builds_on).chain([&mut each.source]) {
+            for source in settled.chain(&mut each.keeps).chain(&mut each.builds_on).chain([&mut each.source])
+            {
                 let unknown = || Error::new(Code::Malformed, "an outline refers to an edit that it lacks");
                 *source = *numbers.get(*source as usize).ok_or_else(unknown)?;
             }

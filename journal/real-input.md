@@ -34,7 +34,7 @@ Seeds 2 and 3 had the failed fix below. Those after them did not.
 ## What went wrong
 
 - **A tool dropped a change that an undo held again** (seed 1, five lines). Lines that a decision had placed, and that had gone since, were put in the tool's base. Now they are not, if a held edit offers them again.
-- **A second land was kept beside the first** (seed 1, one line). This is a known issue, and the later runs only missed the race. A land that replaces a held one is saved before that is withdrawn, and if it is stale, both can be decided for a moment.
+- **A second land was kept beside the first** (seed 1, one line). The later runs only missed the race, which has [a fix of its own](bugs/keeping-all-doubles-no-line-that-was-landed-again.md#when-both-lands-are-held). A land that replaces a held one is saved before that is withdrawn, and if it is stale, both can be decided for a moment.
   Making it a claim did not help, as a stale claim on one file is listed at once. Withdrawing first would leave the work only in the copy. Comparing the two by text would lose one of two equal edits under one key. It needs the second land to record what it replaces.
 - **The driver's own merge** put back a line that the other side had removed (seed 1, one line). It now merges three ways.
 - **Keeping all of a held undo removed a line that had been kept again** (seed 2). The check first excused such a line, as the undo's side showed its removal.

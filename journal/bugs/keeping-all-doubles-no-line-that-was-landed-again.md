@@ -18,3 +18,19 @@ displace its rival. Comparing line by line would take a `}` out of a different b
 still kept whole, beside the new one, as the conflict shows it.
 
 **Cost.** None: it is the client's planning.
+
+## When both lands are held
+
+A stale second land is a plain edit, sent with a plain drop of the first. Somebody who kept the first at that moment beat the drop, and keeping the second then doubled the lines. The rule above did not apply, as the second was open.
+
+| Option | Why, or why not |
+|---|---|
+| Send the stale land as a claim too | Tried, and it still doubled. A saved claim is in a conflict before the withdrawal counts, and a keep that loses stays open with its lines. No order of sending ends that. |
+| Credit the second's lines to the first | It lends depth, and blame and undo would name a withdrawn operation. Not built. |
+| Compare open blocks of one author by text | Two equal lines that one key has meant would become one. Not built. |
+| **The land names what it replaces, and a decision pairs their equal runs** | It works in any order, and needs no new format. |
+
+The label is `ogv.replaces`, and the pairing is in `edit/src/twins.rs`. It names edits, and not operations: by operation it would take a line for its equal in another file of the same `--each-file` land, which had landed and was not replaced.
+A decision reads the label only if one key has written a held line's text in two operations. A merge tool is not told of twins, and a third land names only the second.
+
+**Tests.** `stale-land-and-a-keep-double-no-line.py` races. `two-lands-that-are-both-kept-double-no-line.py` has each order with no race.

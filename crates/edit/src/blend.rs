@@ -59,8 +59,10 @@ impl<'a> Blend<'a> {
         taken: &[&'a Contender],
         carried: &[&Contender],
         rivals: &[&'a Contender],
+        draft: &Draft,
     ) -> Result<()> {
-        let versions = open_versions(self.view, taken, carried)?;
+        let mut versions = open_versions(self.view, taken, carried)?;
+        draft.use_twins(&mut versions, &self.rewrite.standing, |_| true);
         self.replace(versions.clone(), rivals)?;
         if require_whole(self.view).is_err() {
             return Ok(());
@@ -226,6 +228,8 @@ impl<'a> Blend<'a> {
             let has = FxHashSet::from_iter(ids(lines));
             base.retain(|line| line.id().is_none_or(|id| has.contains(&id) || !spared.contains(&id)));
         }
+        let is_open = |id: LineId| self.settled.contains(&id.0) || theirs.contains(&id);
+        draft.use_twins(&mut versions, &self.rewrite.standing, is_open);
         let doubts = [rivals, edits].map(|edits| Doubts::of(view, if grain.is_some() { edits } else { &[] }));
         for (at, mut cluster) in clusters(versions) {
             let now = self.rewrite.now(&at)?;

@@ -323,7 +323,7 @@ impl Draft {
         let (mut blend, mut passed) = (Blend::new(view, &settled), Vec::new());
         blend.present.extend(&self.file(view).placed);
         match &treatment {
-            Treatment::Take(taken) => blend.take(taken, &carried, &rivals)?,
+            Treatment::Take(taken) => blend.take(taken, &carried, &rivals, self)?,
             Treatment::Revert => {
                 blend.revert(&Vec::from_iter(rivals.iter().copied().filter(|it| has_hunks(it))))?
             }

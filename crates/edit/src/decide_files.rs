@@ -16,7 +16,7 @@ use crate::draft::has_lines;
 use crate::hunks::{FileDraft, require_whole};
 use crate::line::{Line, ids, join, lines_of};
 use crate::rewrite::{Rewrite, replacement};
-use crate::version::versions_of;
+use crate::version::{Version, versions_of};
 use crate::{Case, Decision, Draft, Left};
 
 impl Draft {
@@ -157,8 +157,11 @@ impl Draft {
             _ if hash(lines) == hash(&rewrite.standing) && *entry == holder.last_entry => {}
             (Decision::All, _) if is_text(entry, lines) && is_text(&holder.last_entry, &rewrite.standing) => {
                 let standing = FxHashSet::from_iter(ids(&rewrite.standing));
-                let new =
-                    lines.iter().filter(|line| line.id().is_none_or(|id| !standing.contains(&id))).cloned();
+                let mut whole =
+                    [Version { at: 0..0, base: Vec::new(), lines: lines.to_vec(), removes: false, is_torn: false }];
+                self.use_twins(&mut whole, &rewrite.standing, |_| true);
+                let [Version { lines, .. }] = whole;
+                let new = lines.into_iter().filter(|line| line.id().is_none_or(|id| !standing.contains(&id)));
                 let (end, new) = (holder.total_lines, Vec::from_iter(new.map(Line::carried)));
                 if !new.is_empty() {
                     rewrite.put(end..end, new);

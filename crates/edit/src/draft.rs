@@ -45,6 +45,8 @@ pub struct Draft {
     pub undos: BTreeMap<OpId, ogv_core::Signed>,
     /// Of a decision, the lines that its [later writers](crate::later_writers) have moved.
     pub moved: crate::MovedLines,
+    /// Of a decision, what the writers that [may have twins](crate::may_have_twins) replace.
+    pub replaces: crate::Replaces,
     /// The least stamp that it should be signed with.
     pub not_before: u64,
     pub claiming: Claiming,
@@ -280,6 +282,11 @@ impl Draft {
         edits.for_each(|edit| edit.terms_mut().manner = Manner::Waits);
     }
 
+    /// The same for the files that it creates.
+    pub fn wait_created(&mut self) {
+        self.created.iter_mut().for_each(|edit| edit.terms_mut().manner = Manner::Waits);
+    }
+
     /// Whether it leaves a whole file as one line with no newline, which is what a link holds.
     pub fn leaves_a_target(&self, view: &FileView) -> bool {
         self.changed
@@ -294,6 +301,7 @@ impl Draft {
             keys: self.keys.clone(),
             undos: self.undos.clone(),
             moved: self.moved.clone(),
+            replaces: self.replaces.clone(),
             ..Draft::new()
         };
         make(&mut other).and_then(|()| self.join(other))

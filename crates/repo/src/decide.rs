@@ -105,6 +105,7 @@ impl Client {
         let known = self.draft_for(reading.case().files().map(|(view, _)| view)).await?;
         plan.draft.keys.extend(known.keys);
         plan.draft.undos.extend(self.lost_undos(&reading, &decision).await?);
+        plan.draft.replaces.extend(self.replaces_around(&reading).await?);
         plan.draft.moved.extend(self.moved_lines(&reading, &decision).await?);
         plan.decide(reading.clone(), decision)?;
         self.refuse_awaited_path(&reading, &plan.draft).await?;
@@ -384,6 +385,7 @@ impl Client {
             (self.draft_for(now.case().files().map(|(view, _)| view)).await?, parties(then));
         draft.moved = self.moved_lines(&now, decision).await?;
         draft.undos = self.lost_undos(&now, decision).await?;
+        draft.replaces = self.replaces_around(&now).await?;
         if place(then) != place(&now)
             || draft.close(&Case { covered: Some(&covered), ..now.case() }, decision).is_err()
         {

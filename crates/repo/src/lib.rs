@@ -52,6 +52,7 @@ mod signing;
 mod tags;
 mod told;
 mod trace;
+mod twins;
 mod unchanged;
 mod undo;
 mod undos;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use globset::{GlobBuilder, GlobSet};
 use ogv_core::api::{ConflictFilter, Notices, Subject, Target};
 use ogv_core::{
@@ -16,6 +17,7 @@ use ogv_edit::{
     Decision, Draft, Grain, Routine, Versions, is_routine_attempt, is_written_merge, lines_needed,
 };
 use ogv_transport::PARALLEL;
+use tokio::sync::Semaphore;
 
 use crate::decide::{merge_with, sides_to_merge};
 use crate::{Client, Landed, Plan, Stream};
@@ -88,8 +90,16 @@ pub struct Resolver {
     news: Option<Stream<Notices>>,
     /// Files that may have more to decide, whatever the news.
     unfinished: BTreeMap<FileId, RepoPath>,
+    /// A merge tool may take any time, so its job outlasts a round. Those of other rules do not.
+    jobs: FuturesUnordered<BoxFuture<'static, Job>>,
+    /// The files of those jobs, and whether each runs a tool.
+    busy: BTreeMap<FileId, bool>,
+    /// For each rule, so that one whose tool hangs takes no other's turns.
+    turns: Vec<Arc<Semaphore>>,
     open: u64,
 }
+
+type Job = (FileId, RepoPath, Result<Option<Landed>>);
 
 /// How one file's conflicts are decided.
 #[derive(Clone)]
@@ -101,11 +111,18 @@ enum Means {
 impl Resolver {
     /// The first rule that matches a path applies, and also any [`Remedy::Once`] that does.
     pub fn new(client: &Client, rules: Vec<Rule>) -> Self {
-        Self { client: client.as_bot(), rules, news: None, unfinished: BTreeMap::new(), open: 0 }
+        let turns = rules.iter().map(|_| Arc::new(Semaphore::new(PARALLEL))).collect();
+        let (unfinished, jobs, busy) = Default::default();
+        Self { client: client.as_bot(), rules, news: None, unfinished, jobs, busy, turns, open: 0 }
     }
 
     /// Lists the open conflicts, and decides what it can of them.
     pub async fn round(&mut self) -> Result<Round> {
+        let files = self.list().await?;
+        Ok(self.decide(files, true).await)
+    }
+
+    async fn list(&mut self) -> Result<BTreeMap<FileId, RepoPath>> {
         let (exact, mut files, mut open) = (self.client.snapshot().await?, BTreeMap::new(), 0);
         let mut conflicts = exact.open_conflicts(ConflictFilter::default());
         while let Some(conflict) = conflicts.try_next().await? {
@@ -114,16 +131,28 @@ impl Resolver {
         }
         (self.news, self.open) =
             (Some(self.client.notices(Subject::Scope(RepoPath::default()), exact.token())), open);
-        Ok(self.decide(files).await)
+        Ok(files)
     }
 
-    /// Waits until a conflict opens where a rule applies, and decides what it can there. The first is a [`Resolver::round`].
+    /// Waits until a conflict opens where a rule applies, and decides what it can there. The first lists those that are
+    /// open. It does not wait for merge tools: each ends a later round.
     pub async fn next_round(&mut self) -> Result<Round> {
-        let mut files = std::mem::take(&mut self.unfinished);
+        let mut files = BTreeMap::from_iter(self.unfinished.extract_if(.., |it, _| !self.busy.contains_key(it)));
         while let Some(news) = &mut self.news {
-            let heard = if files.is_empty() { Some(news.next().await) } else { news.next().now_or_never() };
+            let heard = match files.is_empty() {
+                true => tokio::select! {
+                    biased;
+                    Some(job) = self.jobs.next() => {
+                        let mut round = Round { open: self.open, ..Round::default() };
+                        self.finish(job, &mut round);
+                        return Ok(round);
+                    }
+                    heard = news.next() => Some(heard),
+                },
+                false => news.next().now_or_never(),
+            };
             match heard {
-                None => return Ok(self.decide(files).await),
+                None => return Ok(self.decide(files, false).await),
                 Some(Some(Ok(heard))) if heard.is_complete() => {
                     let opened = heard.notices.into_iter().filter(|it| matches!(it.fate, Fate::Open(_)));
                     let ruled = opened.filter(|it| self.rules.iter().any(|rule| rule.matches(&it.path)));
@@ -132,39 +161,53 @@ impl Resolver {
                 Some(_) => self.news = None,
             }
         }
-        self.round().await
+        let files = self.list().await?;
+        Ok(self.decide(files, false).await)
     }
 
-    async fn decide(&mut self, files: BTreeMap<FileId, RepoPath>) -> Round {
-        let job = |(file, path): (FileId, RepoPath)| {
-            let matching = || self.rules.iter().filter(|rule| rule.matches(&path)).map(|rule| &rule.remedy);
-            let first = matching().find_map(|remedy| match remedy {
-                Remedy::All => Some(Means::Routine(Routine::All)),
-                Remedy::Merge(grain) => Some(Means::Routine(Routine::Merge(*grain))),
-                Remedy::Tool(tool) => Some(Means::Tool(tool.clone())),
-                Remedy::Once => None,
-            });
-            let once =
-                matching().any(|it| matches!(it, Remedy::Once)).then_some(Means::Routine(Routine::Once));
-            let (client, means) = (self.client.clone(), Vec::from_iter(once.into_iter().chain(first)));
-            (!means.is_empty())
-                .then(|| async move { (file, path, client.resolve_file(file, &means).await) }.boxed())
-        };
-        let (jobs, mut round) = (
-            Vec::from_iter(files.into_iter().filter_map(job)),
-            Round { open: self.open, ..Round::default() },
-        );
-        let mut finished = stream::iter(jobs).buffer_unordered(PARALLEL);
-        while let Some((file, path, outcome)) = finished.next().await {
-            if outcome.as_ref().map_or_else(Error::retryable, Option::is_some) {
-                self.unfinished.insert(file, path.clone());
-            }
-            match outcome {
-                Ok(landed) => round.landed.extend(landed.filter(|it| it.saved).map(|landed| (path, landed))),
-                Err(error) => round.failed.push((path, error)),
-            }
+    async fn decide(&mut self, files: BTreeMap<FileId, RepoPath>, waits_for_tools: bool) -> Round {
+        files.into_iter().for_each(|(file, path)| self.begin(file, path));
+        let mut round = Round { open: self.open, ..Round::default() };
+        while self.busy.values().any(|has_tool| waits_for_tools || !has_tool)
+            && let Some(job) = self.jobs.next().await
+        {
+            self.finish(job, &mut round);
         }
         round
+    }
+
+    fn begin(&mut self, file: FileId, path: RepoPath) {
+        if self.busy.contains_key(&file) {
+            self.unfinished.insert(file, path);
+            return;
+        }
+        let matching = Vec::from_iter(self.rules.iter().zip(&self.turns).filter(|(it, _)| it.matches(&path)));
+        let is_once = |(rule, _): &&(&Rule, _)| matches!(rule.remedy, Remedy::Once);
+        let rules = [matching.iter().find(is_once), matching.iter().find(|it| !is_once(it))];
+        let Some((_, turns)) = rules.iter().flatten().last() else { return };
+        let means = Vec::from_iter(rules.iter().flatten().map(|(rule, _)| match &rule.remedy {
+            Remedy::All => Means::Routine(Routine::All),
+            Remedy::Merge(grain) => Means::Routine(Routine::Merge(*grain)),
+            Remedy::Tool(tool) => Means::Tool(tool.clone()),
+            Remedy::Once => Means::Routine(Routine::Once),
+        }));
+        self.busy.insert(file, means.iter().any(|it| matches!(it, Means::Tool(_))));
+        let (client, turns) = (self.client.clone(), Arc::clone(turns));
+        self.jobs.push(Box::pin(async move {
+            let _turn = turns.acquire().await;
+            (file, path, client.resolve_file(file, &means).await)
+        }));
+    }
+
+    fn finish(&mut self, (file, path, outcome): Job, round: &mut Round) {
+        self.busy.remove(&file);
+        if outcome.as_ref().map_or_else(Error::retryable, Option::is_some) {
+            self.unfinished.insert(file, path.clone());
+        }
+        match outcome {
+            Ok(landed) => round.landed.extend(landed.filter(|it| it.saved).map(|landed| (path, landed))),
+            Err(error) => round.failed.push((path, error)),
+        }
     }
 }
 
@@ -178,6 +221,7 @@ impl Client {
     async fn resolve_file(&self, file: FileId, means: &[Means]) -> Result<Option<Landed>> {
         let view = self.read_contested(file, means.iter().any(|it| matches!(it, Means::Tool(_)))).await?;
         let mut draft = Draft::new();
+        draft.replaces = self.replaces_in(&[&view]).await?;
         draft.give_up_all(&view, self.lost_by_bots(&view).await?);
         let spared = self.entries_of_held_changes(&view).await?;
         // One that cannot be merged stays open, and one that touches another's lines waits a round.

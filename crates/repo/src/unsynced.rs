@@ -190,7 +190,7 @@ impl Client {
             plan.draft.claiming.holds = true;
         }
         *self.session.previous.lock() = land.previous.map(|ack| (ack, std::mem::take(&mut land.ahead)));
-        let mut parcel = self.sign(plan, message)?;
+        let mut parcel = self.replacing(replaced).sign(plan, message)?;
         self.add_withdrawal(&mut parcel, replaced).await?;
         land.note_created(&parcel.sealed);
         Ok(Some(parcel))

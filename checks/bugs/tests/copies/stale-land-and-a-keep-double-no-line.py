@@ -1,4 +1,3 @@
-# Known issue: If a land that replaces a held one is held too, and somebody keeps the first at that moment, keeping the second puts their lines in the file twice. Remove the copies. [wrong answer, race]
 # Input: a held land is merged, and is stale again by the time that it is landed anew. A bot keeps all of each conflict that it sees,
 # starting at about that moment.
 # Right: the land's line is in the file once.

@@ -15,6 +15,14 @@ Area: Git
 A file counts if its diff from the parent is no shorter than the way through the export. A rewrite of lines that the export removed passes that test too, so the export must also add a line, or merge cleanly.
 If Git has had the change before, it is Git's own. A squash that rewrites an exported line is not known in that file.
 
+**Without the branch,** history cannot say what Git means, but it can say that people have made the change and taken it back. Such a change is held (`import/repeats.rs`). That first covered only lines that Git adds.
+It now covers removed and moved lines, new files, deletes, names, modes and binaries. Recording each export in ogv was weighed: an export would need the right to write, and older ones would have no record.
+
+- The view before the edit that took the change back is that edit's own cut, less its pack. The first try read the pack of the operation before it. For a change to several files that has only the claim, so the removal was not seen.
+- If both sides have made a change and Git then reverts it, people's view before that edit has the revert too. So a line that they typed counts only if an earlier version of Git's has it.
+- A random test found a move that was taken back by hand, in 3 of 120 stories: the line is in every view, so its place must be compared.
+- It costs one look at the log for each file that a later import adds, 64 at a time. That was not measured.
+
 **One file stalled a mirror,** and the changes behind it then became one commit. Ending the mirror would tell its operator sooner, but any key could still stop it. So the branch keeps its last good version of that file. Leaving the file out would delete it in a merge.
 
 **`log --since` missed a rebased commit.** The stamp is now the commit's date, as Git filters by. Going by the time of import would list all of history after a first import, so that only gives a hint.
@@ -23,4 +31,4 @@ If Git has had the change before, it is Git's own. A squash that rewrites an exp
 
 **An undo of the importer took back its visits,** which bear its name. An undo by author now passes over an import's operations that have no author in Git.
 
-**Tests.** `squashed-*`, `one-attribute-*`, `mirror-keeps-authors-*` and `log-*` in [`checks/bugs/tests/git`](../../checks/bugs/tests/git), and `crates/git/tests/git/export.rs`.
+**Tests.** `squash*`, `random-squashes-*`, `one-attribute-*`, `mirror-keeps-authors-*` and `log-*` in [`checks/bugs/tests/git`](../../checks/bugs/tests/git), and `crates/git/tests/git/export.rs`.

@@ -1,4 +1,3 @@
-# Known issue: If Git squashes an export, and the clone that you import lacks the exported branch, a new file or a removal that was undone meanwhile is made again. Keep that branch in the clone. [wrong answer]
 # Input: a new file and a removal are exported, and then undone. Git squashes the export, and deletes its branch.
 # Right: both stay undone, or are held. CONTROL=1: the branch stays.
 from single import *

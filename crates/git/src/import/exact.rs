@@ -37,6 +37,7 @@ impl Importer<'_> {
         let changes = self.git.changes(self.tree, commit.tree)?;
         self.report.note(&changes);
         let (fates, new) = self.match_files(changes.files, may_revive).await?;
+        let repeated = self.repeated_files(new.iter().collect()).await?;
 
         let (mut draft, mut bytes, mut staged) = (Draft::new(), 0, Vec::new());
         let mut successors = Vec::new();
@@ -46,6 +47,8 @@ impl Importer<'_> {
                 let (size, successor) = self.bring(&mut draft, file, after, part).await?;
                 successors.extend(successor.map(|successor| (file, successor)));
                 bytes += size;
+            } else if let Some(new) = after.filter(|new| repeated.contains(&new.entry.path)) {
+                self.hold_new(new, part).await?;
             } else if let Some(new) = after {
                 bytes += self.create(&mut draft, new)?;
             }
@@ -116,6 +119,8 @@ impl Importer<'_> {
             return Ok((0, self.send_held(id, path_of(new), rival, about).await?));
         }
         let mut held = self.held_in(id).await?;
+        let repeats = self.repeats_whole(id, after).await?;
+        self.stretch.files.get_mut(&id).expect("it was touched").is_diverged |= repeats;
         let lines = match after {
             Some(after) => self.meet_lines(draft, (id, after), held.as_mut(), about).await?,
             None => None,
@@ -132,6 +137,7 @@ impl Importer<'_> {
             }
         }
         let outcome = match self.outcome(id, after, lines.is_some())? {
+            _ if repeats => Err(self.versions(id, after, lines.is_some())?),
             Err(versions) => self.despite_following(id, &versions).await?.ok_or(versions),
             fitting => fitting,
         };
@@ -143,7 +149,7 @@ impl Importer<'_> {
             Err(versions) => {
                 let mut about = about.clone();
                 about.labels.extend(first.map(record::label_first_held));
-                let successor = self.send_rival(id, &versions, &about).await?;
+                let successor = self.send_rival(id, &versions, repeats, &about).await?;
                 (Outcome::unchanged(&self.stretch.files[&id].start.view), successor)
             }
         };
@@ -234,13 +240,18 @@ impl Importer<'_> {
     ) -> Result<Result<Outcome, [Snapshot; 2]>> {
         let file = &self.stretch.files[&id];
         if file.is_diverged {
-            let mut versions = [file.shared(self.git)?, self.git.snapshot(after)?];
-            if let ([Some((_, old)), Some((_, new))], true) = (&mut versions, only_name) {
-                old.clone_from(new);
-            }
+            let versions = self.versions(id, after, only_name)?;
             return Ok(combine(&file.start.view, &versions[0], &versions[1]).ok_or(versions));
         }
         Ok(Ok(Outcome { entry: after.map(|after| after.entry.clone()), content: None }))
+    }
+
+    fn versions(&self, id: FileId, after: Option<&Version>, only_name: bool) -> Result<[Snapshot; 2]> {
+        let mut versions = [self.stretch.files[&id].shared(self.git)?, self.git.snapshot(after)?];
+        if let ([Some((_, old)), Some((_, new))], true) = (&mut versions, only_name) {
+            old.clone_from(new);
+        }
+        Ok(versions)
     }
 
     /// Whether Git's version is the pointer that an export makes of this file.
@@ -320,14 +331,22 @@ impl Importer<'_> {
         Ok(Text { blame: Blame::of(&lines), ..text })
     }
 
-    /// See [`rival::draft`].
-    async fn send_rival(&mut self, id: FileId, versions: &[Snapshot; 2], about: &About) -> Result<Successor> {
+    /// See [`rival::draft`]. A change that `repeats` one of people's is made on the present view, if it fits that.
+    async fn send_rival(&mut self, id: FileId, versions: &[Snapshot; 2], repeats: bool, about: &About) -> Result<Successor> {
         self.outbox.settle().await?;
-        let draft = rival::draft(self.client, id, self.exported_cut().await?.as_ref(), versions).await?;
+        let (view, mut draft) = (&self.stretch.files[&id].start.view, Draft::new());
+        match repeats.then(|| combine(view, &versions[0], &versions[1])).flatten() {
+            Some(outcome) => outcome.draft(&mut draft, view)?,
+            None => draft = rival::draft(self.client, id, self.exported_cut().await?.as_ref(), versions).await?,
+        }
         let path = versions.iter().flatten().last().expect("they differ").0.path.clone();
         if draft.is_empty() {
             self.report.not_deleted.extend(versions[1].is_none().then_some(path));
             return Ok(None);
+        }
+        // No node would hold the next version of a held new file, if its path is free.
+        if self.stretch.files[&id].start.view.gaps.is_empty() && self.files.is_free(&path) {
+            draft.wait_created();
         }
         self.send_held(id, path, draft, about).await
     }

@@ -45,6 +45,8 @@ pub(super) struct Files {
     standing: BTreeMap<RepoPath, FileId>,
     /// Whether an earlier import has brought commits.
     pub is_resumed: bool,
+    /// Whether that is so, or the tree had files.
+    pub has_a_past: bool,
     cache: FxHashMap<FileId, Known>,
     cached_bytes: usize,
 }
@@ -64,7 +66,8 @@ impl Files {
                 files.stands(file, before.as_ref(), after.as_ref());
             }
         }
-        Ok(Self { is_resumed: resumed.is_some(), ..files })
+        let is_resumed = resumed.is_some();
+        Ok(Self { is_resumed, has_a_past: is_resumed || !files.standing.is_empty(), ..files })
     }
 
     pub fn place(&mut self, file: FileId, path: Option<RepoPath>) {

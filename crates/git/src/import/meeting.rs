@@ -67,10 +67,10 @@ impl Importer<'_> {
         let past = Past::new(self.client, id, self.exported_cut().await?);
         let mut texts = Comparison::new(&base, &standing.bytes, &theirs);
         self.part_coincidences(&mut texts, &standing.blame, &past).await?;
-        let brings_back =
-            !self.stretch.repeated.contains(&after.entry.path) && self.brings_back(id, &texts).await?;
+        let repeats =
+            !self.stretch.repeated.contains(&after.entry.path) && self.repeats_lines(id, &texts).await?;
         let file = self.stretch.files.get_mut(&id).expect("it was touched");
-        file.is_diverged |= brings_back;
+        file.is_diverged |= repeats;
         if !file.is_diverged {
             return Ok(None);
         }
@@ -94,9 +94,9 @@ impl Importer<'_> {
             found.inherit(&Text::default(), &traced);
         }
         let is_deleted = self.stretch.files[&id].start.view.entry.is_none();
-        let text = if texts.clashes() || brings_back || is_deleted && !found.taken.is_empty() {
+        let text = if texts.clashes() || repeats || is_deleted && !found.taken.is_empty() {
             self.outbox.settle().await?;
-            if !texts.clashes() && brings_back
+            if !texts.clashes() && repeats
                 || held.is_some_and(|it| it.has(TrackKind::Content))
                 || !past.has_had(&base, &theirs).await?
             {

@@ -18,6 +18,7 @@ mod outbox;
 mod owners;
 mod past;
 mod regions;
+mod repeats;
 mod resume;
 mod rival;
 mod side;

@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use ogv_client::Client;
 use ogv_core::api::{OpKind, Summary, Target};
 use ogv_core::{
-    Code, Cut, EditId, Fate, FileId, FileView, Piece, Position, Result, Source, TrackKind, Wanted,
+    Code, Cut, EditId, Fate, FileId, FileView, OpId, Piece, Position, Result, Source, Token, TrackKind, Wanted,
     split_lines,
 };
+use ogv_edit::UNDO_KIND;
 use tokio::sync::OnceCell;
 
 use super::blame::{Line, has_text, recall};
@@ -46,10 +47,35 @@ impl<'a> Past<'a> {
         edit.vouched.is_some() || self.is_exported(edit.receipt.position)
     }
 
-    async fn text_at(&self, pack: Position) -> Result<Option<FileView>> {
-        match remote::view(&self.client.at(remote::token_at(self.client, pack)), self.file).await {
+    async fn view_at(&self, cut: Token) -> Result<Option<FileView>> {
+        match remote::view(&self.client.at(cut), self.file).await {
             Err(error) if error.code == Code::NotFound => Ok(None),
-            view => Ok(Some(view?).filter(|view| !view.gaps.is_empty() && has_text(view))),
+            view => Ok(Some(view?).filter(|view| !view.gaps.is_empty())),
+        }
+    }
+
+    async fn text_at(&self, pack: Position) -> Result<Option<FileView>> {
+        Ok(self.view_at(remote::token_at(self.client, pack)).await?.filter(has_text))
+    }
+
+    /// The file as an edit found it, unless that is a decision's, which takes back no change.
+    pub async fn before(&self, edit: &Source) -> Result<Option<FileView>> {
+        let (signed, receipt) = self.client.operations(&[edit.edit.op]).await?.remove(0);
+        if signed.op.edits().iter().any(|it| !it.settles().is_empty()) && !signed.op.labels.contains_key(UNDO_KIND.0) {
+            return Ok(None);
+        }
+        let (cut, mut token) = self.client.at(remote::token_at(self.client, receipt.position)).cut().await?;
+        let earlier = |it: Position| Position { number: it.number - u64::from(it == receipt.position), ..it };
+        token.packs = cut.iter().map(earlier).filter(|it| it.number > 0).collect();
+        self.view_at(token).await
+    }
+
+    /// The last version before an operation that Git has had, or has brought something to.
+    pub async fn shared_before(&self, op: OpId) -> Result<Option<FileView>> {
+        let mut older = self.history().await?.iter().skip_while(|it| it.id != op);
+        match older.find(|it| it.vouched.is_some() || self.is_exported(it.position)) {
+            Some(last) => self.text_at(last.position).await,
+            None => Ok(None),
         }
     }
 

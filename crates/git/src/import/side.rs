@@ -1,7 +1,7 @@
 //! A commit that was made beside others that are already in. Its change is replayed on the files as they
 //! stand, as far as it fits. The exact commit that ends the stretch puts right whatever did not.
 
-use ogv_core::{Entry, FileId, Result};
+use ogv_core::{Entry, FileId, FileView, Result};
 use ogv_edit::{About, Draft};
 
 use super::blame::{Blame, has_text, is_text};
@@ -31,6 +31,10 @@ impl Importer<'_> {
         }
         self.touch(targets.iter().flatten().copied().collect()).await?;
 
+        // The exact commit will hold these.
+        let added = changes.iter().filter(|it| it.before.is_none()).flat_map(|it| &it.after);
+        let repeated = self.repeated_files(added.collect()).await?;
+
         // Two of the commit's paths can lead to one file, and a draft takes one change to each.
         let mut drafted = std::collections::BTreeSet::new();
         let (mut draft, mut bytes, start) = (Draft::new(), 0, self.outbox.signed());
@@ -38,7 +42,7 @@ impl Importer<'_> {
             bytes += match (file, change) {
                 (Some(file), _) if drafted.insert(file) => self.replay(&mut draft, commit, file, change)?,
                 (None, Change { before: None, after: Some(new) })
-                    if self.is_free(&new.entry.path) && self.in_other_parents(commit, new)?.is_empty() =>
+                    if self.is_free(&new.entry.path) && !repeated.contains(&new.entry.path) && self.in_other_parents(commit, new)?.is_empty() =>
                 {
                     self.create(&mut draft, new)?
                 }
@@ -146,7 +150,7 @@ impl Importer<'_> {
             if file.known.view.lines.text != after.bytes {
                 self.write(draft, id, lines::replay(&file.known.text(), &parents, &after), Some(new))?;
             }
-        } else if !file.is_diverged {
+        } else if !file.is_diverged && !has_peoples_content(&file.start.view) {
             self.write(draft, id, after, Some(new))?;
         }
         Ok(size)
@@ -161,4 +165,9 @@ impl Importer<'_> {
         }
         self.outbox.follow(sealed).await
     }
+}
+
+/// The exact commit may have to hold a binary that replaces this, and could not put it back.
+fn has_peoples_content(view: &FileView) -> bool {
+    !has_text(view) && view.gaps.iter().any(|run| view.source(run.edit).vouched.is_none())
 }

@@ -6,16 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
-use ogv_core::{FileId, OpId, RepoPath, Result, Token, split_lines};
-use ogv_edit::{Grain, diff_lines, merge, predict};
+use ogv_core::{OpId, RepoPath, Result, Token, split_lines};
+use ogv_edit::{Grain, diff_lines, merge};
 
 use super::Importer;
 use super::blame::is_text;
 use super::combine::Snapshot;
 use super::exported::Exported;
 use super::order;
-use super::past::Past;
-use super::regions::{Comparison, Region, bare, is_telling};
+use super::regions::is_telling;
 use crate::export::trailers::cut_of_export;
 use crate::source::{Change, Commit, Git, Version};
 
@@ -135,25 +134,6 @@ fn is_on_the_way(first: &Snapshot, middle: &Snapshot, last: &Snapshot) -> bool {
 }
 
 impl Importer<'_> {
-    /// Whether Git's change to a touched file adds a line that people have written there and taken out again. That may
-    /// be a squash which no export explains, so they are asked.
-    pub(super) async fn brings_back(&mut self, id: FileId, texts: &Comparison<'_>) -> Result<bool> {
-        let past = Past::new(self.client, id, self.exported_cut().await?);
-        let view = &self.stretch.files[&id].start.view;
-        let is_peoples =
-            Vec::from_iter(predict::items(&view.gaps).map(|(maker, _)| !past.is_shared(view.source(maker))));
-        let is_worked_on = |it: &&Region| is_peoples[it.ours.start..=it.ours.end].contains(&true);
-        let lines =
-            texts.taken().into_iter().filter(is_worked_on).flat_map(|it| &texts.theirs[it.theirs.clone()]);
-        let mut added = BTreeSet::from_iter(lines.filter(|line| is_telling(line)).map(|line| bare(line)));
-        texts.base.iter().chain(&texts.ours).for_each(|line| _ = added.remove(bare(line)));
-        if added.is_empty() {
-            return Ok(false);
-        }
-        self.outbox.settle().await?;
-        past.has_written(&added).await
-    }
-
     /// Brings into the stretch the files in which a commit has an export's change. `changes` are from its first parent.
     pub(super) async fn absorb_squashed(&mut self, commit: &Commit, changes: &[Change]) -> Result<()> {
         let [parent] = commit.parents[..] else { return Ok(()) };

@@ -1,0 +1,76 @@
+# Input: many files. People make random edits in each, and Git commits the result with no export to know it by, as a squash whose branch
+# is gone. Before that is imported they undo the last edits, or take them back by hand, or leave them. No two lines have one text.
+# Right: the import changes no file. Where nothing was taken back it holds nothing, and Git's next change lands. Keeping Git's side then
+# leaves each of Git's lines once, and no other.
+# SEED and FILES choose other stories.
+import itertools
+import random
+
+from single import *
+
+SEED, FILES = int(os.environ.get("SEED", 1)), int(os.environ.get("FILES", 120))
+serve()
+repo, G, rng, names = ogv.connect(), ROOT / "g", random.Random(SEED), itertools.count()
+ada, paths = repo.with_key(key("ada")), [f"f{n}" for n in range(FILES)]
+git(ROOT, "init", "-q", G)
+
+
+def changed(text):
+    lines, new = text.splitlines(keepends=True), f"n{next(names)}\n"
+    at = rng.randrange(len(lines))
+    match rng.choice(["add", "replace", "remove", "move"]):
+        case "add":
+            lines.insert(at, new)
+        case "replace":
+            lines[at] = new
+        case "remove":
+            del lines[at : at + rng.randint(1, 2)]
+        case "move":
+            lines.insert(rng.randrange(len(lines)), lines.pop(at))
+    return "".join(lines)
+
+
+def bring(files):
+    write(G, files)
+    git(G, "add", ".")
+    git(G, "commit", "-qm", "Commit")
+    cli("git", "import", G)
+    ada.latest()
+    return {file.path: file.text for file in ada.checkout()}
+
+
+def edit(path, text):
+    file = ada.read(path)
+    return [ada.land(file.write(text), message="Edit").op] if text != file.text else []
+
+
+bring(dict.fromkeys(paths, numbers(12)))
+stories, squashed, left = {}, {}, {}
+for path in paths:
+    texts, ops = [numbers(12)], []
+    for _ in range(rng.randint(1, 4)):
+        texts.append(changed(texts[-1]))
+        ops.append(edit(path, texts[-1]))
+    how, kept = rng.choice(["undo", "by hand", "leave"]), rng.randrange(len(ops))
+    for op in reversed(sum(ops[kept:], []) if how == "undo" else []):
+        ada.undo(op)
+    how == "by hand" and edit(path, texts[kept])
+    squashed[path], left[path] = texts[-1], ada.read(path).text
+    stories[path] = (how, kept, *(" ".join(it.split()) for it in texts))
+
+tree = bring(squashed)
+wrong = {path: f"came in: {tree[path].split()}" for path in paths if tree[path] != left[path]}
+calm = [path for path in paths if stories[path][0] == "leave"]
+later = {path: changed(squashed[path]) for path in calm}
+tree = bring(later)
+wrong |= {path: "is held" for path in calm if tree[path] != later[path] or ada.conflicts(path)}
+for conflict in (held := ada.conflicts()):
+    ada.decide(conflict, keep=next(it.op for it in conflict.contenders if not it.in_tree))
+for path in {it.path for it in held} - set(wrong):
+    if sorted(got := ada.read(path).text.split()) != sorted(squashed[path].split()):
+        wrong[path] = f"once kept: {got}"
+for path in sorted(wrong, key=lambda it: len(stories[it]))[:8]:
+    print(path, wrong[path], *stories[path], sep="\n  ")
+verdict(
+    not wrong and len(held) > FILES // 3, f"{len(wrong)} of {FILES} went wrong, and {len(held)} were held"
+)

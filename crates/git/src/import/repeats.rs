@@ -1,0 +1,191 @@
+//! Changes of Git's that people have made too, and have taken back.
+//!
+//! Such a commit may be the squash of an export that the Git repository no longer has. History cannot tell that from a
+//! change which Git means to make again, so it is held, and people are asked.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ogv_core::api::Filter;
+use ogv_core::{EditId, FileId, FileView, Mode, OpId, RepoPath, Result, Source, split_lines};
+use ogv_edit::{About, Draft, predict};
+
+use super::blame::{has_text, is_text};
+use super::combine::holds;
+use super::owners::last_holder;
+use super::past::Past;
+use super::regions::{Comparison, Region, bare, is_telling};
+use super::stretch::path_of;
+use super::{Importer, rival};
+use crate::source::Version;
+
+/// New files whose paths are looked up at a time.
+const LOOKS: usize = 64;
+/// How many of a path's newest operations are searched for a file that people have put there.
+const OPERATIONS: usize = 256;
+
+impl Importer<'_> {
+    /// Whether Git adds a line to a touched file that people have written there and taken out again, or removes one that
+    /// they have taken out and put back.
+    pub(super) async fn repeats_lines(&mut self, id: FileId, texts: &Comparison<'_>) -> Result<bool> {
+        let past = Past::new(self.client, id, self.exported_cut().await?);
+        let view = &self.stretch.files[&id].start.view;
+        let makers = Vec::from_iter(predict::items(&view.gaps).map(|(maker, _)| view.source(maker)));
+        let peoples = |it: &Region| makers[it.ours.start..=it.ours.end].iter().filter(|it| !past.is_shared(it));
+        let worked_on = Vec::from_iter(texts.taken().into_iter().filter(|it| peoples(it).next().is_some()));
+        if worked_on.is_empty() {
+            return Ok(false);
+        }
+        self.outbox.settle().await?;
+
+        let lines = worked_on.iter().flat_map(|it| &texts.theirs[it.theirs.clone()]);
+        let mut added = BTreeSet::from_iter(lines.filter(|line| is_telling(line)).map(|line| bare(line)));
+        texts.base.iter().chain(&texts.ours).for_each(|line| _ = added.remove(bare(line)));
+        if !added.is_empty() && past.has_written(&added).await? {
+            return Ok(true);
+        }
+        let mut by_maker = BTreeMap::new();
+        for region in worked_on.into_iter().filter(|it| !texts.is_changed_here(it) && !it.base.is_empty()) {
+            for &maker in peoples(region) {
+                by_maker.entry(maker.edit).or_insert((maker, Vec::new())).1.push(region);
+            }
+        }
+        let copyable = Vec::from_iter(view.lines.origins.iter().map(|run| view.copyable(*run)));
+        let bringers = predict::items(&copyable).map(|(edit, _)| view.source(edit).edit.op);
+        let ids = Vec::from_iter(line_ids(view).zip(bringers));
+        for (maker, regions) in by_maker.into_values() {
+            if has_put_back(&past, maker, &regions, texts, &ids).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether Git gives a touched file the name, the lack of one, or the binary content that people last took from it.
+    pub(super) async fn repeats_whole(&mut self, id: FileId, after: Option<&Version>) -> Result<bool> {
+        let file = &self.stretch.files[&id];
+        let is_meant = |it: &Version| self.stretch.repeated.contains(&it.entry.path);
+        if file.start.view.sources.iter().all(|it| it.vouched.is_some())
+            || !file.exported.is_empty()
+            || file.before.as_ref() == after
+            || file.before.iter().chain(after).any(is_meant)
+        {
+            return Ok(false);
+        }
+        let past = Past::new(self.client, id, self.exported_cut().await?);
+        let file = &self.stretch.files[&id];
+        let (view, entry, before) = (&file.start.view, after.map(|it| &it.entry), file.before.as_ref());
+        let namer = view.source(view.named_by);
+        if before.map(|it| &it.entry) != entry && view.entry.as_ref() != entry && !past.is_shared(namer) {
+            self.outbox.settle().await?;
+            if past.before(namer).await?.is_some_and(|old| old.entry.as_ref() == entry) {
+                return Ok(true);
+            }
+        }
+        let maker = view.gaps.first().map(|run| view.source(run.edit)).filter(|it| !past.is_shared(it));
+        let new = after.filter(|new| before.is_some_and(|old| old.blob != new.blob));
+        let Some((maker, new)) = maker.zip(new) else { return Ok(false) };
+        let bytes = self.git.blob(new.blob)?;
+        if has_text(view) && is_text(&bytes) && new.entry.mode != Mode::Symlink || holds(view, &bytes) {
+            return Ok(false);
+        }
+        self.outbox.settle().await?;
+        Ok(past.before(maker).await?.is_some_and(|old| holds(&old, &bytes)))
+    }
+
+    /// The paths of those new files that people have had there too, and have deleted or moved away.
+    pub(super) async fn repeated_files(&mut self, new: Vec<&Version>) -> Result<BTreeSet<RepoPath>> {
+        let is_open = |it: &&Version| {
+            self.files.has_a_past
+                && self.files.is_free(&it.entry.path)
+                && !self.stretch.repeated.contains(&it.entry.path)
+        };
+        let new = Vec::from_iter(new.into_iter().filter(is_open));
+        if new.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let (export, client, git) = (self.exported_cut().await?, self.client, self.git);
+        let look = async |new: &Version| {
+            let log = client.log(Filter { scope: Some(path_of(new)), ..Filter::default() }).take(OPERATIONS);
+            let mut own: Vec<_> = log.try_collect().await?;
+            own.retain(|op| op.vouched.is_none() && export.as_ref().is_none_or(|it| !it.contains(op.position)));
+            if own.is_empty() {
+                return Ok(None);
+            }
+            let there = own.iter().flat_map(|op| &op.files).filter(|(_, path)| *path == new.entry.path);
+            let mut files = BTreeSet::from_iter(there.map(|(file, _)| *file));
+            if files.is_empty() {
+                files.extend(last_holder(client, &new.entry.path).await?);
+            }
+            let bytes = git.blob(new.blob)?;
+            let lines = split_lines(&bytes).filter(|line| is_telling(line));
+            let lines = BTreeSet::from_iter(lines.map(bare));
+            for file in files {
+                // What has no lines to be known by goes by its path alone.
+                if !is_text(&bytes)
+                    || lines.is_empty()
+                    || Past::new(client, file, export.clone()).has_written(&lines).await?
+                {
+                    return Ok(Some(path_of(new)));
+                }
+            }
+            Ok(None)
+        };
+        let found: Result<Vec<_>> = stream::iter(new).map(look).buffered(LOOKS).try_collect().await;
+        Ok(found?.into_iter().flatten().collect())
+    }
+
+    pub(super) async fn hold_new(&mut self, new: &Version, about: &About) -> Result<()> {
+        let mut draft = Draft::new();
+        draft.create(new.entry.clone(), self.git.blob(new.blob)?)?;
+        draft.wait_created();
+        let sealed = rival::seal(draft, &self.outbox.signer, about)?;
+        sealed.created().for_each(|(path, file)| self.files.place(file, Some(path.clone())));
+        self.report.clashes.insert(path_of(new));
+        self.outbox.beside(sealed).await?;
+        self.outbox.drain().await
+    }
+}
+
+type LineId = (EditId, u32);
+
+fn line_ids(view: &FileView) -> impl Iterator<Item = LineId> {
+    predict::items(&view.lines.origins).map(|(writer, number)| (view.source(writer).edit, number))
+}
+
+/// Whether an edit has brought back a line that Git removes in these regions, or has taken back Git's change to one.
+/// `ids` are those of the standing lines, each with the operation that first put its bytes in this file.
+async fn has_put_back(
+    past: &Past<'_>,
+    maker: &Source,
+    regions: &[&Region],
+    texts: &Comparison<'_>,
+    ids: &[(LineId, OpId)],
+) -> Result<bool> {
+    let Some(before) = past.before(maker).await?.filter(has_text) else { return Ok(false) };
+    let (had, mut typed) = (BTreeSet::from_iter(line_ids(&before)), BTreeSet::new());
+    for region in regions {
+        let stays = BTreeSet::from_iter(texts.theirs[region.theirs.clone()].iter().map(|it| bare(it)));
+        for at in region.ours.clone().filter(|&at| !had.contains(&ids[at].0) && !stays.contains(bare(texts.ours[at]))) {
+            if ids[at].1 != maker.edit.op {
+                return Ok(true);
+            }
+            typed.insert(bare(texts.ours[at]));
+        }
+    }
+    split_lines(&before.lines.text).for_each(|line| _ = typed.remove(bare(line)));
+    let (base, theirs) = (texts.base.concat(), texts.theirs.concat());
+    let then = Comparison::new(&base, &before.lines.text, &theirs);
+    let was_made = |it: &&Region| {
+        regions.iter().any(|own| own.base == it.base) && then.ours[it.ours.clone()] == then.theirs[it.theirs.clone()]
+    };
+    let made = Vec::from_iter(then.regions.iter().filter(was_made));
+    if typed.is_empty() && made.is_empty() {
+        return Ok(false);
+    }
+    // Or else both sides have made this edit, and it is Git that takes it back.
+    let Some(shared) = past.shared_before(maker.edit.op).await? else { return Ok(false) };
+    let first = Comparison::new(&base, &shared.lines.text, &theirs);
+    let was_as_now = |it: &Region| made.iter().any(|own| own.base == it.base) && !first.is_changed_here(it);
+    Ok(first.ours.iter().any(|line| typed.contains(bare(line))) || first.regions.iter().any(was_as_now))
+}

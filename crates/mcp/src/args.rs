@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use ogv_core::RepoPath;
 use rmcp::schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 
 /// A misspelt argument is refused, as ignoring one could widen an undo.
 macro_rules! arguments {
@@ -263,6 +264,14 @@ signing! {
         #[serde(default)]
         pub dry_run: bool,
     }
+}
+
+/// Some models fill each argument that they do not use with `null` or `""`.
+pub fn leave_out_blanks(arguments: &mut Map<String, Value>) {
+    const MAY_BE_EMPTY: [&str; 6] = ["path", "to", "old", "new", "content", "message"];
+    arguments.retain(|name, value| !value.is_null() && (*value != "" || MAY_BE_EMPTY.contains(&&**name)));
+    let steps = arguments.get_mut("changes").and_then(Value::as_array_mut).into_iter().flatten();
+    steps.filter_map(Value::as_object_mut).for_each(leave_out_blanks);
 }
 
 pub fn path(text: &str) -> RepoPath {

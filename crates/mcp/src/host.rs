@@ -3,9 +3,44 @@
 use std::sync::mpsc::Sender;
 
 use rmcp::RoleServer;
-use rmcp::model::{ClientNotification, JsonRpcMessage, RequestId};
+use rmcp::model::{ClientNotification, ClientRequest, JsonRpcMessage, RequestId};
 use rmcp::service::{RxJsonRpcMessage, TxJsonRpcMessage};
 use rmcp::transport::Transport;
+use rmcp::transport::async_rw::DEFAULT_MAX_LINE_LENGTH;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+
+use crate::args::leave_out_blanks;
+
+/// The method of a request that stands for one which could not be read. Its parameters have the `cause`.
+pub const UNREADABLE: &str = "ogv/unreadable";
+
+/// Copies the host's messages. The library would pass over a request with half an emoji in silence, and the host would
+/// wait for ever. So each such one is replaced.
+pub async fn pass_on(input: impl AsyncRead + Unpin, mut output: impl AsyncWrite + Unpin) -> std::io::Result<()> {
+    #[derive(Deserialize)]
+    struct Request {
+        id: RequestId,
+        #[serde(rename = "method")]
+        _method: String,
+    }
+    let mut input = BufReader::new(input);
+    loop {
+        let mut line = Vec::new();
+        if (&mut input).take(DEFAULT_MAX_LINE_LENGTH as u64).read_until(b'\n', &mut line).await? == 0 {
+            return Ok(());
+        }
+        if let Err(cause) = serde_json::from_slice::<Value>(&line)
+            && let Ok(Request { id, .. }) = serde_json::from_slice(&line)
+        {
+            let params = json!({"cause": cause.to_string()});
+            let request = json!({"jsonrpc": "2.0", "id": id, "method": UNREADABLE, "params": params});
+            line = format!("{request}\n").into();
+        }
+        output.write_all(&line).await?;
+    }
+}
 
 /// Reports each cancellation before any later message is read.
 pub struct Host<T> {
@@ -24,7 +59,12 @@ impl<T: Transport<RoleServer>> Transport<RoleServer> for Host<T> {
     }
 
     async fn receive(&mut self) -> Option<RxJsonRpcMessage<RoleServer>> {
-        let message = self.messages.receive().await?;
+        let mut message = self.messages.receive().await?;
+        if let JsonRpcMessage::Request(asked) = &mut message
+            && let ClientRequest::CallToolRequest(call) = &mut asked.request
+        {
+            call.params.arguments.iter_mut().for_each(leave_out_blanks);
+        }
         if let JsonRpcMessage::Notification(told) = &message
             && let ClientNotification::CancelledNotification(cancelled) = &told.notification
             && let Some(call) = &cancelled.params.request_id

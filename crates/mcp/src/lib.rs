@@ -110,7 +110,9 @@ pub async fn serve(config: Config, host: UnixStream) -> Result<()> {
     let failed = |cause: String| Error::new(Code::Io, format!("the talk with the MCP host failed: {cause}"));
     let ((cancelled, heard), (input, output)) = (mpsc::channel(), host.into_split());
     let agent = Agent { config, clients: OnceCell::new(), memory: Mutex::new((Memory::default(), heard)) };
-    let host = host::Host { messages: AsyncRwTransport::new_server(input, output), cancelled };
+    let (near, far) = tokio::io::duplex(1 << 16);
+    tokio::spawn(host::pass_on(input, far));
+    let host = host::Host { messages: AsyncRwTransport::new_server(near, output), cancelled };
     let running = agent.serve(host).await.map_err(|cause| failed(cause.to_string()))?;
     running.waiting().await.map(drop).map_err(|cause| failed(cause.to_string()))
 }

@@ -49,6 +49,13 @@ fn with_free_messages(command: clap::Command) -> clap::Command {
     command.mut_args(free).mut_subcommands(with_free_messages)
 }
 
+/// CI systems leave a variable that has no value empty.
+fn without_empty_variables(command: clap::Command) -> clap::Command {
+    let is_empty = |arg: &clap::Arg| arg.get_env().and_then(std::env::var_os).is_some_and(|it| it.is_empty());
+    let unset = |arg: clap::Arg| if is_empty(&arg) { arg.env(None) } else { arg };
+    command.mut_args(unset).mut_subcommands(without_empty_variables)
+}
+
 /// As in Git, `log -3` is `log -n3`.
 fn arguments() -> Vec<OsString> {
     let mut all = Vec::from_iter(std::env::args_os());
@@ -64,7 +71,7 @@ fn arguments() -> Vec<OsString> {
 }
 
 fn parse() -> Result<Cli, clap::Error> {
-    let matches = with_free_messages(Cli::command()).try_get_matches_from(arguments())?;
+    let matches = without_empty_variables(with_free_messages(Cli::command())).try_get_matches_from(arguments())?;
     let mut cli = Cli::from_arg_matches(&matches)?;
     cli.context.url_is_inherited = matches.value_source("url") == Some(ValueSource::EnvVariable);
     cli.context.key_is_given = matches.value_source("key") == Some(ValueSource::CommandLine);

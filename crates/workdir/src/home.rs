@@ -16,6 +16,8 @@ const FORMAT: u64 = 2;
 const SETTINGS: &str = "settings.json";
 /// The cut of the last clone, sync or land, for the user's scripts.
 const TOKEN: &str = "token";
+/// An empty file, which says that the copy is to have no empty `.git`.
+const UNMARKED: &str = "unmarked";
 pub(crate) const SEEN: &str = "seen";
 
 /// Where a working copy is.
@@ -72,9 +74,19 @@ impl Home {
     }
 
     /// Tools such as `rg` and `ruff` obey `.gitignore` only beneath a `.git`. An empty one will do, and Git itself
-    /// looks past that. `written` are files that have just become tracked.
-    pub(crate) fn mark_for_tools<'p>(&self, mut written: impl Iterator<Item = &'p RepoPath>) {
-        if written.any(|path| split(path).1 == ignores::FILE) {
+    /// looks past that. But Go then builds nothing, so a copy with a Go module has none. `written` are files that have
+    /// just become tracked.
+    pub(crate) fn mark_for_tools<'p>(&self, written: impl Iterator<Item = &'p RepoPath>) {
+        let (mut has_ignores, mut has_go) = (false, false);
+        for name in written.map(|path| split(path).1) {
+            has_ignores |= name == ignores::FILE;
+            has_go |= name == b"go.mod";
+        }
+        if has_go {
+            fs::write(self.file(UNMARKED), "").ok();
+            // This fails on a real one.
+            fs::remove_dir(self.root.join(".git")).ok();
+        } else if has_ignores && !self.file(UNMARKED).exists() {
             fs::create_dir(self.root.join(".git")).ok();
         }
     }

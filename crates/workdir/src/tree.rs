@@ -208,12 +208,18 @@ impl Tree {
             self.spellings.as_ref().map(|known| known.lock().remove(&gone));
             gone = split(&gone).0;
             let (parent, name) = split(&gone);
-            let parent = self.directory(&parent, false)?;
-            if parent.is_none_or(|parent| fs::unlinkat(parent, name, AtFlags::REMOVEDIR).is_err()) {
+            let Some(parent) = self.directory(&parent, false)? else { return Ok(()) };
+            if is_current(&parent, name) || fs::unlinkat(parent, name, AtFlags::REMOVEDIR).is_err() {
                 return Ok(());
             }
         }
     }
+}
+
+/// Whether the command was run in this directory. Its shell could neither read nor write there once that was removed.
+fn is_current(parent: impl std::os::fd::AsFd, name: &[u8]) -> bool {
+    let found = fs::statat(parent, name, AtFlags::SYMLINK_NOFOLLOW).ok().zip(fs::stat(".").ok());
+    found.is_some_and(|(it, current)| (it.st_dev, it.st_ino) == (current.st_dev, current.st_ino))
 }
 
 /// Whether a new plain file in `.ogv` is not executable. The lock alone may be so because of a `chmod -R`.

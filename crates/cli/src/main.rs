@@ -71,7 +71,8 @@ fn arguments() -> Vec<OsString> {
 }
 
 fn parse() -> Result<Cli, clap::Error> {
-    let matches = without_empty_variables(with_free_messages(Cli::command())).try_get_matches_from(arguments())?;
+    let matches =
+        without_empty_variables(with_free_messages(Cli::command())).try_get_matches_from(arguments())?;
     let mut cli = Cli::from_arg_matches(&matches)?;
     cli.context.url_is_inherited = matches.value_source("url") == Some(ValueSource::EnvVariable);
     cli.context.key_is_given = matches.value_source("key") == Some(ValueSource::CommandLine);

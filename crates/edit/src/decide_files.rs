@@ -157,8 +157,13 @@ impl Draft {
             _ if hash(lines) == hash(&rewrite.standing) && *entry == holder.last_entry => {}
             (Decision::All, _) if is_text(entry, lines) && is_text(&holder.last_entry, &rewrite.standing) => {
                 let standing = FxHashSet::from_iter(ids(&rewrite.standing));
-                let mut whole =
-                    [Version { at: 0..0, base: Vec::new(), lines: lines.to_vec(), removes: false, is_torn: false }];
+                let mut whole = [Version {
+                    at: 0..0,
+                    base: Vec::new(),
+                    lines: lines.to_vec(),
+                    removes: false,
+                    is_torn: false,
+                }];
                 self.use_twins(&mut whole, &rewrite.standing, |_| true);
                 let [Version { lines, .. }] = whole;
                 let new = lines.into_iter().filter(|line| line.id().is_none_or(|id| !standing.contains(&id)));

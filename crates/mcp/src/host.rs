@@ -18,7 +18,10 @@ pub const UNREADABLE: &str = "ogv/unreadable";
 
 /// Copies the host's messages. The library would pass over a request with half an emoji in silence, and the host would
 /// wait for ever. So each such one is replaced.
-pub async fn pass_on(input: impl AsyncRead + Unpin, mut output: impl AsyncWrite + Unpin) -> std::io::Result<()> {
+pub async fn pass_on(
+    input: impl AsyncRead + Unpin,
+    mut output: impl AsyncWrite + Unpin,
+) -> std::io::Result<()> {
     #[derive(Deserialize)]
     struct Request {
         id: RequestId,

@@ -137,7 +137,8 @@ impl Resolver {
     /// Waits until a conflict opens where a rule applies, and decides what it can there. The first lists those that are
     /// open. It does not wait for merge tools: each ends a later round.
     pub async fn next_round(&mut self) -> Result<Round> {
-        let mut files = BTreeMap::from_iter(self.unfinished.extract_if(.., |it, _| !self.busy.contains_key(it)));
+        let mut files =
+            BTreeMap::from_iter(self.unfinished.extract_if(.., |it, _| !self.busy.contains_key(it)));
         while let Some(news) = &mut self.news {
             let heard = match files.is_empty() {
                 true => tokio::select! {

@@ -13,7 +13,8 @@ impl Client {
     pub(crate) fn replacing(&self, replaced: &HeldEdits) -> Client {
         let mut labels = (*self.labels).clone();
         if !replaced.is_empty() && labels.len() < limits::LABELS {
-            labels.insert(REPLACES_LABEL.into(), list_replaced(replaced.values().flatten().copied().collect()));
+            labels
+                .insert(REPLACES_LABEL.into(), list_replaced(replaced.values().flatten().copied().collect()));
         }
         self.with_labels(labels)
     }

@@ -25,7 +25,7 @@ cases = itertools.product(
     ("late", "undo"), ("here", "there"), ("first", "second", "all", "bot"), ("one", "two")
 )
 for back, place, order, width in cases:
-    case = "-".join((back, place, order, width))
+    case = f"{back}-{place}-{order}-{width}"
     f, g, copy = f"{case}/f", f"{case}/g", ROOT / case
     files(**{f: "1 2 3 4 5 6 7", g: "g"})
     lab.cli("clone", os.environ["OGV_URL"], copy, "--only", case, "--key", Y.key)

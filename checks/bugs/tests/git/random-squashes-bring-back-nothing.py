@@ -52,7 +52,7 @@ for path in paths:
         texts.append(changed(texts[-1]))
         ops.append(edit(path, texts[-1]))
     how, kept = rng.choice(["undo", "by hand", "leave"]), rng.randrange(len(ops))
-    for op in reversed(sum(ops[kept:], []) if how == "undo" else []):
+    for op in [op for some in reversed(ops[kept:]) for op in some if how == "undo"]:
         ada.undo(op)
     how == "by hand" and edit(path, texts[kept])
     squashed[path], left[path] = texts[-1], ada.read(path).text

@@ -332,12 +332,20 @@ impl Importer<'_> {
     }
 
     /// See [`rival::draft`]. A change that `repeats` one of people's is made on the present view, if it fits that.
-    async fn send_rival(&mut self, id: FileId, versions: &[Snapshot; 2], repeats: bool, about: &About) -> Result<Successor> {
+    async fn send_rival(
+        &mut self,
+        id: FileId,
+        versions: &[Snapshot; 2],
+        repeats: bool,
+        about: &About,
+    ) -> Result<Successor> {
         self.outbox.settle().await?;
         let (view, mut draft) = (&self.stretch.files[&id].start.view, Draft::new());
         match repeats.then(|| combine(view, &versions[0], &versions[1])).flatten() {
             Some(outcome) => outcome.draft(&mut draft, view)?,
-            None => draft = rival::draft(self.client, id, self.exported_cut().await?.as_ref(), versions).await?,
+            None => {
+                draft = rival::draft(self.client, id, self.exported_cut().await?.as_ref(), versions).await?
+            }
         }
         let path = versions.iter().flatten().last().expect("they differ").0.path.clone();
         if draft.is_empty() {

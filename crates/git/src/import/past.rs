@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use ogv_client::Client;
 use ogv_core::api::{OpKind, Summary, Target};
 use ogv_core::{
-    Code, Cut, EditId, Fate, FileId, FileView, OpId, Piece, Position, Result, Source, Token, TrackKind, Wanted,
-    split_lines,
+    Code, Cut, EditId, Fate, FileId, FileView, OpId, Piece, Position, Result, Source, Token, TrackKind,
+    Wanted, split_lines,
 };
 use ogv_edit::UNDO_KIND;
 use tokio::sync::OnceCell;
@@ -61,7 +61,9 @@ impl<'a> Past<'a> {
     /// The file as an edit found it, unless that is a decision's, which takes back no change.
     pub async fn before(&self, edit: &Source) -> Result<Option<FileView>> {
         let (signed, receipt) = self.client.operations(&[edit.edit.op]).await?.remove(0);
-        if signed.op.edits().iter().any(|it| !it.settles().is_empty()) && !signed.op.labels.contains_key(UNDO_KIND.0) {
+        if signed.op.edits().iter().any(|it| !it.settles().is_empty())
+            && !signed.op.labels.contains_key(UNDO_KIND.0)
+        {
             return Ok(None);
         }
         let (cut, mut token) = self.client.at(remote::token_at(self.client, receipt.position)).cut().await?;

@@ -31,7 +31,8 @@ impl Importer<'_> {
         let past = Past::new(self.client, id, self.exported_cut().await?);
         let view = &self.stretch.files[&id].start.view;
         let makers = Vec::from_iter(predict::items(&view.gaps).map(|(maker, _)| view.source(maker)));
-        let peoples = |it: &Region| makers[it.ours.start..=it.ours.end].iter().filter(|it| !past.is_shared(it));
+        let peoples =
+            |it: &Region| makers[it.ours.start..=it.ours.end].iter().filter(|it| !past.is_shared(it));
         let worked_on = Vec::from_iter(texts.taken().into_iter().filter(|it| peoples(it).next().is_some()));
         if worked_on.is_empty() {
             return Ok(false);
@@ -108,7 +109,9 @@ impl Importer<'_> {
         let look = async |new: &Version| {
             let log = client.log(Filter { scope: Some(path_of(new)), ..Filter::default() }).take(OPERATIONS);
             let mut own: Vec<_> = log.try_collect().await?;
-            own.retain(|op| op.vouched.is_none() && export.as_ref().is_none_or(|it| !it.contains(op.position)));
+            own.retain(|op| {
+                op.vouched.is_none() && export.as_ref().is_none_or(|it| !it.contains(op.position))
+            });
             if own.is_empty() {
                 return Ok(None);
             }
@@ -166,7 +169,11 @@ async fn has_put_back(
     let (had, mut typed) = (BTreeSet::from_iter(line_ids(&before)), BTreeSet::new());
     for region in regions {
         let stays = BTreeSet::from_iter(texts.theirs[region.theirs.clone()].iter().map(|it| bare(it)));
-        for at in region.ours.clone().filter(|&at| !had.contains(&ids[at].0) && !stays.contains(bare(texts.ours[at]))) {
+        for at in region
+            .ours
+            .clone()
+            .filter(|&at| !had.contains(&ids[at].0) && !stays.contains(bare(texts.ours[at])))
+        {
             if ids[at].1 != maker.edit.op {
                 return Ok(true);
             }
@@ -177,7 +184,8 @@ async fn has_put_back(
     let (base, theirs) = (texts.base.concat(), texts.theirs.concat());
     let then = Comparison::new(&base, &before.lines.text, &theirs);
     let was_made = |it: &&Region| {
-        regions.iter().any(|own| own.base == it.base) && then.ours[it.ours.clone()] == then.theirs[it.theirs.clone()]
+        regions.iter().any(|own| own.base == it.base)
+            && then.ours[it.ours.clone()] == then.theirs[it.theirs.clone()]
     };
     let made = Vec::from_iter(then.regions.iter().filter(was_made));
     if typed.is_empty() && made.is_empty() {

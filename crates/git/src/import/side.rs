@@ -42,7 +42,9 @@ impl Importer<'_> {
             bytes += match (file, change) {
                 (Some(file), _) if drafted.insert(file) => self.replay(&mut draft, commit, file, change)?,
                 (None, Change { before: None, after: Some(new) })
-                    if self.is_free(&new.entry.path) && !repeated.contains(&new.entry.path) && self.in_other_parents(commit, new)?.is_empty() =>
+                    if self.is_free(&new.entry.path)
+                        && !repeated.contains(&new.entry.path)
+                        && self.in_other_parents(commit, new)?.is_empty() =>
                 {
                     self.create(&mut draft, new)?
                 }

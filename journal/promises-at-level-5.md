@@ -95,3 +95,25 @@ A wrong guess: that a decision which restores a file at a taken path names both 
 
 `--doctor` missed `if_unchanged_in_a_cut` because its spoiler left too much to chance. It needed a change that was sealed on the other side of an invented cut from all before it, and a token from the load that lacked one of those.
 It now picks one change, cuts off that one's node, and gives it an empty base.
+
+## The runs after that
+
+All had the `quick` build, on a machine whose load was 20 to 230. So they played about half as many scenes as on a quiet one. "Before" is `40527d0f`, and "after" has all the fixes and corrections above.
+A *storm* is a throwaway variant that plays only `claims` and `sides`, with more decisions and undos.
+
+| Run | Seed | Placement | Build | Cuts read back | Reported |
+|---|---|---|---|---|---|
+| Promises | 9103 | `global` | Before | 5,594 of 5,762 | `saved` and `replaced_work_stays`, once each, by the false alarm. The corrected judge passes the record. |
+| Storm, cuts and pauses | 1 | `regional` | Before | 3,150 of 4,018 | Nothing |
+| Storm, cuts and pauses | 2 | `global` | Before | 3,451 of 3,985 | Nothing |
+| Storm, 44 scenes at once | 3 | `global` | Only the refusal of an id | 1,216 of 5,159 | `calls_end`, once, and 135 times more while other programs had the processors |
+| Storm, 44 scenes at once | 4 | `regional` | The same | None | It did not reach its end. |
+| Promises | 9102 | `regional` | Without the fix of [a held undo](real-input.md#what-went-wrong) | 2,612 of 3,332 | Nothing |
+| Promises | 9201 | `global` | After | 2,598 of 3,271 | Nothing |
+| Promises | 9202 | `regional` | After | 2,426 of 2,940 | Nothing. `--doctor` noticed all 49 cases. |
+| Promises | 9203 | `global` | After | 3,493 of 3,514 | Nothing |
+| Promises | 9204 | `regional` | After | 2,692 | Nothing |
+
+Storms 3 and 4 ran at once, and nearly stopped for four minutes after their last fault, as the machine's load rose to 200. Clients were told `overloaded`, or got no answer. That is not diagnosed.
+
+The throwaway test still reports about one scene in a thousand. In that one, a line that had been undone came back with a kept move of its deleted file, and a later undo took it out again. The judge would probably report that too.

@@ -39,3 +39,8 @@ Seeds 2 and 3 had the failed fix below. Those after them did not.
 - **The driver's own merge** put back a line that the other side had removed (seed 1, one line). It now merges three ways.
 - **Keeping all of a held undo removed a line that had been kept again** (seed 2). The check first excused such a line, as the undo's side showed its removal.
   A second reader found [two ways to such a loss](bugs/keeping-a-lost-undo-spares-a-line-kept-again.md) by decisions that all keep everything. Both are fixed, and the excuse is gone.
+
+## Without the excuse
+
+Two runs of 60 s used a repository of one commit, made of some of ogv's own sources. Seed 2, `regional`, was right, with 878 required lines. Seed 9, `global`, with 765, doubled three lines of one working copy's land, and lost one line.
+The loss has nothing to do with the excuse. Two new files raced for one path, so that neither was held. A decision joined them, and its undo took the joined line out but left the second file deleted, and said so.

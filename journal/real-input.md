@@ -44,3 +44,4 @@ Seeds 2 and 3 had the failed fix below. Those after them did not.
 
 Two runs of 60 s used a repository of one commit, made of some of ogv's own sources. Seed 2, `regional`, was right, with 878 required lines. Seed 9, `global`, with 765, doubled three lines of one working copy's land, and lost one line.
 The loss has nothing to do with the excuse. Two new files raced for one path, so that neither was held. A decision joined them, and its undo took the joined line out but left the second file deleted, and said so.
+The doubling was again a second land that was kept beside the first, here after an undo had held it again.

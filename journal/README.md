@@ -22,6 +22,7 @@ These replace what the pages below say on the same subjects.
 | Page | About |
 |---|---|
 | [Nodes drive claims, and a witness publishes](witnesses.md) | How nodes land a change, so that no fault takes it back |
+| [A change in doubt](a-change-in-doubt.md) | What the rest of a cluster does when a change's driver and a witness fail together |
 | [A held edit has no turn of its own](holds.md) | Why a stale edit needs no announcing |
 | [Notes for directory moves](notes-for-directory-moves.md) | How a late file learns of a move |
 | [A list's entry is an edit that cannot conflict](entries.md) | Insertions that cannot conflict |

@@ -59,7 +59,5 @@ A move or a delete with no claim is now saved at home too, so the far side of a 
 
 ## What is left
 
-- An attempt waits while a witness is down and its driver has failed too.
-- A `Publish` is saved late only after two faults, since the driver asks the second witness within 600 ms. It then displaces ordinary edits, which a conflict names. Nodes used to void such a change. They no
-  longer do, as that took back what its author might have been told had landed.
+- What happens when the driver and a witness both fail has [its own page](a-change-in-doubt.md).
 - Imports from Git, and programs that sign operations themselves, still move and delete files with no claim, which can race with one. So can a staged delete whose `Publish` is saved beyond a cut.

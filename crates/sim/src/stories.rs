@@ -1,6 +1,7 @@
 //! Single orders of events on a cluster of a chosen shape, for behaviour that no promise's check would notice.
 
 mod claims;
+mod doubts;
 mod feeds;
 mod late;
 mod layouts;

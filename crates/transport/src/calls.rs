@@ -13,7 +13,7 @@ use crate::routes::{Purpose, Route};
 use crate::{Client, Stream, reply, start, wrong_reply};
 
 /// What every interface says when [`Client::is_complete`] is false.
-pub const INCOMPLETE: &str = "a replica group is cut off or has no majority, so its newest work may be missing here; \
+pub const INCOMPLETE: &str = "a replica group is cut off or has no majority, or a change waits for a node that is down, so the newest work may be missing here; \
     see `ogv cluster status`";
 
 const PAGE: u32 = 1000;

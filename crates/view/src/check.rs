@@ -23,6 +23,8 @@ pub struct Checking {
     is_written_too: bool,
     /// The indexes of the edits that give a path which another file has.
     taken: Vec<u32>,
+    /// Pending attempts that may have been published.
+    doubted: Vec<OpId>,
 }
 
 /// What the check says of one operation, or of its edits of one file.
@@ -47,11 +49,13 @@ impl Checked {
 impl View {
     /// Does the part of the check that any view can, for operations that are sent together. It gives what is left for
     /// the views of their files, each with the place of its operation. Their edits of the names of the `staying` files
-    /// are known to be held, so those keep their paths.
+    /// are known to be held, so those keep their paths. An edit that is not claimed must not be in the way of the
+    /// `doubted` attempts either.
     pub fn begin_check(
         &self,
         operations: &[&Signed],
         staying: &BTreeSet<FileId>,
+        doubted: &[OpId],
     ) -> Result<Vec<(usize, Checking)>> {
         let (mut all, mut leaving) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         for (place, signed) in operations.iter().enumerate() {
@@ -80,15 +84,26 @@ impl View {
         for ((file, place), edits) in all {
             let [is_renamed_too, is_written_too] =
                 [0, 1].map(|kind| writers[&file][kind] > tracks(&edits)[kind]);
-            let mut taken = Vec::new();
-            for (index, entry) in edits.iter().filter_map(|(index, edit)| Some((*index, edit.entry()?))) {
-                taken.extend(self.is_taken(&entry.path, file, &leaving, &now)?.then_some(index));
-            }
             let (op, is_claimed) = (operations[place].id, operations[place].op.is_claimed());
+            let (mut taken, doubted) = (Vec::new(), if is_claimed { &[] } else { doubted });
+            for (index, entry) in edits.iter().filter_map(|(index, edit)| Some((*index, edit.entry()?))) {
+                let is_taken = self.is_taken(&entry.path, file, &leaving, &now)?
+                    || !doubted.is_empty() && self.is_claimed_by(doubted, &entry.path, file, &now)?;
+                taken.extend(is_taken.then_some(index));
+            }
             if file.0.op != op || !taken.is_empty() {
                 checkings.push((
                     place,
-                    Checking { file, op, is_claimed, edits, is_renamed_too, is_written_too, taken },
+                    Checking {
+                        file,
+                        op,
+                        is_claimed,
+                        edits,
+                        is_renamed_too,
+                        is_written_too,
+                        taken,
+                        doubted: doubted.to_vec(),
+                    },
                 ));
             }
         }
@@ -102,6 +117,8 @@ impl View {
         };
         let by_image = |state: ImageState| {
             let mut is_free = checking.taken.is_empty() && state.names.has_path();
+            is_free &= checking.doubted.is_empty()
+                || !state.image.has_claims() && state.names.pending_claims().next().is_none();
             for (_, edit) in checking
                 .edits
                 .iter()
@@ -120,6 +137,24 @@ impl View {
         self.contents.ask(ix, (None, effort), by_image, |seen| {
             check_tracks(Some(seen).filter(|it| it.state().content.exists()), checking)
         })
+    }
+
+    /// Whether one of these pending claims gives another file `path`, or a path that clashes with it.
+    fn is_claimed_by(&self, claims: &[OpId], path: &RepoPath, own: FileId, now: &Snapshot) -> Result<bool> {
+        let mut files = self.namespace.paths.within(path, usize::MAX)?.unwrap_or_default();
+        for above in path.directories() {
+            files.extend(self.namespace.paths.claimants(&above)?.iter().map(|&(ix, _)| ix));
+        }
+        for ix in files.into_iter().filter(|&ix| self.files.get(ix).id != own) {
+            let names = self.namespace.track(ix, now)?;
+            for (_, claim) in names.track.pending_claims().filter(|it| claims.contains(&it.1)) {
+                let theirs = names.track.paths_claimed_by(claim, &self.chains.archive(&names))?;
+                if theirs.iter().any(|it| it.clashes_with(path)) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Whether a file that stays where it is has `path` in the tree, or a path that clashes with it.
@@ -198,7 +233,7 @@ fn meets_unseen(seen: &Seen, checking: &Checking, track: TrackKind, edit: &Edit)
         return Ok(false);
     }
     let (reduced, archive) = seen.track(track);
-    if reduced.contests(edit, archive)? {
+    if reduced.contests(edit, archive)? || seen.state().is_in_the_way(edit, &checking.doubted)? {
         return Ok(true);
     }
     let is_named =

@@ -117,6 +117,9 @@ pub struct PendingClaim {
     pub renewed: Tick,
     /// The witnesses whose `Refuse` is saved.
     pub refusals: Vec<NodeId>,
+    pub has_condition: bool,
+    /// When another attempt at its change was published. However this one ends, that changes no file.
+    moot_since: Option<Tick>,
     /// How many tracks of this view it has edits on.
     tracks: usize,
 }
@@ -154,6 +157,19 @@ impl Claims {
         let in_range = from_first.take_while(|(id, _)| filter.ids.as_ref().is_none_or(|ids| id <= ids.end()));
         let claims = in_range.map(|(id, claim)| (*id, &self.pending[claim]));
         claims.filter(|(_, claim)| claim.age.stamp < filter.pending_before)
+    }
+
+    fn make_twins_moot(&mut self, published: OpId, tick: Tick) {
+        let Some(PendingClaim { age, attempt: Some(attempt), .. }) = self.pending.get(&published) else {
+            return;
+        };
+        let (id, change) = (change_id(*age), attempt.change);
+        for (_, twin) in self.by_conflict.range((id, OpId::default())..).take_while(|it| it.0 == id) {
+            let twin = self.pending.get_mut(twin).expect("both have the same claims");
+            if twin.attempt.is_some_and(|it| it.change == change) {
+                twin.moot_since.get_or_insert(tick);
+            }
+        }
     }
 
     /// `tick` is given if this is news.
@@ -277,6 +293,8 @@ impl Sets {
                 age,
                 renewed: pack.tick,
                 refusals: Vec::new(),
+                has_condition: row.read.is_some(),
+                moot_since: None,
                 tracks: row.members.len(),
             };
             self.claims.lock().begin(pending);
@@ -300,7 +318,11 @@ impl Sets {
             return Ok(Default::default());
         }
         if kind == Kind::Claim {
-            self.claims.lock().end(set, (!pass.is_backfill).then_some(tick));
+            let mut claims = self.claims.lock();
+            if step == Step::Publish {
+                claims.make_twins_moot(set, tick);
+            }
+            claims.end(set, (!pass.is_backfill).then_some(tick));
         }
         let Some(mut row) = self.get(set)?.filter(|row| row.kind == kind) else {
             return Ok(Default::default());
@@ -387,6 +409,10 @@ impl Sets {
     pub fn has_ended(&self, claim: OpId, tick: Tick) -> bool {
         let claims = self.claims.lock();
         !claims.pending.contains_key(&claim) && claims.endings.get(&claim).is_none_or(|&at| at <= tick)
+    }
+
+    pub fn is_moot(&self, claim: OpId, tick: Tick) -> bool {
+        self.claims.lock().pending.get(&claim).and_then(|it| it.moot_since).is_some_and(|at| at <= tick)
     }
 
     /// The files on which a claim that passes `filter` may be pending at `snapshot`, with repeats.

@@ -90,6 +90,16 @@ impl View {
         self.sets.has_ended(attempt, self.timeline.tick())
     }
 
+    /// Whether an attempt is pending whose change another has landed.
+    pub fn is_moot(&self, attempt: OpId) -> bool {
+        self.sets.is_moot(attempt, self.timeline.tick())
+    }
+
+    /// Whether nobody need wait for an attempt any longer.
+    pub fn is_over(&self, attempt: OpId) -> bool {
+        self.is_moot(attempt) || self.has_ended(attempt)
+    }
+
     /// How many attempts at the change of this age are pending now.
     pub fn attempts_pending(&self, age: Age) -> usize {
         self.sets.attempts_pending(age)

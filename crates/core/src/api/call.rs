@@ -248,7 +248,7 @@ pub enum Reply {
     Later {
         waited_ms: u32,
     },
-    /// To `Latest`: a replica group is cut off or has no majority, so the token may lack its newest work.
+    /// To `Latest`: a replica group is cut off or has no majority, or a change with a condition is in doubt, so the token may lack the newest work.
     Incomplete,
     Answer(Answer),
     Shards(Vec<Option<Shard>>),

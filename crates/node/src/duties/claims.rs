@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::PeerCall;
 use crate::duties::Duties;
-use crate::duties::tuning::{DRIVER_SILENT, IDLE, REGION_TURN, ROUND, TIMEOUT, VOIDS};
+use crate::duties::tuning::{DRIVER_SILENT, IDLE, REGION_TURN, ROUND, VOIDS};
 use crate::ingest::Stage;
 use crate::views::LiveView;
 
@@ -44,6 +44,13 @@ impl Duties {
                 // Drivers could not be heard either, so each gets its full time again.
                 watched.values_mut().for_each(|it| it.since = Instant::now());
             }
+        }
+    }
+
+    pub(super) async fn keep_reviewing_doubts(self: Arc<Self>) {
+        loop {
+            self.views.any().iter().for_each(|live| self.claims.review_doubts(live));
+            sleep(ROUND).await;
         }
     }
 
@@ -123,8 +130,6 @@ impl Duties {
         }
         // Those who may end it take turns, so that as a rule one `Void` is signed.
         let patience = match claim.attempt.filter(|it| self.claims.is_witnessed(it)) {
-            // A `Refuse` could end nothing now, and would keep a driver that is only slow from publishing.
-            Some(_) if other.is_some_and(|it| self.peers.has_stopped(it)) => TIMEOUT,
             Some(attempt) if attempt.witnesses[0] != me && claim.refusals.is_empty() => {
                 DRIVER_SILENT + REGION_TURN
             }

@@ -66,6 +66,7 @@ impl Duties {
             awaited: Mutex::default(),
         });
         tokio::spawn(duties.clone().keep_ending_claims());
+        tokio::spawn(duties.clone().keep_reviewing_doubts());
         tokio::spawn(duties.clone().keep_grants());
         tokio::spawn(duties.clone().keep_holding_late_edits());
         Ok(duties)

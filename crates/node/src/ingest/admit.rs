@@ -91,9 +91,9 @@ impl Admission {
             rights: Rights { keys, query: query.clone(), peers: peers.clone() },
             repository: signer.repository,
             receipts: query.receipts,
-            claims,
             tagging: Mutex::default(),
-            checker: Checker { signer, query: query.clone(), feeds: feeds.clone() },
+            checker: Checker { signer, query: query.clone(), feeds: feeds.clone(), claims: claims.clone() },
+            claims,
             packer,
             query,
             feeds,
@@ -133,9 +133,12 @@ impl Admission {
             let (op, repository) = (op.clone(), self.repository);
             decoded.push(sized(op.len(), move || decode(op, repository)).await);
         }
+        let may_drive =
+            decoded.iter().flatten().any(|it| matches!(it.op.body, Body::Claim(_) | Body::Step { .. }));
         if !is_import
             && decoded.iter().flatten().any(|it| is_for_home(&it.op))
-            && let Some(response) = Box::pin(self.claims.pass_home(sender, saving, token)).await?
+            && let Some(response) =
+                Box::pin(self.claims.pass_home(sender, (saving, may_drive), token)).await?
         {
             return Ok(response);
         }

@@ -9,6 +9,7 @@ use ogv_core::{Result, Signed, fail};
 use ogv_view::Checked;
 
 use crate::feed::Feeds;
+use crate::ingest::claims::Claims;
 use crate::ingest::holding::{needs_of, spread};
 use crate::ingest::rights::{Context, fetch};
 use crate::ingest::signer::Signer;
@@ -53,10 +54,12 @@ pub struct Checker {
     pub signer: Arc<Signer>,
     pub query: Arc<Query>,
     pub feeds: Arc<Feeds>,
+    pub claims: Arc<Claims>,
 }
 
 impl Checker {
-    /// A finding for each of `ops`. If their client `has_checked` them just now, that is believed.
+    /// A finding for each of `ops`. If their client `has_checked` them just now, that is believed, unless some attempt
+    /// is in doubt.
     pub async fn check(
         &self,
         ops: &[&Signed],
@@ -65,6 +68,7 @@ impl Checker {
         context: Context<'_>,
     ) -> Vec<Result<Finding>> {
         let level = context.live.view.catalog().features().level();
+        let has_checked = has_checked && self.claims.in_doubt(context.live).is_empty();
         let acts = |signed: &Signed| match (if_stale, &signed.op.body) {
             _ if has_checked => false,
             (IfStale::Refuse, Body::Claim(_) | Body::Part(_) | Body::Edits(_) | Body::Publish(_)) => true,
@@ -107,7 +111,9 @@ impl Checker {
         let mut cut = context.token.packs.clone();
         cut.join(&*self.feeds.news().await?);
         let mut all = Vec::with_capacity(ops.len());
-        for (signed, checked) in ops.iter().zip(self.query.check(ops, &cut).await?) {
+        for (signed, checked) in
+            ops.iter().zip(self.query.check(ops, &cut, &self.claims.in_doubt(context.live)).await?)
+        {
             all.push(match (&signed.op.body, checked.is_saved) {
                 (_, true) => Ok(None),
                 (Body::Publish(parts), _) => Box::pin(self.stale_parts(parts, &cut, context)).await.map(Some),
@@ -130,7 +136,9 @@ impl Checker {
             }
             // A claim that it names has ended by itself, and frees no path unless it has landed.
             parts.retain(|part| !part.op.is_claimed());
-            let checked = self.query.check(&Vec::from_iter(parts.iter().map(Arc::as_ref)), cut).await?;
+            let (ops, doubted) =
+                (Vec::from_iter(parts.iter().map(Arc::as_ref)), self.claims.in_doubt(context.live));
+            let checked = self.query.check(&ops, cut, &doubted).await?;
             for (part, checked) in parts.drain(..).zip(checked) {
                 stale.extend(stale_of(&part, checked)?);
                 needs.extend(needs_of(&part).filter(|(needed, _)| is_part(needed.op)));

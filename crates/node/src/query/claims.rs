@@ -24,13 +24,14 @@ const QUICK_FILES: usize = 32;
 const BYTES_PER_EDIT: usize = 4096;
 
 impl Query {
-    /// Compares operations that are sent together, and are not saved yet, with views that have reached `cut`.
-    pub async fn check(&self, operations: &[&Signed], cut: &Cut) -> Result<Vec<Checked>> {
+    /// Compares operations that are sent together, and are not saved yet, with views that have reached `cut`. The `doubted`
+    /// attempts count as published.
+    pub async fn check(&self, operations: &[&Signed], cut: &Cut, doubted: &[OpId]) -> Result<Vec<Checked>> {
         let gives_paths = operations.iter().any(|it| it.op.edits().iter().any(|edit| edit.entry().is_some()));
         let mut staying = BTreeSet::new();
         // A file whose move or delete is stale stays, and may be in the way of another.
         loop {
-            let (all, before) = (self.check_once(operations, cut, &staying).await?, staying.len());
+            let (all, before) = (self.check_once(operations, cut, (&staying, doubted)).await?, staying.len());
             let stale = all.iter().filter(|it| !it.is_saved).flat_map(|it| &it.stale);
             staying.extend(stale.filter(|it| it.track == TrackKind::Name).map(|it| it.file));
             if !gives_paths || staying.len() == before {
@@ -43,16 +44,19 @@ impl Query {
         &self,
         operations: &[&Signed],
         cut: &Cut,
-        staying: &BTreeSet<FileId>,
+        (staying, doubted): (&BTreeSet<FileId>, &[OpId]),
     ) -> Result<Vec<Checked>> {
         let live = self.views.any()?;
         live.reach(cut).await?;
         let checkings = match operations.iter().map(|signed| signed.op.edits().len()).sum::<usize>() {
-            ..=QUICK_FILES => live.view.begin_check(operations, staying),
+            ..=QUICK_FILES => live.view.begin_check(operations, staying, doubted),
             edits => {
                 let (view, all) = (live.view.clone(), Vec::from_iter(operations.iter().copied().cloned()));
-                let staying = staying.clone();
-                sized(edits * BYTES_PER_EDIT, move || view.begin_check(&Vec::from_iter(&all), &staying)).await
+                let (staying, doubted) = (staying.clone(), doubted.to_vec());
+                sized(edits * BYTES_PER_EDIT, move || {
+                    view.begin_check(&Vec::from_iter(&all), &staying, &doubted)
+                })
+                .await
             }
         };
         let (places, checkings): (Vec<usize>, Vec<Checking>) = live.watch(checkings)?.into_iter().unzip();

@@ -207,6 +207,7 @@ impl Service {
     async fn answer_latest(&self, live: &Arc<LiveView>, request: &Request) -> Result<Response> {
         let (latest, mut token) = (self.feeds.latest(Wait::WhileAlive).await, request.token.clone());
         let is_rescuing = self.peers.topology().rescuer.is_some();
+        let is_complete = latest.is_complete && !is_rescuing && self.claims.await_conditions(live).await;
         if matches!(request.call, Call::Everything) {
             latest.require_complete()?;
         }
@@ -222,10 +223,7 @@ impl Service {
             Err(behind) if self.peers.topology().layout().losses().next().is_some() => return Err(behind),
             Err(_) => {}
         }
-        Ok(Response {
-            token,
-            reply: if latest.is_complete && !is_rescuing { Reply::Done } else { Reply::Incomplete },
-        })
+        Ok(Response { token, reply: if is_complete { Reply::Done } else { Reply::Incomplete } })
     }
 
     async fn set_layout(&self, live: &LiveView, caller: OpId, layout: &SignedLayout) -> Result<()> {

@@ -3,12 +3,12 @@
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use ogv_core::{Age, OpId, Patch, RepoPath, Result, Span, Step};
+use ogv_core::{Age, Edit, OpId, Patch, RepoPath, Result, Span, Step};
 
 use super::FileState;
 use super::reader::Reader;
 use crate::track::Lookup;
-use crate::track::record::{Ref, overlap};
+use crate::track::record::{Ref, overlap, right_of};
 use crate::track::work::{Notes, Work};
 use crate::{PathClaim, Rivals, Set, Track};
 
@@ -72,6 +72,24 @@ impl FileState<'_> {
             }
         }
         Ok(rivals)
+    }
+
+    /// Whether publishing one of these pending claims would take out an edit that is yet to come, or delete its file.
+    pub fn is_in_the_way(&self, edit: &Edit, claims: &[OpId]) -> Result<bool> {
+        let (mut content, mut names) =
+            (Reader::new(self.content, self.content_archive), Reader::new(self.names, self.names_archive));
+        for &claim in claims {
+            let meets = match edit {
+                Edit::Name { .. } => names.shares_a_slot(claim, edit)?,
+                _ => {
+                    content.shares_a_slot(claim, edit)? || !edit.hunks().is_empty() && names.deletes(claim)?
+                }
+            };
+            if meets {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Reduces the file as if this pending claim had been published.
@@ -179,6 +197,31 @@ impl Reader<'_> {
             }
         }
         Ok(rivals)
+    }
+
+    fn shares_a_slot(&mut self, claim: OpId, edit: &Edit) -> Result<bool> {
+        let mut slots = Vec::<Span<Ref>>::new();
+        for coming in self.reach(claim)?.coming {
+            slots.extend(self.record(coming)?.shape.slots(coming));
+        }
+        if slots.is_empty() {
+            return Ok(false);
+        }
+        let name_slot = match edit {
+            Edit::Name { change: Some(change), .. } => Some(Span { edit: change.spends, start: 0, count: 1 }),
+            _ => None,
+        };
+        for Span { edit, start, count } in edit.spends().copied().chain(name_slot) {
+            slots.extend(self.track.records.find(edit, self.archive)?.map(|edit| Span {
+                edit,
+                start,
+                count,
+            }));
+        }
+        for &settled in edit.settles() {
+            slots.extend(self.track.records.find(settled, self.archive)?.map(right_of));
+        }
+        Ok(overlap(slots))
     }
 
     fn overlap(&mut self, edits: impl Iterator<Item = Ref>) -> Result<bool> {

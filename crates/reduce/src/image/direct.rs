@@ -411,7 +411,7 @@ impl Image {
         listed().all(|it| is_apart(it) && self.places_of_pending(it).is_some()).then_some(true)
     }
 
-    pub(crate) fn has_claims(&self) -> bool {
+    pub fn has_claims(&self) -> bool {
         !self.pending.is_empty() || self.contest.as_ref().is_some_and(|contest| contest.has_claims)
     }
 }

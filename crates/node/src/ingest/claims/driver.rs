@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use futures::future::{join, try_join};
 use ogv_core::api::{Driving, Hindrance, SetFacts, Verdict};
-use ogv_core::{Allowance, Attempt, Body, Claim, ClaimKind, Code, Cut, Error, FileId, OpId, Position};
+use ogv_core::{
+    Allowance, Attempt, Body, Claim, ClaimKind, Code, Cut, Error, FileId, NodeId, OpId, Position,
+};
 use ogv_core::{Result, Signed, Step, Token, fail};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -27,6 +29,9 @@ use crate::ingest::rights::Context;
 use crate::views::LiveView;
 
 type Obstacles = Vec<(FileId, Hindrance)>;
+
+/// The witness of an attempt that its author does not want published yet. No node then lands that change unasked.
+const NO_SEAT: NodeId = NodeId(u16::MAX);
 
 /// A change to land.
 pub struct Request {
@@ -108,7 +113,7 @@ impl Claims {
             if let Some(found) =
                 self.query.locate(&[change], &live.view.now()?.token, false).await.remove(0)?
             {
-                return Ok(Ok((found.position, driver.spawn(found.position, None).await?)));
+                return Ok(Ok((found.position, driver.spawn(None).await?)));
             }
             if !changed.is_empty() {
                 return Ok(Err(changed));
@@ -119,12 +124,19 @@ impl Claims {
         entrant.needs.add(granted_at);
         entrant.seen = live.reach(&entrant.needs).await?;
         let position = self.signer.packer.enter(entrant, checked).await?;
-        Ok(Ok((position, driver.spawn(position, Some(own)).await?)))
+        Ok(Ok((position, driver.spawn(Some(own)).await?)))
     }
 
     /// Drives a change that is saved in this pack.
     pub async fn land_saved(self: &Arc<Self>, request: Request, position: Position) -> Result<Landing> {
-        Driver::new(self, request)?.spawn(position, None).await
+        let driver = Driver::new(self, request)?;
+        reach(&driver.live, &Cut::from_iter([position])).await.map_err(not_ended)?;
+        driver.spawn(None).await
+    }
+
+    /// Drives a change that this node's view has.
+    pub(super) async fn land_known(self: &Arc<Self>, request: Request) -> Result<Landing> {
+        Driver::new(self, request)?.spawn(None).await
     }
 }
 
@@ -153,20 +165,13 @@ impl Driver {
     }
 
     /// It goes on if its client is gone.
-    async fn spawn(self, position: Position, first: Option<Own>) -> Result<Landing> {
-        let driven = tokio::spawn(async move { self.run(position, first).await });
-        driven.await.map_err(std::io::Error::from)?.map_err(|cause| {
-            let message = format!("the change is saved, and has not ended: {}", cause.message);
-            let code = if cause.code == Code::NoMajority { cause.code } else { Code::NotConfirmed };
-            Error::new(code, message).with_hint("send it again")
-        })
+    async fn spawn(self, first: Option<Own>) -> Result<Landing> {
+        let driven = tokio::spawn(async move { self.run(first).await });
+        driven.await.map_err(std::io::Error::from)?.map_err(not_ended)
     }
 
-    async fn run(&self, position: Position, mut first: Option<Own>) -> Result<Landing> {
-        // The first attempt's look brings its pack.
-        if first.is_none() {
-            reach(&self.live, &Cut::from_iter([position])).await?;
-        }
+    /// The view has the change, unless it comes with a `first` attempt, whose look brings it.
+    async fn run(&self, mut first: Option<Own>) -> Result<Landing> {
         loop {
             self.check_deadline()?;
             let own = match first.take() {
@@ -205,7 +210,7 @@ impl Driver {
             withdraws: self.withdraws(),
             cluster: claims.query.peers.topology().layout().cluster,
             driver: claims.query.peers.me,
-            witnesses: claims.choose_witnesses(),
+            witnesses: if self.request.driving.pauses { [NO_SEAT; 2] } else { claims.choose_witnesses() },
             nonce: claims.query.store.stream().0.wrapping_add(claims.signed.fetch_add(1, Relaxed)),
         };
         let (signed, granted_at) =
@@ -300,7 +305,9 @@ impl Driver {
             return self.end(own, None).await.map(|()| None);
         }
         let mut verdict = verdict?;
-        verdict.rivals.retain(|(_, rival)| !facts.attempts.contains(rival));
+        verdict
+            .rivals
+            .retain(|&(_, rival)| !facts.attempts.contains(&rival) && !self.live.view.is_moot(rival));
         Ok(Some((verdict, standing)))
     }
 
@@ -378,19 +385,23 @@ impl Driver {
         let (peers, witnesses, began) = (&self.claims.query.peers, own.attempt.witnesses, Instant::now());
         let slack = DRIVING_AN_EDIT * self.edits() as u32;
         let (tried_at, has_condition) = (self.claims.signer.clock.now(), self.claim().read.is_some());
+        let is_down = |&seat: &NodeId| seat != peers.me && peers.is_down(seat);
         loop {
             for witness in witnesses {
                 if own.may_void && self.claims.feeds.has_frozen_since(began) {
                     return Vec::new();
                 }
+                // Its silence would put the attempt in doubt.
+                if own.may_void && is_down(&witness) && !witnesses.iter().all(is_down) {
+                    continue;
+                }
                 let is_first = std::mem::replace(&mut own.may_void, false);
-                let in_doubt = witnesses.into_iter().find(|&other| other != witness && !is_first);
                 let call = PeerCall::Publish(Plea {
                     attempt: own.id,
                     cut: cut.clone(),
                     tried_at,
                     has_condition,
-                    in_doubt,
+                    is_second: !is_first,
                 });
                 let testimony = tokio::select! {
                     biased;
@@ -408,9 +419,7 @@ impl Driver {
                     None => {}
                 }
             }
-            // The trial is growing old. But with a witness down, only a `Publish` can end the attempt.
-            let must_go_on = !own.may_void && witnesses.iter().any(|&it| it != peers.me && peers.is_down(it));
-            if began.elapsed() > ASKING + slack && !must_go_on || self.check_deadline().is_err() {
+            if began.elapsed() > ASKING + slack {
                 return Vec::new();
             }
             sleep(WITNESS_PAUSE).await;
@@ -559,9 +568,7 @@ impl Driver {
     /// Waits a moment for some attempts to end, and says whether all have. If not, it tells those who could end them.
     async fn await_ends(&self, attempts: &[OpId]) -> bool {
         let view = &self.live.view;
-        if timeout(RIVAL_WAIT, self.live.until(|_| attempts.iter().all(|&it| view.has_ended(it))))
-            .await
-            .is_ok()
+        if timeout(RIVAL_WAIT, self.live.until(|_| attempts.iter().all(|&it| view.is_over(it)))).await.is_ok()
         {
             return true;
         }
@@ -579,6 +586,12 @@ impl Driver {
         }
         false
     }
+}
+
+fn not_ended(cause: Error) -> Error {
+    let message = format!("the change is saved, and has not ended: {}", cause.message);
+    let code = if cause.code == Code::NoMajority { cause.code } else { Code::NotConfirmed };
+    Error::new(code, message).with_hint("send it again")
 }
 
 fn published_at(steps: &[(Step, Position)]) -> Option<Position> {

@@ -1,7 +1,14 @@
 //! Any two rivals must meet somewhere. With `regional` placement that is the home region, which saves every claim and step.
+//!
+//! Only a seat drives, so that it and a witness are not both down while their group has its majority.
+
+use std::hash::BuildHasher;
 
 use ogv_core::api::{Call, Reply, Request, Response, Saved, Saving, no_home};
-use ogv_core::{Body, Code, Cut, Edit, Error, Group, Layout, Operation, PublicKey, Result, Token, error};
+use ogv_core::{
+    Body, Code, Cut, Edit, Error, Group, Layout, NodeId, Operation, PublicKey, Result, Token, error,
+};
+use rustc_hash::FxBuildHasher;
 use tokio::time::{Instant, sleep};
 
 use super::tuning::{DRIVING, HOME_LOST, WITNESS_PAUSE};
@@ -62,39 +69,52 @@ impl Claims {
             && lacks_one(self.feeds.latest(Wait::Briefly).await.unheard)
     }
 
-    /// The answer to a call with something [for the home](is_for_home), unless this node is to save it.
+    /// The answer to a call with something [for the home](is_for_home), unless this node is to save it. Any region is the
+    /// home with `global` placement.
     pub async fn pass_home(
         &self,
         key: PublicKey,
-        saving: &Saving,
+        (saving, may_drive): (&Saving, bool),
         token: &Token,
     ) -> Result<Option<Response>> {
         let (peers, topology) = (&self.query.peers, self.query.peers.topology());
         let layout = topology.layout();
-        let Some(home) = layout.home() else { return Ok(None) };
-        let (mut hubs, began) = (layout.hubs(home), Instant::now());
-        // A claim that is sent into a partition stays unconfirmed until the heal, whereas one that is not sent is refused.
-        while hubs.iter().all(|&hub| peers.has_stopped(hub))
-            && began.elapsed() < HOME_LOST
-            && !self.is_home_lost(layout).await
-        {
-            sleep(WITNESS_PAUSE).await;
+        if let Some(home) = layout.home() {
+            let (hubs, began) = (layout.hubs(home), Instant::now());
+            // A claim that is sent into a partition stays unconfirmed until the heal, whereas one that is not sent is refused.
+            while hubs.iter().all(|&hub| peers.has_stopped(hub))
+                && began.elapsed() < HOME_LOST
+                && !self.is_home_lost(layout).await
+            {
+                sleep(WITNESS_PAUSE).await;
+            }
+            if self.is_home_lost(layout).await {
+                let reply = Reply::Save(vec![Ok(Saved::NoHome); saving.ops.len()]);
+                return if saving.is_repeat {
+                    Err(no_home())
+                } else {
+                    Ok(Some(Response { token: token.clone(), reply }))
+                };
+            }
         }
-        if self.is_home_lost(layout).await {
-            let reply = Reply::Save(vec![Ok(Saved::NoHome); saving.ops.len()]);
-            return if saving.is_repeat {
-                Err(no_home())
-            } else {
-                Ok(Some(Response { token: token.clone(), reply }))
-            };
-        }
-        if layout.is_at_home(peers.me) {
+        let is_at_home = layout.is_at_home(peers.me);
+        if is_at_home && (!may_drive || layout.takes_writes(peers.me)) {
             return Ok(None);
         }
-        let turn = usize::from(key.0[0]) % hubs.len();
-        hubs.rotate_left(turn);
-        // It goes to one only, as the sender must know how many copies there are.
-        let hub = hubs.into_iter().min_by_key(|&hub| peers.is_down(hub)).expect("the home has a seat");
+        let seats = layout.groups.iter().filter(|it| !it.retired).flat_map(|it| it.seats.iter().copied());
+        // It goes to one only, as the sender must know how many copies there are. Keys are spread over the seats.
+        let rank = |seat: NodeId| {
+            (
+                peers.is_down(seat),
+                !topology.is_near(seat),
+                peers.round_trip(seat),
+                FxBuildHasher.hash_one((key.0, seat.0)),
+            )
+        };
+        let hub = seats
+            .filter(|&seat| layout.is_at_home(seat))
+            .min_by_key(|&seat| rank(seat))
+            .expect("the home has a seat");
         let request = Request { token: token.clone(), exact: false, call: Call::Save(saving.clone()) };
         let call = PeerCall::Answer { key, request, hops: 0 };
         let answer = tokio::select! {
@@ -103,7 +123,7 @@ impl Claims {
             () = peers.overdue(hub, 4 * DRIVING) => Err(error!(Unavailable, "node {} has stopped answering", layout.node(hub).name)),
         };
         answer.map(Some).map_err(|cause| match cause.code {
-            Code::Unavailable => {
+            Code::Unavailable if !is_at_home => {
                 error!(NoMajority, "the home region did not take the claim: {}", cause.message; "try again")
             }
             _ => cause,

@@ -2,8 +2,9 @@
 //!
 //! The node that is sent a change is its `driver`. It saves an attempt, looks for rivals, and asks a `witness` to publish.
 //! The two witnesses of an attempt see to it that no fault leaves it both published and voided. `judgement` says what a
-//! trial means, and `home` keeps the claims of a `regional` cluster in one region.
+//! trial means, `home` says which node may drive, and `doubts` deals with an attempt whose witness is out of reach.
 
+mod doubts;
 mod driver;
 mod home;
 mod judgement;
@@ -38,6 +39,7 @@ pub struct Claims {
     abandoned: Mutex<BTreeMap<OpId, Instant>>,
     signed: AtomicU64,
     book: Mutex<witness::Book>,
+    doubts: Mutex<doubts::Doubts>,
 }
 
 /// What a driver says of an attempt that it still answers for.
@@ -50,8 +52,8 @@ pub enum Stage {
 
 impl Claims {
     pub fn new(signer: Arc<Signer>, keys: Arc<Keys>, query: Arc<Query>, feeds: Arc<Feeds>) -> Arc<Self> {
-        let (own, abandoned, signed, book) = Default::default();
-        Arc::new(Self { signer, keys, query, feeds, own, abandoned, signed, book })
+        let (own, abandoned, signed, book, doubts) = Default::default();
+        Arc::new(Self { signer, keys, query, feeds, own, abandoned, signed, book, doubts })
     }
 
     pub fn stages(&self, attempts: &[OpId]) -> Vec<Option<Stage>> {

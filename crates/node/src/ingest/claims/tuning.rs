@@ -24,3 +24,7 @@ pub const ASKING: Duration = Duration::from_millis(900);
 pub const HOME_LOST: Duration = Duration::from_secs(3);
 /// An attempt that was given up is looked out for this long, as its pack may yet be saved.
 pub const ABANDONED_KEPT: Duration = Duration::from_secs(600);
+/// An attempt is in doubt once the group of its witnesses has been unheard for so long.
+pub const WITNESSES_UNHEARD: Duration = Duration::from_millis(1200);
+/// How long `latest` waits for a change with a condition that has come into doubt.
+pub const DOUBT_WAIT: Duration = Duration::from_secs(5);

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::{Health, Hindrance};
-use ogv_core::{Attempt, Body, Cut, FileId, Layout, NodeId, OpId, Position, Result, Signed, Step, fail};
+use ogv_core::{
+    Attempt, Body, Cut, FileId, Layout, NodeId, OpId, Position, Result, Signed, Step, Token, fail,
+};
 use ogv_view::PendingClaim;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -41,8 +43,8 @@ pub struct Plea {
     pub cut: Cut,
     pub tried_at: u64,
     pub has_condition: bool,
-    /// The other witness, if that may have signed a `Publish` already.
-    pub in_doubt: Option<NodeId>,
+    /// The other witness may have signed a `Publish` already, so to decline would end nothing.
+    pub is_second: bool,
 }
 
 /// A witness's answer. After an error, it may or may not have signed.
@@ -141,7 +143,7 @@ impl Claims {
         }
     }
 
-    /// Publishes an attempt. If that has a condition, or its trial has grown old, it first tries it again.
+    /// Publishes an attempt. If its trial has grown old, or its condition can still be heeded, it first tries it again.
     pub async fn testify(self: &Arc<Self>, plea: Plea) -> Result<Testimony> {
         let claims = self.clone();
         // Once its word is given, it must not be dropped with its caller's connection.
@@ -160,17 +162,23 @@ impl Claims {
 
     /// Unless it gives a pack, it has sealed nothing.
     async fn seal_publish(&self, plea: Plea) -> Result<Result<Position, Vec<FileId>>> {
-        let Plea { attempt, cut, tried_at, has_condition, in_doubt } = plea;
+        let Plea { attempt, cut, tried_at, has_condition, is_second } = plea;
+        let cluster = self.query.peers.topology().layout().cluster;
         let (live, asked) = (self.query.views.any()?, Instant::now());
-        let is_old = Duration::from_millis(self.signer.clock.now().saturating_sub(tried_at)) > FRESH_LOOK;
         reach(&live, &cut).await?;
-        // While a witness that may have signed is down, only a `Publish` can end the attempt.
-        if (has_condition || is_old) && !in_doubt.is_some_and(|other| self.query.peers.is_down(other)) {
+        let is_old = Duration::from_millis(self.signer.clock.now().saturating_sub(tried_at)) > FRESH_LOOK;
+        if is_old || has_condition && !is_second {
             self.look(&live, has_condition).await?;
             let obstacles = self.query.trial(attempt, &live.view.now()?.token).await?.obstacles;
-            let with = |kind| Vec::from_iter(obstacles.iter().filter(|it| it.1 == kind).map(|it| it.0));
-            let changed = with(Hindrance::Changed);
-            if !changed.is_empty() || is_old && !with(Hindrance::Displaces).is_empty() {
+            let changed =
+                Vec::from_iter(obstacles.iter().filter(|it| it.1 == Hindrance::Changed).map(|it| it.0));
+            // Those at its own cut are what its author has allowed.
+            let allowed = match obstacles.len() == changed.len() || !is_old {
+                true => Vec::new(),
+                false => self.query.trial(attempt, &Token { cluster, packs: cut.clone() }).await?.obstacles,
+            };
+            let is_new = |it: &(FileId, Hindrance)| !allowed.contains(it) || it.1 == Hindrance::Displaces;
+            if !changed.is_empty() || is_old && obstacles.iter().any(is_new) {
                 return Ok(Err(changed));
             }
         }

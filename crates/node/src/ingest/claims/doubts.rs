@@ -1,0 +1,88 @@
+//! Attempts that may have been published by a witness that is out of reach. See "In doubt" in `docs/reduction.md`.
+//!
+//! Such a `Publish` can be saved at any later time, and nothing may take it back. So until the attempt has ended, no edit
+//! lands in its way, and no answer claims to be complete that its condition could contradict. The other witness meanwhile
+//! lands the change by a new attempt, after which the old one can change nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ogv_core::{OpId, Result};
+use ogv_view::PendingClaim;
+use tokio::time::{Instant, timeout_at};
+
+use super::tuning::{DOUBT_WAIT, WITNESSES_UNHEARD};
+use super::{Claims, Request};
+use crate::ingest::rights::{Context, fetch};
+use crate::views::LiveView;
+
+#[derive(Default)]
+pub struct Doubts {
+    /// Each with when it came into doubt. It stays there until it is over.
+    since: BTreeMap<OpId, Instant>,
+    /// Those whose changes this node is landing anew, or has given up.
+    relanding: BTreeSet<OpId>,
+}
+
+impl Claims {
+    /// Finds the attempts that have come into doubt, and lands anew those that this seat is left alone with.
+    pub fn review_doubts(self: &Arc<Self>, live: &Arc<LiveView>) {
+        let (peers, unheard) = (&self.query.peers, self.feeds.unheard_for(WITNESSES_UNHEARD));
+        let topology = peers.topology();
+        let is_unheard = |&seat: &_| topology.layout().seat_of(seat).is_some_and(|it| unheard.contains(&it));
+        for claim in live.view.pending_claims() {
+            let Some(attempt) = claim.attempt.filter(|it| self.is_witnessed(it)) else { continue };
+            if live.view.is_over(claim.id) {
+                continue;
+            }
+            if !claim.refusals.is_empty() || attempt.witnesses.iter().any(is_unheard) {
+                self.doubts.lock().since.entry(claim.id).or_insert_with(Instant::now);
+            }
+            if claim.refusals.contains(&peers.me)
+                && self.other_witness(&claim).is_some_and(|other| peers.is_down(other))
+                && self.doubts.lock().relanding.insert(claim.id)
+            {
+                tokio::spawn(self.clone().reland(live.clone(), claim));
+            }
+        }
+        let Doubts { since, relanding } = &mut *self.doubts.lock();
+        since.retain(|&attempt, _| !live.view.is_over(attempt));
+        relanding.retain(|attempt| since.contains_key(attempt));
+    }
+
+    /// The attempts that an edit must not land in the way of.
+    pub fn in_doubt(&self, live: &LiveView) -> Vec<OpId> {
+        self.doubts.lock().since.keys().copied().filter(|&attempt| !live.view.is_over(attempt)).collect()
+    }
+
+    /// Waits a moment for the attempts in doubt that have a condition, and says whether all are over. Such a change has
+    /// its place before the edits that have landed since its trial, so a cut with those that lacks it is not complete.
+    pub async fn await_conditions(&self, live: &LiveView) -> bool {
+        let has_condition = |id| live.view.pending_claim(id).is_some_and(|it| it.has_condition);
+        let mut doubts = self.doubts.lock().since.clone();
+        doubts.retain(|&attempt, _| has_condition(attempt));
+        let Some(&first) = doubts.values().min() else { return true };
+        let are_over = live.until(|_| doubts.keys().all(|&attempt| live.view.is_over(attempt)));
+        timeout_at(first + DOUBT_WAIT, are_over).await.is_ok()
+    }
+
+    async fn reland(self: Arc<Self>, live: Arc<LiveView>, claim: PendingClaim) {
+        let change = claim.attempt.expect("only an attempt has witnesses").change;
+        if let Err(error) = self.land_unless_ended(&live, change).await {
+            tracing::debug!(%error, "cannot land a change anew yet");
+            self.doubts.lock().relanding.remove(&claim.id);
+        }
+    }
+
+    async fn land_unless_ended(self: &Arc<Self>, live: &LiveView, change: OpId) -> Result<()> {
+        let token = &live.view.now()?.token;
+        if self.query.set_alone(change, token).await?.is_some_and(|it| !it.steps.is_empty()) {
+            return Ok(());
+        }
+        let context = Context { live, beside: &BTreeMap::new(), token, is_import: false };
+        let change = Arc::new(fetch(&self.query, &[change], context).await?.remove(0));
+        let request =
+            Request { change, driving: Default::default(), checked_until: None, has_publish: false };
+        self.land_known(request).await.map(drop)
+    }
+}

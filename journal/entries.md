@@ -40,7 +40,7 @@ A track that has had no entry splices as before. It pays three bytes for each ed
 | The account of lines, with every file a list | A stale change made a link of a list with an unseen entry. An undo put lines back on the wrong side of an entry, in two ways. An edit that stripped the last newline moved that line below later entries. |
 | A script of working copies | An entry beside that of the copy's own held change did not land. |
 
-The account of lines passes over two things in lists: the newline that an entry's undo leaves, and the place of a last line that lacks one.
+The account of lines at first passed over two things in lists: the newline that an entry's undo leaves, and the place of a last line that lacks one. [It is now exact about both](bugs/undo-in-stories-of-five-to-twenty-steps.md#the-account).
 
 ## Costs
 

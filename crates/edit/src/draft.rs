@@ -33,8 +33,9 @@ pub struct Draft {
     pub(crate) copied: Copied,
     /// Of an undo, what it takes back.
     pub targets: Targets,
-    /// Of an undo, the files in which it leaves lines because others have since changed them.
-    pub rewritten: BTreeSet<FileId>,
+    /// Of an undo, the files in which it leaves lines or a name, because others have since changed them or taken
+    /// the old path.
+    pub outdone: BTreeSet<FileId>,
     /// Of an undo, the conflicts that it opens again, by the ids that they had.
     pub reopens: BTreeSet<ConflictId>,
     /// Files that may end up in a conflict over their path, because the draft means them to.

@@ -407,10 +407,21 @@ impl<'a> Ledger<'a> {
     fn taken_hunks<'l>(&self, tally: &Tally, step: &'l Step<'l>) -> Vec<(&'l Step<'l>, &'l Net)> {
         let (mut taken, mut struck) = (Vec::new(), FxHashSet::default());
         let writers = FxHashSet::from_iter(step.taken.iter().map(|each| each.id));
+        let removed = FxHashSet::from_iter(step.old());
+        let replaced = FxHashSet::from_iter(step.taken.iter().flat_map(Step::old));
+        // A removal may be one end of a move. If the other end was left out, a line that was gone already does not
+        // show that the decider took it, and to count it would lose that line when its other mover is undone.
+        let is_left_out = |hunk: &Net| {
+            hunk.new.len() > hunk.old.len()
+                && hunk.new.iter().all(|id| !self.was_in(tally, id) && !replaced.contains(id))
+        };
+        let halved = step.taken.iter().filter(|each| each.hunks.iter().any(is_left_out));
+        let halved = FxHashSet::from_iter(halved.map(|each| each.id));
         for (each, hunk) in
             step.taken.iter().rev().flat_map(|each| each.hunks.iter().map(move |it| (each, it)))
         {
             let is_taken = match hunk.new.is_empty() {
+                true if halved.contains(&each.id) => hunk.old.iter().any(|id| removed.contains(id)),
                 true => hunk.old.iter().any(|id| !self.was_in(tally, id)),
                 false => hunk.new.iter().any(|id| self.was_in(tally, id) || struck.contains(id)),
             };

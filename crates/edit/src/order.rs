@@ -18,6 +18,8 @@ use crate::voids::{Moment, NOW};
 const PAIRS: usize = 1 << 24;
 /// How far a chain of held lines, each written beside the next, is followed.
 const CHAIN: usize = 8;
+/// How many of the blocks that a held one was put past are compared with others.
+const PASSED: usize = 64;
 
 pub(crate) struct Order<'a, 'l> {
     pub view: &'a FileView,
@@ -54,6 +56,8 @@ struct Block {
     anchor: Option<Anchor>,
     /// That anchor with its times, then the anchor of that if it was held too, and so on.
     anchors: Vec<(Anchor, Times)>,
+    /// The lines that a decision has put it on the other side of than its writer meant, and whether it is above each.
+    passed: Vec<(bool, Times)>,
 }
 
 /// What is known of the order of two blocks.
@@ -67,11 +71,16 @@ enum Known {
     BothOrders,
 }
 
-fn seen(times: &[(Range<Moment>, usize)], others: &[(Range<Moment>, usize)]) -> Known {
-    let mut orders = times.iter().flat_map(|(own, at)| {
+/// For each time that two lines were both in the file, oldest first, whether the first was above the other.
+fn orders<'t>(times: &'t Times, others: &'t Times) -> impl Iterator<Item = bool> + 't {
+    times.iter().flat_map(|(own, at)| {
         let together = others.iter().filter(|(it, _)| it.start < own.end && own.start < it.end);
         together.map(move |(_, theirs)| at < theirs)
-    });
+    })
+}
+
+fn seen(times: &Times, others: &Times) -> Known {
+    let mut orders = orders(times, others);
     match orders.next() {
         Some(first) if orders.all(|it| it == first) => Known::Seen(first),
         Some(_) => Known::BothOrders,
@@ -92,6 +101,10 @@ impl Block {
     }
 
     fn is_meant_above(&self, other: &Block) -> Option<bool> {
+        let mut passed = self.passed.iter();
+        if let Some((is_above, _)) = passed.find(|it| seen(&it.1, &other.times) == Known::Seen(it.0)) {
+            return Some(*is_above);
+        }
         for (anchor, times) in &self.anchors {
             match seen(times, &other.times) {
                 _ if anchor.line == other.id => return Some(anchor.is_above),
@@ -203,8 +216,9 @@ impl Order<'_, '_> {
             let slot = places.iter().find_map(|(.., at, _)| filled.binary_search(at).ok());
             let is_coming = slot.is_some_and(|slot| matches!(sequence[filled[slot]], Place::Ghost(_)));
             let slots = slot.map(|slot| slot..slot + 1);
-            let (anchor, chain) = (self.anchors.get(&id).copied(), Vec::new());
-            let block = Block { id, times, slots, count: 1, is_coming, has_returned, anchor, anchors: chain };
+            let (anchor, chain, passed) = (self.anchors.get(&id).copied(), Vec::new(), Vec::new());
+            let block =
+                Block { id, times, slots, count: 1, is_coming, has_returned, anchor, anchors: chain, passed };
             // An anchor is a block of its own.
             let may_join = |last: &Block| !anchors.contains(&last.id) && !anchors.contains(&id);
             match blocks.last_mut().filter(|last| may_join(last) && last.goes_on_with(&block)) {
@@ -220,6 +234,14 @@ impl Order<'_, '_> {
             let chain = std::iter::successors(blocks[at].anchor, |it| self.anchors.get(&it.line).copied());
             let timed = |it| (it, block_of(&it).map(|it| blocks[it].times.clone()).unwrap_or_default());
             blocks[at].anchors = chain.take(CHAIN).map(timed).collect();
+        }
+        let held = Vec::from_iter((0..blocks.len()).filter(|&at| blocks[at].anchor.is_some()));
+        for &at in held.iter().take(PAIRS / blocks.len().max(1)) {
+            let passed = blocks.iter().filter(|it| it.id != blocks[at].id).filter_map(|other| {
+                let is_above = orders(&blocks[at].times, &other.times).last()?;
+                (blocks[at].is_meant_above(other)? != is_above).then(|| (is_above, other.times.clone()))
+            });
+            blocks[at].passed = passed.take(PASSED).collect();
         }
         blocks
     }

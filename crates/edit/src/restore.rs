@@ -206,6 +206,16 @@ pub(crate) fn restore(request: Request) -> Restored {
         for &other in line.id().iter().flat_map(|id| &ghosts_of[id]) {
             rewrite.spend(ghosts[other].1.at..ghosts[other].1.at);
         }
+        // In a list, entries may stand above an unfinished last line that they belong below. A line that was put in
+        // the gap above it would pass them, so it hangs on the line before instead.
+        if let [.., above, last] = &rewrite.standing[..]
+            && last.is_unfinished()
+            && gap as usize + 1 == stays.len()
+            && stays[gap as usize - 1..] == [true, true]
+            && above.id().map(|id| id.0) != last.id().map(|id| id.0)
+        {
+            rewrite.spend(gap - 1..gap);
+        }
         rewrite.put(gap..gap, vec![line.clone()]);
     }
     let left = left.into_iter().map(|(line, reason, by)| {
@@ -472,7 +482,7 @@ impl<'a, 'l> Restoring<'a, 'l> {
         is_wanted: impl Fn(&LineId) -> bool,
     ) -> Vec<Remark> {
         let stays_out = |id: &&LineId| match (self.ghosts_of.get(*id), tally.votes.get(*id)) {
-            (None, vote) => (is_wanted(id) || vote.is_some_and(|it| it.is_inherited)).then(|| {
+            (None, vote) => (is_wanted(id) || vote.is_none_or(|it| it.is_inherited)).then(|| {
                 (
                     None,
                     "a line that it removed stays out, as that was held and has no place in the file".into(),

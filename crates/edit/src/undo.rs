@@ -316,6 +316,7 @@ impl Draft {
             left.push((undo.left(None, reason), Some(view.source(by).clone())));
         }
         left.extend(undo.left_by_drops().map(|it| (it, None)));
+        let is_moved_again = !left_of_names.is_empty();
         left.extend(left_of_names);
         exposed.retain(|_| view.entry.is_some());
         exposed.extend(undo.closed_edits());
@@ -338,7 +339,11 @@ impl Draft {
         }));
         let entry = entry.or(writer.and(view.entry.clone())).filter(|_| !goes);
         let mut took_lines = entry.is_some();
-        self.rewritten.extend((is_rewritten && entry.is_some()).then_some(view.file));
+        // In a file that stays deleted, an earlier undo may have left the lines just as this one wants them.
+        let has_lines = trace.edits.iter().any(|it| !it.hunks.is_empty() && undo.is_undone(it.source));
+        let found_them_taken =
+            view.entry.is_none() && has_lines && !goes && rewrite.is_empty() && left.is_empty();
+        self.outdone.extend(((is_rewritten || is_moved_again) && entry.is_some()).then_some(view.file));
         match entry {
             Some(mut entry) => {
                 let removed = Vec::from_iter(rewrite.removed()?.into_iter().cloned());
@@ -444,7 +449,7 @@ impl Draft {
             // Its stamp says that it came after the delete.
             self.not_before = self.not_before.max(view.source(view.named_by).stamp.saturating_add(1));
         }
-        if let Some(listed) = self.targets.get_mut(&view.file).filter(|_| took_lines) {
+        if let Some(listed) = self.targets.get_mut(&view.file).filter(|_| took_lines || found_them_taken) {
             *listed = (&listed.0 | &postponed, true);
             if view.in_tree
                 && !view.last_entry.is_note()

@@ -55,6 +55,7 @@ mod trace;
 mod twins;
 mod unchanged;
 mod undo;
+mod undone_paths;
 mod undos;
 mod unseen;
 mod unsynced;

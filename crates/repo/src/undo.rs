@@ -12,6 +12,7 @@ use ogv_edit::{Draft, Left, UNDO_LABEL, adopter, first_writers, needs_operations
 use serde::Serialize;
 
 use crate::outcome::files_of;
+use crate::undone_paths::PathDecisions;
 use crate::undos::Undos;
 use crate::whole::{Whole, id_of};
 use crate::{Client, Landed, Plan};
@@ -54,6 +55,8 @@ struct Chosen {
     only_moved: BTreeMap<FileId, bool>,
     /// The files that the decisions among them give each path.
     named: BTreeMap<RepoPath, BTreeSet<FileId>>,
+    /// Those that delete a file.
+    deleters: BTreeSet<OpId>,
     /// The new files that the undos among them hold again, each with the operation that first wrote it.
     held_again: BTreeMap<FileId, OpId>,
     /// The earliest of their stamps.
@@ -74,6 +77,7 @@ impl Chosen {
                 signed.id,
                 matches!(edit, Edit::Name { .. }) && edit.entry().is_some() && edit.adopts().is_none(),
             );
+            self.deleters.extend(deletes(edit).then_some(signed.id));
             self.held_again.extend(edit.held_again().map(|first| (file, first.lines.edit.op)));
             if let Some(entry) = edit.entry().filter(|_| is_decision) {
                 self.named.entry(entry.path.clone()).or_default().insert(file);
@@ -293,7 +297,7 @@ impl Client {
         // file in which a decision has made chosen edits again.
         let mut copies = BTreeMap::<FileId, ogv_edit::Undone>::new();
         // The edit that had named each file before the chosen operations, with its stamp.
-        let mut namings = BTreeMap::new();
+        let (mut namings, mut over_paths) = (BTreeMap::new(), PathDecisions::default());
         let (mut planned, mut unmet) = (BTreeMap::new(), paths.to_vec());
         while !todo.is_empty() {
             let files = todo.split_off(todo.len().saturating_sub(BATCH));
@@ -328,6 +332,7 @@ impl Client {
                 let named =
                     view.trace.iter().flat_map(|trace| trace.names.first()).map(|it| view.source(it.source));
                 namings.extend(named.map(|source| (view.file, (source.stamp, source.edit))));
+                over_paths.note(view, &chosen.ops, &chosen.deleters);
                 in_place.extend(view.entry.is_some().then_some(view.file));
             }
             for view in &views {
@@ -372,11 +377,12 @@ impl Client {
             );
             let mut is_outdated = false;
             for signed in client.by_id(takers).await?.values() {
-                let credits = |edit: &Edit| {
-                    edit.terms().credits.iter().any(|it| chosen.ops.contains_key(&it.lines.edit.op))
+                let credited = |edit: &Edit, chosen: &Chosen| {
+                    let writers = edit.terms().credits.iter().map(|it| it.lines.edit.op);
+                    BTreeSet::from_iter(writers.filter(|op| chosen.ops.contains_key(op)))
                 };
                 let places = |edit: &&Edit| match edit {
-                    Edit::Create { .. } => credits(edit),
+                    Edit::Create { .. } => !credited(edit, &chosen).is_empty(),
                     Edit::Name { file, .. } if chosen.ops.contains_key(&file.op) => true,
                     _ => edit.settles().iter().any(|it| chosen.ops.contains_key(&it.op)),
                 };
@@ -384,10 +390,8 @@ impl Client {
                     signed.op.edits().iter().filter(places).filter_map(|it| Some(it.entry()?.path.clone())),
                 );
                 for (file, edit) in files_of(signed).zip(signed.op.edits()) {
-                    let deletes =
-                        matches!(edit, Edit::Name { change: Some(_), .. }) && edit.entry().is_none();
                     let is_given = |path: &RepoPath| paths.iter().any(|it| it.clashes_with(path));
-                    if deletes
+                    if deletes(edit)
                         && edit.settles().is_empty()
                         && planned.get(&file).map_or(!paths.is_empty(), is_given)
                     {
@@ -403,18 +407,30 @@ impl Client {
                     // The copy of a new file is dropped, or followed by its fate to the decision that took it.
                     let is_copy = matches!(edit, Edit::Create { .. }) && undos.has(signed.id);
                     let is_named = edit.terms().after.iter().any(|it| chosen.ops.contains_key(&it.op));
-                    if chosen.files.contains_key(&file) || !(credits(edit) || is_copy && is_named) {
+                    // A decision has carried chosen lines into another file. They may be out of it now, but its
+                    // ledger must know that they are undone, or the undo of whatever took them out would bring them back.
+                    let writers = credited(edit, &chosen);
+                    if !is_copy {
+                        for &op in &writers {
+                            todo.extend((!chosen.files.contains_key(&file)).then_some(file));
+                            if chosen.files.get(&file).is_none_or(|ops| !ops.contains(&op)) {
+                                chosen.add_file(file, op, false);
+                                is_outdated |= planned.contains_key(&file);
+                            }
+                        }
+                    }
+                    if chosen.files.contains_key(&file) || !(is_copy && (is_named || !writers.is_empty())) {
                         continue;
                     }
-                    if is_copy && is_named && !signed.op.is_claimed() {
+                    if is_named && !signed.op.is_claimed() {
                         let with = chosen.ops.clone().into_iter().chain([(signed.id, signed.id)]);
                         copies.insert(file, with.collect());
                     }
-                    chosen.files.insert(file, Vec::from_iter(is_copy.then_some(signed.id)));
+                    chosen.files.insert(file, vec![signed.id]);
                     todo.push(file);
                 }
             }
-            // A file was planned without the decision that deleted it.
+            // A file was planned without the decision that deleted it, or that carried lines into it.
             if is_outdated {
                 (draft, todo) = (Draft::new(), Vec::from_iter(chosen.files.keys().copied()));
                 planned.clear();
@@ -437,6 +453,7 @@ impl Client {
             let later = pair.into_iter().filter_map(|file| Some((namings.get(&file)?, file))).max();
             draft.reopens.extend(later.map(|((_, edit), file)| conflict_id(file, Tag::PathTaken, *edit, 0)));
         }
+        client.contest_paths(&mut draft, &over_paths).await?;
         client.leave_the_blocked(&mut draft, &in_place).await?;
         client.move_back(&mut draft, &namings).await?;
         removed.retain(|&file, _| draft.changes(file));
@@ -529,6 +546,7 @@ impl Client {
                 return Ok(());
             }
             for (file, path) in blocked {
+                draft.outdone.insert(file);
                 if !(in_place.contains(&file) && draft.stay(file)) {
                     draft.forget(file);
                     draft.targets.remove(&file);
@@ -588,11 +606,15 @@ impl Client {
     }
 }
 
-/// Whether an undo would take a change out of one file, and leave it in another that has since been rewritten.
+fn deletes(edit: &Edit) -> bool {
+    matches!(edit, Edit::Name { change: Some(_), .. }) && edit.entry().is_none()
+}
+
+/// Whether an undo would take a change out of one file, and leave it in another because of later work.
 fn splits(change: &Whole, undo: &Draft) -> bool {
     let files =
         BTreeSet::from_iter(change.operations.iter().filter(|it| it.op.is_claimed()).flat_map(files_of));
-    let is_apart = |file: FileId| undo.rewritten.iter().any(|other| *other != file);
+    let is_apart = |file: FileId| undo.outdone.iter().any(|other| *other != file);
     files.len() > 1 && undo.files().any(is_apart)
 }
 

@@ -375,10 +375,14 @@ fn applied(view: &FileView) -> BTreeSet<OpId> {
 fn carried_out(view: &FileView) -> BTreeSet<OpId> {
     let twins = view.trace.iter().flat_map(|trace| &trace.edits).flat_map(|edit| &edit.twins);
     let twins = twins.map(|it| it.source).chain(view.quiet_copies.iter().map(|(_, copy)| *copy));
-    // A drop that repeats another is only quiet. So is one that has given way to a decision with hunks.
+    // A drop that repeats another is only quiet. So is one that has given way to a decision with hunks, and
+    // the mark with which a held claim keeps a file's name, which has given way to nothing.
     let edits = || view.trace.iter().flat_map(|trace| &trace.edits);
     let has_hunks = |id| edits().any(|it| view.source(it.source).edit == id && !it.hunks.is_empty());
-    let drops = view.fates.iter().filter(|(_, fate)| matches!(*fate, Fate::Quiet(by) if !has_hunks(by)));
+    let drops = view
+        .fates
+        .iter()
+        .filter(|(id, fate)| matches!(*fate, Fate::Quiet(by) if by != *id && !has_hunks(by)));
     &applied(view) | &twins.map(|it| view.source(it).edit.op).chain(drops.map(|(edit, _)| edit.op)).collect()
 }
 

@@ -1,4 +1,3 @@
-# Known issue: If a decision joined a held change's new file to another, and first the decision and then the change are undone, undoing the first undo brings back that file's lines alone. Remove them by hand. [wrong answer]
 # Input: B's held change edits `f` and adds `g`, whose path is taken. C keeps all and undoes that. B undoes the change. C undoes the undo.
 # Right: both files have B's line, or neither has.
 from story import *

@@ -1,4 +1,3 @@
-# Known issue: If both sides of a `regional` partition create one path, the decision that keeps one file cannot be undone: the undo is refused with "another file has that path now". Copy the other file's text before you decide. [broken promise]
 """Input: regional placement. In a cut, each side creates the same path, so neither file is held. After the heal someone
 keeps one of the two, and undoes that. It is played with each side kept.
 Right: the tree is as before the decision, the other file is in an open conflict again, and it can be kept."""

@@ -1,6 +1,7 @@
 //! The account of every line: random histories, checked step by step against the model.
 //!
-//! `OGV_CASES` and `OGV_SEED` make a longer run.
+//! `OGV_CASES` and `OGV_SEED` make a longer run. `OGV_SHRINKS` limits the search for a shorter story, and
+//! `OGV_HISTORY` plays just the one that a failure has printed.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -54,11 +55,18 @@ fn so_is_every_line_of_held_new_files() {
 
 fn play(are_lists: bool, varied: fn(Vec<Step>) -> Vec<Step>) {
     let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
+    let through = |endings, history: &[Step]| {
+        run_at(Level::SUPPORTED, async |world| Play::through(world, are_lists, endings, history).await)
+    };
+    if let Ok(json) = std::env::var("OGV_HISTORY") {
+        let (endings, history): (u8, Vec<Step>) = serde_json::from_str(&json).unwrap();
+        return through(endings, &history).unwrap_or_else(|why| panic!("{why}"));
+    }
     let seed = Hash::of(&number("OGV_SEED", 0).to_le_bytes()).0;
     let config = Config {
         cases: number("OGV_CASES", 60) as u32,
         failure_persistence: None,
-        max_shrink_iters: 3000,
+        max_shrink_iters: number("OGV_SHRINKS", 3000) as u32,
         ..Config::default()
     };
     let (steps, first_fault) = (AtomicUsize::new(0), OnceLock::new());
@@ -66,11 +74,8 @@ fn play(are_lists: bool, varied: fn(Vec<Step>) -> Vec<Step>) {
     let outcome = runner.run(&history(40, true), |(endings, history)| {
         let history = varied(history);
         steps.fetch_add(history.len(), Relaxed);
-        let Err(why) =
-            run_at(Level::SUPPORTED, async |world| Play::through(world, are_lists, endings, &history).await)
-        else {
-            return Ok(());
-        };
+        let Err(why) = through(endings, &history) else { return Ok(()) };
+        let why = format!("{why}\nOGV_HISTORY='{}'", serde_json::json!((endings, history)));
         // Shrinking keeps to one kind of fault.
         let kind = String::from_iter(why.chars().take(16));
         if *first_fault.get_or_init(|| kind.clone()) == kind { Err(TestCaseError::fail(why)) } else { Ok(()) }
@@ -194,6 +199,7 @@ impl Play {
         self.world.clock.store(self.world.clock.load(Relaxed).saturating_add_signed(step.tick), Relaxed);
         let read = self.states[self.states.len().saturating_sub(1 + step.age)].clone();
         let (before, count) = (self.state(), self.model.records.len());
+        self.model.is_stale = read.token != before.token || matches!(step.action, Action::Repeat);
         self.act(step, read).await?;
         if let [own @ .., last] = &self.model.records[count..] {
             let is_fresh = own.is_empty() && step.age == 0 && !matches!(step.action, Action::Repeat);
@@ -238,8 +244,16 @@ impl Play {
                     return Ok(());
                 };
                 self.undo(step, &self.state(), of_op(first), |record| record.op == first).await?;
+                let (expected, none) = (self.model.uncrossed((*was).clone(), &self.state()), BTreeSet::new());
                 // The file that wanted a path takes it as soon as the first undo gives it up.
                 if was.conflicts.iter().any(|it| it.kind == ConflictKind::PathTaken) {
+                    return Ok(());
+                }
+                if expected.tree(&none) != was.tree(&none) {
+                    require!(
+                        expected.tree(&none) == self.state().tree(&none),
+                        "undoing an undo did not restore the tree"
+                    );
                     return Ok(());
                 }
                 let after = self.world.admin.digest().await.unwrap().0;
@@ -380,7 +394,13 @@ impl Play {
         let landed = self.land(step, plan).await?;
         self.note(step.who, &landed, record.clone(), &record.brought);
         self.last = Some((changes, record));
-        self.look().await.map(drop)
+        let held = |state: &State| BTreeSet::from_iter(state.held().map(|each| each.credit.op));
+        let (was_held, mut apart) = (held(&self.state()), held(&*self.look().await?));
+        apart.retain(|op| {
+            each_file && !was_held.contains(op) && self.model.records.iter().all(|it| it.op != *op)
+        });
+        self.model.records.last_mut().unwrap().apart = apart;
+        Ok(())
     }
 
     async fn decide(&mut self, step: &Step, conflict: &Conflict, how: &How) -> Verdict {
@@ -472,7 +492,12 @@ impl Play {
             Err(error) if error.message.contains("the side that you keep has changed") => {
                 let then = self.states.iter().find(|it| it.token == conflict.seen.token);
                 let none = Default::default();
-                let is_changed = then.is_some_and(|it| it.tree(&none) != before.tree(&none));
+                // A deleted file may have been restored, and be out of the tree all the same, for want of its path.
+                let is_named =
+                    |it: &State| it.deleted.iter().any(|it| it.file == conflict.file && it.entry.is_some());
+                let is_changed = then.is_some_and(|it| {
+                    it.tree(&none) != before.tree(&none) || !is_named(it) && is_named(&before)
+                });
                 require!(is_changed, "a keep was refused, though the tree is as it was shown: {error}");
                 return Ok(());
             }
@@ -616,6 +641,9 @@ impl Play {
         let targets = (0..self.model.records.len()).filter(|&at| is_target(&self.model.records[at]));
         let mut taking =
             Taking { targets: targets.collect(), is_fresh: before.token == read.token, ..Taking::default() };
+        if undo.author.is_some() {
+            taking.apart.extend(taking.targets.iter().flat_map(|&at| &self.model.records[at].apart));
+        }
         let mut plan = reader.plan_undo(&undo).await;
         if plan.as_ref().is_err_and(|error| error.message.starts_with("this would take back only part")) {
             plan = reader.plan_undo(&Undo { paths: vec![RepoPath::default()], ..undo.clone() }).await;
@@ -681,24 +709,31 @@ impl Play {
         let orders = std::mem::replace(&mut self.model.orders, orders);
         self.model.check_undo(&before, &after)?;
         self.model.orders = orders;
-        // The newline that an entry gives a list's last line is an operation of its own.
-        let is_restored = |earlier: &State| {
-            let (mut was, is) = (earlier.tree(&left), after.tree(&left));
-            for (old, new) in was.iter_mut().zip(&is).filter(|_| self.model.are_lists) {
-                old.1 = if matches!(new.1.strip_prefix(&old.1[..]), Some(b"\n" | b"\r\n")) {
-                    new.1
-                } else {
-                    old.1
-                };
-            }
-            was == is
-        };
-        require!(
-            earlier.is_none_or(|(_, it)| is_restored(&it)
-                || it.conflicts.iter().any(|it| it.kind == ConflictKind::PathTaken)),
-            "undoing the last change did not restore the tree"
-        );
+        if let Some((op, earlier)) = earlier
+            && earlier.conflicts.iter().all(|it| it.kind != ConflictKind::PathTaken)
+        {
+            let expected = earlier.with_newlines(&self.ended_for(op).await);
+            let expected = self.model.uncrossed(expected, &before);
+            require!(
+                expected.tree(&left) == after.tree(&left),
+                "undoing the last change did not restore the tree"
+            );
+        }
         Ok(landed.filter(|landed| !landed.held).map(|landed| landed.op))
+    }
+
+    /// The lists whose last lines were ended for a change's entries. That is an operation of its own, so it stays.
+    async fn ended_for(&self, change: OpId) -> BTreeSet<FileId> {
+        let (admin, mut files) = (&self.world.admin, BTreeSet::new());
+        let signed = admin.operation(change).await.unwrap();
+        let entries = signed.op.edits().iter().filter(|edit| edit.is_entry());
+        for gap in entries.flat_map(|edit| edit.hunks()).flat_map(|hunk| &hunk.spends) {
+            let maker = admin.operation(gap.edit.op).await.unwrap();
+            if maker.op.message == "End the last line of a list" && maker.op.stamp == signed.op.stamp {
+                files.extend(maker.op.files(maker.id));
+            }
+        }
+        files
     }
 }
 

@@ -1,8 +1,9 @@
 //! What users do. Numbers choose among whatever is there, so that any part of a history is a history too.
 
 use proptest::prelude::*;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Step {
     pub who: usize,
     /// How many steps ago its author read.
@@ -14,7 +15,7 @@ pub struct Step {
     pub action: Action,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Action {
     /// One change, to one file or several.
     Change {
@@ -43,7 +44,7 @@ pub enum Action {
     },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Deed {
     /// Each is a place, how many lines to remove there, and how many to write.
     Edit(Vec<(usize, usize, usize)>),
@@ -65,7 +66,7 @@ pub enum Deed {
     Link,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum How {
     Keep(usize),
     All,

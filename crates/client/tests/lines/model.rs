@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use ogv_client::report::{Conflict, Contender, Side};
 use ogv_core::*;
 
-use crate::undone::{Line, Taking, lines_in, pairs};
+use crate::undone::{Line, Taking, lines_in};
 use crate::world::World;
 
 /// The one line that a file has many of, which a diff can mistake for each other.
@@ -49,6 +49,8 @@ pub struct Record {
     /// Of a decision, the contenders.
     pub decided: BTreeSet<OpId>,
     pub is_undo: bool,
+    /// Of a change that landed file by file, its other operations that were held.
+    pub apart: BTreeSet<OpId>,
     /// Of an undo, the edits that it holds again.
     pub reopened: BTreeSet<EditId>,
     /// Of an undo, the operations in which it does so.
@@ -82,9 +84,15 @@ pub struct Model {
     pub former_orders: BTreeSet<(Line, Line)>,
     /// `.ogvrules` names every file.
     pub are_lists: bool,
+    /// The author of the step that is being played has not seen the newest cut.
+    pub is_stale: bool,
+    /// The lines that met above a list's last line, which lacked its newline, because two edits crossed. The manual
+    /// has an entry stand there until that line is ended, and only then take its place.
+    pub crossed: BTreeSet<(Line, Line)>,
 }
 
 /// All that a reader can see at one cut.
+#[derive(Clone)]
 pub struct State {
     pub token: Token,
     pub files: Vec<Arc<FileView>>,
@@ -152,6 +160,23 @@ impl State {
         Self { token, offered, files, conflicts: world.conflicts(&reader).await, deleted }
     }
 
+    /// As it is once the last lines of some files have been ended, each like the line above it.
+    pub fn with_newlines(&self, files: &BTreeSet<FileId>) -> Self {
+        let mut state = self.clone();
+        for view in state.files.iter_mut().filter(|view| files.contains(&view.file)) {
+            let text = &mut Arc::make_mut(view).lines.text;
+            if !text.ends_with(b"\n") {
+                let is_crlf = Vec::from_iter(split_lines(text))
+                    .iter()
+                    .rev()
+                    .nth(1)
+                    .is_some_and(|it| it.ends_with(b"\r\n"));
+                *text = [&text[..], if is_crlf { &b"\r\n"[..] } else { b"\n" }].concat().into();
+            }
+        }
+        state
+    }
+
     pub fn in_tree(&self) -> Words {
         self.files.iter().flat_map(|view| words(&view.lines.text)).collect()
     }
@@ -208,6 +233,17 @@ impl State {
 impl Model {
     /// Notes where lines are, and which edits are held.
     pub fn observe(&mut self, state: &State) {
+        for view in state.files.iter().map(|view| &**view).chain(&state.deleted) {
+            if let [above @ .., last] = &lines_in(view, &view.lines)[..]
+                && self.are_lists
+                && self.is_stale
+                && !view.lines.text.ends_with(b"\n")
+            {
+                let met = above.iter().map(|line| (line.clone(), last.clone()));
+                self.crossed.extend(met.filter(|pair| !self.orders.contains(pair)));
+            }
+            self.orders.extend(self.pairs(view));
+        }
         let mut note = |file, path: &RepoPath, lines: Vec<String>| {
             let (paths, words) = self.files.entry(file).or_default();
             paths.insert(path.clone());
@@ -215,7 +251,6 @@ impl Model {
         };
         for view in state.files.iter().map(|view| &**view).chain(&state.deleted) {
             note(view.file, &view.last_entry.path, words(&view.lines.text));
-            self.orders.extend(pairs(view, self.are_lists));
         }
         // It is for a decision to give a held line its place.
         let waiting = &state.held().flat_map(new_lines).collect::<Words>() - &state.in_tree();
@@ -242,6 +277,38 @@ impl Model {
                 own.for_each(|record| record.was_held |= !record.reopened.contains(&held.edit));
             }
         }
+    }
+
+    /// Ends each [crossed](Model::crossed) last line that has been ended `since`, and gives it its place above the
+    /// entries. No edit can then take its newline away.
+    pub fn uncrossed(&self, mut state: State, since: &State) -> State {
+        for at in 0..state.files.len() {
+            let (view, file) = (state.files[at].clone(), state.files[at].file);
+            let lines = lines_in(&view, &view.lines);
+            let Some((last, above)) = lines.split_last().filter(|_| !view.lines.text.ends_with(b"\n")) else {
+                continue;
+            };
+            let Some(now) = since.files.iter().find(|it| it.file == file).map(|it| lines_in(it, &it.lines))
+            else {
+                continue;
+            };
+            let below = Vec::from_iter(now.iter().skip_while(|it| *it != last));
+            let is_passed =
+                |it: &&Line| below.contains(it) && self.crossed.contains(&((*it).clone(), last.clone()));
+            let passed = above.iter().rev().take_while(is_passed).count();
+            if passed > 0 {
+                state = state.with_newlines(&[file].into());
+                let Lines { text, origins, .. } = &mut Arc::make_mut(&mut state.files[at]).lines;
+                let each = origins.iter().flat_map(|run| {
+                    (0..run.count).map(|it| Span { start: run.start + it, count: 1, ..*run })
+                });
+                let mut lines = Vec::from_iter(split_lines(text).zip(each));
+                lines[above.len() - passed..].rotate_right(1);
+                let (texts, spans): (Vec<_>, Vec<_>) = lines.into_iter().unzip();
+                (*text, *origins) = (texts.concat().into(), spans);
+            }
+        }
+        state
     }
 
     /// The rules that hold at every cut.

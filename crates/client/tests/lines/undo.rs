@@ -1124,3 +1124,147 @@ fn a_redo_says_that_a_line_stays_out_of_a_restored_file() {
         assert!(world.text("f").await.contains('a') || left.iter().any(|it| it.path == "f".into()));
     })
 }
+
+#[test]
+fn a_redo_of_a_join_brings_back_no_line_that_has_been_undone_since() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 old 2")]).await;
+        let late = world.plan('B', [put(&f, "1 b 2"), create("g", "b\n")]).await;
+        let late = world.by('B').sign(late, "").unwrap();
+        world.land('A', [put(&f, "1 a 2"), create("g", "a\n")]).await;
+        let change = world.by('B').deliver(&late).await.unwrap();
+        let joined = world.decide('C', Choice::All).await;
+        assert_eq!(world.tree().await, "f: 1 a@A b@B 2 | g: a@A b@B");
+        let undone = world.undo(joined.op).await;
+        let withdrawn = world.undo(change.op).await;
+        let redo = Undo { op: Some(undone.op.to_string()), ..Undo::default() };
+        if let Err(refusal) = world.take_back(redo).await {
+            assert!(refusal.message.contains("nothing is left"), "{refusal}");
+        }
+        assert_eq!(world.tree().await, "f: 1 a@A 2 | g: a@A");
+        world.undo(withdrawn.op).await;
+        let all = world.tree().await + &String::from_iter(world.open().await.iter().map(held_text));
+        assert_eq!(all.matches('b').count(), 2, "{all}");
+    })
+}
+
+#[test]
+fn a_line_returns_below_one_that_a_merge_has_put_above_its_neighbour() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "0 1 2 3 4 5")]).await;
+        let removal = world.land('B', [splice(&f, 3..4, "")]).await;
+        world.land('A', [splice(&f, 1..1, "a")]).await;
+        world.land('C', [put(&f, "0 c 2 3 4 held 5")]).await;
+        let kept = world.decide('A', keep("C")).await;
+        world.undo(kept.op).await;
+        world.decide('A', Choice::File(lines("0 a 1 held new 2 4 5").into())).await;
+        let rewrite = world.land('D', [splice(&world.read("f").await, 5..6, "two")]).await;
+        world.undo(removal.op).await;
+        world.undo(rewrite.op).await;
+        assert_eq!(world.text("f").await, lines("0 a 1 held new 2 3 4 5"));
+    })
+}
+
+#[test]
+fn an_undo_names_a_held_line_that_its_target_had_struck_out() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "0 1 2 3"), ("g", "old")]).await;
+        let mut plan = world.plan('C', [put(&f, "0 c 2 c2"), put(&g, "c")]).await;
+        plan.each_file = true;
+        let change = world.by('C').land(plan, "").await.unwrap();
+        let undo = Undo { op: Some(change.op.to_string()), ..Undo::default() };
+        let undo = world.by('D').plan_undo(&undo).await.unwrap();
+        world.clock.fetch_add(1500, std::sync::atomic::Ordering::Relaxed);
+        world.race(world.by('B'), world.plan('B', [put(&f, "b 1 2 3")]).await).await.unwrap();
+        let undone = world.by('D').land(undo, "").await.unwrap();
+        let open = world.open().await;
+        let conflict = open.iter().find(|it| it.kind.name() == "held_change").unwrap();
+        world.by('A').choose(&conflict.seen, Choice::File(lines("b 1 a 2 3").into()), "").await.unwrap();
+        let left = world.undo(undone.op).await.left;
+        assert!(left.iter().any(|it| it.reason.contains("was held")), "{left:?}");
+    })
+}
+
+#[test]
+fn an_undo_does_not_split_a_change_over_a_path() {
+    for is_taken in [true, false] {
+        run(async |world| {
+            let [f, g] = world.start_with([("f", "use-g"), ("g", "lib")]).await;
+            let change = world.land('A', [put(&f, "use-h"), to(&g, Wish::Move("h".into()))]).await;
+            let later = match is_taken {
+                true => create("g", "other\n"),
+                false => to(&world.read("h").await, Wish::Move("i".into())),
+            };
+            world.land('B', [later]).await;
+            let undo = Undo { op: Some(change.op.to_string()), ..Undo::default() };
+            assert_eq!(world.take_back(undo.clone()).await.unwrap_err().code, Code::Ambiguous);
+            let part = world.take_back(Undo { paths: vec![RepoPath::default()], ..undo }).await.unwrap();
+            assert_eq!((world.blame("f").await, part.left.len()), ("use-g".into(), 1));
+        })
+    }
+}
+
+#[test]
+fn a_line_of_a_list_returns_above_the_entries_that_its_remover_had_not_seen() {
+    for is_rewrite_undone_first in [true, false] {
+        run(async |world| {
+            world.file(".ogvrules", "f=all\n").await;
+            let [f] = world.start_with([("f", "1 2 3")]).await;
+            world.land('A', [splice(&f, 3..3, "a")]).await;
+            world.land('A', [splice(&f, 3..3, "z")]).await;
+            let removal = world.land('B', [splice(&f, 2..3, "")]).await;
+            let rewrite = world.land('C', [splice(&world.read("f").await, 0..3, "c")]).await;
+            let mut ops = [removal.op, rewrite.op];
+            ops.rotate_left(usize::from(is_rewrite_undone_first));
+            world.undo(ops[0]).await;
+            world.undo(ops[1]).await;
+            assert_eq!(world.text("f").await, lines("1 2 3 a z"));
+        })
+    }
+}
+
+#[test]
+fn a_line_returns_when_its_mover_is_undone_and_a_merge_left_out_a_rival_move() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "0 1 2 3 4 5 m 7")]).await;
+        let first = world.land('A', [splice(&f, 5..5, "m"), splice(&f, 6..7, "")]).await;
+        world.land('D', [splice(&f, 2..3, "d")]).await;
+        world.land('B', [splice(&f, 2..2, "m"), splice(&f, 6..7, "")]).await;
+        world.decide('C', Choice::File(lines("0 1 2 3 4 m 5 7").into())).await;
+        world.undo(first.op).await;
+        assert_eq!(world.blame("f").await, "0 1 2 3 4 5 m 7");
+    })
+}
+
+#[test]
+fn an_undo_counts_in_a_deleted_file_whose_lines_another_had_taken_back() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1 2")]).await;
+        world.land('D', [splice(&f, 0..0, "d")]).await;
+        let added = world.land('D', [splice(&g, 0..0, "d")]).await;
+        let first = world.undo(added.op).await;
+        let g = world.read("g").await;
+        world.land('C', [to(&g, Wish::Delete)]).await;
+        world.land('B', [splice(&g, 2..2, "b")]).await;
+        world.undo_author("D").await.unwrap();
+        world.decide('C', Choice::All).await;
+        _ = world.take_back(Undo { op: Some(first.op.to_string()), ..Undo::default() }).await;
+        assert_eq!(world.tree().await, "f: 1 | g: 1 2 b@B");
+    })
+}
+
+#[test]
+fn an_entry_returns_below_the_others_above_a_last_line_that_has_lost_its_newline() {
+    run(async |world| {
+        world.file(".ogvrules", "f=all\n").await;
+        let f = world.file("f", "1\n2\nend").await;
+        world.land('A', [splice(&f, 3..3, "a")]).await;
+        let ended = world.read("f").await;
+        world.clock.fetch_add(1500, std::sync::atomic::Ordering::Relaxed);
+        world.race(world.by('B'), world.plan('B', [splice(&f, 1..2, "two")]).await).await.unwrap();
+        let entry = world.land('C', [splice(&ended, 4..4, "c")]).await;
+        assert_eq!(world.text("f").await, "1\ntwo\na\nc\nend");
+        world.undo(world.undo(entry.op).await.op).await;
+        assert_eq!(world.text("f").await, "1\ntwo\na\nc\nend");
+    })
+}

@@ -15,6 +15,8 @@ pub struct Taking {
     /// Places in [`Model::records`].
     pub own: Option<usize>,
     pub targets: Vec<usize>,
+    /// If it is by author, the [other operations](Record::apart) of its targets.
+    pub apart: BTreeSet<OpId>,
     /// It was made from the newest cut, and was not held.
     pub is_fresh: bool,
     /// The lines of which it said that they stay in, or may stay out.
@@ -56,12 +58,21 @@ impl Model {
     /// Whether no undo has ever named a record, nor any of the edits that it decided between.
     fn stands(&self, record: usize) -> bool {
         let Record { op, decided, was_held, .. } = &self.records[record];
-        let mut named = self.takings.iter().flat_map(|it| &it.targets).map(|&at| self.records[at].op);
+        let named = self.takings.iter().flat_map(|it| &it.targets).map(|&at| self.records[at].op);
+        let mut named = named.chain(self.takings.iter().flat_map(|it| it.apart.iter().copied()));
         // What an undo holds again has the undo's id.
         let mut undos = self.records.iter().filter(|it| it.is_undo);
         !was_held
             && undos.all(|it| !decided.contains(&it.op))
             && named.all(|it| it != *op && !decided.contains(&it))
+    }
+
+    /// Each line of a file with each that is below it, but for those that are still [crossed](Model::crossed).
+    pub fn pairs(&self, view: &FileView) -> Vec<(Line, Line)> {
+        let (lines, is_finished) = (lines_in(view, &view.lines), view.lines.text.ends_with(b"\n"));
+        let below = |at: usize| lines[at + 1..].iter().map(move |b| (at, b));
+        let pairs = (0..lines.len()).flat_map(below).map(|(at, b)| (lines[at].clone(), b.clone()));
+        pairs.filter(|it| is_finished || lines.last() != Some(&it.1) || !self.crossed.contains(it)).collect()
     }
 
     fn writer_of(&self, word: &String) -> Option<usize> {
@@ -152,7 +163,7 @@ impl Model {
             BTreeSet::from_iter(self.orders.iter().filter(|(a, b)| is_reversed(a, b)).map(|(a, _)| a));
         let is_fixed = |line: &Line| !moved.contains(line) && !placed.contains(&line.0);
         // Nor for one that returns from between two lines which a decision has since put the other way round.
-        let standing = before.files.iter().flat_map(|view| pairs(view, self.are_lists));
+        let standing = before.files.iter().flat_map(|view| self.pairs(view));
         let swapped =
             Vec::from_iter(standing.map(|(a, b)| (b, a)).filter(|it| self.former_orders.contains(it)));
         let has_no_place = |line: &Line, beside: &Line| {
@@ -160,7 +171,7 @@ impl Model {
             !was.contains(&line.0)
                 && around.any(|(above, below)| is_reversed(line, above) && is_reversed(below, line))
         };
-        for (a, b) in after.files.iter().flat_map(|view| pairs(view, self.are_lists)) {
+        for (a, b) in after.files.iter().flat_map(|view| self.pairs(view)) {
             require!(
                 !(is_fixed(&a) && is_fixed(&b) && is_reversed(&a, &b))
                     || has_no_place(&a, &b)
@@ -182,15 +193,6 @@ pub fn lines_in(view: &FileView, lines: &Lines) -> Vec<Line> {
         lines.origins.iter().flat_map(|run| (run.start..run.start + run.count).map(|it| (run.edit, it)));
     let lines = words(&lines.text).into_iter().zip(origins);
     lines.map(|(word, (source, number))| (word, view.source(source).edit, number)).collect()
-}
-
-/// Each line of a file with each that is below it. In a list, one that lacks its newline has no place: it stands last,
-/// even below entries that belong after it.
-pub fn pairs(view: &FileView, is_list: bool) -> Vec<(Line, Line)> {
-    let mut lines = lines_in(view, &view.lines);
-    lines.pop_if(|_| is_list && !view.lines.text.ends_with(b"\n"));
-    let below = |at: usize| lines[at + 1..].iter().map(move |b| (at, b));
-    (0..lines.len()).flat_map(below).map(|(at, b)| (lines[at].clone(), b.clone())).collect()
 }
 
 /// What a refusal lists as left.

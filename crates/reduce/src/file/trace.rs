@@ -21,6 +21,8 @@ use crate::{Map, Set};
 const MOVES: usize = 1 << 28;
 /// The lines that are kept at each end of a gap's list, only to place the others if they come back.
 const ANCHORS: usize = 4;
+/// How far a chain of entries, each hanging on the next, is followed.
+const CHAIN: usize = 8;
 /// How many edits [`Trace::LATEST`] stands for, and how many gaps they may spend and make in all.
 const LATEST_EDITS: Ref = 256;
 const LATEST_GAPS: u64 = 1 << 15;
@@ -357,6 +359,58 @@ impl Follower {
         Ok(spender.is_some())
     }
 
+    /// A line that is gone stays in the gap that an entry named, though it may stand above that entry. If it stands
+    /// among the lines that a hunk has `removed`, it must move on with them, or it would be below all that comes there.
+    fn gather_above_entries(
+        &mut self,
+        reader: &mut Reader,
+        removed: &[Line],
+        spent: &[(Ref, u32)],
+    ) -> Result<()> {
+        // For each line that some of them hang on as entries, or on such entries, their places in `removed`.
+        let mut entries = Map::<Option<(Ref, u32)>, Vec<usize>>::default();
+        let place = |line: Option<Line>| line.map(|it| (it.maker, it.number));
+        for at in (1..removed.len()).filter(|_| reader.track.is_woven()).collect::<Vec<_>>() {
+            let mut line = Some(removed[at]);
+            for _ in 0..CHAIN {
+                let Some(Line { maker, number, .. }) = line else { break };
+                let shape = &reader.record(maker)?.shape;
+                if !shape.is_entry() {
+                    break;
+                }
+                line = shape.hunks[shape.hunk_of(shape.gap_before(number))].after;
+                entries.entry(place(line)).or_default().push(at);
+            }
+        }
+        if entries.is_empty() {
+            return Ok(());
+        }
+        self.moves += self.ghosts.len();
+        // Those in its own gaps are put in order as they move.
+        let own = Set::from_iter(spent);
+        for gap in Vec::from_iter(self.ghosts.keys().filter(|gap| !own.contains(gap)).copied()) {
+            let below = reader.record(gap.0)?.shape.line_after(gap.0, gap.1);
+            let Some(mut places) = entries.get(&place(below)).map(|it| &it[..]) else { continue };
+            let mut staying = Vec::new();
+            for ghost in self.ghosts.remove(&gap).into_iter().flatten() {
+                while let [at, rest @ ..] = places
+                    && (ghost.sticks || !stands_before(reader, ghost.near, removed[*at])?)
+                {
+                    places = rest;
+                }
+                self.moves += usize::from(!places.is_empty());
+                match places.first() {
+                    Some(&at) if stands_before(reader, removed[at - 1], ghost.near)? => {
+                        self.ghosts.entry(spent[at]).or_default().push(ghost);
+                    }
+                    _ => staying.push(ghost),
+                }
+            }
+            self.ghosts.entry(gap).or_default().extend(staying);
+        }
+        Ok(())
+    }
+
     /// Moves what was in the gaps that a hunk spends, and the lines that it removes, into the gaps that it makes.
     fn visit(&mut self, reader: &mut Reader, edit: Ref, index: u32) -> Result<()> {
         let record = reader.record(edit)?;
@@ -374,9 +428,10 @@ impl Follower {
         };
         let above_entry = (1..above_entry).find(|&at| was_parted(&removed[at])).unwrap_or(above_entry);
         let spent = record.shape.spends_of(hunk).iter();
-        for (at, gap) in
-            spent.flat_map(|it| (it.start..it.start + it.count).map(|gap| (it.edit, gap))).enumerate()
-        {
+        let spent =
+            Vec::from_iter(spent.flat_map(|it| (it.start..it.start + it.count).map(|gap| (it.edit, gap))));
+        self.gather_above_entries(reader, &removed, &spent)?;
+        for (at, &gap) in spent.iter().enumerate() {
             let place = |ghost: &Ghost| match at {
                 _ if count == 0 => usize::from(ghost.sticks) * last,
                 _ if at >= above_entry => last,

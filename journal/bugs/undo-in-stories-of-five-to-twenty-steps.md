@@ -33,8 +33,17 @@ The second state was behind seeds 80133, 80225 and 81029. It arises when an undo
 
 With seed 81093 it called the refusal of a stale keep wrong. The kept delete had since been ended, by a restore that waited for its path, and the account compared only trees.
 
-**Still open.** Seed 82020 fails. An undo holds an undone edit again, as it is meant to, and a bot keeps all. That edit replaces a line of another held one, which its side does not show, so the account calls the line lost.
-Seed 83010 fails too. An undo of a move puts the line back at its first place, after a decision had put it elsewhere, and the account has forgotten that first order.
-By their stories both are the account's mistakes, but its checks have been left as they are.
+## Still open
+
+With these fixes, seeds from 82000 and from 83000 passed 410,000 steps, and six failed. Each was read, but none was traced, and the checks have been left as they are.
+
+| Seed | Test | What happens | It looks like |
+|---|---|---|---|
+| 83105 | Lists | A redo restores two lines, and a late decision displaces the undo that had removed them. They are there twice. | A wrong answer. The redo seems to spend an entry's gap, and so not to need the undo. |
+| 83089 | Lists | An undo puts a line below one that it had been above, which had been last with no newline. | A wrong answer, from crossed lines. |
+| 83181 | Lists | An entry's own operation ends a crossed line, and the entry is undone. | The account's: it does not combine its two cases. |
+| 83118 | Moves | A kept move of a held line is undone. The line stays out, and the result says so. | The account's: it does not take a move for a removal. |
+| 83010 | Moves | An undo of a move puts the line at its first place, after a decision had put it elsewhere. | The account's: it has forgotten that first order. |
+| 82020 | Plain | An undo holds an undone edit again, and a bot keeps all. That edit replaces a line of another held one, which its side does not show. | The account's. |
 
 A gone line is gathered only while the line that the entries named is still the one below its gap, and through at most eight entries that hang on each other.

@@ -21,6 +21,8 @@ It now covers removed and moved lines, new files, deletes, names, modes and bina
 - The view before the edit that took the change back is that edit's own cut, less its pack. The first try read the pack of the operation before it. For a change to several files that has only the claim, so the removal was not seen.
 - If both sides have made a change and Git then reverts it, people's view before that edit has the revert too. So a line that they typed counts only if an earlier version of Git's has it.
 - A random test found a move that was taken back by hand, in 3 of 120 stories: the line is in every view, so its place must be compared.
+- Twelve fresh seeds of that test, 2,400 stories, found 7 in which a new line came in twice, as its move had been undone. Those are held now, and nothing comes in. The seeds 2001 to 2004, 2011 to 2014 and 2021 to 2024, with `FILES=200`, do not all pass:
+  5 stories hold a later commit that could have landed, and in 12 keeping Git's side leaves a line of people's that Git has moved or dropped. Git's base never had that line, so nothing says that the two are one. That is a known issue.
 - It costs one look at the log for each file that a later import adds, 64 at a time. That was not measured.
 
 **One file stalled a mirror,** and the changes behind it then became one commit. Ending the mirror would tell its operator sooner, but any key could still stop it. So the branch keeps its last good version of that file. Leaving the file out would delete it in a merge.

@@ -41,7 +41,9 @@ impl Importer<'_> {
 
         let lines = worked_on.iter().flat_map(|it| &texts.theirs[it.theirs.clone()]);
         let mut added = BTreeSet::from_iter(lines.filter(|line| is_telling(line)).map(|line| bare(line)));
-        texts.base.iter().chain(&texts.ours).for_each(|line| _ = added.remove(bare(line)));
+        // One that stands elsewhere may be theirs, with its move taken back.
+        let near = worked_on.iter().flat_map(|it| &texts.ours[it.ours.clone()]);
+        texts.base.iter().chain(near).for_each(|line| _ = added.remove(bare(line)));
         if !added.is_empty() && past.has_written(&added).await? {
             return Ok(true);
         }

@@ -324,6 +324,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Undoing an edit drops the copy that an earlier undo holds](undo-drops-the-copy-that-was-held-again.md)
 - [An undo fits beside 64 labels](undo-fits-beside-64-labels.md)
 - [An undo follows a change that is held again](undo-follows-a-change-that-is-held-again.md)
+- [Undo is right in nine more stories of five to twenty steps](undo-in-stories-of-five-to-twenty-steps.md)
 - [An undo knows every copy that was held again and kept](undo-knows-every-copy-that-was-kept.md)
 - [An undo leaves a final newline alone](undo-leaves-a-final-newline-alone.md)
 - [An undo makes no link of a document after two changes of type](undo-makes-no-link-after-two-retypings.md)
@@ -733,5 +734,6 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [The scripts keep clients on their own side of a cut](scripts-keep-clients-on-their-side.md)
 - [The scripts share their plumbing](scripts-share-their-plumbing.md)
 - [The simulator, once it excused less](simulator-after-narrowing-its-excuses.md)
+- [A withdrawn decision is read back after its refusal](withdrawn-decision-is-read-back-after-its-refusal.md)
 
 <!-- End of what it made. -->

@@ -407,7 +407,7 @@ impl Script<'_> {
                     return Ok(Call::read(target, wanted));
                 }
                 let readings = vec![Reading { target, wanted, known: Option::None }];
-                Call::Query(Query::Files { readings, at_one_cut: self.input.arbitrary()? })
+                Call::Query(Query::Files { readings, conflicts_at_one_cut: self.input.arbitrary()? })
             }
         })
     }

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use anyhow::{Context as _, Result};
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp, Zoned, civil};
-use ogv_client::Landed;
+use ogv_client::{Conclusion, Landed};
 use ogv_client::report::{Conflict, Credit};
 use ogv_core::{Entry, Kind, Mode};
 use ogv_workdir::Skipped;
@@ -171,11 +171,15 @@ impl<'a> Names<'a> {
 
 pub fn tell_of_earlier(earlier: &[Landed]) {
     for landed in earlier {
-        let how = match landed.is_held() {
-            Some(true) if landed.is_dropped() => ", and a decision has dropped it",
-            Some(true) => ", and is held; see `ogv conflicts --mine`",
-            Some(false) => "",
-            None => ", and may be held; see `ogv conflicts --mine`",
+        let how = match landed.conclusion() {
+            Conclusion::Applied => "",
+            Conclusion::Held => ", and is held; see `ogv conflicts --mine`",
+            Conclusion::Dropped => ", and a decision has dropped it",
+            Conclusion::Unknown => ", and may be held; see `ogv conflicts --mine`",
+            Conclusion::Unsaved => {
+                hint("an earlier change no longer fits, and nothing of it was saved");
+                continue;
+            }
         };
         hint(format!("the earlier operation {} is confirmed now{how}", landed.op.short()));
     }

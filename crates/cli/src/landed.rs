@@ -4,7 +4,7 @@ use std::io::Write;
 
 use anyhow::Result;
 use ogv_client::report::{Conflict, Suggested};
-use ogv_client::{Landed, Lost, Outcome, Why};
+use ogv_client::{Landed, Lost, Outcome, Conclusion, Why};
 use ogv_core::OpId;
 use serde_json::{Value, json};
 
@@ -35,15 +35,13 @@ impl Context {
         }
         self.print(&as_json(landed), |out| {
             let op = out.palette.paint(style::ID, landed.op.short());
-            match (landed.saved, landed.held) {
-                (true, true) if !landed.read_back => {
-                    writeln!(out, "Saved {op}, but its outcome is not known")?
-                }
-                (true, true) if landed.is_dropped() => writeln!(out, "Dropped {op}")?,
-                (true, false) if landed.left.is_empty() => writeln!(out, "Landed {op}")?,
-                (true, false) => writeln!(out, "Landed {op}, in part")?,
-                (true, true) => writeln!(out, "Held {op}")?,
-                (false, _) => writeln!(out, "Not decided, and nothing was saved")?,
+            match landed.conclusion() {
+                Conclusion::Applied if landed.left.is_empty() => writeln!(out, "Landed {op}")?,
+                Conclusion::Applied => writeln!(out, "Landed {op}, in part")?,
+                Conclusion::Held => writeln!(out, "Held {op}")?,
+                Conclusion::Dropped => writeln!(out, "Dropped {op}")?,
+                Conclusion::Unknown => writeln!(out, "Saved {op}, but its outcome is not known")?,
+                Conclusion::Unsaved => writeln!(out, "Not decided, and nothing was saved")?,
             }
             write_details(out, landed, "")
         })?;

@@ -1,7 +1,7 @@
 //! Changes, decisions and undo: from the agent's words to an operation, and from its outcome back to words.
 
 use ogv_client::reader::{Intended, Intent, Reader, Remarks, Step, Verdict};
-use ogv_client::{Change, Client, Landed, Lost, Plan, Seen, Undo, Wish};
+use ogv_client::{Change, Client, Conclusion, Landed, Lost, Plan, Seen, Undo, Wish};
 use ogv_core::{Entry, Hash, Result, codec, fail};
 use rmcp::model::RequestId;
 use serde::Serialize;
@@ -318,27 +318,22 @@ async fn report_unseen(client: &Client, reader: &mut Reader, landed: &Landed) ->
 /// The change is saved whatever happens here, so this cannot fail.
 async fn report(client: &Client, reader: &mut Reader, landed: &Landed) -> String {
     let (op, details) = (landed.op.short(), details(landed));
-    if !landed.saved {
-        return format!("Not decided, and nothing was saved. Look at `conflicts` again.{details}");
-    }
-    if !landed.read_back {
-        return format!("Saved as {op}, but its outcome could not be read. Look at `conflicts`.");
-    }
-    if landed.is_dropped() {
-        return format!(
-            "Dropped. It was saved as {op}, and a decision has left it out of the tree.{details}"
-        );
-    }
-    if landed.conflicts.is_empty() {
-        return format!("Landed {op}.{details}");
-    }
+    let held = match landed.conclusion() {
+        Conclusion::Unsaved => return format!("Not decided, and nothing was saved. Look at `conflicts` again.{details}"),
+        Conclusion::Unknown => return format!("Saved as {op}, but its outcome could not be read. Look at `conflicts`."),
+        Conclusion::Dropped => {
+            return format!("Dropped. It was saved as {op}, and a decision has left it out of the tree.{details}");
+        }
+        Conclusion::Applied if landed.conflicts.is_empty() => return format!("Landed {op}.{details}"),
+        Conclusion::Applied => "",
+        Conclusion::Held => "Held. ",
+    };
     let briefs = briefs(client, reader, &landed.met).await.unwrap_or_default();
     let more = if briefs.is_empty() || landed.met.len() > LISTED {
         "[more: `conflicts` with mine=true]"
     } else {
         ""
     };
-    let held = if landed.held { "Held. " } else { "" };
     format!(
         "{held}Saved as {op}, in a conflict. Use `decide`; do not make the edit again.{details}\n{briefs}{more}"
     )

@@ -5,18 +5,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{Call, Listed, Target};
+use futures::TryStreamExt;
+use ogv_core::api::{Listed, Sites, Target};
 use ogv_core::limits;
 use ogv_core::{
     DirectoryMove, Entry, FileId, FileView, Mode, RepoPath, Result, Token, Wanted, count_lines, fail,
 };
 use ogv_edit::{Draft, is_binary, substituted};
 
-use crate::{Client, Plan, reply};
-
-/// Paths asked about at once. Each answer is tiny.
-const LOOKS: usize = 128;
+use crate::{Client, Plan};
 
 /// One thing to do to the tree. [`Client::plan`] makes one change of any number of them.
 #[derive(Clone, Debug)]
@@ -91,7 +88,7 @@ impl Client {
             (Plan { knows_notes: true, ..Plan::default() }, Vec::new(), BTreeSet::new());
         let mut files: BTreeMap<FileId, (Arc<FileView>, Vec<Wish>)> = BTreeMap::new();
         let (mut directories, mut changes) = (Vec::new(), changes);
-        let mut passed = Box::pin(self.follow_notes(seen, &mut changes, &mut plan)).await?;
+        let (mut passed, mut sites) = Box::pin(self.follow_notes(seen, &mut changes, &mut plan)).await?;
         for change in changes {
             match change {
                 Change::Create(entry, bytes) => {
@@ -113,6 +110,7 @@ impl Client {
         let mut moves = Vec::new();
         for (from, to) in directories {
             let moving = self.moving(&from, &to).await?;
+            sites = Sites::default();
             passed.extend(self.live().notes_over(moving.iter().map(|it| &it.1)).await?.iter().cloned());
             moves.extend((moving[0].0.last_entry.path != from).then_some(DirectoryMove { from, to }));
             for (view, path) in moving {
@@ -144,7 +142,7 @@ impl Client {
             .map(|(view, _)| &view.last_entry.path);
         refuse_clashes(claimed.iter().chain(staying.filter(|_| !claimed.is_empty())))?;
         if let Some((_, path)) =
-            self.live().occupants(claimed.into_iter().collect(), &vacated, 1).await?.first()
+            self.live().occupants_given(&sites, claimed.into_iter().collect(), &vacated, 1).await?.first()
         {
             if let Some((followed, _)) =
                 plan.draft.account.left.iter().find(|it| it.0.path.clashes_with(path))
@@ -184,38 +182,28 @@ impl Client {
     /// of the paths, it gives at least `limit`.
     pub(crate) async fn occupants(
         &self,
-        mut files: BTreeSet<RepoPath>,
+        paths: BTreeSet<RepoPath>,
         vacated: &BTreeSet<FileId>,
         limit: u32,
     ) -> Result<Vec<(FileId, RepoPath)>> {
-        let directories = BTreeSet::from_iter(files.iter().flat_map(RepoPath::directories));
-        let mut above = self.first_within(directories, 1).await?;
-        // Every path in a directory that is new is free.
-        files.retain(|path| path.directories().last().is_none_or(|parent| !above[&parent].is_empty()));
-        above.iter_mut().for_each(|(directory, found)| found.retain(|listed| listed.path == *directory));
-        let at = self.first_within(files, vacated.len() as u32 + limit).await?;
-        let found = above
-            .into_values()
-            .chain(at.into_values())
-            .flatten()
-            .filter_map(|it| Some((it.file?.0, it.path)));
-        Ok(found.filter(|(file, _)| !vacated.contains(file)).collect())
+        let mut found = self.sites(paths, vacated.len() as u32 + limit).await?.occupants;
+        found.retain(|(file, _)| !vacated.contains(file));
+        Ok(found)
     }
 
-    async fn first_within(
+    /// The same, with no call if `known` has these very paths, and enough of the files under them.
+    pub(crate) async fn occupants_given(
         &self,
-        scopes: BTreeSet<RepoPath>,
+        known: &Sites,
+        paths: BTreeSet<RepoPath>,
+        vacated: &BTreeSet<FileId>,
         limit: u32,
-    ) -> Result<BTreeMap<RepoPath, Vec<Listed>>> {
-        let look = |scope: RepoPath| {
-            let client = self.clone();
-            async move {
-                let call = Call::Probe { scope: scope.clone(), limit };
-                Ok((scope, reply!(client.call(call).await?.reply, List).items))
-            }
-        };
-        let looks = Vec::from_iter(scopes.into_iter().map(look));
-        stream::iter(looks).buffer_unordered(LOOKS).boxed().try_collect().await
+    ) -> Result<Vec<(FileId, RepoPath)>> {
+        let is_all = || known.occupants.is_empty() || known.paths.len() == paths.len();
+        if !(known.covers(&paths) && is_all()) {
+            return Box::pin(self.occupants(paths, vacated, limit)).await;
+        }
+        Ok(known.occupants.iter().filter(|(file, _)| !vacated.contains(file)).cloned().collect())
     }
 }
 

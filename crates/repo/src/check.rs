@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ogv_core::api::Target;
-use ogv_core::{Edit, EditId, FileId, FileView, Level, RepoPath, Result, Wanted};
+use ogv_core::api::{Sites, Target};
+use ogv_core::{ConflictId, Edit, EditId, FileId, FileView, Level, RepoPath, Result, Wanted, WantedConflicts};
 use ogv_edit::{Draft, Why, predict};
 
 use crate::change::apply_wishes;
@@ -73,11 +73,11 @@ impl Client {
         );
         let renames = plan.draft.edits().filter(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
         let paths = Vec::from_iter(named.iter().map(|(_, path)| path.clone()));
-        let occupants =
-            client.occupants(paths.iter().cloned().collect(), &renames.map(file_of).collect(), 1).await?;
+        let (leaving, paths) = (BTreeSet::from_iter(renames.map(file_of)), BTreeSet::from_iter(paths));
+        let Sites { notes, mut occupants, .. } = client.sites(paths, leaving.len() as u32 + 1).await?;
+        occupants.retain(|(file, _)| !leaving.contains(file));
         let taken = BTreeSet::from_iter(occupants.into_iter().map(|(_, path)| path));
         let above = BTreeSet::from_iter(taken.iter().flat_map(RepoPath::directories));
-        let notes = client.notes_over(&paths).await?;
         let hindered = named.into_iter().filter_map(|(edit, path)| {
             let is_taken = above.contains(&path)
                 || taken.contains(&path)
@@ -172,14 +172,24 @@ impl Client {
 
     /// The result of a change that left nothing behind, because these files had changed.
     pub async fn unsaved(&self, stale: &[FileId]) -> Result<Landed> {
-        let no_lines = Wanted { lines: Some(0..0), ..Wanted::default() };
-        let reads = stale.iter().map(|&file| (Target::File(file), no_lines.clone()));
-        let views = self.live().read_each(reads.collect()).await?;
+        self.unsaved_beside(stale, Vec::new()).await
+    }
+
+    /// The same, which names those of `conflicts` that are still open in the files given for them.
+    pub(crate) async fn unsaved_beside(&self, stale: &[FileId], conflicts: Vec<(FileId, ConflictId)>) -> Result<Landed> {
+        let read = |file, conflicts| (Target::File(file), Wanted { lines: Some(0..0), conflicts, fates: Vec::new() });
+        let open = conflicts.into_iter().map(|(file, id)| read(file, WantedConflicts::Page { id, after: None, limit: 1 }));
+        let reads = stale.iter().map(|&file| read(file, WantedConflicts::None)).chain(open);
+        let mut views = self.live().read_each(reads.collect()).await?;
+        let open = views.split_off(stale.len()).into_iter().collect::<Result<Vec<_>>>()?;
+        let mut conflicts = Vec::from_iter(open.iter().flat_map(|view| &view.conflicts).map(|it| it.id));
+        conflicts.dedup();
         let files = views.into_iter().flatten().map(|view| Outcome::foreseen(view, Some(Why::Changed)));
         Ok(Landed {
             token: self.live().token(),
             held: true,
             files: files.collect(),
+            conflicts,
             read_back: true,
             ..Landed::default()
         })

@@ -4,15 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{ConflictFilter, OpenConflict, Target};
+use ogv_core::api::{ConflictFilter, OpenConflict, Response, Target};
 use ogv_core::{
-    ConflictId, ConflictKind, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted,
+    Code, ConflictId, ConflictKind, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted,
     WantedConflicts, fail,
 };
 
 use ogv_edit::held_name;
+use ogv_transport::FileReads;
 
-use crate::reading::Reading;
+use crate::reading::{Reading, WHOLE_FILES, deciding};
 use crate::report::Conflict;
 use crate::reporter::Reporter;
 use crate::{Authors, Client, Seen, Sight, Stream, wrong_reply};
@@ -24,6 +25,15 @@ const FIRST_PAGE: u32 = 200;
 const OUTLINED_FILES: usize = 10_000;
 /// A change that has been landing for less than this, in milliseconds, is nobody's business yet.
 const LANDING: u64 = 2000;
+
+/// What an outline is for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Purpose {
+    /// It may be one of thousands, and nobody may look further.
+    Telling,
+    /// Its author has just landed. If the whole conflict has to be read for it, that is kept for the sides.
+    Deciding,
+}
 
 /// A whole file with its open conflicts and their sides.
 #[derive(Clone, Debug)]
@@ -120,21 +130,31 @@ impl Client {
         Ok(ConflictPage { conflicts, next, token })
     }
 
-    /// Some files, and the cut that they were all read at. Unless this client is exact, that is a recent one, at which
-    /// a busy file is far cheaper to read.
-    pub(crate) async fn read_at_one_cut(
+    /// Some files, and a cut that has them. If any has a conflict that is wanted, all were read exactly at that, since a
+    /// conflict can be decided only as it was at a cut that is known.
+    pub(crate) async fn read_at_one_cut(&self, reads: Vec<(Target, Wanted)>) -> Result<(Vec<FileView>, Token)> {
+        let (is_few, reads) = ((1..=WHOLE_FILES).contains(&reads.len()), self.prepare_reads(reads));
+        let response = if is_few { Some(self.call(reads.call()).await?) } else { None };
+        self.finish_at_one_cut(reads, response).await
+    }
+
+    /// The same, given the response to the call of `reads` if that has been made.
+    pub(crate) async fn finish_at_one_cut(
         &self,
-        mut reads: Vec<(Target, Wanted)>,
+        reads: FileReads,
+        response: Option<Response>,
     ) -> Result<(Vec<FileView>, Token)> {
-        match (reads.len(), reads.pop()) {
-            (_, None) => Ok((Vec::new(), self.token())),
-            (1, Some((target, wanted))) => {
-                self.read_with_token(target, wanted).await.map(|(view, token)| (vec![view], token))
-            }
-            (_, Some(last)) => {
-                let exact = self.snapshot().await?;
-                reads.push(last);
-                Ok((exact.read_all(reads).await?, exact.token()))
+        let (views, cut) = match response {
+            Some(response) => self.finish_reads(&reads, Some(response)).await?,
+            None => (Box::pin(self.read_files(reads.wanted())).await?, None),
+        };
+        let views = views.into_iter().collect::<Result<Vec<_>>>()?;
+        match cut {
+            Some(cut) => Ok((views, cut)),
+            None if self.is_exact() || views.iter().all(|view| view.conflicts.is_empty()) => Ok((views, self.token())),
+            None => {
+                let exact = Box::pin(self.snapshot()).await?;
+                Ok((Box::pin(exact.read_all(reads.wanted())).await?, exact.token()))
             }
         }
     }
@@ -174,8 +194,13 @@ impl Client {
     }
 
     /// From the views that have a conflict at `token`, of `count` files in all.
-    pub(crate) async fn outline(
+    pub(crate) async fn outline(&self, id: ConflictId, files: &[&FileView], count: usize, token: &Token) -> Result<Conflict> {
+        self.outline_for(Purpose::Telling, id, files, count, token).await
+    }
+
+    pub(crate) async fn outline_for(
         &self,
+        purpose: Purpose,
         id: ConflictId,
         files: &[&FileView],
         count: usize,
@@ -201,9 +226,11 @@ impl Client {
         };
         let is_unexplained =
             !has_rival(first) || files.iter().any(has_met_a_decision) || files.iter().any(may_have_met_more);
-        if is_unexplained && count <= crate::reading::WHOLE_FILES {
-            let reading = self.at(token.clone()).read_conflict(first.file, id, Vec::new()).await?.0;
-            return self.report(&reading, Seen { file: Some(reading.view.file), ..seen }, false).await;
+        if is_unexplained && count <= WHOLE_FILES {
+            let (then, is_kept) = (self.at(token.clone()), purpose == Purpose::Deciding);
+            let reading = Arc::new(then.read_conflict_as(first.file, id, deciding(id), is_kept).await?.0);
+            let seen = Seen { file: Some(reading.view.file), reading: is_kept.then(|| reading.clone()), ..seen };
+            return self.report(&reading, seen, false).await;
         }
         let contenders = files.iter().flat_map(|view| {
             view.conflict(id).into_iter().flat_map(|it| &it.contenders).map(|it| view.source(it.source))
@@ -215,7 +242,7 @@ impl Client {
     /// The one open conflict whose id starts with these hexadecimal digits, with its sides.
     pub async fn conflict(&self, prefix: &str) -> Result<Conflict> {
         let (file, id) = self.find_conflict(prefix).await?;
-        let (reading, token) = self.read_conflict(file, id, Vec::new()).await?;
+        let (reading, token) = self.read_conflict_as(file, id, deciding(id), true).await?;
         self.sides(&Seen {
             file: Some(reading.view.file),
             reading: Some(Arc::new(reading)),
@@ -226,7 +253,7 @@ impl Client {
 
     /// A conflict with its sides, as it was when it was listed.
     pub async fn sides(&self, seen: &Seen) -> Result<Conflict> {
-        let reading = self.as_seen(seen).await?;
+        let reading = self.read_as_seen(seen, true).await?;
         self.report(&reading, Seen { reading: Some(reading.clone()), ..seen.with_sight(Sight::File) }, true)
             .await
     }
@@ -236,35 +263,38 @@ impl Client {
         for (view, conflict) in case.files() {
             let implied = case.implied(view).into_iter().map(|it| it.source());
             for source in conflict.contenders.iter().map(|each| view.source(each.source)).chain(implied) {
-                ops.extend(
-                    (has_sides && !reading.operations.contains_key(&source.edit.op))
-                        .then_some(source.edit.op),
-                );
+                ops.extend(has_sides.then_some(source.edit.op));
                 grants.push(source.author);
             }
             // Anyone who has written in the file may have done so in a contested stretch.
             grants.extend(view.sources.iter().filter(|_| has_sides).map(|source| source.author));
         }
-        let (authors, mut operations) = futures::try_join!(self.authors(grants), self.by_id(ops))?;
-        operations.extend(
-            reading.operations.iter().filter(|_| has_sides).map(|(id, signed)| (*id, signed.clone())),
-        );
+        let (authors, operations) = futures::try_join!(self.authors(grants), self.operations_for(reading, ops))?;
         let files = Vec::from_iter(case.files().map(|(view, _)| view));
         let (id, count, operations) = (reading.id, files.len(), has_sides.then_some(&operations));
         Ok(Reporter { id, files, count, authors: &authors, reading: Some(reading), operations }.report(seen))
     }
 
     pub(crate) async fn as_seen(&self, seen: &Seen) -> Result<Arc<Reading>> {
+        self.read_as_seen(seen, false).await
+    }
+
+    async fn read_as_seen(&self, seen: &Seen, with_messages: bool) -> Result<Arc<Reading>> {
         if let Some(reading) = &seen.reading {
             return Ok(reading.clone());
         }
         self.observe(&seen.token)?;
         let then = self.at(seen.token.clone());
-        let file = match seen.file {
-            Some(file) => file,
-            None => then.find_conflict(&seen.conflict.to_string()).await?.0,
+        let read = async |file| then.read_conflict_as(file, seen.conflict, deciding(seen.conflict), with_messages).await;
+        let find = async |client: &Client| Box::pin(client.find_conflict(&seen.conflict.to_string())).await;
+        let (mut reading, _) = match seen.file {
+            Some(file) => read(file).await?,
+            // It is far cheaper to find as it is now, and as a rule still open.
+            None => match async { read(find(&self.live()).await?.0).await }.await {
+                Err(error) if error.code == Code::NotFound => read(find(&then).await?.0).await?,
+                found => found?,
+            },
         };
-        let mut reading = then.read_conflict(file, seen.conflict, Vec::new()).await?.0;
         // An outline cannot tell every file that is contested. Its text and its merge are of the one that it showed.
         let is_shown = |view| reading.case().is_contested(view) && Some(view.file) == seen.file;
         if let Some(place) = reading.others.iter().position(is_shown) {

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use ogv_core::api::{Ack, Call, IfStale, Reply, Saved, Saving, Submission};
+use ogv_core::api::{Ack, IfStale, Saved, Saving, Submission};
 use ogv_core::{Body, EditId, FileId, Grant, Hash, Level, OpId, PublicKey, Receipt, Result};
 use ogv_edit::{About, Draft, Outgoing, Sealed};
+use ogv_transport::FileReads;
 use rustc_hash::FxHashMap;
 
 use crate::outbox::Unconfirmed;
@@ -252,31 +253,18 @@ impl Client {
             return Box::pin(client.land_claim(sealed, saving, read_back, manner.plan)).await;
         }
         let reads = read_back.prepare(self);
-        let (acks, mut replies) =
-            match client.save_and(saving, Vec::from_iter(reads.iter().map(|it| it.call(false)))).await? {
-                Ok(saved) => saved,
-                Err(stale) => return Ok(Sent::Stale(stale)),
-            };
-        let files = sealed.operations().last().map(|last| last.op.files(last.id)).unwrap_or_default();
-        *self.session.previous.lock() = acks.last().map(|&ack| (ack, files));
-        let landed = client.read_back(read_back, reads.zip(replies.pop())).await;
-        Ok(Sent::Landed(Box::new(landed)))
-    }
-
-    /// Saves operations and makes some calls after that, all in one round trip. Or it names the stale files.
-    pub(crate) async fn save_and(
-        &self,
-        saving: Saving,
-        then: Vec<Call>,
-    ) -> Result<Result<(Vec<Ack>, Vec<Result<Reply>>), Vec<FileId>>> {
-        let ((results, replies), mut acks) = (self.save_then(saving, then).await, Vec::new());
+        let (results, response) = client.save_then(saving, reads.as_ref().map(FileReads::call)).await;
+        let mut ack = None;
         for result in results {
             match result? {
-                Saved::Stale(files) => return Ok(Err(files)),
-                saved => acks.push(saved.acked()?),
+                Saved::Stale(files) => return Ok(Sent::Stale(files)),
+                saved => ack = Some(saved.acked()?),
             }
         }
-        Ok(Ok((acks, replies)))
+        let files = sealed.operations().last().map(|last| last.op.files(last.id)).unwrap_or_default();
+        *self.session.previous.lock() = ack.map(|ack| (ack, files));
+        let landed = client.read_back(read_back, reads.zip(response)).await;
+        Ok(Sent::Landed(Box::new(landed)))
     }
 
     /// Saves a sealed draft stage by stage and, if it is a claim, sees it to its end. Gives the acknowledgement

@@ -36,6 +36,21 @@ pub struct Landed {
     pub earlier: Vec<Landed>,
 }
 
+/// What became of a change as a whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conclusion {
+    /// All of it is in the tree, though a conflict may name it.
+    Applied,
+    /// Some of it waits for a decision.
+    Held,
+    /// A decision has dropped some of it, and none of it waits for another.
+    Dropped,
+    /// It is saved, but could not be read back, and may be held.
+    Unknown,
+    /// Nothing is saved: it was a dry run, its condition has failed, or it is a decision that came too late.
+    Unsaved,
+}
+
 /// What became of a change in one file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outcome {
@@ -87,9 +102,31 @@ pub struct Lost {
 }
 
 impl Landed {
+    /// The one word for its outcome.
+    pub fn conclusion(&self) -> Conclusion {
+        match self {
+            Self { saved: false, .. } => Conclusion::Unsaved,
+            Self { held: false, .. } => Conclusion::Applied,
+            Self { read_back: false, .. } => Conclusion::Unknown,
+            _ if self.is_dropped() => Conclusion::Dropped,
+            _ => Conclusion::Held,
+        }
+    }
+
+    /// This and `other` as one result under this one's id, for a command that took two changes.
+    pub fn with(mut self, other: Landed) -> Landed {
+        self.held |= other.held;
+        self.conflicts.extend(other.conflicts);
+        self.conflicts.sort();
+        self.conflicts.dedup();
+        self.files.extend(other.files);
+        self.met.extend(other.met);
+        self
+    }
+
     /// Whether any of it is out of the tree, if that is known.
     pub fn is_held(&self) -> Option<bool> {
-        (self.read_back || !self.saved || !self.held).then_some(self.held)
+        (self.conclusion() != Conclusion::Unknown).then_some(self.held)
     }
 
     /// Whether a decision has dropped some of it, and none of it waits for another.

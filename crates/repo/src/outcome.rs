@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use ogv_core::api::{ConflictFilter, Hindrance, Notice, Reply, Subject, Target};
+use ogv_core::api::{ConflictFilter, Hindrance, Notice, Response, Subject, Target};
 use ogv_core::{
     ConflictId, ConflictKind, Edit, EditId, Fate, FileId, FileView, Level, Manner, OpId, Result, Shard,
     Signed, Token, Wanted,
@@ -15,6 +15,7 @@ use ogv_transport::FileReads;
 use tokio::time::timeout;
 
 use crate::attempt::Attempts;
+use crate::conflicts::Purpose;
 use crate::landed::lacks_its_path;
 use crate::plan::Notes;
 use crate::report::Credit;
@@ -210,7 +211,7 @@ impl Client {
     pub(crate) async fn read_back(
         &self,
         read_back: ReadBack<'_>,
-        sent: Option<(FileReads, Result<Reply>)>,
+        sent: Option<(FileReads, Result<Response>)>,
     ) -> Landed {
         let unread =
             Landed { op: read_back.op, saved: true, held: !read_back.files.is_empty(), ..Landed::default() };
@@ -220,7 +221,7 @@ impl Client {
     async fn outcome_in(
         &self,
         mut read_back: ReadBack<'_>,
-        sent: Option<(FileReads, Result<Reply>)>,
+        sent: Option<(FileReads, Result<Response>)>,
     ) -> Result<Landed> {
         let own = BTreeSet::from_iter(read_back.files.values().flatten().copied());
         if read_back.is_wide() {
@@ -240,34 +241,20 @@ impl Client {
             }
             read_back.files.retain(|file, _| kept.contains(file));
         }
-        let views = match sent {
-            None => self.read_files(read_back.reads()).await?,
-            Some((reads, reply)) => self.finish_reads(reads, Some(reply?)).await?,
+        let (mut views, mut cut) = match sent {
+            None => self.read_at_one_cut(read_back.reads()).await?,
+            Some((reads, response)) => self.finish_at_one_cut(reads, Some(response?)).await?,
         };
-        let mut views = views.into_iter().collect::<Result<Vec<_>>>()?;
         // The conflict over a file's path does not name those who have only edited it.
         read_back.pathless = views.iter().filter(|view| lacks_its_path(view)).map(|view| view.file).collect();
         if !read_back.pathless.is_empty() {
-            views = self.read_all(read_back.reads()).await?;
+            (views, cut) = self.read_at_one_cut(read_back.reads()).await?;
         }
         let mut landed = self.accounted(&read_back.notes.account).await?;
-        // Each file was read at a cut of its own, and a conflict can be decided only as it was at one that is known.
-        let (mut exact, mut cut) = (None, landed.token.clone());
-        if views.iter().any(|view| !view.conflicts.is_empty()) {
-            let mut reads = read_back.reads();
-            reads.iter_mut().for_each(|(_, wanted)| wanted.lines = Some(0..0));
-            let heads;
-            (heads, cut) = self.read_at_one_cut(reads).await?;
-            match heads.iter().zip(&views).all(|(head, view)| stands_alike(head, view)) {
-                true => exact = Some(heads),
-                false => (views, cut) = self.read_at_one_cut(read_back.reads()).await?,
-            }
-            landed.token = self.token();
-        }
         (landed.op, landed.saved) = (read_back.op, true);
         landed.left.append(&mut read_back.left);
         let mut met: BTreeMap<ConflictId, Vec<&FileView>> = BTreeMap::new();
-        for view in exact.as_ref().unwrap_or(&views) {
+        for view in &views {
             let names_it = |conflict: &&ogv_core::Conflict| {
                 conflict.kind == ConflictKind::PathTaken && view.fates.iter().any(|it| it.1 == Fate::Applied)
                     || conflict.contenders.iter().any(|each| own.contains(&view.source(each.source).edit.op))
@@ -277,7 +264,8 @@ impl Client {
         for (id, mut files) in met {
             files.sort_by_key(|view| !read_back.obstacles.contains_key(&view.file));
             landed.conflicts.push(id);
-            landed.met.push(self.outline(id, &files, read_back.files.len().max(files.len()), &cut).await?);
+            let count = read_back.files.len().max(files.len());
+            landed.met.push(Box::pin(self.outline_for(Purpose::Deciding, id, &files, count, &cut)).await?);
         }
         for view in views.into_iter().filter(|view| !view.last_entry.is_note()) {
             let is_counted = |edit: EditId, fate: Fate| {
@@ -338,12 +326,6 @@ impl Client {
         }
         Ok(landed)
     }
-}
-
-/// Whether two reads of a file say the same of a change to it.
-fn stands_alike(one: &FileView, other: &FileView) -> bool {
-    let ids = |view: &FileView| Vec::from_iter(view.conflicts.iter().map(|it| (it.id, it.kind)));
-    (&one.fates, &one.entry, one.in_tree, ids(one)) == (&other.fates, &other.entry, other.in_tree, ids(other))
 }
 
 /// The places where others have written `old`, which was to be replaced everywhere.

@@ -12,6 +12,7 @@ use ogv_core::{
 use ogv_core::{TrackKind, Wanted, WantedConflicts, fail};
 use ogv_edit::predict::items;
 use ogv_edit::{Case, held_name};
+use ogv_transport::Enclosures;
 
 use crate::Client;
 use crate::notes::offer;
@@ -39,6 +40,12 @@ pub(crate) struct Reading {
     /// The notes that a held change would delete or bring back.
     pub notes: Vec<FileView>,
     pub cut: Token,
+    /// What the node sent along, and is not among the above.
+    pub enclosed: Enclosures,
+}
+
+pub(crate) fn deciding(id: ConflictId) -> WantedConflicts {
+    WantedConflicts::Deciding { id, first: Vec::new() }
 }
 
 impl Reading {
@@ -79,7 +86,7 @@ impl Client {
         id: ConflictId,
         first: Vec<OpId>,
     ) -> BoxFuture<'_, Result<(Reading, Token)>> {
-        self.read_conflict_as(file, id, WantedConflicts::Deciding { id, first })
+        self.read_conflict_as(file, id, WantedConflicts::Deciding { id, first }, false)
     }
 
     pub(crate) fn read_conflict_as(
@@ -87,20 +94,31 @@ impl Client {
         file: FileId,
         id: ConflictId,
         conflicts: WantedConflicts,
+        with_messages: bool,
     ) -> BoxFuture<'_, Result<(Reading, Token)>> {
         Box::pin(async move {
-            let wanted = Wanted { conflicts: conflicts.clone(), ..Wanted::default() };
-            let (view, token) = self.read_with_token(Target::File(file), wanted).await?;
-            Ok((self.at(token.clone()).read_around(view, id, conflicts).await?, token))
+            let (view, enclosed, token) = self.dossier(file, conflicts.clone(), with_messages).await?;
+            Ok((self.at(token.clone()).read_around(view, enclosed, id, conflicts).await?, token))
         })
     }
 
     /// From a view of a whole file that has the conflict.
     pub(crate) async fn reading_of(&self, view: FileView, id: ConflictId) -> Result<Reading> {
-        self.read_around(view, id, WantedConflicts::Deciding { id, first: Vec::new() }).await
+        Box::pin(self.read_around(view, Enclosures::default(), id, deciding(id))).await
     }
 
-    async fn read_around(&self, view: FileView, id: ConflictId, wanted: WantedConflicts) -> Result<Reading> {
+    /// Some operations, of which it fetches only those that `reading` lacks.
+    pub(crate) async fn operations_for(&self, reading: &Reading, mut ops: BTreeSet<OpId>) -> Result<BTreeMap<OpId, Signed>> {
+        let mut found = BTreeMap::new();
+        ops.retain(|op| {
+            let known = reading.operations.get(op).or(reading.enclosed.operations.get(op));
+            known.map(|signed| found.insert(*op, signed.clone())).is_none()
+        });
+        found.extend(self.by_id(ops).await?);
+        Ok(found)
+    }
+
+    async fn read_around(&self, view: FileView, enclosed: Enclosures, id: ConflictId, wanted: WantedConflicts) -> Result<Reading> {
         let conflict = open(&view, id)?;
         let attempts = conflict.change.as_ref().map(|change| {
             let is_first = |each: &ogv_core::Contender| view.source(each.source).edit.op == change.age.first;
@@ -118,6 +136,7 @@ impl Client {
             crowded: None,
             notes: Vec::new(),
             cut: self.token(),
+            enclosed,
         };
         match attempts {
             Some(attempts) => self.read_change(&mut reading, attempts, wanted).await?,
@@ -156,7 +175,9 @@ impl Client {
         wanted: WantedConflicts,
     ) -> Result<()> {
         let id = reading.id;
-        reading.operations = self.with_parts(self.by_id(attempts).await?.into_values()).await?;
+        let known = &mut reading.enclosed.operations;
+        let attempts = self.by_id_among(known, attempts).await?;
+        reading.operations = self.with_parts_among(known, attempts.into_values()).await?;
         let pages = reading.operations.values().filter_map(ogv_edit::TargetPage::named_by).collect();
         reading.operations.extend(self.by_id(pages).await?);
         let mut needs_lines = BTreeMap::new();
@@ -175,10 +196,14 @@ impl Client {
                 Wanted { lines: (is_wide && !needs_lines).then_some(0..0), conflicts, ..Wanted::default() },
             )
         };
+        let mut enclosed = std::mem::take(&mut reading.enclosed.files);
+        enclosed.retain(|file, _| needs_lines.remove(file).is_some());
         let mut views = self.read_each(needs_lines.into_iter().map(&read).collect()).await?;
+        views.extend(enclosed.into_values().map(Ok));
         // An edit may name what is no file. Reduction passes over it.
         views.retain(|view| !view.as_ref().is_err_and(|error| error.code == ogv_core::Code::NotFound));
         let mut views = views.into_iter().collect::<Result<Vec<_>>>()?;
+        views.sort_by_key(|view| view.file);
         for note in views.iter().filter(|view| view.last_entry.is_note() && !view.gaps.is_empty()) {
             reading.notes.push(self.read(Target::File(note.file), Wanted::default()).await?);
         }
@@ -189,9 +214,8 @@ impl Client {
         let named = Vec::from_iter(views.iter().filter_map(|view| Some((view.file, held_name(view, id)?.1))));
         let paths =
             BTreeSet::from_iter(named.iter().filter_map(|(_, entry)| Some(entry.as_ref()?.path.clone())));
-        let holders = self
-            .occupants(paths.clone(), &named.iter().map(|(file, _)| *file).collect(), HOLDERS + 1)
-            .await?;
+        let (sites, vacated) = (&reading.enclosed.sites, named.iter().map(|(file, _)| *file).collect());
+        let holders = self.occupants_given(sites, paths.clone(), &vacated, HOLDERS + 1).await?;
         let mut counts = BTreeMap::<RepoPath, u32>::new();
         let above = holders.iter().flat_map(|(_, path)| path.directories()).filter(|it| paths.contains(it));
         above.for_each(|directory| *counts.entry(directory).or_default() += 1);

@@ -201,12 +201,6 @@ impl Client {
         Ok(reply!(self.call(Call::Find { prefix: prefix.to_ascii_lowercase() }).await?.reply, Find))
     }
 
-    /// Whether the tree has a file or a directory there. The root always counts.
-    pub async fn has(&self, scope: &RepoPath) -> Result<bool> {
-        let call = Call::Probe { scope: scope.clone(), limit: 1 };
-        Ok(scope.0.is_empty() || !reply!(self.call(call).await?.reply, List).items.is_empty())
-    }
-
     /// Every stream's last pack, and a token for exactly that cut.
     pub async fn cut(&self) -> Result<(Cut, Token)> {
         let response = self.call(Call::Cut).await?;

@@ -21,6 +21,10 @@ impl Pictures {
         found.map(|(.., picture)| picture.clone())
     }
 
+    pub(crate) fn all(&self) -> Vec<(FileId, Arc<Picture>)> {
+        self.0.iter().map(|(_, file, picture)| (*file, picture.clone())).collect()
+    }
+
     pub(crate) fn keep(&mut self, target: &Target, file: FileId, picture: Arc<Picture>) {
         let old = self.0.iter().position(|it| it.1 == file).and_then(|at| self.0.remove(at));
         let asked =

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{
     Answer, Call, ConflictFilter, FileAnswer, FileChanges, FileNotices, LogCursor, LogFilter, LogPage,
-    Notice, NoticeCursor, Notices, OpenConflict, Page, Query, Reading, Reply, Request, SetFacts, Subject,
+    Notice, NoticeCursor, Notices, OpenConflict, Page, Query, Reading, Reply, Request, Response, SetFacts, Subject,
     Subscription, Summary, Target,
 };
 use ogv_core::{Code, ConflictId, FileView, OpId, RepoPath, Result, Shard, ShardSet, Token, Wanted};
@@ -42,12 +42,20 @@ fn conflicts_of(reply: Reply) -> Result<Page<OpenConflict>> {
 pub struct FileReads(Vec<(Reading, Option<Arc<Picture>>)>);
 
 impl FileReads {
-    pub fn call(&self, at_one_cut: bool) -> Call {
-        Call::Query(Query::Files {
-            readings: self.0.iter().map(|(reading, _)| reading.clone()).collect(),
-            at_one_cut,
-        })
+    /// Its answer has any conflicts at one cut.
+    pub fn call(&self) -> Call {
+        files_call(&self.0, true)
     }
+
+    /// What it asks for.
+    pub fn wanted(&self) -> Vec<(Target, Wanted)> {
+        self.0.iter().map(|(reading, _)| (reading.target.clone(), reading.wanted.clone())).collect()
+    }
+}
+
+fn files_call(reads: &[(Reading, Option<Arc<Picture>>)], conflicts_at_one_cut: bool) -> Call {
+    let readings = reads.iter().map(|(reading, _)| reading.clone()).collect();
+    Call::Query(Query::Files { readings, conflicts_at_one_cut })
 }
 
 impl Client {
@@ -60,41 +68,54 @@ impl Client {
         FileReads(files.into_iter().map(prepare).collect())
     }
 
-    /// The files of `reads`, given the reply to its call if that came. What is missing is asked for.
+    /// The files of `reads`, given the response to its call if that came. What is missing is asked for. If nothing was,
+    /// this also gives the response's token.
     pub async fn finish_reads(
         &self,
-        reads: FileReads,
-        reply: Option<Reply>,
-    ) -> Result<Vec<Result<FileView>>> {
-        let (FileReads(readings), mut reply, mut views) = (reads, reply, Vec::new());
+        FileReads(readings): &FileReads,
+        mut response: Option<Response>,
+    ) -> Result<(Vec<Result<FileView>>, Option<Token>)> {
+        let (mut views, mut token) = (Vec::with_capacity(readings.len()), None);
         while let rest @ [_, ..] = &readings[views.len()..] {
-            let answers = match reply.take() {
-                Some(reply) => answer!(reply, Files),
-                None => answer!(self.call(FileReads(rest.to_vec()).call(false)).await?.reply, Files),
+            let reply = match response.take() {
+                Some(response) => {
+                    token = Some(response.token);
+                    response.reply
+                }
+                None => {
+                    token = None;
+                    self.call(files_call(rest, false)).await?.reply
+                }
             };
+            let answers = answer!(reply, Files);
             if !(1..=rest.len()).contains(&answers.len()) {
                 return Err(wrong_reply());
             }
-            for (read, answer) in rest.iter().zip(answers) {
-                views.push(self.open(read, answer).await.map(|(view, _)| view));
+            for ((reading, old), answer) in rest.iter().zip(answers) {
+                let opened = self.open(&reading.target, &reading.wanted, old.as_ref(), answer).await;
+                token.take_if(|_| matches!(opened, Ok((_, Some(_)))));
+                views.push(opened.map(|(view, _)| view));
             }
         }
-        Ok(views)
+        Ok((views, token))
     }
 
     /// Also gives the cut that was read: reading exactly at it gives the same view.
     pub async fn read_with_token(&self, target: Target, wanted: Wanted) -> Result<(FileView, Token)> {
         let reads = self.prepare_reads([(target, wanted)]);
-        let response = self.call(reads.call(false)).await?;
+        let response = self.call(reads.call()).await?;
         let answer = answer!(response.reply, Files).pop().ok_or_else(wrong_reply)?;
-        let (view, token) = self.open(&reads.0[0], answer).await?;
+        let (reading, old) = &reads.0[0];
+        let (view, token) = self.open(&reading.target, &reading.wanted, old.as_ref(), answer).await?;
         Ok((view, token.unwrap_or(response.token)))
     }
 
     /// A file that was too large is read again, at a cut that this gives too.
-    async fn open(
+    pub(crate) async fn open(
         &self,
-        (reading, old): &(Reading, Option<Arc<Picture>>),
+        target: &Target,
+        wanted: &Wanted,
+        old: Option<&Arc<Picture>>,
         answer: Result<FileAnswer>,
     ) -> Result<(FileView, Option<Token>)> {
         let (view, token) = match answer {
@@ -102,19 +123,19 @@ impl Client {
             Ok(FileAnswer::Image { head, update }) => {
                 let picture = match old {
                     Some(old) if old.version() == update.version => old.clone(),
-                    _ => Arc::new(Picture::updated(old.as_deref(), &update)?),
+                    _ => Arc::new(Picture::updated(old.map(Arc::as_ref), &update)?),
                 };
-                self.session.pictures.lock().keep(&reading.target, head.file, picture.clone());
-                (picture.fill(*head, reading.wanted.lines.clone())?, None)
+                self.session.pictures.lock().keep(target, head.file, picture.clone());
+                (picture.fill(*head, wanted.lines.clone())?, None)
             }
             Err(error) if error.code == Code::TooLarge => {
                 let (view, token) =
-                    Box::pin(self.read_in_ranges(reading.target.clone(), reading.wanted.clone())).await?;
+                    Box::pin(self.read_in_ranges(target.clone(), wanted.clone())).await?;
                 (view, Some(token))
             }
             Err(error) => return Err(error),
         };
-        if let Target::Path(path) = &reading.target {
+        if let Target::Path(path) = target {
             self.cluster.remember_shard(path, Shard::of_file(view.file));
         }
         Ok((view, token))
@@ -148,7 +169,7 @@ impl Client {
         let fetch = |batch: &[(usize, (Target, Wanted))]| {
             let (places, files): (Vec<usize>, Vec<_>) = batch.iter().cloned().unzip();
             let (client, reads) = (self.clone(), self.prepare_reads(files));
-            async move { Ok(places.into_iter().zip(client.finish_reads(reads, None).await?).collect()) }
+            async move { Ok(places.into_iter().zip(client.finish_reads(&reads, None).await?.0).collect()) }
         };
         in_order(by_node.values().flat_map(|files| files.chunks(FILES_PER_CALL)).map(fetch).collect()).await
     }

@@ -43,10 +43,6 @@ impl Client {
 
     /// Makes up to [`Chain::CALLS`] calls in one round trip, each at the token that the one before reached.
     /// The first is retried, and its error is the chain's. The replies end early at any other's error.
-    pub async fn chain(&self, calls: Vec<Call>) -> Result<Vec<Result<Reply>>> {
-        Ok(self.chain_within(calls, &mut Retry::new(self.timeout)).await?.replies)
-    }
-
     pub(crate) async fn chain_within(&self, calls: Vec<Call>, retry: &mut Retry) -> Result<Answers> {
         let is_timeless = |call: &Call| {
             call.submissions().is_some()

@@ -3,7 +3,7 @@
 use std::iter::once;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{Ack, Call, Reply, Saved, Saving, Submission};
+use ogv_core::api::{Ack, Answers, Call, Response, Saved, Saving, Submission};
 use ogv_core::{Code, Error, Result};
 
 use crate::retry::Retry;
@@ -43,25 +43,25 @@ impl Client {
 
     /// As [`Client::submit_each`], with a say in how the operations are checked.
     pub async fn save(&self, saving: Saving) -> Vec<Result<Saved>> {
-        self.save_then(saving, Vec::new()).await.0
+        self.save_then(saving, None).await.0
     }
 
-    /// Saves operations and, if all are acknowledged, makes the calls `then`, all in one round trip. Those see
-    /// what was saved. Each is retried, and their replies end early at a lasting error.
+    /// Saves operations and, if all are acknowledged, makes the call `then`, all in one round trip. That sees what was
+    /// saved, and is retried by itself.
     pub async fn save_then(
         &self,
         saving: Saving,
-        then: Vec<Call>,
-    ) -> (Vec<Result<Saved>>, Vec<Result<Reply>>) {
+        then: Option<Call>,
+    ) -> (Vec<Result<Saved>>, Option<Result<Response>>) {
         let mut results = vec![Err(Error::new(Code::Unavailable, String::new())); saving.ops.len()];
         let (mut open, mut retry) = (Vec::from_iter(0..saving.ops.len()), Retry::new(self.timeout));
-        let mut replies = Vec::new();
+        let mut response = None;
         while !open.is_empty() {
-            let answered = self.offer(part_of(&saving, &open), &then, &mut retry).await;
+            let answered = self.offer(part_of(&saving, &open), then.clone(), &mut retry).await;
             let (whole_failed, answers) = (
                 answered.is_err(),
                 answered.map(|(saved, rest)| {
-                    replies = rest;
+                    response = rest;
                     saved
                 }),
             );
@@ -77,32 +77,27 @@ impl Client {
             results[place] = results[place].clone().map_err(not_confirmed);
         }
         if !results.iter().all(|result| result.as_ref().is_ok_and(|it| it.ack().is_some())) {
-            return (results, Vec::new());
+            return (results, None);
         }
-        replies.pop_if(|reply| reply.as_ref().is_err_and(Error::retryable));
-        while replies.len() < then.len() && replies.last().is_none_or(Result::is_ok) {
-            match Box::pin(self.live().chain(then[replies.len()..].to_vec())).await {
-                Ok(more) => {
-                    replies.extend(more);
-                    replies.pop_if(|reply| reply.as_ref().is_err_and(Error::retryable));
-                }
-                Err(error) => replies.push(Err(error)),
-            }
-        }
-        (results, replies)
+        let response = match (response.filter(|it| !it.as_ref().is_err_and(Error::retryable)), then) {
+            (None, Some(then)) => Some(Box::pin(self.live().call(then)).await),
+            (response, _) => response,
+        };
+        (results, response)
     }
 
     async fn offer(
         &self,
         saving: Saving,
-        then: &[Call],
+        then: Option<Call>,
         retry: &mut Retry,
-    ) -> Result<(Vec<Result<Saved>>, Vec<Result<Reply>>)> {
-        let count = saving.ops.len();
-        let calls = once(Call::Save(saving)).chain(then.iter().cloned()).collect();
-        let mut replies = self.chain_within(calls, retry).await?.replies.into_iter();
+    ) -> Result<(Vec<Result<Saved>>, Option<Result<Response>>)> {
+        let (count, calls) = (saving.ops.len(), once(Call::Save(saving)).chain(then).collect());
+        let Answers { token, replies, .. } = self.chain_within(calls, retry).await?;
+        let mut replies = replies.into_iter();
         let saved = reply!(replies.next().ok_or_else(wrong_reply)??, Save);
-        if saved.len() == count { Ok((saved, replies.collect())) } else { Err(wrong_reply()) }
+        let response = replies.next().map(|reply| Ok(Response { token, reply: reply? }));
+        if saved.len() == count { Ok((saved, response)) } else { Err(wrong_reply()) }
     }
 }
 

@@ -42,6 +42,7 @@ mod search;
 mod sets;
 mod shards;
 mod sieve;
+mod sites;
 mod slice;
 mod storage;
 mod timeline;

@@ -148,7 +148,7 @@ fn joined(earlier: Option<Landed>, landed: Option<Landed>) -> Option<Landed> {
         earlier.op.short(),
         if earlier.held { ", and is held" } else { "" }
     ));
-    Some(with_files_of(Landed { held: landed.held || earlier.held, ..landed }, earlier))
+    Some(landed.with(earlier))
 }
 
 fn with_apart(landed: Landed, apart: Landed) -> Landed {
@@ -156,16 +156,7 @@ fn with_apart(landed: Landed, apart: Landed) -> Landed {
     hint(format!("{} needed a land of its own, {}", named(&paths), apart.op.short()));
     let mut token = apart.token.clone();
     token.packs.join(&landed.token.packs);
-    with_files_of(Landed { held: landed.held || apart.held, token, ..landed }, apart)
-}
-
-fn with_files_of(mut landed: Landed, other: Landed) -> Landed {
-    landed.conflicts.extend(other.conflicts);
-    landed.conflicts.sort();
-    landed.conflicts.dedup();
-    landed.files.extend(other.files);
-    landed.met.extend(other.met);
-    landed
+    Landed { token, ..landed }.with(apart)
 }
 
 fn named(paths: &[RepoPath]) -> String {

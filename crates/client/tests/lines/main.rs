@@ -3,6 +3,7 @@
 mod account;
 mod actions;
 mod adoption;
+mod calls;
 mod decisions;
 mod guards;
 mod lists;

@@ -22,12 +22,6 @@ pub enum Call {
         after: Option<RepoPath>,
         limit: u32,
     },
-    /// `List`: the first files at or under a path, for a change that wants to know whether it is free. Unlike a listing
-    /// it never waits behind others, as the change would grow stale.
-    Probe {
-        scope: RepoPath,
-        limit: u32,
-    },
     /// The bytes of each file. Past a size it answers for a prefix of `files`, of at least one.
     Contents {
         files: Vec<FileId>,
@@ -163,7 +157,7 @@ impl Call {
     pub fn read(target: Target, wanted: Wanted) -> Self {
         Call::Query(Query::Files {
             readings: vec![Reading { target, wanted, known: None }],
-            at_one_cut: true,
+            conflicts_at_one_cut: false,
         })
     }
 
@@ -172,7 +166,7 @@ impl Call {
         use Call::*;
         let first = |shard: Option<Shard>| shard.map_or(Aim::Any, Aim::Shard);
         match self {
-            Welcome | Cut | UpTo(_) | Shards(_) | Find { .. } | Authors { .. } | Probe { .. } => {
+            Welcome | Cut | UpTo(_) | Shards(_) | Find { .. } | Authors { .. } => {
                 (Aim::Any, Pace::Quick)
             }
             Save(_) => (Aim::Writer, Pace::Round),

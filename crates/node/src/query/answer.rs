@@ -34,9 +34,11 @@ impl Query {
         query: &api::Query,
     ) -> Result<Response> {
         match query {
-            api::Query::Files { readings, at_one_cut } => {
-                self.files(live, request, readings, *at_one_cut).await
+            api::Query::Files { readings, conflicts_at_one_cut } => {
+                let (token, answers) = self.files(live, request, readings, *conflicts_at_one_cut).await?;
+                Ok(Response { token, reply: Reply::Answer(Answer::Files(answers)) })
             }
+            api::Query::Dossier(inquiry) => Box::pin(self.dossier(live, request, inquiry)).await,
             api::Query::Notices(subscription) => {
                 drop(live);
                 Box::pin(self.notices(subscription)).await
@@ -55,7 +57,8 @@ impl Query {
         let snapshot = live.snapshot(&request.token, request.exact).await?;
         let token = Token::clone(&snapshot.token);
         let answer = match query {
-            Files { .. } | Notices(_) => unreachable!("those choose their own cuts"),
+            Files { .. } | Dossier(_) | Notices(_) => unreachable!("those choose their own cuts"),
+            Sites { paths, limit } => Answer::Sites(self.sites(&live, paths, limit, snapshot).await?),
             Conflicts { filter, after, limit } => Answer::Conflicts(
                 self.open_conflicts(filter, after, limit, (&snapshot, request.exact)).await?,
             ),
@@ -143,9 +146,6 @@ impl Query {
                     live.slowly(move |view| view.list(&scope, recursive, after.as_ref(), page(limit), &at))
                         .await?,
                 )
-            }
-            Call::Probe { scope, limit } => {
-                Reply::List(live.slowly(move |view| view.list(&scope, true, None, page(limit), &at)).await?)
             }
             Call::Contents { files } => Reply::Contents(self.contents(&files, snapshot).await?),
             Call::Changed { since, scope, after, limit } => {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::api::{Answer, FILES_PER_READ, FileAnswer, Reading, Reply, Request, Response, Target};
+use ogv_core::api::{FILES_PER_READ, FileAnswer, Reading, Request, Target};
 use ogv_core::{Code, Result, Shard, ShardSet, Token, Wanted, codec, fail, limits};
 use ogv_net::HEDGE_DELAY;
 use ogv_view::{Effort, Snapshot, View};
@@ -80,20 +80,32 @@ impl Query {
         any: Arc<LiveView>,
         request: &Request,
         readings: &[Reading],
-        at_one_cut: bool,
-    ) -> Result<Response> {
-        let readings = &readings[..readings.len().min(FILES_PER_READ)];
-        let (token, answers) = match readings {
+        conflicts_at_one_cut: bool,
+    ) -> Result<Files> {
+        match &readings[..readings.len().min(FILES_PER_READ)] {
             [only] => match about_file(self.view_for(any.clone(), request, &only.target).await)? {
-                Ok(live) => self.files_here(&live, readings, &request.token, request.exact).await?,
-                Err(error) => (
+                Ok(live) => self.files_here(&live, readings, &request.token, request.exact).await,
+                Err(error) => Ok((
                     Token::clone(&any.snapshot(&request.token, request.exact).await?.token),
                     vec![Err(error)],
-                ),
+                )),
             },
-            _ => Box::pin(self.many_files(&any, request, readings, at_one_cut || request.exact)).await?,
-        };
-        Ok(Response { token, reply: Reply::Answer(Answer::Files(answers)) })
+            readings if conflicts_at_one_cut && !request.exact => {
+                Box::pin(self.contested_files(&any, request, readings)).await
+            }
+            readings => Box::pin(self.many_files(&any, request, readings, request.exact)).await,
+        }
+    }
+
+    /// Most have no conflict, and most of the rest are read before any view has moved on.
+    async fn contested_files(&self, any: &LiveView, request: &Request, readings: &[Reading]) -> Result<Files> {
+        let before = any.snapshot(&request.token, false).await?.token;
+        let is_here = |it: &Reading| matches!(it.target, Target::File(file) if any.view.serves(file));
+        let (token, answers) = self.many_files(any, request, readings, false).await?;
+        if token == *before && readings.iter().all(is_here) || answers.iter().flatten().all(|it| it.head().conflicts.is_empty()) {
+            return Ok((token, answers));
+        }
+        self.many_files(any, request, readings, true).await
     }
 
     /// At least the first of some files of any shards, for this node's own use.
@@ -107,7 +119,7 @@ impl Query {
         Ok(self.many_files(any, &request, &readings[..readings.len().min(FILES_PER_READ)], false).await?.1)
     }
 
-    async fn many_files(
+    pub(super) async fn many_files(
         &self,
         any: &LiveView,
         request: &Request,

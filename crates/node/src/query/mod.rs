@@ -6,6 +6,7 @@ mod bounds;
 mod changes;
 mod claims;
 mod conflicts;
+mod dossier;
 mod file;
 mod gather;
 mod history;

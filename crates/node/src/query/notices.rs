@@ -159,9 +159,6 @@ impl Query {
             return Ok(self.ask_each(shard, token, ogv_net::HEDGE_DELAY, ask).await?.swap_remove(0).1);
         }
         let request = Request { token: token.clone(), exact: false, call: Call::Latest };
-        match self.files(live.clone(), &request, readings, true).await? {
-            Response { token, reply: Reply::Answer(Answer::Files(answers)) } => Ok((token, answers)),
-            _ => unreachable!("files are answered with files"),
-        }
+        self.files(live.clone(), &request, readings, true).await
     }
 }

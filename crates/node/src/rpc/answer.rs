@@ -75,7 +75,7 @@ impl Service {
     /// gather parts count each as it comes.
     async fn room_for(&self, call: &Call) -> Result<Option<Lease>> {
         let is_large = match call {
-            Call::Query(Query::Conflicts { .. } | Query::Happened { .. })
+            Call::Query(Query::Conflicts { .. } | Query::Happened { .. } | Query::Dossier(_))
             | Call::List { recursive: true, .. }
             | Call::Contents { .. }
             | Call::Operations { .. }

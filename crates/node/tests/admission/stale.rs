@@ -19,8 +19,9 @@ async fn a_stale_edit_of_either_format_waits_although_it_would_have_won() {
 
         let wanted = Wanted { fates: vec![stale.id], ..Wanted::default() };
         let read = Call::read(Target::File(file.file), wanted);
-        let (saved, replies) = late.in_region("r1").unwrap().save_then(saving(&stale), vec![read]).await;
-        let ([Ok(Saved::Acked(_))], [Ok(Reply::Answer(Answer::Files(files)))]) = (&saved[..], &replies[..])
+        let (saved, response) = late.in_region("r1").unwrap().save_then(saving(&stale), Some(read)).await;
+        let reply = response.map(|it| it.map(|it| it.reply));
+        let ([Ok(Saved::Acked(_))], Some(Ok(Reply::Answer(Answer::Files(files))))) = (&saved[..], &reply)
         else {
             panic!("{saved:?}")
         };

@@ -3,7 +3,7 @@
 
 mod replacing;
 
-use ogv_core::api::{Ack, Call, Driving, Ending, Reply, Saved, Saving, no_home};
+use ogv_core::api::{Ack, Call, Driving, Ending, Response, Saved, Saving, no_home};
 use ogv_core::{Body, ClaimKind, Code, Error, FileId, OpId, Result, Step, fail};
 use ogv_edit::{About, Sealed};
 use tokio::time::Instant;
@@ -20,7 +20,7 @@ const REMAKES: usize = 24;
 struct Driven {
     ending: Ending,
     /// To the call that went with it.
-    reply: Option<Result<Reply>>,
+    reply: Option<Result<Response>>,
 }
 
 impl Client {
@@ -43,7 +43,7 @@ impl Client {
         }
         let reads = read_back.prepare(self);
         let mut driven =
-            match self.send_claim(&saving, driving, reads.as_ref().map(|it| it.call(false))).await {
+            match self.send_claim(&saving, driving, reads.as_ref().map(|it| it.call())).await {
                 Ok(Ok(driven)) => driven,
                 Ok(Err(stale)) => return Ok(Sent::Stale(stale)),
                 Err(error) if notes.says_again.is_empty() => return Err(error),
@@ -94,9 +94,9 @@ impl Client {
         then: Option<Call>,
     ) -> Result<Result<Driven, Vec<FileId>>> {
         let saving = Saving { driving: Some(driving), ..saving.clone() };
-        let (results, mut replies) = self.save_then(saving, Vec::from_iter(then)).await;
+        let (results, reply) = self.save_then(saving, then).await;
         match results.into_iter().collect::<Result<Vec<_>>>().map_err(unconfirmed)?.pop() {
-            Some(Saved::Driven(_, ending)) => Ok(Ok(Driven { ending: *ending, reply: replies.pop() })),
+            Some(Saved::Driven(_, ending)) => Ok(Ok(Driven { ending: *ending, reply })),
             Some(Saved::Stale(files)) => Ok(Err(files)),
             Some(Saved::NoHome) => Err(no_home()),
             Some(Saved::Acked(_)) => {

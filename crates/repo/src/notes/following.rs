@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use ogv_core::api::Sites;
 use ogv_core::{Entry, FileId, Note, NoteSet, Result, Token};
 use ogv_edit::{Left, Sealed};
 use parking_lot::Mutex;
@@ -65,13 +66,14 @@ impl Client {
         Ok(missed)
     }
 
-    /// Has each new path follow the moves that any cut of `seen` lacks. Gives the notes for the draft to pass.
+    /// Has each new path follow the moves that any cut of `seen` lacks. Gives the notes for the draft to pass, and
+    /// what stands at the paths as they were given.
     pub(crate) async fn follow_notes(
         &self,
         seen: &[Token],
         changes: &mut [Change],
         plan: &mut Plan,
-    ) -> Result<NoteSet> {
+    ) -> Result<(NoteSet, Sites)> {
         let (mut given, mut moving, mut read) = (Vec::new(), Vec::new(), Vec::new());
         for change in &*changes {
             match change {
@@ -87,7 +89,12 @@ impl Client {
                 read.extend(view.in_tree.then_some(view));
             }
         }
-        let notes = self.live().notes_over(given).await?;
+        if given.is_empty() {
+            return Ok(Default::default());
+        }
+        // Each change may take away one of the files that are in the way.
+        let sites = self.live().sites(given.into_iter().cloned().collect(), changes.len() as u32 + 1).await?;
+        let notes = &sites.notes;
         // A change that moves a directory to or from the old name, or has read a file which uses that again, means it.
         let is_meant = |note: &Note| {
             moving.contains(&note.from)
@@ -110,7 +117,7 @@ impl Client {
                 *path = to;
             }
         }
-        Ok(passed)
+        Ok((passed, sites))
     }
 
     /// A draft that was made by hand keeps its paths. It passes the notes that this client cannot have missed, and is

@@ -142,7 +142,7 @@ impl Client {
             }
             self.take_along(draft, strays).await?;
         }
-        let notes = self.at(reading.cut.clone()).notes_over(draft.paths()).await?;
+        let notes = self.notes_for(reading, draft.paths().collect()).await?;
         draft.pass(&notes);
         for (view, _) in Vec::from_iter(reading.case().files()) {
             if view.entry.is_none()

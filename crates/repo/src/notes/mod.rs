@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use ogv_core::{Note, NoteSet, RepoPath, Result, Token};
 
 use crate::Client;
+use crate::reading::Reading;
 pub(crate) use following::{OwnNotes, notes_of};
 pub(crate) use held::offer;
 
@@ -25,6 +26,14 @@ impl Client {
         let (client, directories) =
             (self.clone(), Vec::from_iter(directories.into_iter().filter(|it| !it.0.is_empty())));
         Box::pin(async move { client.notes(&directories).await })
+    }
+
+    /// The same at the cut of `reading`, perhaps with notes above other paths.
+    pub(crate) async fn notes_for(&self, reading: &Reading, paths: Vec<&RepoPath>) -> Result<NoteSet> {
+        match &reading.enclosed.sites {
+            sites if sites.covers(paths.iter().copied()) => Ok(sites.notes.clone()),
+            _ => self.at(reading.cut.clone()).notes_over(paths).await,
+        }
     }
 
     /// Every note at this client's cut, for an import, which passes them all.

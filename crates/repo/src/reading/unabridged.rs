@@ -39,7 +39,7 @@ impl Client {
         }
         let first = if let Decision::Keep(kept) = decision { vec![kept.op] } else { Vec::new() };
         let wanted = WantedConflicts::Spans { id: reading.id, first };
-        let mut again = self.read_conflict_as(reading.view.file, reading.id, wanted).await?.0;
+        let mut again = self.read_conflict_as(reading.view.file, reading.id, wanted, false).await?.0;
         for view in [&mut again.view].into_iter().chain(&mut again.others) {
             if let Some(conflict) = view.conflicts.first() {
                 view.conflicts[0] = self.with_text(view, conflict, decision).await?;

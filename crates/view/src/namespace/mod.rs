@@ -172,7 +172,7 @@ impl Namespace {
     }
 
     /// Whether any file claims a path beneath `directory`.
-    fn has_beneath(&self, directory: &RepoPath, snapshot: &Snapshot) -> Result<bool> {
+    pub fn has_beneath(&self, directory: &RepoPath, snapshot: &Snapshot) -> Result<bool> {
         Ok(self.tree(snapshot).first_beneath(directory, false)?.is_some())
     }
 

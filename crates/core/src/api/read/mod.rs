@@ -2,6 +2,7 @@
 
 mod claims;
 mod conflicts;
+mod dossier;
 mod keys;
 mod log;
 mod outline;
@@ -14,6 +15,7 @@ use std::ops::Range;
 use bytes::Bytes;
 pub use claims::*;
 pub use conflicts::*;
+pub use dossier::*;
 pub use keys::*;
 pub use log::*;
 pub use outline::*;

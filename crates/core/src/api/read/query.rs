@@ -8,12 +8,22 @@ use crate::api::{Aim, Pace};
 /// Each is answered by the [`Answer`] of the same name, at the cut that the response's token names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
-    /// Some files. Past a size it answers for a prefix of them, of at least one. Unless the request is exact or
-    /// `at_one_cut`, each is read at some cut between the request's token and the response's, which costs less.
+    /// Some files. Past a size it answers for a prefix of them, of at least one. Unless the request is exact, each of
+    /// several is read at some cut between the request's token and the response's, which costs less.
     Files {
         #[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")]
         readings: Vec<Reading>,
-        at_one_cut: bool,
+        /// If any has a conflict that is wanted, all are read at the response's cut, so that it can be decided as seen.
+        conflicts_at_one_cut: bool,
+    },
+    /// One conflict, from the node of one of its files.
+    Dossier(Inquiry),
+    /// For a prefix of these paths in ascending order, with up to `limit` files at or beneath each. Unlike a listing it
+    /// never waits behind others, as the change that asks would grow stale.
+    Sites {
+        #[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")]
+        paths: Vec<RepoPath>,
+        limit: u32,
     },
     /// Open conflicts by ascending id, from after `after` on. Each is as it is at the answer's cut. Unless the request is
     /// exact, one that has been closed a moment later may be left out.
@@ -45,6 +55,8 @@ pub enum Query {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
     Files(Vec<Result<FileAnswer>>),
+    Dossier(Box<Dossier>),
+    Sites(Sites),
     Conflicts(Page<ListedConflict>),
     Notices(Notices),
     Set(Option<SetFacts>),
@@ -67,11 +79,12 @@ impl Query {
                 (aim, if readings.len() <= FEW_FILES { Pace::Quick } else { Pace::Sweep })
             }
             Query::Notices(subscription) => (Aim::Shard(subscription.home), Pace::Poll),
+            Query::Dossier(inquiry) => (Aim::Shard(Shard::of_file(inquiry.file)), Pace::Sweep),
             Query::Set(op) => (Aim::Shard(Shard::of_op(*op)), Pace::Quick),
             Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),
             Query::Conflicts { .. } | Query::Log { .. } | Query::Changes { .. } => (Aim::Any, Pace::Sweep),
             Query::Search { .. } | Query::Keys { .. } | Query::Happened { .. } => (Aim::Any, Pace::Sweep),
-            Query::Counts(_) | Query::Notes(_) => (Aim::Any, Pace::Quick),
+            Query::Counts(_) | Query::Notes(_) | Query::Sites { .. } => (Aim::Any, Pace::Quick),
         }
     }
 

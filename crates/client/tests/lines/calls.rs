@@ -1,0 +1,107 @@
+//! How many calls the routine work takes, by the node's own count.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ogv_client::{Change, Choice, Client, Conclusion, Landed, Wish};
+use ogv_core::{FileView, Level};
+
+use crate::world::{World, create, run_at, write};
+
+/// The calls that `work` makes, by kind. A read-back travels with its save, and is listed only if there are more.
+async fn calls<T>(world: &World, work: impl Future<Output = T>) -> (T, String) {
+    let counts = async || {
+        let figures = world.admin.status().await.unwrap().remove(0).calls.into_iter();
+        let clients = figures.filter(|(kind, _)| kind != "status" && !kind.starts_with("peer_"));
+        BTreeMap::from_iter(clients.map(|(kind, it)| (kind, it.calls())))
+    };
+    let (before, made, after) = (counts().await, work.await, counts().await);
+    let rise = |kind: &str| after.get(kind).unwrap_or(&0) - before.get(kind).unwrap_or(&0);
+    let apart = |kind: &str| rise(kind).saturating_sub(if kind == "read_back" { rise("save") } else { 0 });
+    let kinds = after.keys().flat_map(|kind| std::iter::repeat_n(&kind[..], apart(kind) as usize));
+    (made, Vec::from_iter(kinds).join(" "))
+}
+
+/// Three files, as `B` has read them before `A` has changed the first.
+async fn stale_views(world: &World) -> Vec<Arc<FileView>> {
+    let (a, b) = (&world.authors[0], &world.authors[1]);
+    land(a, ["src/a", "src/b", "src/c"].map(|path| create(path, "1\n2\n3\n")).into()).await;
+    world.now().await;
+    let views = world.files(b).await;
+    land(a, vec![write(&views[0], "1\nA\n3\n")]).await;
+    world.now().await;
+    b.authors(world.authors.iter().map(|it| it.author())).await.unwrap();
+    views
+}
+
+async fn land(who: &Client, changes: Vec<Change>) -> Landed {
+    who.land(who.plan(changes).await.unwrap(), "edit").await.unwrap()
+}
+
+/// Lands stale changes, reads the sides of their conflict, and keeps the author's own.
+async fn land_and_keep(who: &Client, changes: Vec<Change>) {
+    let landed = land(who, changes).await;
+    assert_eq!(landed.conclusion(), Conclusion::Held);
+    let conflict = who.sides(&landed.met[0].seen).await.unwrap();
+    assert!(conflict.contenders.iter().all(|each| each.message.as_deref() == Some("edit")));
+    let decided = who.choose(&conflict.seen, Choice::Keep("B".into()), "").await.unwrap();
+    assert_eq!(decided.conclusion(), Conclusion::Applied);
+}
+
+#[test]
+fn an_edit_or_a_change_takes_one_call_and_new_paths_one_more() {
+    run_at(Level::SUPPORTED, async |world| {
+        let (views, b) = (stale_views(&world).await, &world.authors[1]);
+        assert_eq!(calls(&world, land(b, vec![write(&views[1], "1\nB\n3\n")])).await.1, "save");
+        let views = world.files(b).await;
+        assert_eq!(calls(&world, land(b, views.iter().map(|it| write(it, "B\n")).collect())).await.1, "save");
+        let moved = Change::To(world.files(b).await.remove(0), Wish::Move("lib/deep/a".into()));
+        let changes = vec![moved, create("src/new/d", "d\n"), create("src/e", "e\n")];
+        assert_eq!(calls(&world, land(b, changes)).await.1, "save sites");
+    })
+}
+
+#[test]
+fn a_held_edit_and_its_decision_take_three_calls() {
+    run_at(Level::SUPPORTED, async |world| {
+        let changes = vec![write(&stale_views(&world).await[0], "1\nB\n3\n")];
+        assert_eq!(calls(&world, land_and_keep(&world.authors[1], changes)).await.1, "dossier_at save save");
+    })
+}
+
+#[test]
+fn so_do_a_held_change_and_its_decision() {
+    run_at(Level::SUPPORTED, async |world| {
+        let changes = stale_views(&world).await.iter().map(|it| write(it, "1\nB\n3\n")).collect();
+        assert_eq!(calls(&world, land_and_keep(&world.authors[1], changes)).await.1, "dossier_at save save");
+    })
+}
+
+#[test]
+fn a_held_change_with_new_paths_asks_about_those_once() {
+    run_at(Level::SUPPORTED, async |world| {
+        let views = stale_views(&world).await;
+        let changes = vec![
+            write(&views[0], "1\nB\n3\n"),
+            Change::To(views[1].clone(), Wish::Move("lib/b".into())),
+            Change::To(views[2].clone(), Wish::Delete),
+            create("src/new/d", "d\n"),
+        ];
+        let made = calls(&world, land_and_keep(&world.authors[1], changes)).await.1;
+        // The decision has a part, which is saved first.
+        assert_eq!(made, "dossier_at save save save sites");
+    })
+}
+
+#[test]
+fn a_decision_that_comes_too_late_asks_only_its_own_file() {
+    run_at(Level::SUPPORTED, async |world| {
+        let (a, b) = (&world.authors[0], &world.authors[1]);
+        let held = land(b, vec![write(&stale_views(&world).await[0], "1\nB\n3\n")]).await;
+        let conflict = b.sides(&held.met[0].seen).await.unwrap();
+        a.choose(&conflict.seen, Choice::Drop, "").await.unwrap();
+        let (late, made) = calls(&world, b.choose(&conflict.seen, Choice::Keep("B".into()), "")).await;
+        assert_eq!(late.map(|it| (it.conclusion(), it.conflicts)), Ok((Conclusion::Unsaved, Vec::new())));
+        assert_eq!(made, "dossier read save");
+    })
+}

@@ -1,0 +1,72 @@
+//! One conflict with all that bears on it, and what stands at some paths.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::api::{Call, FILES_PER_READ, Inquiry, Query, Sites, Target};
+use ogv_core::{FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted, WantedConflicts};
+
+use crate::{Client, answer, wrong_reply};
+
+/// What a node has sent along with a conflict's file. It may lack anything: see [`ogv_core::api::Dossier`].
+#[derive(Default)]
+pub struct Enclosures {
+    pub files: BTreeMap<FileId, FileView>,
+    pub operations: BTreeMap<OpId, Signed>,
+    pub sites: Sites,
+}
+
+impl Client {
+    /// A whole file with one conflict, what goes with that, and the cut of both.
+    pub async fn dossier(
+        &self,
+        file: FileId,
+        conflict: WantedConflicts,
+        with_messages: bool,
+    ) -> Result<(FileView, Enclosures, Token)> {
+        let pictures = self.session.pictures.lock().all();
+        let known = pictures.iter().map(|(file, picture)| (*file, picture.version())).collect();
+        let wanted = Wanted { conflicts: conflict.clone(), ..Wanted::default() };
+        let response = self.call(Call::Query(Query::Dossier(Inquiry { file, conflict, with_messages, known }))).await?;
+        let dossier = *answer!(response.reply, Dossier);
+        let open = async |file, answer| {
+            let old = pictures.iter().find(|(known, _)| *known == file).map(|(_, picture)| picture);
+            self.open(&Target::File(file), &wanted, old, answer).await
+        };
+        let view = match open(file, dossier.file).await? {
+            (view, Some(token)) => return Ok((view, Enclosures::default(), token)),
+            (view, None) => view,
+        };
+        let mut enclosures = Enclosures { sites: dossier.sites, ..Enclosures::default() };
+        for other in dossier.others {
+            let file = other.head().file;
+            enclosures.files.insert(file, open(file, Ok(other)).await?.0);
+        }
+        for bytes in dossier.operations {
+            let signed = Signed::decode(bytes)?;
+            enclosures.operations.insert(signed.id, signed);
+        }
+        Ok((view, enclosures, response.token))
+    }
+
+    /// See [`Query::Sites`]. It asks nothing for no paths.
+    pub async fn sites(&self, paths: BTreeSet<RepoPath>, limit: u32) -> Result<Sites> {
+        let (paths, mut all) = (Vec::from_iter(paths), Sites::default());
+        while let rest @ [_, ..] = &paths[all.paths.len()..] {
+            let query = Query::Sites { paths: rest[..rest.len().min(FILES_PER_READ)].to_vec(), limit };
+            let sites = answer!(self.call(Call::Query(query)).await?.reply, Sites);
+            if sites.paths.is_empty() || !rest.starts_with(&sites.paths) {
+                return Err(wrong_reply());
+            }
+            all.paths.extend(sites.paths);
+            all.notes.extend(sites.notes.iter().cloned());
+            all.occupants.extend(sites.occupants);
+        }
+        Ok(all)
+    }
+
+    /// Whether the tree has a file or a directory there. The root always counts.
+    pub async fn has(&self, scope: &RepoPath) -> Result<bool> {
+        Ok(scope.0.is_empty()
+            || self.sites([scope.clone()].into(), 1).await?.occupants.iter().any(|(_, path)| path.is_within(scope)))
+    }
+}

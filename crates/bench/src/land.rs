@@ -99,7 +99,7 @@ async fn prepare(run: &Run, agent: &Agent, outline: &Outline, rng: &mut SmallRng
         work.splice(view, [(replaced(view.total_lines, added, tree::lines(file), rng), writer.lines(added))]);
     }
     for (file, view) in outline.rename.into_iter().zip(&mut views) {
-        work.rename(view, Some(tree::path_in(&format!("r{:02}", rng.gen_range(0..50)), file)));
+        work.rename(view, Some(tree::path_in(format_args!("r{:02}", rng.gen_range(0..50)), file)));
     }
     for view in (&mut views).take(outline.locks.into()) {
         work.splice(view, three_lines(view.total_lines, rng).map(|line| (line..line + 1, writer.lines(1))));

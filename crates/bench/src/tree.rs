@@ -1,6 +1,8 @@
 //! The synthetic monorepo. A file's path, size and first text follow from its number alone, so
 //! machines agree on them without talking, and a larger tree contains every smaller one.
 
+use std::fmt::Display;
+use std::io::Write;
 use std::ops::Range;
 
 use ogv_core::RepoPath;
@@ -53,12 +55,15 @@ pub fn project_path(project: u32) -> RepoPath {
 
 /// Where a file starts out.
 pub fn path(file: u32) -> RepoPath {
-    path_in(&format!("m{:02}", file % PROJECT_FILES / 25), file)
+    path_in(format_args!("m{:02}", file % PROJECT_FILES / 25), file)
 }
 
 /// A moved file keeps its project and its last part, so that a later run still knows it.
-pub fn path_in(directory: &str, file: u32) -> RepoPath {
-    RepoPath::new(format!("{}/{directory}/f{file}.rs", project_path(file / PROJECT_FILES)))
+pub fn path_in(directory: impl Display, file: u32) -> RepoPath {
+    let mut path = Vec::with_capacity(64);
+    write!(path, "{ROOT}/p{:04}/{directory}/f{file}.rs", file / PROJECT_FILES)
+        .expect("a vector takes any bytes");
+    RepoPath(path.into())
 }
 
 /// The number of the file at `path`, unless it is one that the load created.

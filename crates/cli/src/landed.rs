@@ -4,7 +4,7 @@ use std::io::Write;
 
 use anyhow::Result;
 use ogv_client::report::{Conflict, Suggested};
-use ogv_client::{Landed, Lost, Outcome, Conclusion, Why};
+use ogv_client::{Conclusion, Landed, Lost, Outcome, Why};
 use ogv_core::OpId;
 use serde_json::{Value, json};
 

@@ -319,10 +319,16 @@ async fn report_unseen(client: &Client, reader: &mut Reader, landed: &Landed) ->
 async fn report(client: &Client, reader: &mut Reader, landed: &Landed) -> String {
     let (op, details) = (landed.op.short(), details(landed));
     let held = match landed.conclusion() {
-        Conclusion::Unsaved => return format!("Not decided, and nothing was saved. Look at `conflicts` again.{details}"),
-        Conclusion::Unknown => return format!("Saved as {op}, but its outcome could not be read. Look at `conflicts`."),
+        Conclusion::Unsaved => {
+            return format!("Not decided, and nothing was saved. Look at `conflicts` again.{details}");
+        }
+        Conclusion::Unknown => {
+            return format!("Saved as {op}, but its outcome could not be read. Look at `conflicts`.");
+        }
         Conclusion::Dropped => {
-            return format!("Dropped. It was saved as {op}, and a decision has left it out of the tree.{details}");
+            return format!(
+                "Dropped. It was saved as {op}, and a decision has left it out of the tree.{details}"
+            );
         }
         Conclusion::Applied if landed.conflicts.is_empty() => return format!("Landed {op}.{details}"),
         Conclusion::Applied => "",

@@ -31,6 +31,12 @@ pub enum Change {
     },
 }
 
+impl Change {
+    fn gives_a_path(&self) -> bool {
+        !matches!(self, Self::To(_, wish) if !matches!(wish, Wish::Move(_) | Wish::Chmod(_)))
+    }
+}
+
 /// What to do to a file. Each wish is about the text as it was read, and not as other wishes leave it.
 #[derive(Clone, Debug)]
 pub enum Wish {
@@ -83,12 +89,18 @@ impl Client {
     /// As [`Client::plan`], where new paths follow the moves that any cut of `seen` lacks.
     #[doc(hidden)]
     pub async fn plan_since(&self, seen: &[Token], changes: Vec<Change>) -> Result<Plan> {
-        Box::pin(self.refuse_ignored_secrets(&changes)).await?;
+        let gives_paths = changes.iter().any(Change::gives_a_path);
+        if gives_paths {
+            Box::pin(self.refuse_ignored_secrets(&changes)).await?;
+        }
         let (mut plan, mut claimed, mut vacated) =
             (Plan { knows_notes: true, ..Plan::default() }, Vec::new(), BTreeSet::new());
         let mut files: BTreeMap<FileId, (Arc<FileView>, Vec<Wish>)> = BTreeMap::new();
         let (mut directories, mut changes) = (Vec::new(), changes);
-        let (mut passed, mut sites) = Box::pin(self.follow_notes(seen, &mut changes, &mut plan)).await?;
+        let (mut passed, mut sites) = match gives_paths {
+            true => Box::pin(self.follow_notes(seen, &mut changes, &mut plan)).await?,
+            false => Default::default(),
+        };
         for change in changes {
             match change {
                 Change::Create(entry, bytes) => {
@@ -109,7 +121,7 @@ impl Client {
         refuse_overlaps(directories.iter().map(|(from, _)| from))?;
         let mut moves = Vec::new();
         for (from, to) in directories {
-            let moving = self.moving(&from, &to).await?;
+            let moving = Box::pin(self.moving(&from, &to)).await?;
             sites = Sites::default();
             passed.extend(self.live().notes_over(moving.iter().map(|it| &it.1)).await?.iter().cloned());
             moves.extend((moving[0].0.last_entry.path != from).then_some(DirectoryMove { from, to }));
@@ -135,6 +147,9 @@ impl Client {
             }
         }
         plan.draft.pass(&passed);
+        if !gives_paths {
+            return self.know_rules(&plan).await.map(|()| plan);
+        }
         Box::pin(self.leave_notes(&mut plan.draft, moves)).await?;
         let staying = files
             .values()

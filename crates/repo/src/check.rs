@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ogv_core::api::{Sites, Target};
-use ogv_core::{ConflictId, Edit, EditId, FileId, FileView, Level, RepoPath, Result, Wanted, WantedConflicts};
+use ogv_core::{
+    ConflictId, Edit, EditId, FileId, FileView, Level, RepoPath, Result, Wanted, WantedConflicts,
+};
 use ogv_edit::{Draft, Why, predict};
 
 use crate::change::apply_wishes;
@@ -176,9 +178,17 @@ impl Client {
     }
 
     /// The same, which names those of `conflicts` that are still open in the files given for them.
-    pub(crate) async fn unsaved_beside(&self, stale: &[FileId], conflicts: Vec<(FileId, ConflictId)>) -> Result<Landed> {
-        let read = |file, conflicts| (Target::File(file), Wanted { lines: Some(0..0), conflicts, fates: Vec::new() });
-        let open = conflicts.into_iter().map(|(file, id)| read(file, WantedConflicts::Page { id, after: None, limit: 1 }));
+    pub(crate) async fn unsaved_beside(
+        &self,
+        stale: &[FileId],
+        conflicts: Vec<(FileId, ConflictId)>,
+    ) -> Result<Landed> {
+        let read = |file, conflicts| {
+            (Target::File(file), Wanted { lines: Some(0..0), conflicts, fates: Vec::new() })
+        };
+        let open = conflicts
+            .into_iter()
+            .map(|(file, id)| read(file, WantedConflicts::Page { id, after: None, limit: 1 }));
         let reads = stale.iter().map(|&file| read(file, WantedConflicts::None)).chain(open);
         let mut views = self.live().read_each(reads.collect()).await?;
         let open = views.split_off(stale.len()).into_iter().collect::<Result<Vec<_>>>()?;

@@ -132,7 +132,10 @@ impl Client {
 
     /// Some files, and a cut that has them. If any has a conflict that is wanted, all were read exactly at that, since a
     /// conflict can be decided only as it was at a cut that is known.
-    pub(crate) async fn read_at_one_cut(&self, reads: Vec<(Target, Wanted)>) -> Result<(Vec<FileView>, Token)> {
+    pub(crate) async fn read_at_one_cut(
+        &self,
+        reads: Vec<(Target, Wanted)>,
+    ) -> Result<(Vec<FileView>, Token)> {
         let (is_few, reads) = ((1..=WHOLE_FILES).contains(&reads.len()), self.prepare_reads(reads));
         let response = if is_few { Some(self.call(reads.call()).await?) } else { None };
         self.finish_at_one_cut(reads, response).await
@@ -151,7 +154,9 @@ impl Client {
         let views = views.into_iter().collect::<Result<Vec<_>>>()?;
         match cut {
             Some(cut) => Ok((views, cut)),
-            None if self.is_exact() || views.iter().all(|view| view.conflicts.is_empty()) => Ok((views, self.token())),
+            None if self.is_exact() || views.iter().all(|view| view.conflicts.is_empty()) => {
+                Ok((views, self.token()))
+            }
             None => {
                 let exact = Box::pin(self.snapshot()).await?;
                 Ok((Box::pin(exact.read_all(reads.wanted())).await?, exact.token()))
@@ -194,7 +199,13 @@ impl Client {
     }
 
     /// From the views that have a conflict at `token`, of `count` files in all.
-    pub(crate) async fn outline(&self, id: ConflictId, files: &[&FileView], count: usize, token: &Token) -> Result<Conflict> {
+    pub(crate) async fn outline(
+        &self,
+        id: ConflictId,
+        files: &[&FileView],
+        count: usize,
+        token: &Token,
+    ) -> Result<Conflict> {
         self.outline_for(Purpose::Telling, id, files, count, token).await
     }
 
@@ -229,7 +240,8 @@ impl Client {
         if is_unexplained && count <= WHOLE_FILES {
             let (then, is_kept) = (self.at(token.clone()), purpose == Purpose::Deciding);
             let reading = Arc::new(then.read_conflict_as(first.file, id, deciding(id), is_kept).await?.0);
-            let seen = Seen { file: Some(reading.view.file), reading: is_kept.then(|| reading.clone()), ..seen };
+            let seen =
+                Seen { file: Some(reading.view.file), reading: is_kept.then(|| reading.clone()), ..seen };
             return self.report(&reading, seen, false).await;
         }
         let contenders = files.iter().flat_map(|view| {
@@ -269,7 +281,8 @@ impl Client {
             // Anyone who has written in the file may have done so in a contested stretch.
             grants.extend(view.sources.iter().filter(|_| has_sides).map(|source| source.author));
         }
-        let (authors, operations) = futures::try_join!(self.authors(grants), self.operations_for(reading, ops))?;
+        let (authors, operations) =
+            futures::try_join!(self.authors(grants), self.operations_for(reading, ops))?;
         let files = Vec::from_iter(case.files().map(|(view, _)| view));
         let (id, count, operations) = (reading.id, files.len(), has_sides.then_some(&operations));
         Ok(Reporter { id, files, count, authors: &authors, reading: Some(reading), operations }.report(seen))
@@ -285,7 +298,9 @@ impl Client {
         }
         self.observe(&seen.token)?;
         let then = self.at(seen.token.clone());
-        let read = async |file| then.read_conflict_as(file, seen.conflict, deciding(seen.conflict), with_messages).await;
+        let read = async |file| {
+            then.read_conflict_as(file, seen.conflict, deciding(seen.conflict), with_messages).await
+        };
         let find = async |client: &Client| Box::pin(client.find_conflict(&seen.conflict.to_string())).await;
         let (mut reading, _) = match seen.file {
             Some(file) => read(file).await?,

@@ -461,7 +461,8 @@ impl Client {
     /// The result of a decision that no longer fits.
     pub(crate) async fn too_late(&self, plan: &Plan, stale: &[FileId]) -> Result<Landed> {
         let files = plan.decides.iter().flat_map(|it| it.reading.case().files());
-        let mut landed = self.unsaved_beside(stale, files.map(|(view, it)| (view.file, it.id)).collect()).await?;
+        let mut landed =
+            self.unsaved_beside(stale, files.map(|(view, it)| (view.file, it.id)).collect()).await?;
         let why = if landed.conflicts.is_empty() { Why::Decided } else { Why::Contested };
         landed.files.iter_mut().for_each(|file| file.why = Some(why));
         Ok(landed)

@@ -100,28 +100,29 @@ impl Client {
             let (in_flight, Parcel { sealed, notes }) = (self.in_flight(change.clone()), &*change.parcel);
             let sent = in_flight.answered(self.send_change(sealed, notes, manner).await, true);
             if let Err(refusal) = &sent
-                && self.is_renewed(grant, refusal).await
-                && self.is_nowhere(sealed.op).await
+                && Box::pin(self.is_renewed(grant, refusal)).await
+                && Box::pin(self.is_nowhere(sealed.op)).await
             {
                 plan = unsigned;
                 continue;
             }
             let stale = match sent? {
-                Sent::Landed(landed) => return self.decide_the_rest(*landed, kept, message).await,
+                Sent::Landed(landed) if kept.is_none() => return Ok(*landed),
+                Sent::Landed(landed) => return Box::pin(self.decide_the_rest(*landed, kept, message)).await,
                 Sent::Withdrawn(files) if unsigned.draft.claiming.read.is_some() => {
-                    return self.withdrawn(sealed.op, &files).await;
+                    return Box::pin(self.withdrawn(sealed.op, &files)).await;
                 }
                 Sent::Stale(files) | Sent::Withdrawn(files) => files,
             };
-            let Some(kept) = kept else { return self.unsaved(&stale).await };
+            let Some(kept) = kept else { return Box::pin(self.unsaved(&stale)).await };
             (plan, tries) = (kept, tries + 1);
             if !plan.decides.is_empty() {
-                if tries > TRIES || !self.decide_again(&mut plan).await? {
-                    return self.too_late(&plan, &stale).await;
+                if tries > TRIES || !Box::pin(self.decide_again(&mut plan)).await? {
+                    return Box::pin(self.too_late(&plan, &stale)).await;
                 }
             } else if plan.is_routine || plan.draft.claiming.read.is_some() {
-                return self.unsaved(&stale).await;
-            } else if !self.remake(&mut plan, &stale).await? {
+                return Box::pin(self.unsaved(&stale)).await;
+            } else if !Box::pin(self.remake(&mut plan, &stale)).await? {
                 tries = TRIES;
             }
             if plan.is_empty() {
@@ -230,8 +231,8 @@ impl Client {
         Box::pin(async move {
             match self.noting_renewal(sealed, self.send_change(sealed, notes, Manner::default())).await? {
                 Sent::Landed(landed) => Ok(*landed),
-                Sent::Stale(files) => self.unsaved(&files).await,
-                Sent::Withdrawn(files) => self.withdrawn(sealed.op, &files).await,
+                Sent::Stale(files) => Box::pin(self.unsaved(&files)).await,
+                Sent::Withdrawn(files) => Box::pin(self.withdrawn(sealed.op, &files)).await,
             }
         })
     }
@@ -239,7 +240,11 @@ impl Client {
     async fn send_change(&self, sealed: &Sealed, notes: &Notes, manner: Manner<'_>) -> Result<Sent> {
         let client = self.live();
         let (last, earlier) = sealed.stages.split_last().ok_or_else(wrong_reply)?;
-        let receipts = client.save_stages(earlier).await?;
+        let receipts = if earlier.is_empty() {
+            FxHashMap::default()
+        } else {
+            Box::pin(client.save_stages(earlier)).await?
+        };
         let saving = Saving {
             ops: last.iter().map(|outgoing| with_receipts(outgoing, &receipts)).collect(),
             if_stale: manner.if_stale,

@@ -70,7 +70,7 @@ pub use decide::Choice;
 pub use differences::Difference;
 pub use home::{Home, create_key, read_key, write_private};
 pub use imported::Published;
-pub use landed::{Landed, Lost, Outcome, Standing, Conclusion};
+pub use landed::{Conclusion, Landed, Lost, Outcome, Standing};
 pub use log::Shown;
 pub use logged::{Logged, Search};
 pub use ogv_edit::{Grain, Left, Versions, Why};

@@ -19,7 +19,7 @@ use crate::conflicts::Purpose;
 use crate::landed::lacks_its_path;
 use crate::plan::Notes;
 use crate::report::Credit;
-use crate::{Client, Landed, Lost, Outcome};
+use crate::{Client, Landed, Lost, Outcome, Standing};
 
 /// The files of a change that are each read back. Of a larger one, only those with conflicts are.
 const READ_BACK_FILES: usize = 64;
@@ -282,7 +282,9 @@ impl Client {
             landed.held |= outcome.is_held();
             landed.files.push(outcome);
         }
-        Box::pin(self.note_settled(&mut landed, &own)).await?;
+        if landed.files.iter().any(|file| file.fate == Standing::Settled) {
+            Box::pin(self.note_settled(&mut landed, &own)).await?;
+        }
         landed.held |= landed.files.iter().any(|file| file.why.is_some());
         self.check_rules(&mut landed).await;
         Ok(landed)

@@ -108,7 +108,11 @@ impl Client {
     }
 
     /// Some operations, of which it fetches only those that `reading` lacks.
-    pub(crate) async fn operations_for(&self, reading: &Reading, mut ops: BTreeSet<OpId>) -> Result<BTreeMap<OpId, Signed>> {
+    pub(crate) async fn operations_for(
+        &self,
+        reading: &Reading,
+        mut ops: BTreeSet<OpId>,
+    ) -> Result<BTreeMap<OpId, Signed>> {
         let mut found = BTreeMap::new();
         ops.retain(|op| {
             let known = reading.operations.get(op).or(reading.enclosed.operations.get(op));
@@ -118,7 +122,13 @@ impl Client {
         Ok(found)
     }
 
-    async fn read_around(&self, view: FileView, enclosed: Enclosures, id: ConflictId, wanted: WantedConflicts) -> Result<Reading> {
+    async fn read_around(
+        &self,
+        view: FileView,
+        enclosed: Enclosures,
+        id: ConflictId,
+        wanted: WantedConflicts,
+    ) -> Result<Reading> {
         let conflict = open(&view, id)?;
         let attempts = conflict.change.as_ref().map(|change| {
             let is_first = |each: &ogv_core::Contender| view.source(each.source).edit.op == change.age.first;

@@ -125,7 +125,11 @@ impl Client {
     }
 
     /// Takes out of `known` those that are there, and fetches the rest.
-    pub(crate) async fn by_id_among(&self, known: &mut BTreeMap<OpId, Signed>, mut ops: BTreeSet<OpId>) -> Result<BTreeMap<OpId, Signed>> {
+    pub(crate) async fn by_id_among(
+        &self,
+        known: &mut BTreeMap<OpId, Signed>,
+        mut ops: BTreeSet<OpId>,
+    ) -> Result<BTreeMap<OpId, Signed>> {
         let mut found = BTreeMap::from_iter(ops.iter().filter_map(|op| known.remove_entry(op)));
         ops.retain(|op| !found.contains_key(op));
         found.extend(self.by_id(ops).await?);

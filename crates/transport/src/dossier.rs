@@ -26,7 +26,8 @@ impl Client {
         let pictures = self.session.pictures.lock().all();
         let known = pictures.iter().map(|(file, picture)| (*file, picture.version())).collect();
         let wanted = Wanted { conflicts: conflict.clone(), ..Wanted::default() };
-        let response = self.call(Call::Query(Query::Dossier(Inquiry { file, conflict, with_messages, known }))).await?;
+        let response =
+            self.call(Call::Query(Query::Dossier(Inquiry { file, conflict, with_messages, known }))).await?;
         let dossier = *answer!(response.reply, Dossier);
         let open = async |file, answer| {
             let old = pictures.iter().find(|(known, _)| *known == file).map(|(_, picture)| picture);
@@ -67,6 +68,11 @@ impl Client {
     /// Whether the tree has a file or a directory there. The root always counts.
     pub async fn has(&self, scope: &RepoPath) -> Result<bool> {
         Ok(scope.0.is_empty()
-            || self.sites([scope.clone()].into(), 1).await?.occupants.iter().any(|(_, path)| path.is_within(scope)))
+            || self
+                .sites([scope.clone()].into(), 1)
+                .await?
+                .occupants
+                .iter()
+                .any(|(_, path)| path.is_within(scope)))
     }
 }

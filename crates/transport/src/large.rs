@@ -47,8 +47,9 @@ impl Client {
     async fn read_range(&self, target: Target, lines: Range<u32>, wanted: Wanted) -> Result<FileView> {
         let reading =
             Reading { target, wanted: Wanted { lines: Some(lines.clone()), ..wanted }, known: None };
-        let response =
-            self.call(Call::Query(Query::Files { readings: vec![reading], conflicts_at_one_cut: false })).await?;
+        let response = self
+            .call(Call::Query(Query::Files { readings: vec![reading], conflicts_at_one_cut: false }))
+            .await?;
         match answer!(response.reply, Files).pop().ok_or_else(wrong_reply)?? {
             FileAnswer::View(view) => Ok(*view),
             FileAnswer::Image { head, update } => Picture::updated(None, &update)?.fill(*head, Some(lines)),

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{
     Answer, Call, ConflictFilter, FileAnswer, FileChanges, FileNotices, LogCursor, LogFilter, LogPage,
-    Notice, NoticeCursor, Notices, OpenConflict, Page, Query, Reading, Reply, Request, Response, SetFacts, Subject,
-    Subscription, Summary, Target,
+    Notice, NoticeCursor, Notices, OpenConflict, Page, Query, Reading, Reply, Request, Response, SetFacts,
+    Subject, Subscription, Summary, Target,
 };
 use ogv_core::{Code, ConflictId, FileView, OpId, RepoPath, Result, Shard, ShardSet, Token, Wanted};
 
@@ -129,8 +129,7 @@ impl Client {
                 (picture.fill(*head, wanted.lines.clone())?, None)
             }
             Err(error) if error.code == Code::TooLarge => {
-                let (view, token) =
-                    Box::pin(self.read_in_ranges(target.clone(), wanted.clone())).await?;
+                let (view, token) = Box::pin(self.read_in_ranges(target.clone(), wanted.clone())).await?;
                 (view, Some(token))
             }
             Err(error) => return Err(error),
@@ -150,7 +149,7 @@ impl Client {
                 .filter_map(|(target, _)| if let Target::Path(path) = target { Some(path) } else { None }),
         )
         .await;
-        let (routes, mut by_node) = (self.cluster.routes(), BTreeMap::<_, Vec<_>>::new());
+        let routes = self.cluster.routes();
         let node_of = |target: &Target| {
             let shard = match target {
                 Target::File(file) => Shard::of_file(*file),
@@ -158,6 +157,12 @@ impl Client {
             };
             routes.keeper(self.turn.region, shard)
         };
+        let mut nodes = files.iter().filter_map(|(target, _)| node_of(target));
+        let first = nodes.next();
+        if files.len() <= FILES_PER_CALL && nodes.all(|node| Some(node) == first) {
+            return Ok(self.finish_reads(&self.prepare_reads(files), None).await?.0);
+        }
+        let mut by_node = BTreeMap::<_, Vec<_>>::new();
         files
             .into_iter()
             .enumerate()
@@ -171,7 +176,10 @@ impl Client {
             let (client, reads) = (self.clone(), self.prepare_reads(files));
             async move { Ok(places.into_iter().zip(client.finish_reads(&reads, None).await?.0).collect()) }
         };
-        in_order(by_node.values().flat_map(|files| files.chunks(FILES_PER_CALL)).map(fetch).collect()).await
+        Box::pin(in_order(
+            by_node.values().flat_map(|files| files.chunks(FILES_PER_CALL)).map(fetch).collect(),
+        ))
+        .await
     }
 
     /// One page of the open conflicts, by ascending id, and the cut to read further pages at.

@@ -9,6 +9,7 @@ use ogv_core::{Code, Error, NodeId, Placement, Result, Token, fail};
 use ogv_net::hedged_by;
 use parking_lot::Mutex;
 use rand::Rng;
+use smallvec::{SmallVec, smallvec};
 use tokio::time::{Instant, sleep};
 
 use crate::overdue::Watch;
@@ -116,12 +117,12 @@ impl Client {
             Some(NodeId(node)) if usize::from(node) >= routes.peers.len() => {
                 fail!(NotFound, "the cluster has no node {node}"; "its status lists those that it has")
             }
-            Some(node) => (vec![node], None),
+            Some(node) => (smallvec![node], None),
             None => routes.candidates(plan.route, purpose, Turn { round: retry.rounds, ..self.turn }),
         };
         let (nodes, hedges) = (&nodes, &self.cluster.0.hedges);
         let is_home = |node| routes.is_in(node, self.turn.region);
-        let trials = &Mutex::new(vec![Trial::Unasked; nodes.len()]);
+        let trials = &Mutex::new(SmallVec::<[_; 8]>::from_elem(Trial::Unasked, nodes.len()));
         let link_to = |node| &routes.peer(node).line(self.key().public(), chain).link;
         let may_answer = move |(&node, trial): (&NodeId, &Trial)| match trial {
             _ if !is_home(node) => false,

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use ogv_core::{NodeId, Shard, SignedLayout, StreamId};
+use smallvec::SmallVec;
 
 use crate::peer::Peer;
 use crate::tuning::{HELPERS, LEAST_MARGIN, READERS, UNTRIED_MICROS};
@@ -26,6 +27,9 @@ pub(crate) enum Purpose {
     /// A watcher that changes nodes has to catch up. So it pings one that is suspected, and leaves only if that is silent.
     Watch,
 }
+
+/// The nodes to ask, in order.
+pub(crate) type Candidates = SmallVec<[NodeId; 8]>;
 
 /// A layout, indexed for routing.
 pub(crate) struct Routes {
@@ -134,16 +138,16 @@ impl Routes {
         route: Route,
         purpose: Purpose,
         turn: Turn,
-    ) -> (Vec<NodeId>, Option<NodeId>) {
+    ) -> (Candidates, Option<NodeId>) {
         let layout = &self.layout.layout;
-        let (mut chosen, mut holders) = (Vec::with_capacity(self.regions.len() + 2), Vec::new());
+        let (mut chosen, mut holders) = (Candidates::new(), Vec::new());
         let reach = if matches!(route, Route::Home) { 1 } else { self.regions.len() };
         let away = |region: &Region| match region.quickest.load(Relaxed) {
             0 => UNTRIED_MICROS,
             micros => micros,
         };
         let regions = self.regions.iter().cycle().skip(turn.region).take(reach);
-        let mut regions = Vec::from_iter(regions.map(|region| (away(region), region)));
+        let mut regions = SmallVec::<[_; 8]>::from_iter(regions.map(|region| (away(region), region)));
         regions[1..].sort_by_key(|(micros, _)| *micros);
         for (distance, (_, region)) in regions.into_iter().enumerate() {
             let (suitable, first) = match route {
@@ -177,7 +181,7 @@ impl Routes {
             && self.peer(far).link().current().is_none()
         {
             let is_up = |node: &&NodeId| **node != own && self.peer(**node).link().current().is_some();
-            chosen.splice(2..2, self.regions[turn.region].nodes.iter().find(is_up).copied());
+            chosen.insert_many(2, self.regions[turn.region].nodes.iter().find(is_up).copied());
         }
         if !matches!(route, Route::Home) && !chosen.contains(&self.entry) {
             chosen.push(self.entry);
@@ -191,7 +195,8 @@ impl Routes {
                 Purpose::Watch => false,
             }
         };
-        let silent = Vec::from_iter(chosen.extract_if(.., is_avoided));
+        let mut silent = Candidates::new();
+        chosen.retain(|node| is_avoided(node).then(|| silent.push(*node)).is_none());
         let avoided = first.filter(|first| silent.contains(first));
         chosen.extend(silent);
         (chosen, avoided)

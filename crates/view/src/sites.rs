@@ -13,7 +13,12 @@ const LOOKS: usize = 20_000;
 impl View {
     /// For a prefix of the ascending `paths`, with up to `limit` of the files at or beneath each. Without a limit it
     /// lists no directory, and gives up if it would have to.
-    pub fn sites(&self, paths: &[RepoPath], limit: Option<usize>, snapshot: &Snapshot) -> Result<Option<Sites>> {
+    pub fn sites(
+        &self,
+        paths: &[RepoPath],
+        limit: Option<usize>,
+        snapshot: &Snapshot,
+    ) -> Result<Option<Sites>> {
         let (mut sites, mut within) = (Sites::default(), Vec::new());
         let (mut parents, mut above) = (BTreeSet::new(), BTreeSet::new());
         let occupant = |path: &RepoPath| {

@@ -166,9 +166,7 @@ impl Call {
         use Call::*;
         let first = |shard: Option<Shard>| shard.map_or(Aim::Any, Aim::Shard);
         match self {
-            Welcome | Cut | UpTo(_) | Shards(_) | Find { .. } | Authors { .. } => {
-                (Aim::Any, Pace::Quick)
-            }
+            Welcome | Cut | UpTo(_) | Shards(_) | Find { .. } | Authors { .. } => (Aim::Any, Pace::Quick),
             Save(_) => (Aim::Writer, Pace::Round),
             Latest | Everything => (Aim::Any, Pace::Round),
             History { target, .. } => (target.aim(), Pace::Sweep),

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ogv_core::api::{
-    Answer, Call, DOSSIER_ITEMS, Dossier, FileAnswer, Inquiry, Reading, Reply, Request, Response, Sites, Target,
+    Answer, Call, DOSSIER_ITEMS, Dossier, FileAnswer, Inquiry, Reading, Reply, Request, Response, Sites,
+    Target,
 };
 use ogv_core::{Conflict, EditId, FileId, OpId, Proposal, RepoPath, Result, Signed, Token, Wanted, codec};
 use ogv_view::Snapshot;
@@ -36,8 +37,14 @@ fn fitting<T: serde::Serialize>(items: impl IntoIterator<Item = T>, room: &mut u
 
 impl Query {
     /// The conflict's own file chooses the cut, as a busy one is far cheaper to read as it is now.
-    pub async fn dossier(&self, any: Arc<LiveView>, request: &Request, inquiry: &Inquiry) -> Result<Response> {
-        let (token, mut files) = self.files(any.clone(), request, &[reading(inquiry, inquiry.file)], false).await?;
+    pub async fn dossier(
+        &self,
+        any: Arc<LiveView>,
+        request: &Request,
+        inquiry: &Inquiry,
+    ) -> Result<Response> {
+        let (token, mut files) =
+            self.files(any.clone(), request, &[reading(inquiry, inquiry.file)], false).await?;
         let (others, operations, sites) = Default::default();
         let mut dossier = Dossier { file: files.remove(0), others, operations, sites };
         // Its reader asks for what is missing, and knows where else to go.
@@ -57,22 +64,34 @@ impl Query {
         let Some((file, conflict)) = file.as_ref().ok().and_then(|it| Some((it, conflict_in(it)?))) else {
             return Ok(());
         };
-        let (snapshot, mut room) = (any.snapshot(token, true).await?, ANSWER_BYTES.saturating_sub(codec::size(file)));
+        let (snapshot, mut room) =
+            (any.snapshot(token, true).await?, ANSWER_BYTES.saturating_sub(codec::size(file)));
         let contenders = |answer: &FileAnswer| {
-            let all = conflict_in(answer).filter(|_| inquiry.with_messages).into_iter().flat_map(|it| &it.contenders);
+            let all = conflict_in(answer)
+                .filter(|_| inquiry.with_messages)
+                .into_iter()
+                .flat_map(|it| &it.contenders);
             Vec::from_iter(all.map(|each| answer.head().source(each.source).edit.op))
         };
         // A node's attempt only lists edits, which as a rule are those of the change's first operation.
         let change = conflict.change.iter().filter(|it| !it.attempts.is_empty());
-        let mut own = BTreeSet::from_iter(change.flat_map(|it| it.attempts.iter().copied().chain([it.age.first])));
-        let (mut wanted, mut asked, mut files) = (&own | &contenders(file).into_iter().collect(), BTreeSet::new(), BTreeSet::new());
+        let mut own =
+            BTreeSet::from_iter(change.flat_map(|it| it.attempts.iter().copied().chain([it.age.first])));
+        let (mut wanted, mut asked, mut files) =
+            (&own | &contenders(file).into_iter().collect(), BTreeSet::new(), BTreeSet::new());
         for _ in 0..2 {
             let ops = Vec::from_iter(&wanted - &asked);
-            for (op, bytes) in ops.iter().zip(fitting(self.few_operations(&ops, &snapshot).await?, &mut room)) {
+            for (op, bytes) in ops.iter().zip(fitting(self.few_operations(&ops, &snapshot).await?, &mut room))
+            {
                 if own.contains(op) {
                     let signed = Signed::decode_known(bytes.clone(), Some(*op))?;
-                    files.extend((0..).zip(signed.op.edits()).map(|(index, edit)| edit.file(EditId { op: *op, index })));
-                    wanted.extend(signed.op.claim().into_iter().flat_map(|claim| &claim.lists).map(|it| it.op));
+                    files.extend(
+                        (0..)
+                            .zip(signed.op.edits())
+                            .map(|(index, edit)| edit.file(EditId { op: *op, index })),
+                    );
+                    wanted
+                        .extend(signed.op.claim().into_iter().flat_map(|claim| &claim.lists).map(|it| it.op));
                 }
                 operations.push(bytes);
             }
@@ -85,14 +104,16 @@ impl Query {
         }
         let readings = Vec::from_iter(files.into_iter().map(|file| reading(inquiry, file)));
         let exact = Request { token: token.clone(), exact: true, call: Call::Cut };
-        *others = fitting(self.many_files(any, &exact, &readings, true).await?.1.into_iter().flatten(), &mut room);
+        *others =
+            fitting(self.many_files(any, &exact, &readings, true).await?.1.into_iter().flatten(), &mut room);
 
         let waiting = others.iter().chain([file]).filter_map(conflict_in).flat_map(|it| &it.contenders);
         let paths = waiting.filter(|each| !each.in_tree).filter_map(|each| match &each.proposal {
             Proposal::Name(Some(entry)) => Some(entry.path.clone()),
             _ => None,
         });
-        *sites = quick_sites(any, &Vec::from_iter(BTreeSet::from_iter(paths)), &snapshot)?.unwrap_or_default();
+        *sites =
+            quick_sites(any, &Vec::from_iter(BTreeSet::from_iter(paths)), &snapshot)?.unwrap_or_default();
         let rest = others.iter().flat_map(contenders).filter(|op| !asked.contains(op));
         let rest = self.few_operations(&Vec::from_iter(BTreeSet::from_iter(rest)), &snapshot).await?;
         operations.extend(fitting(rest, &mut room));

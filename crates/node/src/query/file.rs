@@ -98,11 +98,18 @@ impl Query {
     }
 
     /// Most have no conflict, and most of the rest are read before any view has moved on.
-    async fn contested_files(&self, any: &LiveView, request: &Request, readings: &[Reading]) -> Result<Files> {
+    async fn contested_files(
+        &self,
+        any: &LiveView,
+        request: &Request,
+        readings: &[Reading],
+    ) -> Result<Files> {
         let before = any.snapshot(&request.token, false).await?.token;
         let is_here = |it: &Reading| matches!(it.target, Target::File(file) if any.view.serves(file));
         let (token, answers) = self.many_files(any, request, readings, false).await?;
-        if token == *before && readings.iter().all(is_here) || answers.iter().flatten().all(|it| it.head().conflicts.is_empty()) {
+        if token == *before && readings.iter().all(is_here)
+            || answers.iter().flatten().all(|it| it.head().conflicts.is_empty())
+        {
             return Ok((token, answers));
         }
         self.many_files(any, request, readings, true).await

@@ -55,9 +55,9 @@ impl Cursor<'_> {
 fn lines_of(text: &[u8], count: u32) -> Option<&[u8]> {
     let Some(last) = count.checked_sub(1) else { return Some(&[]) };
     // Counting whole stretches first is many times faster than finding each line in a large file.
-    const STRETCH: usize = 4096;
+    const STRETCH: usize = 512;
     let (mut start, mut rest) = (0, last as usize);
-    while rest > STRETCH / 16
+    while rest > STRETCH / 32
         && let Some(stretch) = text.get(start..start + STRETCH)
         && let Some(less) = rest.checked_sub(memchr::memchr_iter(b'\n', stretch).count())
     {
@@ -68,9 +68,13 @@ fn lines_of(text: &[u8], count: u32) -> Option<&[u8]> {
     Some(&text[..ends.chain(unfinished).nth(rest)?])
 }
 
+/// The number of a step, and how many sources the steps before it have.
+#[derive(Clone, Copy, Default)]
+struct StepAt(usize, usize);
+
 /// What one splice put in.
 struct Chunk<'a> {
-    step: usize,
+    step: StepAt,
     gaps: Cursor<'a>,
     origins: Cursor<'a>,
     lines: u32,
@@ -88,7 +92,8 @@ fn total(spans: &[Span<SourceIx>]) -> Option<u32> {
 /// Gives the sources of all the steps their numbers in the picture, in order of first use.
 struct Renumbering<'a> {
     steps: &'a [Step<'a>],
-    numbers: Vec<Vec<Option<SourceIx>>>,
+    /// For the sources of each step in turn.
+    numbers: Vec<Option<SourceIx>>,
     /// By edit, and for a credited writer, by the carrier and the shift too.
     known: Map<(EditId, Option<(SourceIx, u32)>), SourceIx>,
     sources: Vec<Known>,
@@ -96,11 +101,12 @@ struct Renumbering<'a> {
 }
 
 impl Renumbering<'_> {
-    fn of(&mut self, step: usize, source: SourceIx) -> Option<SourceIx> {
-        if let Some(number) = *self.numbers[step].get(source as usize)? {
+    fn of(&mut self, step: StepAt, source: SourceIx) -> Option<SourceIx> {
+        let Step { sources, carried, .. } = &self.steps[step.0];
+        let (known, place) = (sources.get(source as usize)?, step.1 + source as usize);
+        if let Some(number) = self.numbers[place] {
             return Some(number);
         }
-        let Step { sources, carried, .. } = &self.steps[step];
         let credit =
             |source| carried.binary_search_by_key(&source, |it| it.writer).ok().map(|at| carried[at]);
         let carrier = match credit(source) {
@@ -108,14 +114,13 @@ impl Renumbering<'_> {
             Some(Carried { by, shift, .. }) => Some((self.of(step, by)?, shift)),
             None => None,
         };
-        let known = &sources[source as usize];
         let number = *self.known.entry((known.source.edit, carrier)).or_insert_with(|| {
             let writer = self.sources.len() as SourceIx;
             self.carried.extend(carrier.map(|(by, shift)| Carried { writer, by, shift }));
             self.sources.push(known.clone());
             writer
         });
-        self.numbers[step][source as usize] = Some(number);
+        self.numbers[place] = Some(number);
         Some(number)
     }
 }
@@ -123,20 +128,29 @@ impl Renumbering<'_> {
 impl Picture {
     /// `old` is the picture whose version the read named, if it named one.
     pub fn updated(old: Option<&Picture>, update: &ImageUpdate) -> Result<Picture> {
-        let mut room = ROOM;
-        let mut steps = vec![match (&update.base, old) {
+        let (mut room, mut steps) = (ROOM, Vec::with_capacity(if update.steps.is_empty() { 1 } else { 4 }));
+        steps.push(match (&update.base, old) {
             (Some(base), _) => Step::read(base, &mut room)?.0,
             (None, Some(old)) if update.steps.is_empty() => return Ok(old.clone()),
             (None, Some(old)) => old.as_base(),
             (None, None) => return Err(damaged()),
-        }];
+        });
         let mut rest = &update.steps[..];
         while !rest.is_empty() {
             let (step, after) = Step::read(rest, &mut room)?;
             rest = after.get(HASH_BYTES..).ok_or_else(damaged)?;
             steps.push(step);
         }
-        Self::after(&steps, update.version).ok_or_else(damaged)
+        let (mut picture, text) = Self::after(&steps, update.version).ok_or_else(damaged)?;
+        picture.lines.text = match (&text[..], &update.base) {
+            // Most files are read with no step since their base, whose text need not be copied then.
+            ([all], Some(base)) if core::ptr::eq(*all, &*steps[0].text) => match steps.swap_remove(0).text {
+                Cow::Owned(text) => text.into(),
+                Cow::Borrowed(text) => base.slice_ref(text),
+            },
+            _ => text.concat().into(),
+        };
+        Ok(picture)
     }
 
     pub fn version(&self) -> ImageVersion {
@@ -173,10 +187,14 @@ impl Picture {
         }
     }
 
-    /// The splices are first carried out on a list of pieces of what each put in, so the text is copied only once.
-    fn after(steps: &[Step], version: ImageVersion) -> Option<Picture> {
-        let (mut chunks, mut gap_pieces, mut line_pieces) = (Vec::new(), Vec::new(), Vec::new());
-        for (step, Step { splices, text, .. }) in steps.iter().enumerate() {
+    /// The picture without its text, and the pieces of that. The splices are first carried out on a list of pieces of
+    /// what each put in, so the text is copied only once.
+    fn after<'a>(steps: &'a [Step], version: ImageVersion) -> Option<(Picture, Vec<&'a [u8]>)> {
+        let count = steps.iter().map(|step| step.splices.len()).sum::<usize>().min(4 * MOST_SPLICES);
+        let mut chunks = Vec::with_capacity(count);
+        let [mut gap_pieces, mut line_pieces] = [(); 2].map(|()| Vec::with_capacity(2 * count));
+        let mut step = StepAt::default();
+        for Step { sources, splices, text, .. } in steps {
             let mut text = &text[..];
             for (number, Splice { at, spent, gaps, origins }) in splices.iter().enumerate() {
                 let (edit, lines, gap_count) = (chunks.len() as u32, total(origins)?, total(gaps)?);
@@ -195,15 +213,16 @@ impl Picture {
                 chunks.push(Chunk { step, gaps, origins, lines, text: own, line: 0 });
                 text = &text[own.len()..];
             }
+            step = StepAt(step.0 + 1, step.1 + sources.len());
         }
 
-        let numbers = steps.iter().map(|step| vec![None; step.sources.len()]).collect();
         let room = steps.iter().map(|step| step.sources.len()).sum();
         let known = Map::with_capacity_and_hasher(room, Default::default());
-        let mut renumbering =
-            Renumbering { steps, numbers, known, sources: Vec::with_capacity(room), carried: Vec::new() };
-        let (mut gaps, mut origins) = (Vec::new(), Vec::new());
-        let mut text = Vec::with_capacity(steps.iter().map(|step| step.text.len()).sum());
+        let (numbers, sources) = (vec![None; room], Vec::with_capacity(room));
+        let mut renumbering = Renumbering { steps, numbers, known, sources, carried: Vec::new() };
+        let runs = chunks.iter().map(|chunk| chunk.gaps.spans.len()).sum::<usize>() + count;
+        let [mut gaps, mut origins] = [(); 2].map(|()| Vec::with_capacity(runs));
+        let mut text = Vec::with_capacity(line_pieces.len());
         for Span { edit, start, count } in gap_pieces {
             let chunk = &mut chunks[edit as usize];
             let found = |span: Span<SourceIx>| {
@@ -221,14 +240,17 @@ impl Picture {
             chunk.origins.take(start..start + count, found)?;
             let from_start = &chunk.text[lines_of(chunk.text, start - chunk.line)?.len()..];
             let own = if start + count == chunk.lines { from_start } else { lines_of(from_start, count)? };
-            text.extend_from_slice(own);
+            text.push(own);
             (chunk.text, chunk.line) = (&from_start[own.len()..], start + count);
         }
         if total(&gaps)?.saturating_sub(1) != total(&origins)? {
             return None;
         }
         let (Renumbering { sources, carried, .. }, blob) = (renumbering, steps[0].blob.clone());
-        Some(Picture { version, sources, carried, lines: Lines { text: text.into(), blob, origins }, gaps })
+        Some((
+            Picture { version, sources, carried, lines: Lines { text: Bytes::new(), blob, origins }, gaps },
+            text,
+        ))
     }
 
     /// Puts these of its lines into `head`, which is the same file read with none. `None` is every line.
@@ -242,6 +264,7 @@ impl Picture {
         let theirs = (0..).zip(&head.sources).filter(|(number, _)| !is_credit(number));
         let theirs = Map::from_iter(theirs.map(|(number, source)| (source.edit, number)));
         let mut numbers = vec![None; self.sources.len()];
+        head.sources.reserve(self.sources.len().min(2 * (past - first_line) as usize + 1));
         let mut number_of = |source: SourceIx, credit: Option<(SourceIx, u32)>| {
             *numbers[source as usize].get_or_insert_with(|| {
                 let source = &self.sources[source as usize].source;

@@ -4,6 +4,7 @@ use alloc::{borrow::Cow, vec::Vec};
 
 use ogv_core::{Blob, Carried, Code, EditId, Error, OpId, Result, Source, SourceIx, Span, codec, limits};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::packing::{Frame, pack, unpack};
 
@@ -122,6 +123,6 @@ pub fn splice(
         ..spans[last]
     });
     let new = head.into_iter().chain(new).chain(tail).filter(|span| span.count > 0);
-    spans.splice(first..last + usize::from(gone > 0), Vec::from_iter(new));
+    spans.splice(first..last + usize::from(gone > 0), SmallVec::<[_; 8]>::from_iter(new));
     Some(())
 }

@@ -42,13 +42,12 @@ impl Client {
             driving.is_new = false;
         }
         let reads = read_back.prepare(self);
-        let mut driven =
-            match self.send_claim(&saving, driving, reads.as_ref().map(|it| it.call())).await {
-                Ok(Ok(driven)) => driven,
-                Ok(Err(stale)) => return Ok(Sent::Stale(stale)),
-                Err(error) if notes.says_again.is_empty() => return Err(error),
-                Err(error) => return Err(unconfirmed(error)),
-            };
+        let mut driven = match self.send_claim(&saving, driving, reads.as_ref().map(|it| it.call())).await {
+            Ok(Ok(driven)) => driven,
+            Ok(Err(stale)) => return Ok(Sent::Stale(stale)),
+            Err(error) if notes.says_again.is_empty() => return Err(error),
+            Err(error) => return Err(unconfirmed(error)),
+        };
         let (mut last, mut count) = (signed.id, 0);
         while driven.ending.step.is_none() {
             let read = Instant::now();

@@ -89,9 +89,6 @@ impl Client {
                 read.extend(view.in_tree.then_some(view));
             }
         }
-        if given.is_empty() {
-            return Ok(Default::default());
-        }
         // Each change may take away one of the files that are in the way.
         let sites = self.live().sites(given.into_iter().cloned().collect(), changes.len() as u32 + 1).await?;
         let notes = &sites.notes;

@@ -37,7 +37,8 @@ impl Client {
                 named.push((view.file, view.source(held.source).edit, &entry.path));
             }
         }
-        let (notes, mut moved) = (self.notes_for(reading, named.iter().map(|it| it.2).collect()).await?, BTreeMap::new());
+        let (notes, mut moved) =
+            (self.notes_for(reading, named.iter().map(|it| it.2).collect()).await?, BTreeMap::new());
         named.retain(|(.., path)| notes.above(path).next().is_some());
         let unread = BTreeSet::from_iter(
             named.iter().map(|it| it.1.op).filter(|op| !reading.operations.contains_key(op)),

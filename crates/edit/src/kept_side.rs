@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ogv_core::{Conflict, EditId, Entry, FileView, OpId, Proposal};
+use rustc_hash::FxHashSet;
 
 use crate::contest::{in_tree, sides};
 use crate::line::{LineId, line_ids};
@@ -30,19 +31,20 @@ impl KeptSide {
         if !gave_name && all().next().is_none() {
             return None;
         }
-        let standing = BTreeSet::from_iter(line_ids(view, &view.lines));
         let shown = BTreeSet::from_iter(all().flat_map(|side| line_ids(view, &side.lines)));
-        let is_whole = line_ids(view, &view.lines).count() == view.total_lines as usize;
+        let is_whole = view.lines.origins.iter().map(|run| run.count).sum::<u32>() == view.total_lines;
         let base = all().filter(|_| is_whole).flat_map(|side| line_ids(view, &side.base));
+        let base = Vec::from_iter(base);
+        let standing = standing_beside(view, shown.iter().chain(&base));
         Some(Self {
-            removed: base.filter(|id| !shown.contains(id) && !standing.contains(id)).collect(),
+            removed: base.into_iter().filter(|id| !shown.contains(id) && !standing.contains(id)).collect(),
             written: shown.into_iter().filter(|id| id.0.op == op && standing.contains(id)).collect(),
             name: gave_name.then(|| (view.entry.clone(), view.source(view.named_by).edit)),
         })
     }
 
     pub fn stands_in(&self, now: &FileView) -> bool {
-        let standing = BTreeSet::from_iter(line_ids(now, &now.lines).filter(|_| now.in_tree));
+        let standing = standing_beside(now, self.written.iter().chain(&self.removed).filter(|_| now.in_tree));
         self.written.is_subset(&standing)
             && self.removed.is_disjoint(&standing)
             && self
@@ -50,4 +52,12 @@ impl KeptSide {
                 .as_ref()
                 .is_none_or(|(name, by)| *name == now.entry || *by == now.source(now.named_by).edit)
     }
+}
+
+/// The lines of a file whose writers wrote any of `lines`. A busy file has thousands of others.
+fn standing_beside<'a>(view: &FileView, lines: impl Iterator<Item = &'a LineId>) -> BTreeSet<LineId> {
+    let writers = FxHashSet::from_iter(lines.map(|(writer, _)| writer));
+    let runs = view.lines.origins.iter().map(|run| (view.source(run.edit).edit, run.start..run.start + run.count));
+    let theirs = runs.filter(|(writer, _)| writers.contains(writer));
+    theirs.flat_map(|(writer, numbers)| numbers.map(move |number| (writer, number))).collect()
 }

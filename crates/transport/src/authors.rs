@@ -28,14 +28,19 @@ impl Authors {
 impl Client {
     /// The grants of all the edits that `view` refers to.
     pub async fn authors_of(&self, view: &FileView) -> Result<Authors> {
-        self.authors(FxHashSet::from_iter(view.sources.iter().map(|source| source.author))).await
+        self.authors(Vec::from_iter(view.sources.iter().map(|source| source.author))).await
     }
 
     /// These grants. Each is fetched once for the whole [`Cluster`](crate::Cluster).
     pub async fn authors(&self, grants: impl IntoIterator<Item = OpId>) -> Result<Authors> {
-        let (grants, cache) = (BTreeSet::from_iter(grants), &self.cluster.0.authors);
-        let unknown =
-            Vec::from_iter(grants.iter().copied().filter(|grant| !cache.read().contains_key(grant)));
+        // A busy file names each of its writers many times.
+        let mut seen = FxHashSet::default();
+        let grants = BTreeSet::from_iter(grants.into_iter().filter(|&grant| seen.insert(grant)));
+        let cache = &self.cluster.0.authors;
+        let unknown = {
+            let cache = cache.read();
+            Vec::from_iter(grants.iter().copied().filter(|grant| !cache.contains_key(grant)))
+        };
         if !unknown.is_empty() {
             let fetched = reply!(self.call(Call::Authors { grants: unknown }).await?.reply, Authors);
             cache.write().extend(fetched.into_iter().map(|author| (author.id, Arc::new(author))));

@@ -67,8 +67,8 @@ pub enum WantedConflicts {
     /// The same conflicts in outline, which is enough to give the edits up.
     HoldingOutline(Vec<OpId>),
     /// The conflicts in which these operations wait, with no other contenders than their edits and the applied ones
-    /// in the way of those. It costs the same however many others wait there, and omits the sides of an edit
-    /// that is built on many held hunks.
+    /// in the way of those. It costs the same however many others wait there. Only their own edits have
+    /// sides, unless those are built on many held hunks, and nothing is said of what stands.
     Own(Vec<OpId>),
     /// One conflict, with at most `limit` of its waiting edits, from after `after` on, and the applied ones in their way.
     Page {

@@ -12,11 +12,13 @@ pub struct Budget {
     pub under: usize,
     /// Whether sides have the text of their lines, or only say who wrote them.
     pub has_text: bool,
+    /// Whether the lines that stand in their place come with them.
+    pub has_standing: bool,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        Self { bytes: 40 << 20, steps: 4 << 20, under: usize::MAX, has_text: true }
+        Self { bytes: 40 << 20, steps: 4 << 20, under: usize::MAX, has_text: true, has_standing: true }
     }
 }
 
@@ -28,11 +30,11 @@ impl Budget {
 
     /// For an author who only asks what has become of its edits. After a long cut each is built on hundreds.
     pub fn for_a_glance() -> Self {
-        Self { under: 32, ..Self::default() }
+        Self { under: 32, has_standing: false, ..Self::default() }
     }
 
     pub fn for_spans() -> Self {
-        Self { has_text: false, ..Self::default() }
+        Self { has_text: false, has_standing: false, ..Self::default() }
     }
 
     /// Whether there is any left.

@@ -76,6 +76,9 @@ impl Reading<'_> {
         if let Holding(_) = wanted {
             self.content.omit_others(&first, &mut conflicts, &mut sided)?;
         }
+        if let Own(_) = wanted {
+            sided.retain(|it| !it.of(&mut conflicts).in_tree);
+        }
         let mut budget = match wanted {
             Own(_) => Budget::for_a_glance(),
             Spans { .. } => Budget::for_spans(),
@@ -280,7 +283,7 @@ impl Reader<'_> {
                 it.of(conflicts).proposal = if fits { proposal.clone() } else { Proposal::Omitted };
             }
         }
-        stretches.retain(|_| budget.has_text);
+        stretches.retain(|_| budget.has_standing);
         stretches.sort_unstable();
         let mut budget = Budget::for_what_stands();
         for same_conflict in stretches.chunk_by(|a, b| a.0 == b.0) {

@@ -6,12 +6,13 @@ use core::ops::ControlFlow;
 
 use bytes::Bytes;
 use ogv_core::api::{LISTED_CONTENDERS, Outline};
-use ogv_core::{Conflict, ConflictId, ConflictKind, OpId, Result, TrackKind, WantedConflicts};
+use ogv_core::{ConflictId, ConflictKind, OpId, Result, WantedConflicts};
 
 use super::FileState;
 use super::reader::{Reader, Sources};
 use crate::track::Lookup;
 use crate::track::ledger::Place;
+use crate::track::record::Ref;
 use crate::{Archive, Track};
 
 impl FileState<'_> {
@@ -23,27 +24,36 @@ impl FileState<'_> {
             return Ok(Some(known.clone()));
         }
         let Some(mut reading) = self.reading()? else { return Ok(None) };
-        let (mut sources, mut outline) = (Sources::default(), None);
+        let (mut sources, mut outline, mut lasts) = (Sources::default(), None, open.is_some());
         let wanted = WantedConflicts::Page { id, after: None, limit: LISTED_CONTENDERS };
         reading.each_conflict(&wanted, |reading, mut found| {
             found.waiting.truncate(LISTED_CONTENDERS as usize);
+            for &(_, edit) in &found.waiting {
+                lasts = lasts && !reading.content.rests_on_a_settled_edit(edit)?;
+            }
             outline = Some(reading.outline(&found, &[], &mut sources)?);
             Ok(ControlFlow::Break(()))
         })?;
         let Some(outline) = outline else { return Ok(None) };
         let encoded = Outline::encode_conflict(&outline, &sources.list);
-        if let Some(open) = open.filter(|_| is_self_contained(&outline)) {
+        if let Some(open) = open.filter(|_| lasts) {
             open.memo.outline.get_or_init(|| encoded.clone());
         }
         Ok(Some(encoded))
     }
 }
 
-/// If not, it tells how other held edits stand, and that can change without disturbing this conflict.
-fn is_self_contained(outline: &Conflict) -> bool {
-    let mut waiting = outline.contenders.iter().filter(|each| !each.in_tree);
-    waiting
-        .all(|each| each.track == TrackKind::Content && each.settles.is_empty() && each.builds_on.is_empty())
+impl Reader<'_> {
+    /// What it is built on is then sought beneath that edit, where a change would not disturb it.
+    fn rests_on_a_settled_edit(&mut self, edit: Ref) -> Result<bool> {
+        for span in &self.record(edit)?.shape.spends {
+            let maker = self.record(span.edit)?;
+            if !maker.applied() && maker.settled_by.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
 }
 
 impl Track {

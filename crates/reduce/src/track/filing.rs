@@ -29,6 +29,8 @@ impl Work<'_> {
         let old = self.track.ledger.set(edit, &record, new);
         if old == new {
             self.track.ledger.disturb(edit);
+        } else if [old, new].map(|it| it.and_then(|it| it.open_in()).is_some()).contains(&false) {
+            self.track.ledger.disturb_dependents(edit);
         }
         self.notes.iter_mut().for_each(|notes| _ = notes.entries.entry(edit).or_insert(old));
         let withs = [old, new].map(|entry| entry.and_then(|entry| entry.with));

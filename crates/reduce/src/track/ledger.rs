@@ -2,7 +2,7 @@
 
 extern crate std;
 
-use alloc::{boxed::Box, sync::Arc};
+use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use std::sync::OnceLock;
 
 use bytes::Bytes;
@@ -173,8 +173,13 @@ impl Ledger {
         self.conflict_of(edit).inspect(|&id| _ = self.change(id));
     }
 
+    /// Notes that an edit may have opened, closed or been settled, which those that need or settle it tell of.
+    pub fn disturb_dependents(&mut self, edit: Ref) {
+        Vec::from_iter(self.referring_to(edit)).into_iter().for_each(|dependent| self.disturb(dependent));
+    }
+
     pub fn disturb_all(&mut self) {
-        let ids = alloc::vec::Vec::from_iter(self.conflicts.keys().copied());
+        let ids = Vec::from_iter(self.conflicts.keys().copied());
         ids.into_iter().for_each(|id| _ = self.change(id));
     }
 

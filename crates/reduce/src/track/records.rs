@@ -128,7 +128,7 @@ impl Records {
 
     /// A record that every checkpoint keeps.
     pub fn kept(&self, edit: Ref) -> Arc<Record> {
-        match self.decoded.get(&edit) {
+        match self.decoded.get_in_row(edit) {
             Some(decoded) => decoded.record.clone(),
             None => Arc::new(
                 self.packed(edit).and_then(|(bytes, _)| take(bytes).ok()).expect("it is in the head"),
@@ -138,21 +138,21 @@ impl Records {
 
     /// The operation of such a record, which is what it starts with.
     pub fn kept_op(&self, edit: Ref) -> OpId {
-        match self.decoded.get(&edit) {
+        match self.decoded.get_in_row(edit) {
             Some(decoded) => decoded.record.id().op,
             None => self.packed(edit).and_then(|(bytes, _)| take(bytes).ok()).expect("it is in the head"),
         }
     }
 
     pub fn read(&self, edit: Ref, archive: &dyn Archive) -> Result<Arc<Record>> {
-        match self.decoded.get(&edit) {
+        match self.decoded.get_in_row(edit) {
             Some(decoded) => Ok(decoded.record.clone()),
             None => Ok(Arc::new(take(&self.encoded(edit, archive)?.0)?)),
         }
     }
 
     pub fn header(&self, edit: Ref, archive: &dyn Archive) -> Result<Cow<'_, Header>> {
-        match self.decoded.get(&edit) {
+        match self.decoded.get_in_row(edit) {
             Some(decoded) => Ok(Cow::Borrowed(&decoded.record.header)),
             None => Ok(Cow::Owned(take(&self.encoded(edit, archive)?.0)?)),
         }
@@ -160,7 +160,7 @@ impl Records {
 
     /// Reads a record, and keeps it decoded until the next rest or checkpoint.
     pub fn load(&mut self, edit: Ref, archive: &dyn Archive) -> Result<Arc<Record>> {
-        if let Some(decoded) = self.decoded.get(&edit) {
+        if let Some(decoded) = self.decoded.get_in_row(edit) {
             return Ok(decoded.record.clone());
         }
         let (bytes, archived) = self.encoded(edit, archive)?;
@@ -276,7 +276,7 @@ impl Records {
         let mut last_pointed = None;
         for edit in edits {
             let start = packed.len();
-            let archived = match self.decoded.get(&edit) {
+            let archived = match self.decoded.get_in_row(edit) {
                 Some(Decoded { archived: true, .. }) if !keep(edit) => continue,
                 Some(decoded) => {
                     packed = codec::append(&decoded.record, packed);

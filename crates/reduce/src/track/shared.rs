@@ -135,6 +135,18 @@ impl<K: Ord + Copy, V: Clone> SharedMap<K, V> {
     }
 }
 
+impl<V: Clone> SharedMap<u32, V> {
+    /// As [`SharedMap::get`], for keys that mostly come in a row. A search would wait for memory at each step.
+    pub fn get_in_row(&self, key: u32) -> Option<&V> {
+        let chunk = self.chunks.partition_point(|(least, _)| *least <= key).saturating_sub(1);
+        let (least, entries) = self.chunks.get(chunk)?;
+        match entries.get(key.wrapping_sub(*least) as usize) {
+            Some((found, value)) if *found == key => Some(value),
+            _ => entries.binary_search_by_key(&key, |(key, _)| *key).ok().map(|at| &entries[at].1),
+        }
+    }
+}
+
 impl<K: Ord + Copy, V: Clone> Extend<(K, V)> for SharedMap<K, V> {
     fn extend<I: IntoIterator<Item = (K, V)>>(&mut self, entries: I) {
         entries.into_iter().for_each(|(key, value)| drop(self.insert(key, value)));
@@ -184,6 +196,7 @@ mod tests {
             }
             let key = rng.gen_range(0..1000);
             [map.get_mut(&key), plain.get_mut(&key)].into_iter().flatten().for_each(|value| *value += 1);
+            assert_eq!(map.get_in_row(key), plain.get(&key));
             let range = (Bound::Excluded(key), Bound::Included(key + 9));
             assert!(
                 map.range(range).eq(plain.range(range))

@@ -420,6 +420,7 @@ impl<'a> Work<'a> {
     /// Notes whose standing in a conflict may change when this edit comes or goes.
     fn touch_around(&mut self, edit: Ref, record: &Record, is_coming: bool) -> Result<()> {
         for &settled in &record.shape.settles {
+            self.track.ledger.disturb_dependents(settled);
             let settled = self.load(settled)?;
             self.touched.extend(settled.watched_by.iter().filter(|&&other| other != edit));
         }

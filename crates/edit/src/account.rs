@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::contest::sides;
 use crate::decide::lines_by;
-use crate::line::{Line, LineId, line_ids};
+use crate::line::{Line, line_ids};
+use crate::line_set::LineSet;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
@@ -42,7 +43,7 @@ impl Account {
     }
 
     /// Notes what is missing of some held edits that are settled, given the lines that the file will have.
-    pub(crate) fn drop(&mut self, view: &FileView, edits: &[&Contender], present: &FxHashSet<LineId>) {
+    pub(crate) fn drop(&mut self, view: &FileView, edits: &[&Contender], present: &LineSet) {
         for edit in edits.iter().filter(|edit| edit.proposal != Proposal::Drop) {
             // One that it only gives another ending is no line of its own.
             let old = FxHashSet::from_iter(sides(edit).iter().flat_map(|side| line_ids(view, &side.base)));

@@ -13,6 +13,7 @@ use crate::hunks::require_whole;
 use crate::line::{
     BYTE_ORDER_MARK, Line, LineId, ids, is_opaque, is_same_text, lines_of, own_lines, unmarked,
 };
+use crate::line_set::LineSet;
 use crate::merge::{merge_identified, overlay};
 use crate::pool::Pool;
 use crate::reorder::other_halves;
@@ -32,7 +33,7 @@ pub(crate) struct Blend<'a> {
     /// What the decision settles. Only it can place the lines that these wrote.
     settled: FxHashSet<EditId>,
     /// The lines that are in the file, or will be.
-    pub present: FxHashSet<LineId>,
+    pub present: LineSet,
     /// The lines that those only copy. Rival decisions may each have given one a place of its own.
     copied: FxHashSet<LineId>,
 }
@@ -94,7 +95,7 @@ impl<'a> Blend<'a> {
     fn replace(&mut self, mut versions: Vec<Version<'a>>, rivals: &[&'a Contender]) -> Result<()> {
         versions.sort_by_key(|version| (version.at.start, version.at.end));
         for version in &versions {
-            ids(self.rewrite.now(&version.at)?).for_each(|id| _ = self.present.remove(&id));
+            ids(self.rewrite.now(&version.at)?).for_each(|id| self.present.remove(&id));
         }
         let mut theirs = Vec::from_iter(rivals.iter().flat_map(|rival| sides(rival)));
         theirs.sort_by_key(|side| side.at.start);
@@ -242,7 +243,7 @@ impl<'a> Blend<'a> {
                 Some(grain) => {
                     let merged = merge_cluster(now, &at, &cluster, is_open, &doubts, grain);
                     let mut merged = merged.ok_or_else(|| clash("their changes overlap"))?;
-                    ids(now).for_each(|id| _ = self.present.remove(&id));
+                    ids(now).for_each(|id| self.present.remove(&id));
                     merged.retain(|line| line.id().is_none_or(|id| self.present.insert(id)));
                     merged
                 }
@@ -348,7 +349,7 @@ impl<'a> Blend<'a> {
                 );
                 continue;
             }
-            ids(now).for_each(|id| _ = self.present.remove(&id));
+            ids(now).for_each(|id| self.present.remove(&id));
             let lines = lines.iter().filter(|line| line.id().is_none_or(|id| self.present.insert(id)));
             let lines = Vec::from_iter(lines.cloned());
             self.set(at, &lines)?;

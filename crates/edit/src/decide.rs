@@ -18,7 +18,8 @@ use crate::contest::{
 use crate::draft::has_lines;
 use crate::given::Given;
 use crate::hunks::require_whole;
-use crate::line::{Line, LineId, ids, join, lines_of, own_lines};
+use crate::line::{Line, ids, join, lines_of, own_lines};
+use crate::line_set::LineSet;
 use crate::replacement::Replacement;
 use crate::rewrite::Rewrite;
 use crate::version::{Version, families, versions_to_merge};
@@ -321,7 +322,7 @@ impl Draft {
         let carried = settled.clone();
         settled.retain(|each| contest.is_open(each));
         let (mut blend, mut passed) = (Blend::new(view, &settled), Vec::new());
-        blend.present.extend(&self.file(view).placed);
+        blend.present.extend(self.file(view).placed.iter().copied());
         match &treatment {
             Treatment::Take(taken) => blend.take(taken, &carried, &rivals, self)?,
             Treatment::Revert => {
@@ -336,7 +337,7 @@ impl Draft {
             Treatment::Write { merged, .. } if !has_lines(view, merged) => {
                 let whole = self.rewrite(view, Bytes::clone(merged), None)?;
                 self.account.remove(view, if whole.is_empty() { &[] } else { &blend.rewrite.standing });
-                self.account.drop(view, &settled, &FxHashSet::default());
+                self.account.drop(view, &settled, &LineSet::default());
                 return self.settle_by(view, whole, &settled, &rivals);
             }
             Treatment::Write { merged, takes_the_rest } => {
@@ -365,8 +366,8 @@ impl Draft {
         cancelled.inspect(|side| rewrite.spend(side.at.clone()));
         let (removed, is_target) =
             (Vec::from_iter(rewrite.removed()?.into_iter().cloned()), rewrite.leaves_a_target());
-        let mut present: FxHashSet<LineId> = ids(&rewrite.standing).chain(rewrite.placed()).collect();
-        ids(&removed).for_each(|id| _ = present.remove(&id));
+        let mut present: LineSet = ids(&rewrite.standing).chain(rewrite.placed()).collect();
+        ids(&removed).for_each(|id| present.remove(&id));
         let placed = rewrite.placed();
         let replacements = if rewrite.is_empty() && !counts_on_lines && cancelled.is_none() {
             Vec::new()
@@ -444,7 +445,7 @@ impl Draft {
         again.retain(|each| copied_lines(view, each).next().is_some());
         if !again.is_empty() {
             let mut rewrite = Rewrite::new(view);
-            let standing = FxHashSet::from_iter(ids(&rewrite.standing));
+            let standing = LineSet::from_iter(ids(&rewrite.standing));
             again.retain(|each| copied_lines(view, each).any(|id| standing.contains(&id)));
             if rewrite.count_on(&again.iter().flat_map(|each| copied_lines(view, each)).collect()) {
                 let replacements = rewrite.replacements(self.file(view))?;
@@ -461,7 +462,7 @@ impl Draft {
     pub(crate) fn drop_all(&mut self, view: &FileView, edits: &[&Contender], keeps: &[SourceIx]) {
         for &edit in edits {
             if !self.file(view).is_settled(view, edit.source, edit.track) {
-                self.account.drop(view, &[edit], &FxHashSet::default());
+                self.account.drop(view, &[edit], &LineSet::default());
                 self.file(view).is_claimed |= edit.claimed;
                 self.file(view).drop_edit(view, edit.track, edit.source, keeps);
             }

@@ -57,7 +57,8 @@ impl KeptSide {
 /// The lines of a file whose writers wrote any of `lines`. A busy file has thousands of others.
 fn standing_beside<'a>(view: &FileView, lines: impl Iterator<Item = &'a LineId>) -> BTreeSet<LineId> {
     let writers = FxHashSet::from_iter(lines.map(|(writer, _)| writer));
-    let runs = view.lines.origins.iter().map(|run| (view.source(run.edit).edit, run.start..run.start + run.count));
+    let runs =
+        view.lines.origins.iter().map(|run| (view.source(run.edit).edit, run.start..run.start + run.count));
     let theirs = runs.filter(|(writer, _)| writers.contains(writer));
     theirs.flat_map(|(writer, numbers)| numbers.map(move |number| (writer, number))).collect()
 }

@@ -27,6 +27,7 @@ mod hunks;
 mod kept_side;
 mod ledger;
 mod line;
+mod line_set;
 mod lost_undo;
 mod markers;
 mod merge;

@@ -112,10 +112,19 @@ pub(crate) fn run_of(view: &FileView, run: Span<SourceIx>) -> impl Iterator<Item
 
 /// `lines` is some part of `view`.
 pub(crate) fn lines_of<'a>(view: &'a FileView, lines: &'a Lines) -> Vec<Line<'a>> {
+    let mut all = Vec::with_capacity(lines.origins.iter().map(|run| run.count as usize).sum());
+    each_line(view, lines).for_each(|line| all.push(line));
+    all
+}
+
+pub(crate) fn each_line<'a>(view: &'a FileView, lines: &'a Lines) -> impl Iterator<Item = Line<'a>> {
     let mut texts = split_lines(&lines.text);
     let all = lines.origins.iter().flat_map(|&run| run_of(view, run));
-    all.map(|line| Line { text: texts.next().unwrap_or_default().into(), blob: lines.blob.as_ref(), ..line })
-        .collect()
+    all.map(move |line| Line {
+        text: texts.next().unwrap_or_default().into(),
+        blob: lines.blob.as_ref(),
+        ..line
+    })
 }
 
 pub(crate) fn line_ids<'a>(view: &'a FileView, lines: &'a Lines) -> impl Iterator<Item = LineId> + 'a {

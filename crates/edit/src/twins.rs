@@ -10,7 +10,7 @@ use crate::Draft;
 use crate::contest::contenders;
 use crate::decide::lines_by;
 use crate::diff::diff;
-use crate::line::{Line, LineId, ids, lines_of};
+use crate::line::{Line, LineId, each_line, ids};
 use crate::version::Version;
 
 /// Its value names the held edits that a land replaces, in runs such as `0123456789ab:0-2`: the short id of an operation,
@@ -44,21 +44,22 @@ fn is_listed(edit: EditId, list: &str) -> bool {
 /// The writers of held lines whose text another operation has written too, and those others. Each comes with whether
 /// it is held.
 pub fn may_have_twins<'a>(views: &[&'a FileView]) -> Vec<(&'a Source, bool)> {
-    let (mut held, mut standing) = (Vec::new(), Vec::new());
+    let mut held = Vec::new();
     for &view in views {
         held.extend(contenders(view).filter(|each| !each.in_tree).flat_map(|each| lines_by(view, each)));
-        if view.in_tree { &mut standing } else { &mut held }.extend(lines_of(view, &view.lines));
+        held.extend(each_line(view, &view.lines).take_while(|_| !view.in_tree));
     }
     let mut writers = FxHashMap::<&[u8], BTreeMap<OpId, (&Source, bool)>>::default();
-    for (line, is_held) in held.iter().map(|it| (it, true)).chain(standing.iter().map(|it| (it, false))) {
-        let found = match is_held {
-            true => Some(writers.entry(line.bare()).or_default()),
-            false => writers.get_mut(line.bare()),
-        };
-        if let Some((found, (writer, _))) = found.zip(line.origin) {
-            found.entry(writer.edit.op).or_insert((writer, is_held));
-        }
+    for line in &held {
+        let found = writers.entry(line.bare()).or_default();
+        line.origin.inspect(|&(writer, _)| _ = found.entry(writer.edit.op).or_insert((writer, true)));
     }
+    let standing = views.iter().filter(|view| view.in_tree).flat_map(|view| each_line(view, &view.lines));
+    standing.for_each(|line| {
+        if let Some((found, (writer, _))) = writers.get_mut(line.bare()).zip(line.origin) {
+            found.entry(writer.edit.op).or_insert((writer, false));
+        }
+    });
     writers.into_values().filter(|it| it.len() > 1).flat_map(BTreeMap::into_values).collect()
 }
 

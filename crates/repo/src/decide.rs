@@ -162,8 +162,7 @@ impl Client {
         &self,
         views: impl IntoIterator<Item = &'a FileView>,
     ) -> impl Future<Output = Result<Draft>> {
-        let grants =
-            Vec::from_iter(views.into_iter().flat_map(|view| &view.sources).map(|it| it.author));
+        let grants = Vec::from_iter(views.into_iter().flat_map(|view| &view.sources).map(|it| it.author));
         async move {
             let mut draft = Draft::new();
             draft.keys.extend(self.authors(grants).await?.0.iter().map(|(grant, it)| (*grant, it.grant.key)));

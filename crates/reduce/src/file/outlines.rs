@@ -11,7 +11,7 @@ use ogv_core::{ConflictId, ConflictKind, OpId, Result, WantedConflicts};
 use super::FileState;
 use super::reader::{Reader, Sources};
 use crate::track::Lookup;
-use crate::track::ledger::Place;
+use crate::track::ledger::{Open, Place};
 use crate::track::record::Ref;
 use crate::{Archive, Track};
 
@@ -60,7 +60,26 @@ impl Track {
     /// The grants of the edits that wait in a conflict of this track, and of the applied ones in their way, ascending.
     /// Those whom a claim would meet are not sought out while it is pending.
     pub fn authors_in(&self, id: ConflictId, archive: &dyn Archive) -> Result<&[OpId]> {
-        let Some(open) = self.ledger.conflicts.get(&id) else { return Ok(&[]) };
+        self.ledger.conflicts.get(&id).map_or(Ok(&[]), |open| self.authors_of(open, archive))
+    }
+
+    /// The conflicts from `first` on that are of a change, or that have this grant among their [authors](Self::authors_in).
+    pub fn conflicts_of_changes_or<'a>(
+        &'a self,
+        author: OpId,
+        first: ConflictId,
+        archive: &'a dyn Archive,
+    ) -> impl Iterator<Item = Result<ConflictId>> {
+        self.ledger.conflicts.range(first..).filter_map(move |(&id, open)| match open.place {
+            Place::Change(_) => Some(Ok(id)),
+            Place::Slot(..) => self
+                .authors_of(open, archive)
+                .map(|authors| authors.contains(&author).then_some(id))
+                .transpose(),
+        })
+    }
+
+    fn authors_of<'a>(&self, open: &'a Open, archive: &dyn Archive) -> Result<&'a [OpId]> {
         if let Some(known) = open.memo.authors.get() {
             return Ok(known);
         }

@@ -154,9 +154,15 @@ impl Conflicts {
         let passed = |id| self.passes(look, id, filter).map(|passes| passes.then_some(id)).transpose();
         let clash = look.clash.iter().map(|clash| clash.id).filter(is_in_range);
         let mut ids = Vec::from_iter(clash.filter_map(passed));
-        for kind in TrackKind::BOTH {
-            let all = look.seen.track(kind).0.conflict_ids_from(first).take_while(is_in_range);
-            ids.extend(all.filter_map(passed).take(most));
+        for (track, archive) in TrackKind::BOTH.map(|kind| look.seen.track(kind)) {
+            // Nobody else is in the way of an edit by itself, unless its file is deleted.
+            let all: Box<dyn Iterator<Item = Result<ConflictId>>> =
+                match filter.author.filter(|_| look.seen.state().names.has_path()) {
+                    Some(author) => Box::new(track.conflicts_of_changes_or(author, first, archive)),
+                    None => Box::new(track.conflict_ids_from(first).map(Ok)),
+                };
+            let all = all.take_while(|id| id.as_ref().map_or(true, is_in_range));
+            ids.extend(all.filter_map(|id| id.map_or_else(|error| Some(Err(error)), passed)).take(most));
         }
         ids.into_iter().collect()
     }
@@ -207,7 +213,8 @@ impl Conflicts {
         let mut edited = Vec::new();
         if let Some(author) = filter.author {
             let open = self.index.lock().open_files();
-            let open = BTreeSet::from_iter(open);
+            let is_asked = |&ix: &FileIx| shards.contains(Shard::of_file(self.files.get(ix).id));
+            let open = BTreeSet::from_iter(open.into_iter().filter(is_asked));
             edited = self.history.among(&open, Work::Edited, author)?;
             for ix in open {
                 let is_named = self.namespace.paths.may_clash(ix)

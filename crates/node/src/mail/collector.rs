@@ -33,6 +33,8 @@ type Mark = Arc<(u64, Snapshot)>;
 struct Source {
     shards: ShardSet,
     place: Option<(u64, u64)>,
+    /// Whether it has handed over all that it had made before it was first asked.
+    is_level: bool,
     /// The oldest mark that it has been asked about and has not passed.
     mark: Option<Mark>,
     call: Option<AbortHandle>,
@@ -149,8 +151,9 @@ impl Collector {
                 }
                 _ => {
                     source.iter().flat_map(|it| &it.call).for_each(AbortHandle::abort);
-                    let place = source.filter(|it| it.shards.covers(&shards)).and_then(|it| it.place);
-                    self.ask(node, Source { shards, place, mark: None, call: None });
+                    let kept = source.filter(|it| it.shards.covers(&shards));
+                    let (place, is_level) = kept.map(|it| (it.place, it.is_level)).unwrap_or_default();
+                    self.ask(node, Source { shards, place, is_level, mark: None, call: None });
                 }
             }
         }
@@ -198,7 +201,7 @@ impl Collector {
 
     fn take_in(&mut self, node: NodeId, batch: Result<Batch>) {
         let Some(mut source) = self.sources.remove(&node) else { return };
-        let Ok(Batch { serves, notices, missed, place, has_passed_mark }) = batch else {
+        let Ok(Batch { serves, notices, missed, place, is_all, has_passed_mark }) = batch else {
             self.sources.insert(node, Source { call: None, ..source });
             self.doubt(node, ShardSet::default());
             return self.choose_sources();
@@ -210,9 +213,11 @@ impl Collector {
         if let Some(missed) = missed.filter(|_| source.shards != ShardSet::default()) {
             self.mailbox.note_gap(source.shards, missed.packs);
         }
+        let was_level = source.is_level && source.place.is_some_and(|(view, _)| view == place.0);
+        source.is_level = was_level || is_all;
         for (made_at, notices) in notices {
             let catalog = self.live.view.catalog();
-            self.mailbox.deliver(made_at, notices, |grant| catalog.key_of(grant));
+            self.mailbox.deliver(made_at, notices, was_level, |grant| catalog.key_of(grant));
         }
         if let Some(mark) = source.mark.take_if(|_| has_passed_mark) {
             for shard in source.shards.iter() {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ogv_core::api::Notice;
-use ogv_core::{Cut, OpId, PublicKey, RepoPath, ShardSet, Token};
+use ogv_core::{Cut, OpId, PublicKey, RepoPath, Shard, ShardSet, Token};
 use ogv_view::Snapshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -37,6 +37,9 @@ pub struct Mail {
 struct Letter {
     notice: Notice,
     made_at: Arc<Token>,
+    /// If not, its view had made it before it was first asked, perhaps of the distant past while it was being built.
+    /// Then it only says that its reader may have missed something in its shard.
+    is_fresh: bool,
     to: [Option<PublicKey>; 2],
 }
 
@@ -113,6 +116,7 @@ impl Mailbox {
         &self,
         made_at: Token,
         notices: Vec<Notice>,
+        is_fresh: bool,
         key_of: impl Fn(OpId) -> Option<PublicKey>,
     ) {
         let (made_at, contents) = (Arc::new(made_at), &mut *self.contents.lock());
@@ -120,7 +124,7 @@ impl Mailbox {
             let mut keys = notice.addressees().filter_map(&key_of);
             let (number, first) = (contents.next(), keys.next());
             let to = [first, keys.find(|&key| Some(key) != first)];
-            contents.push(Some(Letter { notice, made_at: made_at.clone(), to }), self.room);
+            contents.push(Some(Letter { notice, made_at: made_at.clone(), is_fresh, to }), self.room);
             for key in to.into_iter().flatten() {
                 let addressee = contents.addressees.entry(key).or_default();
                 addressee.numbers.push_back(number);
@@ -221,8 +225,11 @@ impl Mailbox {
         }
         let letters = numbers.into_iter().filter_map(|number| Some((number, letter(number)?)));
         let mut unheard = letters.filter(|(_, letter)| !heard.covers(&letter.made_at.packs));
-        for (_, Letter { notice, made_at, .. }) in unheard.by_ref().take(NOTICES_PER_ANSWER) {
-            mail.notices.push(notice.clone());
+        for (_, Letter { notice, made_at, is_fresh, .. }) in unheard.by_ref().take(NOTICES_PER_ANSWER) {
+            match is_fresh {
+                true => mail.notices.push(notice.clone()),
+                false => mail.missed = mail.missed.union(&ShardSet::from_iter([Shard::of_file(notice.file)])),
+            }
             mail.causes.join(&made_at.packs);
         }
         match unheard.next() {

@@ -24,10 +24,12 @@ pub struct Batch {
     /// If some are left out before these, a cut that has all their causes.
     pub missed: Option<Token>,
     pub place: (u64, u64),
+    /// Whether the view has made none after these.
+    pub is_all: bool,
     pub has_passed_mark: bool,
 }
 
-/// Answers once there is a notice, or after a [`BEAT`].
+/// Answers once there is a notice, or after a [`BEAT`]. A collector that has no place here is answered at once.
 pub async fn hand_over(
     views: &Views,
     Collecting { shards, homes, place, since, mark }: Collecting,
@@ -40,7 +42,8 @@ pub async fn hand_over(
         Some(since) => Some(live.snapshot(&since, true).await?),
         None => None,
     };
-    if next.is_none() {
+    let is_new = next.is_none();
+    if is_new {
         // Only then is it known whether notices are missing.
         live.materialise_by(&live.watch(live.view.now())?).await?;
     }
@@ -57,7 +60,7 @@ pub async fn hand_over(
         // This is asked first, as a file's notices are made before it leaves the queue.
         let is_told = mark.is_some_and(|mark| live.view.files_behind(&mark) == 0);
         let Heard { notices, next: number, is_all, missed } = live.view.notices(from, shards, homes);
-        if !notices.is_empty() || missed.is_some() || !is_served || Instant::now() >= deadline {
+        if !notices.is_empty() || missed.is_some() || is_new || !is_served || Instant::now() >= deadline {
             let mut by_cut = Vec::<(Arc<Token>, Vec<Notice>)>::new();
             for (notice, cut) in notices {
                 match by_cut.last_mut().filter(|(last, _)| Arc::ptr_eq(last, &cut)) {
@@ -70,6 +73,7 @@ pub async fn hand_over(
                 notices: by_cut.into_iter().map(|(cut, notices)| (Token::clone(&cut), notices)).collect(),
                 missed: missed.as_deref().cloned(),
                 place: (id, number),
+                is_all,
                 has_passed_mark: is_told && is_all,
             }));
         }

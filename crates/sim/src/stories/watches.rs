@@ -16,6 +16,7 @@ const FILES: usize = 12;
 
 struct Scene {
     world: World,
+    watcher: Client,
     writer: Client,
     /// The node of the watcher's region that has its key's shard.
     home: NodeId,
@@ -26,13 +27,25 @@ struct Scene {
 impl Scene {
     /// The watcher is in the first region, and the writer, which has the same key, in the second.
     fn new() -> Self {
-        let (mut world, clients) =
+        let mut scene = Self::unwatched();
+        scene.watch();
+        scene
+    }
+
+    fn unwatched() -> Self {
+        let (world, clients) =
             cluster(9, 3, Placement::Global, |world| found_at(world, Level::SUPPORTED, 0).unwrap());
-        let (watcher, heard) = (clients[0].clone(), Arc::<Mutex<BTreeSet<_>>>::default());
         let (shard, layout) = (Shard::of_key(world.admin.public()), world.layout().clone());
         let home = layout.in_region("r0").find(|&id| layout.node(id).shards.contains(shard)).unwrap();
-        let noted = heard.clone();
-        world.spawn(0, async move {
+        let (watcher, writer) = (clients[0].clone(), clients[1].clone());
+        Self { world, watcher, writer, home, heard: Arc::default(), rounds: 0 }
+    }
+
+    /// Begins after all that the writer has done.
+    fn watch(&mut self) {
+        let (watcher, noted) = (self.watcher.clone(), self.heard.clone());
+        watcher.observe(&self.writer.token()).unwrap();
+        self.world.spawn(0, async move {
             let watching = Watching { author: Some(watcher.signer().author), ..Watching::default() };
             let mut updates = watcher.watch_for(watcher.token(), watching);
             while let Some(update) = updates.try_next().await.unwrap() {
@@ -40,8 +53,7 @@ impl Scene {
                 noted.lock().extend(held.map(|it| it.op));
             }
         });
-        world.run_for(4000);
-        Self { world, writer: clients[1].clone(), home, heard, rounds: 0 }
+        self.world.run_for(4000);
     }
 
     /// Has an edit held in each of some new files.
@@ -151,5 +163,25 @@ fn a_watcher_hears_all_while_shards_move() {
     scene.world.spawn(1, async move { admin.set_layout(next).await.unwrap() });
     for round in 0..20 {
         assert!(scene.hears_of_new_edits(5000) && scene.hears(&before, 0), "round {round}");
+    }
+}
+
+/// A view that is built again makes notices of all its files' past.
+#[test]
+fn a_watcher_hears_nothing_from_before_its_start_when_a_node_loses_its_disk() {
+    for struck in [0, 3, 6].map(NodeId) {
+        let mut scene = Scene::unwatched();
+        let old = scene.hold_edits();
+        scene.watch();
+        scene.world.kill(struck).unwrap();
+        scene.world.machine(struck).disk = MemoryDisk::new(1);
+        scene.world.machine(struck).harm = Some(crate::world::Harm::Forgot);
+        let meanwhile = scene.hold_edits();
+        scene.world.mend().unwrap();
+        for _ in 0..5 {
+            assert!(scene.hears_of_new_edits(5000), "{struck:?}");
+        }
+        assert!(scene.hears(&meanwhile, 0), "{struck:?}");
+        assert_eq!(scene.heard.lock().intersection(&old).count(), 0, "{struck:?}");
     }
 }

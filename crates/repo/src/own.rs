@@ -15,7 +15,9 @@ type Outlines = (Vec<OpenConflict>, Token);
 
 impl Client {
     pub(crate) fn pushed(&self, since: Token, author: OpId, scope: RepoPath) -> Stream<Update> {
-        let (client, polls) = (self.clone(), self.polls(Subject::Author(author), since.clone(), true));
+        let wants_outlines = scope.0.is_empty();
+        let (client, polls) =
+            (self.clone(), self.polls(Subject::Author(author), since.clone(), wants_outlines));
         let updates = stream::try_unfold((since, polls), move |(since, mut polls)| {
             let (client, scope) = (client.clone(), scope.clone());
             async move {
@@ -56,9 +58,7 @@ impl Client {
         mut notices: Vec<api::Notice>,
         outlines: Option<Outlines>,
     ) -> Result<Update> {
-        let count = notices.len();
         notices.retain(|notice| notice.path.is_within(scope));
-        let outlines = outlines.filter(|_| notices.len() == count);
         let named =
             notices.iter().flat_map(|it| it.holder.map(|it| it.1).into_iter().chain([it.edit.author]));
         let own = self.of_same_key(author, named.collect()).await?;

@@ -23,6 +23,8 @@ use crate::views::{LiveView, Views};
 const TICK: Duration = Duration::from_millis(250);
 /// A node that takes this much longer than a [`BEAT`] has failed.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The least time between two calls to another node, so that a busy one gives more notices rather than more answers.
+const SPACING: Duration = Duration::from_millis(100);
 const PROBE: Duration = Duration::from_secs(1);
 /// A mailbox is closed when nobody has used it for this long.
 const IDLE: Duration = Duration::from_secs(60);
@@ -38,6 +40,8 @@ struct Source {
     /// The oldest mark that it has been asked about and has not passed.
     mark: Option<Mark>,
     call: Option<AbortHandle>,
+    /// When it may be called again.
+    rested: Instant,
 }
 
 /// A node that did not serve all that it was asked for.
@@ -114,7 +118,7 @@ impl Collector {
             let since = own.iter().filter_map(|shard| self.passed[usize::from(shard.0)].as_ref());
             let since = since.max_by_key(|mark| mark.0).map(token_of);
             let (shards, homes, place, mark) = Default::default();
-            self.call(node, Collecting { shards, homes, place, since, mark }, Event::Probed);
+            self.call(node, Collecting { shards, homes, place, since, mark }, Instant::now(), Event::Probed);
         }
         self.choose_sources();
     }
@@ -153,7 +157,10 @@ impl Collector {
                     source.iter().flat_map(|it| &it.call).for_each(AbortHandle::abort);
                     let kept = source.filter(|it| it.shards.covers(&shards));
                     let (place, is_level) = kept.map(|it| (it.place, it.is_level)).unwrap_or_default();
-                    self.ask(node, Source { shards, place, is_level, mark: None, call: None });
+                    self.ask(
+                        node,
+                        Source { shards, place, is_level, mark: None, call: None, rested: Instant::now() },
+                    );
                 }
             }
         }
@@ -171,7 +178,8 @@ impl Collector {
             since: since.map(token_of),
             mark: source.mark.as_ref().map(token_of),
         };
-        source.call = Some(self.call(node, collecting, Event::Answered));
+        source.call = Some(self.call(node, collecting, source.rested, Event::Answered));
+        source.rested = source.rested.clamp(Instant::now(), Instant::now() + SPACING) + SPACING;
         self.sources.insert(node, source);
     }
 
@@ -179,6 +187,7 @@ impl Collector {
         &self,
         node: NodeId,
         collecting: Collecting,
+        at: Instant,
         event: fn(NodeId, Result<Batch>) -> Event,
     ) -> AbortHandle {
         let (live, views, peers) = (self.live.clone(), self.views.clone(), self.peers.clone());
@@ -186,6 +195,7 @@ impl Collector {
             if node == peers.me {
                 return event(node, hand_over(&views, collecting).await);
             }
+            sleep_until(at).await;
             let call = PeerCall::Ask(Token::default(), Ask::Notices(collecting));
             let batch: Result<Batch> = peers.call_within(BEAT + PATIENCE, node, &call).await;
             // Then this node knows the addressees' grants, and can serve the token that they are given.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ogv_core::api::Notice;
-use ogv_core::{Cut, OpId, PublicKey, RepoPath, Shard, ShardSet, Token};
+use ogv_core::{Cut, EditId, Fate, OpId, PublicKey, RepoPath, Shard, ShardSet, Token};
 use ogv_view::Snapshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -18,6 +18,8 @@ const GAPS: usize = 1024;
 /// Whose mail to take.
 pub enum Reader<'a> {
     Key(PublicKey),
+    /// The same, but of a change's notices that follow each other and differ only in their files, just the first.
+    Changes(PublicKey),
     Scope(&'a RepoPath),
 }
 
@@ -40,7 +42,22 @@ struct Letter {
     /// If not, its view had made it before it was first asked, perhaps of the distant past while it was being built.
     /// Then it only says that its reader may have missed something in its shard.
     is_fresh: bool,
+    /// The keys of its edit's author and of the holder, if it is news for them. One that is both is the latter.
     to: [Option<PublicKey>; 2],
+}
+
+impl Letter {
+    /// Whether it tells its edit's author only what `last` has, of another file.
+    fn repeats(&self, last: &Letter, key: PublicKey) -> bool {
+        let gist = |Letter { notice, is_fresh, to, .. }: &Letter| {
+            let fate = match notice.fate {
+                Fate::Settled(by) => Fate::Settled(EditId { index: 0, ..by }),
+                other => other,
+            };
+            (*is_fresh && to[0] == Some(key)).then_some((notice.edit.edit.op, notice.before, fate))
+        };
+        self.notice.file != last.notice.file && gist(self).is_some_and(|own| Some(own) == gist(last))
+    }
 }
 
 /// Some notices of `shards` are missing, to which the packs of `causes` have led.
@@ -121,9 +138,10 @@ impl Mailbox {
     ) {
         let (made_at, contents) = (Arc::new(made_at), &mut *self.contents.lock());
         for notice in notices {
-            let mut keys = notice.addressees().filter_map(&key_of);
-            let (number, first) = (contents.next(), keys.next());
-            let to = [first, keys.find(|&key| Some(key) != first)];
+            let addressed = |grant| notice.addressees().find(|&it| it == grant).and_then(&key_of);
+            let holder = notice.holder.and_then(|(_, author)| addressed(author));
+            let author = addressed(notice.edit.author).filter(|&key| Some(key) != holder);
+            let (number, to) = (contents.next(), [author, holder]);
             contents.push(Some(Letter { notice, made_at: made_at.clone(), is_fresh, to }), self.room);
             for key in to.into_iter().flatten() {
                 let addressee = contents.addressees.entry(key).or_default();
@@ -176,7 +194,9 @@ impl Mailbox {
         let contents = &mut *self.contents.lock();
         contents.was_used = true;
         match reader {
-            Reader::Key(key) => contents.addressees.entry(*key).or_default().bell.subscribe(),
+            Reader::Key(key) | Reader::Changes(key) => {
+                contents.addressees.entry(*key).or_default().bell.subscribe()
+            }
             Reader::Scope(_) => self.bell.subscribe(),
         }
     }
@@ -203,16 +223,22 @@ impl Mailbox {
             .for_each(|it| miss(it.shards, &it.causes));
         let letter = |number: u64| contents.letters[(number - contents.first) as usize].as_ref();
         match reader {
-            Reader::Key(key) => {
+            Reader::Key(key) | Reader::Changes(key) => {
                 if let Some(addressee) = contents.addressees.get(key) {
-                    numbers.extend(addressee.numbers.iter().rev().take_while(|&&number| number >= start));
+                    let is_repeat = |at: usize| {
+                        let letters = [at.wrapping_sub(1), at].map(|at| letter(*addressee.numbers.get(at)?));
+                        matches!(letters, [Some(last), Some(this)] if this.repeats(last, *key))
+                    };
+                    let new =
+                        addressee.numbers.partition_point(|&number| number < start)..addressee.numbers.len();
+                    let wanted = new.filter(|&at| matches!(reader, Reader::Key(_)) || !is_repeat(at));
+                    numbers.extend(wanted.map(|at| addressee.numbers[at]));
                     addressee
                         .dropped
                         .iter()
                         .filter(|it| it.0 >= start)
                         .for_each(|it| miss(ShardSet::ALL, &it.1));
                 }
-                numbers.reverse();
             }
             Reader::Scope(scope) => {
                 let is_within =

@@ -50,15 +50,17 @@ pub async fn hand_over(
     let is_served = shards != ShardSet::default() && live.shards.covers(&shards);
     let shards =
         if is_served { shards } else { shards.iter().filter(|&it| live.shards.contains(it)).collect() };
-    let mut listener = live.listeners.listen();
+    let (mut listener, mut is_told) = (live.listeners.listen(), false);
     loop {
         if !live.is_ready() {
             fail!(Unavailable, "this node's view has closed"; "ask another node");
         }
         let from = next.map(From::Number).or(since.as_ref().map(From::Beyond)).unwrap_or(From::Lately);
-        let mark = mark.as_ref().and_then(|mark| live.view.at(mark).ok());
         // This is asked first, as a file's notices are made before it leaves the queue.
-        let is_told = mark.is_some_and(|mark| live.view.files_behind(&mark) == 0);
+        is_told = is_told
+            || mark
+                .as_ref()
+                .is_some_and(|it| live.view.at(it).is_ok_and(|it| live.view.files_behind(&it) == 0));
         let Heard { notices, next: number, is_all, missed } = live.view.notices(from, shards, homes);
         if !notices.is_empty() || missed.is_some() || is_new || !is_served || Instant::now() >= deadline {
             let mut by_cut = Vec::<(Arc<Token>, Vec<Notice>)>::new();

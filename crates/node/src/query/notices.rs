@@ -54,7 +54,7 @@ impl Query {
     async fn wait_for_mail(
         &self,
         live: &Arc<LiveView>,
-        Subscription { subject, cursor, .. }: &Subscription,
+        Subscription { subject, cursor, wants_outlines, .. }: &Subscription,
         deadline: Instant,
     ) -> Result<Option<(u64, Mail)>> {
         let heard = live.snapshot(&cursor.since, true).await?.cut;
@@ -66,7 +66,8 @@ impl Query {
                 let Some(key) = key() else {
                     fail!(Behind, "this node knows no grant {grant}"; "try again");
                 };
-                (Reader::Key(key), ShardSet::from_iter([Shard::of_key(key)]))
+                let reader = if *wants_outlines { Reader::Changes(key) } else { Reader::Key(key) };
+                (reader, ShardSet::from_iter([Shard::of_key(key)]))
             }
         };
         let mailbox = self.mailboxes.having(live, homes);

@@ -89,6 +89,7 @@ pub struct Subscription {
     /// [That of the author's key](Shard::of_key). Any node can answer, but those of this shard do at the least cost.
     pub home: Shard,
     pub cursor: NoticeCursor,
+    /// As an outline has all of a change's files, an author may then be told of only one of them.
     pub wants_outlines: bool,
 }
 

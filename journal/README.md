@@ -30,6 +30,8 @@ These replace what the pages below say on the same subjects.
 | [A decision judges each moved line](moved-lines-in-a-decision.md) | Keeping a side without losing a moved line |
 | [The order of the log](log-order.md) | Why each state along the log is a tree to test |
 | [A write outlives a region, wherever the seats are](outliving-a-region.md) | What a write waits for with two regions |
+| [A client has one watch](one-watch.md) | How notices reach an author through one node |
+| [What many nodes cost](many-nodes.md) | Ticks and packs, and the test that counts |
 | [The admission window](admission-window.md) | How an overloaded cluster goes on landing |
 | [What a change to several files costs](cost-of-a-change.md) | Where the time of a change to several files goes |
 | [One release at a time](one-release-at-a-time.md) | What old releases are owed |

@@ -20,6 +20,11 @@ const ROUND_TRIP_SHARE: u32 = 12;
 const LONGEST_FOR_DISTANCE: Duration = Duration::from_millis(6);
 /// An idle node takes this share of that tick, and a node with no time to spare one more.
 const IDLE_SHARE: f64 = 0.6;
+/// There, a hub with many links takes at least so long for each however idle it is, within the same kind of bounds. Else
+/// the ticks of many small nodes would cost more than their operations. See `journal/many-nodes.md`.
+const THRIFTY_PER_LINK: Duration = Duration::from_micros(1500);
+const THRIFTY_SHARE: u32 = 6;
+const LONGEST_THRIFTY: Duration = Duration::from_millis(10);
 const PERIOD: Duration = Duration::from_millis(250);
 
 pub struct Pace {
@@ -50,7 +55,8 @@ impl Pace {
             let far = topology.envoys.iter().filter(|_| layout.placement == Placement::Global);
             let nearest = far.filter_map(|&node| peers.round_trip(node)).min().unwrap_or_default();
             let tick = (PER_LINK * links.1).max(LONGEST_FOR_DISTANCE.min(nearest / ROUND_TRIP_SHARE));
-            self.nanos.store(tick.mul_f64(IDLE_SHARE + load).as_nanos() as u64, Relaxed);
+            let least = (THRIFTY_PER_LINK * links.1).min(nearest / THRIFTY_SHARE).min(LONGEST_THRIFTY);
+            self.nanos.store(tick.mul_f64(IDLE_SHARE + load).max(least).as_nanos() as u64, Relaxed);
             sleep(PERIOD).await;
             let now = (Instant::now(), time_spent_working());
             let busy = now.1.saturating_sub(before.1).div_duration_f64(now.0 - before.0);

@@ -28,27 +28,57 @@ struct Page {
     packs: Vec<(Tick, u32)>,
     /// For each pack, how much later its time is than that of the one before.
     times: Vec<u64>,
+    /// For each pack, the sums of those three up to it.
+    #[serde(skip)]
+    sums: Vec<Sums>,
+    /// How far its last pack is in each of `streams`.
+    #[serde(skip)]
+    ends: Vec<u64>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sums {
+    tick: Tick,
+    steps: usize,
+    time: u64,
+}
+
+fn steps_in(mut steps: &[u8]) -> impl Iterator<Item = (usize, u64)> {
+    std::iter::from_fn(move || Some((varint::take(&mut steps)? as usize, varint::take(&mut steps)?)))
 }
 
 impl Page {
-    /// As of the pack at this place in the page.
-    fn cut(&self, place: usize) -> Cut {
-        let mut numbers = Vec::from_iter(self.streams.iter().map(|&stream| self.start.get(stream)));
-        let mut steps = &self.steps[..self.packs.iter().take(place + 1).map(|it| it.1 as usize).sum()];
-        while let Some((column, packs)) = varint::take(&mut steps).zip(varint::take(&mut steps)) {
-            numbers[column as usize] += packs;
+    /// Brings what is not saved up to date with the rest.
+    fn sum_up(&mut self) {
+        let (mut sums, known) = (self.sums(usize::MAX), self.ends.len());
+        self.ends.extend(self.streams[known..].iter().map(|&stream| self.start.get(stream)));
+        steps_in(&self.steps[sums.steps..]).for_each(|(column, packs)| self.ends[column] += packs);
+        for (&(later, steps), time) in self.packs.iter().zip(&self.times).skip(self.sums.len()) {
+            sums = Sums { tick: sums.tick + later, steps: sums.steps + steps as usize, time: sums.time + time };
+            self.sums.push(sums);
         }
+    }
+
+    /// Up to the pack at this place in the page, or else its last.
+    fn sums(&self, place: usize) -> Sums {
+        self.sums.get(place).or(self.sums.last()).copied().unwrap_or_default()
+    }
+
+    /// As of the pack at this place. It goes back from the end, as most tokens are recent.
+    fn cut(&self, place: usize) -> Cut {
+        let mut numbers = self.ends.clone();
+        steps_in(&self.steps[self.sums(place).steps..]).for_each(|(column, packs)| numbers[column] -= packs);
         let mut cut = self.start.clone();
         cut.extend(self.streams.iter().zip(numbers).map(|(&stream, number)| Position { stream, number }));
         cut
     }
 
     fn tick(&self, place: usize) -> Tick {
-        self.packs.iter().take(place + 1).map(|(later, _)| later).sum()
+        self.sums(place).tick
     }
 
     fn time(&self, place: usize) -> u64 {
-        self.times.iter().take(place + 1).sum()
+        self.sums(place).time
     }
 }
 
@@ -118,6 +148,7 @@ impl Open {
         }
         page.times.push(time - page.time(page.times.len()));
         page.packs.push((tick - self.tick, (page.steps.len() - before) as u32));
+        page.sum_up();
         (self.tick, self.has_moved) = (tick, true);
     }
 }
@@ -140,7 +171,8 @@ impl Bases {
         Self { storage, open: RwLock::default(), saved: Cache::new(CACHED_PAGES) }
     }
 
-    fn save(&self, stream: StreamId, number: u64, page: Page) {
+    fn save(&self, stream: StreamId, number: u64, mut page: Page) {
+        page.sum_up();
         let bytes = Bytes::from(self.storage.compressor.compress(codec::encode(&page)));
         self.storage.rows.put(Key::Bases(stream, number), &bytes);
         self.saved.insert((stream, number), Arc::new(page));
@@ -154,7 +186,9 @@ impl Bases {
         let Some(bytes) = self.storage.rows.get(Key::Bases(stream, number))? else {
             fail!(Corrupt, "the view has lost what the packs of stream {stream:?} depend on");
         };
-        let page: Arc<Page> = Arc::new(decode(&self.storage.compressor.expand(&bytes)?)?);
+        let mut page: Page = decode(&self.storage.compressor.expand(&bytes)?)?;
+        page.sum_up();
+        let page = Arc::new(page);
         self.saved.insert((stream, number), page.clone());
         Ok(page)
     }
@@ -218,7 +252,10 @@ impl Bases {
             return Ok(Cut::default());
         }
         let mut base = self.with_page(position, Page::cut)?;
-        base.join(&self.load(position.stream, 0, 1)?.start);
+        match self.open.read().get(&position.stream) {
+            Some(open) => base.join(&open.first.start),
+            None => base.join(&self.load(position.stream, 0, 1)?.start),
+        }
         Ok(base)
     }
 

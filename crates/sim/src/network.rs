@@ -39,6 +39,9 @@ pub struct Network {
     pub clock: Arc<AtomicU64>,
     /// Every message that a client has sent, with when.
     pub from_clients: Vec<(Time, Bytes)>,
+    /// How many messages nodes have sent each other, and the bytes that anyone has sent.
+    pub between_nodes: usize,
+    pub bytes: usize,
     dialled: Arc<Mutex<Vec<Dial>>>,
     pipes: Vec<Pipe>,
     connections: u64,
@@ -56,6 +59,7 @@ struct Pipe {
     connection: u64,
     sender: Pid,
     sites: (Site, Site),
+    is_between_nodes: bool,
     /// `None` once the sender has closed its end.
     source: Option<mpsc::Receiver<Bytes>>,
     /// Each with its time of arrival.
@@ -95,6 +99,8 @@ impl Network {
             stragglers,
             clock,
             from_clients,
+            between_nodes: 0,
+            bytes: 0,
             dialled,
             pipes,
             connections,
@@ -127,7 +133,18 @@ impl Network {
         let dials = std::mem::take(&mut *self.dialled.lock());
         dials.into_iter().for_each(|dial| self.connect(dial, processes));
         let Self {
-            rng, blocked, vanished, regions, distance, stragglers, from_clients, pipes, trace, ..
+            rng,
+            blocked,
+            vanished,
+            regions,
+            distance,
+            stragglers,
+            from_clients,
+            between_nodes,
+            bytes,
+            pipes,
+            trace,
+            ..
         } = self;
         pipes.retain_mut(|pipe| {
             while let Some(source) = &mut pipe.source {
@@ -136,6 +153,8 @@ impl Network {
                         if processes.get(&pipe.sender).is_some_and(|sender| sender.node.is_none()) {
                             from_clients.push((now, message.clone()));
                         }
+                        *between_nodes += usize::from(pipe.is_between_nodes);
+                        *bytes += message.len();
                         let usual =
                             if regions[pipe.sites.0] == regions[pipe.sites.1] { 1 } else { *distance };
                         let extra = if rng.gen_bool(*stragglers) { 1500 } else { usual / 2 + 2 };
@@ -185,6 +204,7 @@ impl Network {
                 connection,
                 sender,
                 sites,
+                is_between_nodes: caller.node.is_some(),
                 source: Some(source),
                 on_the_way: VecDeque::new(),
                 sink,

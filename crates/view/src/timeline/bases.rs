@@ -54,7 +54,8 @@ impl Page {
         self.ends.extend(self.streams[known..].iter().map(|&stream| self.start.get(stream)));
         steps_in(&self.steps[sums.steps..]).for_each(|(column, packs)| self.ends[column] += packs);
         for (&(later, steps), time) in self.packs.iter().zip(&self.times).skip(self.sums.len()) {
-            sums = Sums { tick: sums.tick + later, steps: sums.steps + steps as usize, time: sums.time + time };
+            sums =
+                Sums { tick: sums.tick + later, steps: sums.steps + steps as usize, time: sums.time + time };
             self.sums.push(sums);
         }
     }

@@ -23,7 +23,8 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
     run_on(Handle::current, work).await
 }
 
-/// As [`blocking`], at a low priority. The work may hold a lock that requests wait for only for microseconds.
+/// As [`blocking`], at a low priority. On a busy machine such work can stand still for seconds, so no request may wait
+/// for it, nor for a lock, a turn or memory that it holds.
 pub async fn background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     run_on(|| BACKGROUND.handle().clone(), work).await
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use ogv_core::api::Health;
 use ogv_core::{Pack, Position, Result, ShardSet, StreamId, fail};
-use ogv_disk::{background, blocking};
+use ogv_disk::blocking;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -164,11 +164,11 @@ impl Feeds {
     pub(super) async fn cut_all(&self, packs: Vec<Arc<Pack>>, shards: ShardSet) -> Result<Vec<Parcel>> {
         let is_small = packs.iter().map(|pack| bytes_of(pack)).sum::<usize>() <= INLINE_BYTES;
         let cut = move || packs.iter().map(|pack| Parcel::cut(pack, shards)).collect();
-        match () {
-            () if is_small => cut(),
+        match self.views.newest() {
+            _ if is_small => cut(),
+            Some(live) if !live.lag.has_backlog() => live.scheduler.gently(cut).await,
             // A node that is behind too has no clients to yield to.
-            () if self.views.newest().is_some_and(|live| live.lag.has_backlog()) => blocking(cut).await,
-            () => background(cut).await,
+            _ => blocking(cut).await,
         }
     }
 }

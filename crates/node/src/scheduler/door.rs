@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,7 +15,11 @@ use tokio::time::{Instant, timeout};
 use crate::scheduler::tuning::*;
 use crate::scheduler::window::{Queue, Window};
 
-pub struct Door(Mutex<State>);
+pub struct Door {
+    state: Mutex<State>,
+    /// As of the last tick. Every answer says this.
+    has_window: AtomicBool,
+}
 
 struct State {
     window: Window,
@@ -50,7 +55,7 @@ pub struct ComeBack(pub Duration);
 impl Door {
     pub fn new(cores: usize) -> Arc<Self> {
         let now = Instant::now();
-        Arc::new(Self(Mutex::new(State {
+        let state = Mutex::new(State {
             window: Window::new(now),
             in_hand: 0,
             let_in: VecDeque::new(),
@@ -64,12 +69,13 @@ impl Door {
             least_rate: RETURNS_PER_CORE * cores as f64,
             booked: now,
             refused: now,
-        })))
+        });
+        Arc::new(Self { state, has_window: false.into() })
     }
 
     /// For a call that never waits, or that has been let in.
     pub fn place(self: &Arc<Self>) -> Place {
-        self.0.lock().in_hand += 1;
+        self.state.lock().in_hand += 1;
         Place(self.clone())
     }
 
@@ -77,7 +83,7 @@ impl Door {
     pub async fn enter(&self, waited: Duration) -> Result<(), ComeBack> {
         let patience = waited.clamp(*HOLD.start(), *HOLD.end());
         let (rank, called) = {
-            let (state, now) = (&mut *self.0.lock(), Instant::now());
+            let (state, now) = (&mut *self.state.lock(), Instant::now());
             state.call_next(now);
             if state.waiting.is_empty() && state.is_open(now) {
                 state.admit(now);
@@ -95,14 +101,14 @@ impl Door {
         if Box::pin(timeout(patience, called)).await.is_ok() {
             return Ok(());
         }
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.waiting.remove(&rank).map_or(Ok(()), |_| Err(state.book(Instant::now(), waited)))
     }
 
     /// A write finishes something, so it is put off only if far more than the window is in hand. That takes clients
     /// which do not read first.
     pub fn enter_to_write(&self, waited: Duration) -> Result<(), ComeBack> {
-        let (state, now) = (&mut *self.0.lock(), Instant::now());
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
         let most = state.window.size().map_or(usize::MAX, |size| (WRITE_WINDOWS * size).max(LEAST_WRITES));
         if state.has_room(now) || state.in_hand <= most {
             return Ok(());
@@ -112,12 +118,18 @@ impl Door {
     }
 
     pub fn note(&self, queue: Queue, time: Duration) {
-        self.0.lock().window.note(queue, time);
+        self.state.lock().window.note(queue, time);
     }
 
-    /// Lets in whoever there is room for by now, and says whether any are left waiting.
+    /// Lets in whoever there is room for by now, and says whether it needs another tick even if no call comes.
     pub fn tick(&self) -> bool {
-        self.look(|state| !state.waiting.is_empty())
+        let has_window = self.window().is_some();
+        self.has_window.store(has_window, Relaxed);
+        has_window
+    }
+
+    pub fn has_window(&self) -> bool {
+        self.has_window.load(Relaxed)
     }
 
     /// The size of the window, if the node is overloaded.
@@ -136,7 +148,7 @@ impl Door {
     }
 
     fn look<T>(&self, at: impl FnOnce(&State) -> T) -> T {
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         state.call_next(Instant::now());
         at(state)
     }
@@ -198,7 +210,7 @@ impl State {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let state = &mut *self.0.0.lock();
+        let state = &mut *self.0.state.lock();
         state.in_hand -= 1;
         if !state.waiting.is_empty() {
             state.call_next(Instant::now());

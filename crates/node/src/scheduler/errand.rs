@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use futures::future::{BoxFuture, FutureExt, Shared};
-use ogv_core::Result;
+use futures::future::{BoxFuture, FutureExt, OptionFuture, Shared};
+use ogv_core::{Result, fail};
 use ogv_net::Lease;
 use parking_lot::Mutex;
 
@@ -21,7 +21,7 @@ struct Errand {
 }
 
 impl Scheduler {
-    /// Runs a long read. Once its caller is `gone`, it is given no more turns. What has a turn runs to its end, since a
+    /// Runs a long read. Once its caller is `gone`, it is given no more turns or memory. What has a turn runs to its end, since a
     /// job on another thread could not be stopped, and would go on uncounted.
     pub fn run_errand<F: Future>(
         self: &Arc<Self>,
@@ -33,11 +33,13 @@ impl Scheduler {
     }
 }
 
-/// Returns once nobody waits for the answer.
-pub(super) async fn abandoned() {
-    match CURRENT.try_with(|errand| errand.gone.clone()) {
-        Ok(gone) => gone.await,
-        Err(_) => std::future::pending().await,
+/// Gives up `wait` once nobody waits for the answer.
+pub(super) async fn unless_abandoned<T>(wait: impl Future<Output = T>) -> Result<T> {
+    let gone = OptionFuture::from(CURRENT.try_with(|errand| errand.gone.clone()).ok());
+    tokio::select! {
+        biased;
+        Some(()) = gone => fail!(Unavailable, "the call was abandoned"),
+        outcome = wait => Ok(outcome),
     }
 }
 

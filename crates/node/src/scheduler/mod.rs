@@ -2,6 +2,7 @@
 
 mod door;
 pub mod errand;
+mod rest;
 mod shares;
 mod tuning;
 mod turns;
@@ -137,7 +138,8 @@ impl Scheduler {
 
     /// Waits a while for `bytes` of memory.
     pub async fn room(&self, need: Need, bytes: usize) -> Result<Lease> {
-        timeout(ROOM_WAIT, self.budget.lease(need, bytes)).await.map_err(|_| overloaded())
+        let lease = timeout(ROOM_WAIT, self.budget.lease(need, bytes));
+        errand::unless_abandoned(lease).await?.map_err(|_| overloaded())
     }
 
     /// Counts an answer's memory until it has been sent.
@@ -157,7 +159,7 @@ impl Scheduler {
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.door.window().is_some()
+        self.door.has_window()
     }
 
     /// How long new work that is put off has to wait.
@@ -228,5 +230,13 @@ async fn a_read_whose_caller_has_gone_gives_up_its_place_in_the_queue() {
     let (scheduler, second) = (Scheduler::start(512 << 20, 1), Duration::from_secs(1));
     let _taken = scheduler.turn(Work::Checkout).await.unwrap();
     let waiting = scheduler.run_errand(tokio::time::sleep(second), scheduler.turn(Work::Checkout));
+    assert!(timeout(2 * second, waiting).await.unwrap().is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_whose_caller_has_gone_waits_for_memory_no_longer() {
+    let (scheduler, second) = (Scheduler::start(512 << 20, 1), Duration::from_secs(1));
+    let _taken = scheduler.room(Need::Bulk, 512 << 20).await.unwrap();
+    let waiting = scheduler.run_errand(tokio::time::sleep(second), scheduler.room_for_answer(Need::Bulk));
     assert!(timeout(2 * second, waiting).await.unwrap().is_err());
 }

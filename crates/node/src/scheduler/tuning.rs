@@ -28,6 +28,12 @@ pub const STAGING_BYTES: usize = 4 << 20;
 pub const FILE_LANES: usize = 64;
 pub const FILE_WAIT: Duration = Duration::from_secs(1);
 
+/// Long work does not rest while requests queue for less than this many seconds. At the window's target it rests so many
+/// times as long as it works, but no longer than this at a time.
+pub const CALM_QUEUE: f64 = 0.004;
+pub const MOST_REST: f64 = 9.0;
+pub const LONGEST_REST: Duration = Duration::from_secs(1);
+
 /// How often the window is steered.
 pub const TICK: Duration = Duration::from_millis(100);
 /// The time in the queues that it aims for, in seconds.

@@ -6,7 +6,7 @@ use ogv_core::{Result, fail};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use crate::scheduler::errand::abandoned;
+use crate::scheduler::errand::unless_abandoned;
 use crate::scheduler::tuning::{FILE_LANES, FILE_WAIT, LOADS, ROOM_WAIT, SLOW_JOBS, STAGING_BYTES};
 
 #[derive(Clone, Copy, Debug)]
@@ -79,12 +79,7 @@ impl Turns {
             Work::Stage(bytes) => (stage, bytes.min(STAGING_BYTES) as u32, Duration::MAX),
             Work::Contest(hash) => (&self.files[usize::from(hash) % FILE_LANES], 1, FILE_WAIT),
         };
-        let turn = tokio::select! {
-            biased;
-            () = abandoned() => fail!(Unavailable, "the call was abandoned"),
-            turn = timeout(patience, class.acquire_many(count)) => turn,
-        };
-        match turn {
+        match unless_abandoned(timeout(patience, class.acquire_many(count))).await? {
             Ok(turn) => Ok(turn.expect("no semaphore is closed")),
             Err(_) => {
                 let doing = if matches!(work, Work::Search) { "searching" } else { "reading conflicts" };

@@ -1,4 +1,4 @@
-//! One view's part of a search. It runs at a low priority, in turns with other searches, and for a bounded time.
+//! One view's part of a search. It gives way to requests, and runs in turns with other searches, and for a bounded time.
 
 mod pattern;
 mod tuning;

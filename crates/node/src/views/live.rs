@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ogv_core::api::Target;
 use ogv_core::{Code, Cut, Error, Hash, Result, ShardSet, Token, Wanted, WantedConflicts, codec, fail};
-use ogv_disk::{background, blocking};
+use ogv_disk::blocking;
 use ogv_net::{Lease, Need};
 use ogv_view::{Slice, Snapshot, View};
 use parking_lot::Mutex;
@@ -43,7 +43,7 @@ pub struct LiveView {
     applying: Arc<tokio::sync::Mutex<()>>,
     applied: Arc<Notify>,
     waiters: Arc<Waiters>,
-    scheduler: Arc<Scheduler>,
+    pub scheduler: Arc<Scheduler>,
     /// Whether an audit has asked for that since this node last considered one of its own.
     pub was_audited: AtomicBool,
     /// When it was last asked for its sums.
@@ -205,13 +205,13 @@ impl LiveView {
         self.watch(blocking(job).await)
     }
 
-    /// The same for work that goes through file after file. It yields its core to requests, and to applying packs.
+    /// The same for work that goes through file after file. It [rests](Scheduler::gently) while requests queue.
     pub async fn gently<T: Send + 'static>(
         &self,
         read: impl FnOnce(&View) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let view = self.view.clone();
-        self.watch(background(move || read(&view)).await)
+        self.watch(self.scheduler.gently(move || read(&view)).await)
     }
 
     /// A read of many conflicts waits for its file's lane, so that one contested file cannot take the node.

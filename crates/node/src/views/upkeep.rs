@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use ogv_core::{Code, Error, Result};
-use ogv_disk::{background, blocking};
+use ogv_disk::blocking;
 use ogv_view::{Snapshot, View};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -129,7 +129,7 @@ impl Upkeep {
             }
             if self.view.can_learn() {
                 let view = self.view.clone();
-                background(move || view.learn()).await;
+                blocking(move || view.learn()).await;
             }
             if Instant::now() >= due || !is_failing && self.view.uncommitted_rows() > COMMIT_ROWS {
                 if self.view.is_changed() {

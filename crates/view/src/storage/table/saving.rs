@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use ogv_core::{Hash, Result, codec, fail};
-use ogv_disk::{Disk, File, background};
+use ogv_disk::{Disk, File, background, blocking};
 use parking_lot::Mutex;
 
 use super::merge::{Merge, Source};
@@ -88,7 +88,8 @@ impl Draft {
     /// Puts `run` in place of some runs and of the oldest frozen layers.
     async fn install(mut self, run: Run, merged: Vec<Arc<Run>>, frozen: usize) -> Result<()> {
         self.file.sync().await?;
-        background(move || {
+        // Not at a low priority, since every read needs the lock on the layers.
+        blocking(move || {
             let table = self.table.clone();
             let _one_at_a_time = table.directory.listing.lock();
             let mut runs = table.layers.read().runs.to_vec();

@@ -121,6 +121,10 @@ impl Door {
         self.state.lock().window.note(queue, time);
     }
 
+    pub fn note_occupancy(&self, share: f64) {
+        self.state.lock().window.occupancy = share;
+    }
+
     /// Lets in whoever there is room for by now, and says whether it needs another tick even if no call comes.
     pub fn tick(&self) -> bool {
         let has_window = self.window().is_some();
@@ -302,6 +306,29 @@ mod tests {
             let it = serve(300, 60, (pause, period)).await;
             let was_felt = it.longest_queue > Duration::from_millis(pause * 3 / 4);
             assert!(was_felt && it.longest_wait.is_zero(), "{pause} ms in {period}: {it:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_for_a_core_is_no_overload_while_most_threads_are_idle() {
+        use Queue::*;
+        for (queue, occupancy, is_overloaded) in [
+            (Thread, 0.2, false),
+            (Connection, 0.2, false),
+            (Job, 0.2, false),
+            (Thread, 0.95, true),
+            (Turn, 0.2, true),
+            (View, 0.2, true),
+        ] {
+            let door = Door::new(1);
+            let _places = Vec::from_iter((0..100).map(|_| door.place()));
+            door.note_occupancy(occupancy);
+            for _ in 0..300 {
+                sleep(PROBE).await;
+                door.note(queue, Duration::from_millis(200));
+                _ = (door.enter_to_write(Duration::ZERO), door.tick());
+            }
+            assert_eq!(door.has_window(), is_overloaded, "{queue:?} at {occupancy}");
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod door;
 pub mod errand;
+mod occupancy;
 mod rest;
 mod shares;
 mod tuning;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::scheduler::door::Door;
 pub use crate::scheduler::door::{ComeBack, Place};
+use crate::scheduler::occupancy::Occupancy;
 use crate::scheduler::shares::{Share, Shares};
 use crate::scheduler::tuning::*;
 use crate::scheduler::turns::Turns;
@@ -180,11 +182,15 @@ impl Scheduler {
 
     /// A timer wakes its task through the same queue as a socket does.
     async fn keep_probing(self: Arc<Self>) {
+        let mut occupancy = Occupancy::new();
         loop {
             self.arrived.notified().await;
             let due = Instant::now() + PROBE;
             sleep_until(due).await;
             self.door.note(Queue::Thread, due.elapsed());
+            if let Some(share) = occupancy.look() {
+                self.door.note_occupancy(share);
+            }
             if self.door.tick() {
                 self.arrived.notify_one();
             }

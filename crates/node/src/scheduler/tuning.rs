@@ -38,6 +38,10 @@ pub const LONGEST_REST: Duration = Duration::from_secs(1);
 pub const TICK: Duration = Duration::from_millis(100);
 /// The time in the queues that it aims for, in seconds.
 pub const TARGET: f64 = 0.012;
+/// A wait for a thread counts not at all if the threads have work for less of their time than this, and fully if for more.
+pub const BUSY: RangeInclusive<f64> = 0.4..=0.8;
+/// That share is averaged over about this many seconds.
+pub const OCCUPANCY_SMOOTHING: f64 = 0.2;
 /// There is no window until that has mostly been exceeded for this long, so a hiccup makes nobody wait.
 pub const ONSET: Duration = Duration::from_millis(800);
 /// And none once it has not been full for this long.

@@ -2,6 +2,9 @@
 //!
 //! There is no bound until calls have long had to queue for the processor. The window then shrinks while they queue for
 //! longer than the target, and grows while they do not. Calls that only wait, as for another region, make it grow.
+//!
+//! When other programs have the cores, even an idle thread is slow to start. Fewer calls would not shorten that wait, so
+//! it counts only as far as the node's threads have work.
 
 use std::time::Duration;
 
@@ -22,12 +25,14 @@ pub struct Window {
     peak: usize,
     /// When it was last full.
     filled: Instant,
+    /// See [`Occupancy`](super::occupancy::Occupancy).
+    pub occupancy: f64,
 }
 
 const QUEUES: usize = Queue::Job as usize + 1;
 
 /// Where work waits for the processor.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub enum Queue {
     /// A call has been read from its connection, and has not begun.
     Connection,
@@ -35,14 +40,16 @@ pub enum Queue {
     Thread,
     /// A write is saved, and the read that follows it has not been answered. This shows a view that cannot keep up.
     View,
-    /// Slow work has not begun on its own thread.
+    /// Slow work waits for other slow work to end.
+    Turn,
+    /// It has its turn, and has not begun on its own thread.
     Job,
 }
 
 impl Window {
     pub fn new(now: Instant) -> Self {
         let (size, queued, delay, standing, peak) = Default::default();
-        Self { size, steered: now, queued, delay, standing, peak, filled: now }
+        Self { size, steered: now, queued, delay, standing, peak, filled: now, occupancy: 1.0 }
     }
 
     /// `None` unless the node is overloaded.
@@ -55,9 +62,15 @@ impl Window {
     }
 
     pub fn note(&mut self, queue: Queue, time: Duration) {
-        let time = if matches!(queue, Queue::View) { time.saturating_sub(FEED_TIME) } else { time };
+        let (time, weight) = match queue {
+            Queue::View => (time.saturating_sub(FEED_TIME), 1.0),
+            Queue::Turn => (time, 1.0),
+            Queue::Connection | Queue::Thread | Queue::Job => {
+                (time, ((self.occupancy - BUSY.start()) / (BUSY.end() - BUSY.start())).clamp(0.0, 1.0))
+            }
+        };
         let (seconds, count) = &mut self.queued[queue as usize];
-        (*seconds, *count) = (*seconds + time.min(LONGEST_SAMPLE).as_secs_f64(), *count + 1.0);
+        (*seconds, *count) = (*seconds + weight * time.min(LONGEST_SAMPLE).as_secs_f64(), *count + 1.0);
     }
 
     pub fn has_room(&mut self, in_hand: usize, now: Instant) -> bool {

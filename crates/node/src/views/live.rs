@@ -197,9 +197,10 @@ impl LiveView {
         read: impl FnOnce(&View) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (view, scheduler, queued) = (self.view.clone(), self.scheduler.clone(), Instant::now());
-        let _turn = self.turn(Work::Slow).await?;
+        let (_turn, called) = (self.turn(Work::Slow).await?, Instant::now());
         let job = move || {
-            scheduler.note_wait(Queue::Job, queued.elapsed());
+            scheduler.note_wait(Queue::Turn, called - queued);
+            scheduler.note_wait(Queue::Job, called.elapsed());
             read(&view)
         };
         self.watch(blocking(job).await)

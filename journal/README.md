@@ -33,6 +33,7 @@ These replace what the pages below say on the same subjects.
 | [A client has one watch](one-watch.md) | How notices reach an author through one node |
 | [What many nodes cost](many-nodes.md) | Ticks and packs, and the test that counts |
 | [The admission window](admission-window.md) | How an overloaded cluster goes on landing |
+| [Nodes on a busy machine](busy-nodes.md) | Why idle nodes put work off, and why long work rests in place of a low priority |
 | [What a change to several files costs](cost-of-a-change.md) | Where the time of a change to several files goes |
 | [One release at a time](one-release-at-a-time.md) | What old releases are owed |
 | [The promises at level 5](promises-at-level-5.md) | Every run of the check of promises |

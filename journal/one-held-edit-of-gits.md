@@ -37,7 +37,18 @@ A label names the held edit's two blobs. Where there is none, or the base is a m
 ## Squashes that no export explains
 
 A clone may lack the exported branch, or a squash may rewrite one exported line. Its other lines then came back though people had undone them. So a change is also held if it adds a line that people wrote in that file,
-at a place where they have since worked. Leaving that line out unasked would lose it whenever Git's author had meant it. An undone removal, or an undone new file, looks like any commit that does the same, and comes in.
+at a place where they have since worked. Leaving that line out unasked would lose it whenever Git's author had meant it. An undone removal, new file, move or binary is held too.
+
+Random stories then found three kinds of fault, each in under 1 of 200.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Keeping Git's side left a line twice. | People had added it, moved it, and taken the move back. Equal lines that both sides add count as two. | In a commit that repeats something, they are one line if any of people's versions had it in Git's region. Pairing by text alone was not built: it would take a `return None` out of another function. Nor was asking whether people wrote it twice, as a diff may move its neighbour instead. |
+| A removal by Git was held for nothing. | One edit made a gap of the region, and a later one wrote the line. The first was taken to have put it back. | A line that is newer than the edit goes by its text. |
+| An undone removal came in again. | A second undo had spent both gaps of the restored line, which hid the first. | Each edit of people's that wrote or copied the line is asked, and not only the gaps' makers. |
+
+A fourth was the test's own. People add a line, remove it and undo that, so the squash neither adds nor removes it. The test wanted it gone once Git's side was kept. No side shows it, so that would lose a line.
+The test now requires such a line to stay, exactly once, unless a contested stretch has it.
 
 ## What it costs
 

@@ -1,4 +1,3 @@
-# Known issue: If Git squashes an export whose branch the clone lacks, and a new line of that export has another place in ogv by now, the commit is held, but keeping it can leave that line in both places. Keep the branch in the clone, or remove the copy. [wrong answer]
 # Input: a line is added and moved, and both are exported with a further line. The last two edits are undone. Git squashes the export,
 # and deletes its branch. Git's side is kept.
 # Right: the line is there once. CONTROL=1: the branch stays.

@@ -1,7 +1,7 @@
 # Input: many files. People make random edits in each, and Git commits the result with no export to know it by, as a squash whose branch
 # is gone. Before that is imported they undo the last edits, or take them back by hand, or leave them. No two lines have one text.
 # Right: the import changes no file. Where nothing was taken back it holds nothing, and Git's next change lands. Keeping Git's side then
-# leaves each of Git's lines once, and no other.
+# leaves each of Git's lines once. The only others are new lines of people's that stand where Git's side changes nothing.
 # SEED and FILES choose other stories.
 import itertools
 import random
@@ -45,7 +45,7 @@ def edit(path, text):
 
 
 bring(dict.fromkeys(paths, numbers(12)))
-stories, squashed, left = {}, {}, {}
+stories, squashed, left, beside = {}, {}, {}, {}
 for path in paths:
     texts, ops = [numbers(12)], []
     for _ in range(rng.randint(1, 4)):
@@ -65,9 +65,12 @@ later = {path: changed(squashed[path]) for path in calm}
 tree = bring(later)
 wrong |= {path: "is held" for path in calm if tree[path] != later[path] or ada.conflicts(path)}
 for conflict in (held := ada.conflicts()):
-    ada.decide(conflict, keep=next(it.op for it in conflict.contenders if not it.in_tree))
+    path, gits = conflict.path, next(it for it in conflict.contenders if not it.in_tree)
+    ada.decide(conflict, keep=gits.op)
+    known = " ".join([numbers(12), squashed[path], *(side.now for side in gits.sides)]).split()
+    beside[path] = [line for line in left[path].split() if line not in known]
 for path in {it.path for it in held} - set(wrong):
-    if sorted(got := ada.read(path).text.split()) != sorted(squashed[path].split()):
+    if sorted(got := ada.read(path).text.split()) != sorted(squashed[path].split() + beside[path]):
         wrong[path] = f"once kept: {got}"
 for path in sorted(wrong, key=lambda it: len(stories[it]))[:8]:
     print(path, wrong[path], *stories[path], sep="\n  ")

@@ -66,9 +66,14 @@ impl Importer<'_> {
         let ([base, theirs], held) = (converted_like(&standing.bytes, [&from, &new]), held.as_deref());
         let past = Past::new(self.client, id, self.exported_cut().await?);
         let mut texts = Comparison::new(&base, &standing.bytes, &theirs);
-        self.part_coincidences(&mut texts, &standing.blame, &past).await?;
+        let parted = self.part_coincidences(&mut texts, &standing.blame, &past).await?;
         let repeats =
             !self.stretch.repeated.contains(&after.entry.path) && self.repeats_lines(id, &texts).await?;
+        let mut is_clear = !texts.clashes();
+        if repeats {
+            // It may be a squash, whose lines are people's own, wherever those stand by now.
+            texts.unique.extend(past.once_in_gits_place(&texts, parted).await?);
+        }
         let file = self.stretch.files.get_mut(&id).expect("it was touched");
         file.is_diverged |= repeats;
         if !file.is_diverged {
@@ -79,6 +84,7 @@ impl Importer<'_> {
             && self.client.rules().await?.keeps_all(&self.stretch.files[&id].start.view.last_entry.path)
         {
             texts = Comparison::new(&standing.bytes, &standing.bytes, joined);
+            is_clear = true;
         }
 
         let is_gits = |line: &Line| matches!(line, Line::By(writer, _) if past.is_shared(&writer.source));
@@ -96,7 +102,7 @@ impl Importer<'_> {
         let is_deleted = self.stretch.files[&id].start.view.entry.is_none();
         let text = if texts.clashes() || repeats || is_deleted && !found.taken.is_empty() {
             self.outbox.settle().await?;
-            if !texts.clashes() && repeats
+            if is_clear && repeats
                 || held.is_some_and(|it| it.has(TrackKind::Content))
                 || !past.has_had(&base, &theirs).await?
             {
@@ -134,13 +140,14 @@ impl Importer<'_> {
             .filter(|texts| !has_a_link && texts.iter().all(|it| is_text(it))))
     }
 
-    /// Equal lines that both sides have added are two lines, unless the one in the tree is Git's.
+    /// Equal lines that both sides have added are two lines, unless the one in the tree is Git's. Gives those that it
+    /// has parted.
     async fn part_coincidences(
         &mut self,
         texts: &mut Comparison<'_>,
         standing: &Blame,
         past: &Past<'_>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Unique>> {
         let (writers, ours) = (standing.lines(), &texts.ours);
         let doubt = |line: &Unique| match line
             .ours
@@ -153,12 +160,13 @@ impl Importer<'_> {
             _ => None,
         };
         let doubts = Vec::from_iter(texts.unique.iter().filter_map(doubt));
-        if !doubts.is_empty() {
-            self.outbox.settle().await?;
-            let moved = past.moved(doubts).await?;
-            texts.unique.retain(|line| doubt(line).is_none_or(|(text, _)| moved.contains(text)));
+        if doubts.is_empty() {
+            return Ok(Vec::new());
         }
-        Ok(())
+        self.outbox.settle().await?;
+        let moved = past.moved(doubts).await?;
+        let is_parted = |line: &mut Unique| doubt(line).is_some_and(|(text, _)| !moved.contains(text));
+        Ok(texts.unique.extract_if(.., is_parted).collect())
     }
 
     /// Sends the change between Git's two `versions` as one held edit, in place of the earlier one. Returns whether

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::Client;
 use ogv_core::api::{OpKind, Summary, Target};
 use ogv_core::{
@@ -12,13 +13,15 @@ use ogv_edit::UNDO_KIND;
 use tokio::sync::OnceCell;
 
 use super::blame::{Line, has_text, recall};
-use super::regions::{Comparison, bare};
+use super::regions::{Comparison, Unique, bare};
 use crate::remote;
 
 /// How many of a file's newest views are all tried. Further back, the steps grow.
 pub(super) const RECENT: usize = 16;
 /// How many operations are searched for the writers of lines that have left the tree.
 const SEARCHED: usize = 4096;
+
+pub(super) type LineId = (EditId, u32);
 
 pub(super) struct Past<'a> {
     client: &'a Client,
@@ -47,6 +50,19 @@ impl<'a> Past<'a> {
         edit.vouched.is_some() || self.is_exported(edit.receipt.position)
     }
 
+    /// People's newest operations that Git is not known to have had.
+    async fn unshared(&self) -> Result<impl Iterator<Item = &Summary>> {
+        let history = self.history().await?.iter();
+        Ok(history.filter(|op| op.vouched.is_none() && !self.is_exported(op.position)).take(SEARCHED))
+    }
+
+    /// The operations that have come to the file since this one.
+    pub async fn since(&self, op: OpId) -> Result<BTreeSet<OpId>> {
+        let history = self.history().await?;
+        let newer = &history[..history.iter().position(|it| it.id == op).unwrap_or(0)];
+        Ok(newer.iter().map(|it| it.id).collect())
+    }
+
     async fn view_at(&self, cut: Token) -> Result<Option<FileView>> {
         match remote::view(&self.client.at(cut), self.file).await {
             Err(error) if error.code == Code::NotFound => Ok(None),
@@ -58,9 +74,9 @@ impl<'a> Past<'a> {
         Ok(self.view_at(remote::token_at(self.client, pack)).await?.filter(has_text))
     }
 
-    /// The file as an edit found it, unless that is a decision's, which takes back no change.
-    pub async fn before(&self, edit: &Source) -> Result<Option<FileView>> {
-        let (signed, receipt) = self.client.operations(&[edit.edit.op]).await?.remove(0);
+    /// The file as an operation found it, unless that is a decision, which takes back no change.
+    pub async fn before(&self, op: OpId) -> Result<Option<FileView>> {
+        let (signed, receipt) = self.client.operations(&[op]).await?.remove(0);
         if signed.op.edits().iter().any(|it| !it.settles().is_empty())
             && !signed.op.labels.contains_key(UNDO_KIND.0)
         {
@@ -126,19 +142,41 @@ impl<'a> Past<'a> {
         Ok(false)
     }
 
-    /// Whether people have written one of these lines, in an edit that Git is not known to have had.
-    pub async fn has_written(&self, lines: &BTreeSet<&[u8]>) -> Result<bool> {
-        let own =
-            self.history().await?.iter().filter(|op| op.vouched.is_none() && !self.is_exported(op.position));
-        let found = self.client.operations(&Vec::from_iter(own.map(|op| op.id).take(SEARCHED))).await?;
+    /// People's operations that Git is not known to have had, and that write one of these `texts` or copy one of these
+    /// `lines`.
+    pub async fn placers(&self, texts: &BTreeSet<&[u8]>, lines: &BTreeSet<LineId>) -> Result<BTreeSet<OpId>> {
+        let found = self.client.operations(&Vec::from_iter(self.unshared().await?.map(|op| op.id))).await?;
         let edits = found
             .iter()
             .flat_map(|(it, _)| (0..).map(|index| EditId { op: it.id, index }).zip(it.op.edits()));
-        let mut pieces =
-            edits.filter(|(id, edit)| edit.file(*id) == self.file).flat_map(|(_, edit)| edit.pieces());
-        Ok(pieces.any(
-            |it| matches!(it, Piece::Text(text) if split_lines(text).any(|line| lines.contains(bare(line)))),
-        ))
+        let places = |piece: &Piece| match piece {
+            Piece::Text(text) => split_lines(text).any(|line| texts.contains(bare(line))),
+            Piece::Copy(it) => lines.range((it.edit, it.start)..(it.edit, it.start + it.count)).next().is_some(),
+            _ => false,
+        };
+        let placing = edits.filter(|(id, edit)| edit.file(*id) == self.file && edit.pieces().any(places));
+        Ok(placing.map(|(id, _)| id.op).collect())
+    }
+
+    /// Whether one of those has written one of these lines.
+    pub async fn has_written(&self, lines: &BTreeSet<&[u8]>) -> Result<bool> {
+        Ok(!self.placers(lines, &BTreeSet::new()).await?.is_empty())
+    }
+
+    /// Of some lines that both sides have added, those that people have at some time had where Git has them.
+    pub async fn once_in_gits_place(&self, texts: &Comparison<'_>, mut lines: Vec<Unique>) -> Result<Vec<Unique>> {
+        let mut packs = Vec::from_iter(self.unshared().await?.map(|op| op.position));
+        packs.dedup();
+        let mut views = stream::iter(packs).map(|pack| self.text_at(pack)).buffered(RECENT);
+        let (base, theirs, mut found) = (texts.base.concat(), texts.theirs.concat(), Vec::new());
+        while !lines.is_empty()
+            && let Some(view) = views.try_next().await?
+        {
+            let Some(view) = view else { continue };
+            let shared = Comparison::new(&base, &view.lines.text, &theirs).added_by_both();
+            found.extend(lines.extract_if(.., |line| line.theirs.is_some_and(|at| shared.contains(&at))));
+        }
+        Ok(found)
     }
 
     /// Finds who wrote the lost lines of a version of Git's.

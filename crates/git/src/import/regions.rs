@@ -110,6 +110,12 @@ impl<'a> Comparison<'a> {
         self.taken().iter().any(|region| self.is_changed_here(region))
     }
 
+    /// The places in Git's version of the lines that both sides have added in one region.
+    pub fn added_by_both(&self) -> FxHashSet<usize> {
+        let is_shared = |line: &&Unique| matches!(self.regions_of(line), [None, ours, theirs] if ours == theirs);
+        self.unique.iter().filter(is_shared).filter_map(|line| line.theirs).collect()
+    }
+
     fn regions_of(&self, line: &Unique) -> [Option<usize>; 3] {
         let find = |line: Option<usize>, lines: fn(&Region) -> &Range<usize>| {
             let line = line?;

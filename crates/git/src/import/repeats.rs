@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::Filter;
-use ogv_core::{EditId, FileId, FileView, Mode, OpId, RepoPath, Result, Source, split_lines};
+use ogv_core::{FileId, FileView, Mode, OpId, RepoPath, Result, split_lines};
 use ogv_edit::{About, Draft, predict};
 
 use super::blame::{has_text, is_text};
 use super::combine::holds;
 use super::owners::last_holder;
-use super::past::Past;
+use super::past::{LineId, Past};
 use super::regions::{Comparison, Region, bare, is_telling};
 use super::stretch::path_of;
 use super::{Importer, rival};
@@ -47,16 +47,24 @@ impl Importer<'_> {
         if !added.is_empty() && past.has_written(&added).await? {
             return Ok(true);
         }
-        let mut by_maker = BTreeMap::new();
-        for region in worked_on.into_iter().filter(|it| !texts.is_changed_here(it) && !it.base.is_empty()) {
-            for &maker in peoples(region) {
-                by_maker.entry(maker.edit).or_insert((maker, Vec::new())).1.push(region);
-            }
-        }
         let copyable = Vec::from_iter(view.lines.origins.iter().map(|run| view.copyable(*run)));
-        let bringers = predict::items(&copyable).map(|(edit, _)| view.source(edit).edit.op);
-        let ids = Vec::from_iter(line_ids(view).zip(bringers));
-        for (maker, regions) in by_maker.into_values() {
+        let copies = Vec::from_iter(predict::items(&copyable).map(|(edit, at)| (view.source(edit).edit, at)));
+        let (mut by_maker, mut gone) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for region in worked_on.into_iter().filter(|it| !texts.is_changed_here(it) && !it.base.is_empty()) {
+            peoples(region).for_each(|maker| by_maker.entry(maker.edit.op).or_default().push(region));
+            gone.push(region);
+        }
+        if gone.is_empty() {
+            return Ok(false);
+        }
+        // Later edits may have spent both gaps of a line that was put back.
+        let places = gone.iter().flat_map(|it| it.ours.clone());
+        let telling = places.clone().map(|at| bare(texts.ours[at])).filter(|line| is_telling(line));
+        for placer in past.placers(&telling.collect(), &places.map(|at| copies[at]).collect()).await? {
+            by_maker.insert(placer, gone.clone());
+        }
+        let ids = Vec::from_iter(line_ids(view).zip(copies.iter().map(|(edit, _)| edit.op)));
+        for (maker, regions) in by_maker {
             if has_put_back(&past, maker, &regions, texts, &ids).await? {
                 return Ok(true);
             }
@@ -81,7 +89,7 @@ impl Importer<'_> {
         let namer = view.source(view.named_by);
         if before.map(|it| &it.entry) != entry && view.entry.as_ref() != entry && !past.is_shared(namer) {
             self.outbox.settle().await?;
-            if past.before(namer).await?.is_some_and(|old| old.entry.as_ref() == entry) {
+            if past.before(namer.edit.op).await?.is_some_and(|old| old.entry.as_ref() == entry) {
                 return Ok(true);
             }
         }
@@ -93,7 +101,7 @@ impl Importer<'_> {
             return Ok(false);
         }
         self.outbox.settle().await?;
-        Ok(past.before(maker).await?.is_some_and(|old| holds(&old, &bytes)))
+        Ok(past.before(maker.edit.op).await?.is_some_and(|old| holds(&old, &bytes)))
     }
 
     /// The paths of those new files that people have had there too, and have deleted or moved away.
@@ -152,23 +160,22 @@ impl Importer<'_> {
     }
 }
 
-type LineId = (EditId, u32);
-
 fn line_ids(view: &FileView) -> impl Iterator<Item = LineId> {
     predict::items(&view.lines.origins).map(|(writer, number)| (view.source(writer).edit, number))
 }
 
-/// Whether an edit has brought back a line that Git removes in these regions, or has taken back Git's change to one.
+/// Whether an operation has brought back a line that Git removes in these regions, or has taken back Git's change to one.
 /// `ids` are those of the standing lines, each with the operation that first put its bytes in this file.
 async fn has_put_back(
     past: &Past<'_>,
-    maker: &Source,
+    maker: OpId,
     regions: &[&Region],
     texts: &Comparison<'_>,
     ids: &[(LineId, OpId)],
 ) -> Result<bool> {
     let Some(before) = past.before(maker).await?.filter(has_text) else { return Ok(false) };
     let (had, mut typed) = (BTreeSet::from_iter(line_ids(&before)), BTreeSet::new());
+    let later = past.since(maker).await?;
     for region in regions {
         let stays = BTreeSet::from_iter(texts.theirs[region.theirs.clone()].iter().map(|it| bare(it)));
         for at in region
@@ -176,7 +183,7 @@ async fn has_put_back(
             .clone()
             .filter(|&at| !had.contains(&ids[at].0) && !stays.contains(bare(texts.ours[at])))
         {
-            if ids[at].1 != maker.edit.op {
+            if ids[at].1 != maker && !later.contains(&ids[at].1) {
                 return Ok(true);
             }
             typed.insert(bare(texts.ours[at]));
@@ -194,7 +201,7 @@ async fn has_put_back(
         return Ok(false);
     }
     // Or else both sides have made this edit, and it is Git that takes it back.
-    let Some(shared) = past.shared_before(maker.edit.op).await? else { return Ok(false) };
+    let Some(shared) = past.shared_before(maker).await? else { return Ok(false) };
     let first = Comparison::new(&base, &shared.lines.text, &theirs);
     let was_as_now = |it: &Region| made.iter().any(|own| own.base == it.base) && !first.is_changed_here(it);
     Ok(first.ours.iter().any(|line| typed.contains(bare(line))) || first.regions.iter().any(was_as_now))

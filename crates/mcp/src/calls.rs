@@ -1,6 +1,7 @@
 //! Calls that the host cancels or repeats. Work that is not sent yet stops, and work that was sent applies once.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::pin::pin;
 
 use ogv_client::Client;
 use ogv_core::{Hash, OpId, RepoPath, Result, Token, fail};
@@ -19,6 +20,15 @@ pub async fn unless_cancelled<T>(call: &Call, work: impl Future<Output = Result<
         biased;
         () = call.ct.cancelled() => fail!(Invalid, "the call was cancelled, and did nothing"),
         done = work => done,
+    }
+}
+
+/// Stops a `landing` of this client if the host cancels the call before anything is sent.
+pub async fn unless_cancelled_unsent<T>(call: &Call, client: &Client, landing: impl Future<Output = T>) -> Result<T> {
+    let mut landing = pin!(landing);
+    match unless_cancelled(call, async { Ok(landing.as_mut().await) }).await {
+        Err(_) if client.has_sent() => Ok(landing.await),
+        done => done,
     }
 }
 

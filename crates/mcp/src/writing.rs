@@ -7,7 +7,7 @@ use rmcp::model::RequestId;
 use serde::Serialize;
 
 use crate::args::{self, Why, path};
-use crate::calls::{Call, News, Sent, unless_cancelled};
+use crate::calls::{Call, News, Sent, unless_cancelled, unless_cancelled_unsent};
 use crate::conflicts::{LISTED, briefs};
 use crate::page::{self, one_line};
 use crate::{Agent, Memory};
@@ -101,8 +101,8 @@ impl Agent {
             return Ok(format!("Nothing was saved. It would {verdict}, in {files}.{details}"));
         }
         let has_condition = plan.draft.claiming.read.is_some();
+        let landed = unless_cancelled_unsent(call, &client, client.land(plan, &message)).await?;
         intended.iter().for_each(|intended| memory.reader.sending(intended));
-        let landed = client.land(plan, &message).await;
         let (op, paths) = (Default::default(), intended.iter().flat_map(Intended::paths).cloned().collect());
         let sent = Sent {
             call: call.id.clone(),

@@ -3,6 +3,7 @@
 import re
 import time
 from contextlib import asynccontextmanager
+from functools import partial
 
 import anyio
 import mcp
@@ -341,18 +342,25 @@ async def test_a_version_is_needed_only_to_change_what_came_between_two_reads(ca
 
 
 async def test_cancelled_work_stops_if_unsent_and_applies_once_if_sent(cluster, call, rival, path, here):
-    await call("write", path=f"{here}/kept", content="x\n")
-    await call("read", path=path)
-    edit = {"path": path, "old": "one", "new": "one\nmore"}
-    with cluster.frozen():
-        with anyio.move_on_after(1):
-            async with anyio.create_task_group() as calls:
-                calls.start_soon(lambda: call("edit", **edit))
-                await anyio.sleep(0.3)
-                calls.start_soon(lambda: call("delete", path=f"{here}/kept"))
-        await call.client.list_tools(cache_mode="refresh")  # By its answer, the cancellations have arrived.
-    assert (await call("edit", **edit, message="Again")).startswith("Landed")
-    assert (text(rival, path), text(rival, f"{here}/kept")) == (START.replace("one", "one\nmore"), "x\n")
+    """A move reads before it sends, so it is never sent to frozen nodes. The edit is, once the server has the rules."""
+    kept = f"{here}/kept"
+    await call("write", path=kept, content="x\n")
+    for turn in range(1, 10):
+        await call("read", path=path)
+        edit = {"path": path, "old": "one", "new": "one\nmore"}
+        with cluster.frozen():
+            with anyio.move_on_after(1):
+                async with anyio.create_task_group() as calls:
+                    calls.start_soon(partial(call, "edit", **edit))
+                    await anyio.sleep(0.3)
+                    calls.start_soon(partial(call, "move", path=kept, to=f"{here}/moved"))
+            # By its answer, the cancellations have arrived.
+            await call.client.list_tools(cache_mode="refresh")
+        assert (await call("edit", **edit, message="Again")).startswith("Landed")
+        assert (text(rival, path), text(rival, kept)) == (START.replace("one", "one" + "\nmore" * turn), "x\n")
+        if next(iter(rival.log(path))).message != "Again":
+            return
+    pytest.fail("the edit was never sent before it was cancelled")
 
 
 async def test_with_a_persons_key_the_lines_are_their_agents(cluster, host, rival, here):

@@ -6,6 +6,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use ogv_core::api::Submission;
 use ogv_core::{Code, Error, Hash, OpId, Result, codec, error, fail};
@@ -36,6 +37,7 @@ pub(crate) struct Outbox {
     overtaken: Mutex<VecDeque<Unconfirmed>>,
     /// So that changes made at once after an outage do not each send all the kept ones.
     resending: tokio::sync::Mutex<()>,
+    has_sent: AtomicBool,
 }
 
 /// Keeps a change in the outbox unless it is answered, also when its future is dropped.
@@ -233,7 +235,14 @@ impl Client {
         self.in_flight(change.clone()).answered(self.deliver(&change.parcel).await, false)
     }
 
+    /// Whether a change has left this session. Until then, a land of a client that is [apart](Client::apart) can be
+    /// dropped with nothing saved.
+    pub fn has_sent(&self) -> bool {
+        self.session.outbox.has_sent.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn in_flight(&self, change: Unconfirmed) -> InFlight<'_> {
+        self.session.outbox.has_sent.store(true, Ordering::Relaxed);
         let lock = self.file_of(change.parcel.op()).filter(|file| !file.exists()).and_then(|file| {
             let bytes = codec::append(&(change.request, change.parcel.to_bytes()), vec![FORMAT]);
             // On a read-only disk a change can still land, and is kept in memory.

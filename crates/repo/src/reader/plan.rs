@@ -142,7 +142,7 @@ impl Reader {
         )
     }
 
-    /// Call this before the changes are sent. Until [`Reader::landed`], their files must be read again.
+    /// Call this if the changes may have been sent. Until [`Reader::landed`], their files must be read again.
     pub fn sending(&mut self, plan: &Intended) {
         plan.paths.iter().for_each(|path| self.forget(path));
         for (base, past) in plan.files.iter().filter_map(|file| Some((file.base.as_ref()?, &file.past))) {

@@ -124,3 +124,32 @@ fn the_author_of_a_rule_that_has_no_effect_is_told() {
         assert!(world.by('B').rules().await.unwrap().keeps_all(&"log".into()));
     })
 }
+
+/// As an import's do after the visit to a tag. Both wait for a parent, so the node checks each by itself.
+#[test]
+fn an_edit_that_comes_with_the_return_of_its_file_is_not_held() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2")]).await;
+        world.land('A', [to(&f, Wish::Delete)]).await;
+        let client = world.by('A');
+        let deleted = client.read(api::Target::File(f.file), Wanted::default()).await.unwrap();
+        let [mut late, mut back, mut edit] = [(); 3].map(|()| ogv_edit::Draft::new());
+        late.create(Entry { path: "g".into(), mode: Mode::File }, "g\n").unwrap();
+        back.restore(&deleted, f.last_entry.clone()).unwrap();
+        edit.write(&f, lines("1 x 2")).unwrap();
+        let mut after = Vec::new();
+        let [late, back, edit] = [late, back, edit].map(|mut draft| {
+            (draft.claiming.each_file, draft.claiming.is_import) = (true, true);
+            let about = ogv_edit::About { after: after.clone(), ..client.about("") };
+            let sealed = draft.seal_unstaged(client.signer(), &about).unwrap();
+            after.push(api::Ack { op: sealed.op, receipt: Receipt::default() });
+            sealed.submissions().concat()
+        });
+        let late = async {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            client.submit(late).await
+        };
+        futures::try_join!(client.submit([back, edit].concat()), late).unwrap();
+        assert_eq!((world.text("f").await, world.open().await.len()), (lines("1 x 2"), 0));
+    })
+}

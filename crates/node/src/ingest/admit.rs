@@ -301,7 +301,7 @@ impl Admission {
         }
         let is_ready = |it: &Candidate| it.parents.missing.iter().all(|id| batch.ops.contains_key(id));
         let mut ready = Vec::from_iter(candidates.iter_mut().filter(|it| it.as_ref().is_ok_and(is_ready)));
-        let findings = self.vet(batch, &Vec::from_iter(ready.iter().flat_map(|it| it.as_ref()))).await;
+        let findings = self.vet(batch, &Vec::from_iter(ready.iter().flat_map(|it| it.as_ref())), &[]).await;
         for (candidate, finding) in ready.iter_mut().zip(findings) {
             match (candidate.as_mut(), finding) {
                 (Ok(candidate), Ok(finding)) => candidate.finding = Some(finding),
@@ -318,14 +318,26 @@ impl Admission {
         }
     }
 
-    /// The checks that need the parents.
-    async fn vet(&self, batch: &Batch<'_>, candidates: &[&Candidate]) -> Vec<Result<Finding>> {
+    /// For one whose parents were found late. It may only seem stale, as the view can lack others of its call, such as one
+    /// that restores its file.
+    async fn vet_late(&self, batch: &Batch<'_>, candidate: &Candidate) -> Result<Finding> {
+        match self.vet(batch, &[candidate], &[]).await.remove(0)? {
+            Finding::Held(_) | Finding::Stale(_) if !candidate.parents.earlier.is_empty() => {
+                let others = batch.ops.values().filter(|it| it.id != candidate.signed.id).map(Arc::as_ref);
+                self.vet(batch, &[candidate], &Vec::from_iter(others)).await.remove(0)
+            }
+            finding => Ok(finding),
+        }
+    }
+
+    /// The checks that need the parents. `others` come with the candidates, and their findings come last.
+    async fn vet(&self, batch: &Batch<'_>, candidates: &[&Candidate], others: &[&Signed]) -> Vec<Result<Finding>> {
         let (live, mut token) = (batch.live, batch.token.clone());
         token.cluster = self.peers.topology().layout().cluster;
         candidates.iter().for_each(|it| token.packs.join(&it.parents.needs));
         let context =
             Context { live, beside: &batch.ops, token: &token, is_import: batch.if_stale == IfStale::Ignore };
-        let ops = Vec::from_iter(candidates.iter().map(|it| &*it.signed));
+        let ops = Vec::from_iter(candidates.iter().map(|it| &*it.signed).chain(others.iter().copied()));
         let mut findings = self.checker.check(&ops, batch.if_stale, batch.is_checked, context).await;
         for (candidate, finding) in candidates.iter().zip(&mut findings) {
             if Rights::must_look(live, &candidate.signed)
@@ -408,7 +420,7 @@ impl Admission {
         }
         let mut finding = match candidate.finding.take() {
             Some(finding) => finding,
-            None => Box::pin(self.vet(batch, &[&candidate])).await.remove(0)?,
+            None => Box::pin(self.vet_late(batch, &candidate)).await?,
         };
         let Candidate { signed, key, parents: Parents { mut needs, earlier, .. }, .. } = candidate;
         if let Body::Revoke(revoked) = signed.op.body

@@ -17,4 +17,7 @@ failed where the copy's own conflict had been decided first.
 It also knew only a keep that was the undo's rival, and a plain edit may have held the undo first. Now a line is also spared if any operation of the undo holds it again, and no open conflict has it any more.
 The test is `keeping_all_of_a_held_undo_spares_the_lines_that_were_kept_again`. A merge tool is still shown the removal.
 
+**And a third.** `--all` on the held undo spared the lines. That decision was undone, and `--all` on the copy of the held undo took them out, as the copy's own undo held no lines again.
+A copy is now followed back to its first original. One step was not enough: in a held change, a copy of a copy names only the last. The test is `keeping-a-lost-undo-a-second-time-spares-its-lines.py`.
+
 **Cost.** One more round trip for `--all` or `--merge`, if the conflict has a decision in the tree or a held edit removes a line that still stands. A held undo of several operations takes a look at the log too.

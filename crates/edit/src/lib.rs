@@ -74,7 +74,7 @@ pub use diff::{Change, diff, diff_lines, substituted};
 pub use draft::Draft;
 pub use kept_side::KeptSide;
 pub use line::BYTE_ORDER_MARK;
-pub use lost_undo::may_be_lost_undos;
+pub use lost_undo::{held_again, may_be_lost_undos};
 pub use markers::{has_markers, merge_with_markers};
 pub use merge::{Grain, merge};
 pub use moved_lines::{MovedLines, later_writers};

@@ -3,8 +3,9 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
+use std::iter::successors;
 
-use ogv_core::{Contender, Edit, FileView, Manner, OpId, Piece};
+use ogv_core::{Contender, Edit, EditId, FileView, Manner, OpId, Piece};
 use rustc_hash::FxHashSet;
 
 use crate::contest::{contenders, copied_lines, in_tree, sides};
@@ -36,7 +37,12 @@ fn waits(edit: &Edit) -> bool {
 
 /// Whether an undo's edit holds a settled one again. That of a held change waits by its claim, and names its original.
 fn holds_again(edit: &Edit) -> bool {
-    waits(edit) || edit.terms().after.len() > 1
+    waits(edit) || held_again(edit).is_some()
+}
+
+/// The edit that an undo's copy stands for. That may be of a lost undo too.
+pub fn held_again(edit: &Edit) -> Option<EditId> {
+    edit.terms().after.get(1).copied()
 }
 
 fn copied<'a>(edits: impl Iterator<Item = &'a Edit>) -> FxHashSet<LineId> {
@@ -57,9 +63,11 @@ impl Draft {
     ) -> FxHashSet<LineId> {
         let op = |edit: &Contender| view.source(edit.source).edit.op;
         let (mut kept, mut undos) = (FxHashSet::default(), BTreeSet::new());
-        for (edit, undo) in edits.iter().filter_map(|edit| Some((edit, self.undos.get(&op(edit))?))) {
+        let find = |id: EditId| self.undos.get(&id.op).map(|undo| (undo, undo.op.edits().get(id.index as usize)));
+        for edit in edits {
+            let copies = successors(find(view.source(edit.source).edit), |(_, own)| find(held_again((*own)?)?));
+            let Some((undo, own)) = copies.last() else { continue };
             let mut again = copied(undo.op.edits().iter().filter(|it| waits(it)));
-            let own = undo.op.edits().get(view.source(edit.source).edit.index as usize);
             if own.is_some_and(|own| !holds_again(own)) {
                 let mark = undo.op.labels.get(UNDO_LABEL);
                 let apart =
@@ -73,7 +81,7 @@ impl Draft {
                 rivals.iter().filter(|it| !it.settles.is_empty() && !undo.op.parents.contains(&op(it)));
             let placed = unseen.flat_map(|rival| lines_by(view, rival)).filter_map(|line| line.id());
             kept.extend(placed.filter(|id| again.contains(id)));
-            undos.extend((!again.is_empty()).then_some(undo.id));
+            undos.extend((!again.is_empty()).then_some(op(edit)));
         }
         let others = edits.iter().filter(|edit| !undos.is_empty() && !undos.contains(&op(edit)));
         for side in others.flat_map(|edit| sides(edit)) {

@@ -144,8 +144,14 @@ impl Client {
             return Ok(BTreeMap::new());
         }
         let held = reading.case().files().flat_map(|(view, _)| ogv_edit::may_be_lost_undos(view));
-        let mut undos = self.by_id(held.collect()).await?;
-        undos.retain(|_, signed| ogv_edit::TargetPage::named_by(signed).is_some());
+        let (mut undos, mut wanted) = (BTreeMap::new(), BTreeSet::from_iter(held));
+        while !wanted.is_empty() {
+            let mut found = self.by_id(wanted).await?;
+            found.retain(|_, signed| ogv_edit::TargetPage::named_by(signed).is_some());
+            let originals = found.values().flat_map(|it| it.op.edits()).filter_map(ogv_edit::held_again);
+            wanted = originals.map(|it| it.op).filter(|op| !undos.contains_key(op)).collect();
+            undos.extend(found);
+        }
         let marks =
             undos.values().filter_map(|it| Some((it.op.author, it.op.labels.get(UNDO_LABEL)?.clone())));
         for (author, mark) in BTreeSet::from_iter(marks) {

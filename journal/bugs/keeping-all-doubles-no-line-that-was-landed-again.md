@@ -34,3 +34,9 @@ The label is `ogv.replaces`, and the pairing is in `edit/src/twins.rs`. It names
 A decision reads the label only if one key has written a held line's text in two operations. A merge tool is not told of twins, and a third land names only the second.
 
 **Tests.** `stale-land-and-a-keep-double-no-line.py` races. `two-lands-that-are-both-kept-double-no-line.py` has each order with no race.
+
+## When the first land was decided already
+
+A copy forgot its held land once that was decided, even if a drop or an undo had left its lines among the local changes. The next land then named nothing, and the first could still be held again and kept.
+The copy did record such lines, for its merges. A land now names those edits too while it has one of their lines. If they are back in the tree since the last sync, it is refused: a line in another place, or a list's entry, would meet no conflict.
+The test is `land-after-a-decision-and-its-undo-doubles-no-line.py`.

@@ -63,9 +63,11 @@ impl Draft {
     ) -> FxHashSet<LineId> {
         let op = |edit: &Contender| view.source(edit.source).edit.op;
         let (mut kept, mut undos) = (FxHashSet::default(), BTreeSet::new());
-        let find = |id: EditId| self.undos.get(&id.op).map(|undo| (undo, undo.op.edits().get(id.index as usize)));
+        let find =
+            |id: EditId| self.undos.get(&id.op).map(|undo| (undo, undo.op.edits().get(id.index as usize)));
         for edit in edits {
-            let copies = successors(find(view.source(edit.source).edit), |(_, own)| find(held_again((*own)?)?));
+            let copies =
+                successors(find(view.source(edit.source).edit), |(_, own)| find(held_again((*own)?)?));
             let Some((undo, own)) = copies.last() else { continue };
             let mut again = copied(undo.op.edits().iter().filter(|it| waits(it)));
             if own.is_some_and(|own| !holds_again(own)) {

@@ -24,7 +24,11 @@ pub async fn unless_cancelled<T>(call: &Call, work: impl Future<Output = Result<
 }
 
 /// Stops a `landing` of this client if the host cancels the call before anything is sent.
-pub async fn unless_cancelled_unsent<T>(call: &Call, client: &Client, landing: impl Future<Output = T>) -> Result<T> {
+pub async fn unless_cancelled_unsent<T>(
+    call: &Call,
+    client: &Client,
+    landing: impl Future<Output = T>,
+) -> Result<T> {
     let mut landing = pin!(landing);
     match unless_cancelled(call, async { Ok(landing.as_mut().await) }).await {
         Err(_) if client.has_sent() => Ok(landing.await),

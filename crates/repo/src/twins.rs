@@ -2,19 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{FileView, Result, limits};
+use ogv_core::{EditId, FileView, Result, limits};
 use ogv_edit::{REPLACES_LABEL, Replaces, list_replaced, may_have_twins};
 
+use crate::Client;
 use crate::reading::Reading;
-use crate::{Client, HeldEdits};
 
 impl Client {
     /// This client, with the label of a land that replaces these edits, if it has room for one more.
-    pub(crate) fn replacing(&self, replaced: &HeldEdits) -> Client {
+    pub(crate) fn replacing(&self, replaced: BTreeSet<EditId>) -> Client {
         let mut labels = (*self.labels).clone();
         if !replaced.is_empty() && labels.len() < limits::LABELS {
-            labels
-                .insert(REPLACES_LABEL.into(), list_replaced(replaced.values().flatten().copied().collect()));
+            labels.insert(REPLACES_LABEL.into(), list_replaced(replaced));
         }
         self.with_labels(labels)
     }

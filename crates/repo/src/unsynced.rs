@@ -78,6 +78,8 @@ pub struct Succession {
     /// Files whose change builds on a held change to several, or whose creation is held. Whoever kept this land
     /// would get only a share of that, so the copy must [recall](Client::held_edits) it, and draft again.
     pub on_held_change: BTreeSet<FileId>,
+    /// Edits of the copy's that are decided and not in the tree, and whose lines it has again. An undo may hold them again.
+    pub dropped: BTreeSet<EditId>,
 }
 
 /// A file as last seen, and the operations with its edits since.
@@ -190,7 +192,8 @@ impl Client {
             plan.draft.claiming.holds = true;
         }
         *self.session.previous.lock() = land.previous.map(|ack| (ack, std::mem::take(&mut land.ahead)));
-        let mut parcel = self.replacing(replaced).sign(plan, message)?;
+        let said = replaced.values().flatten().chain(&land.dropped).copied().collect();
+        let mut parcel = self.replacing(said).sign(plan, message)?;
         self.add_withdrawal(&mut parcel, replaced).await?;
         land.note_created(&parcel.sealed);
         Ok(Some(parcel))

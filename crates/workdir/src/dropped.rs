@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_client::{Client, HeldEdits};
 use ogv_core::api::Target;
-use ogv_core::{EditId, FileId, Hash, RepoPath, Result, Wanted, split_lines};
+use ogv_core::{EditId, FileId, Hash, RepoPath, Result, Token, Wanted, split_lines};
 use serde::{Deserialize, Serialize};
 
 use crate::WorkingCopy;
+use crate::changes::Change;
 use crate::stage::Candidate;
 use crate::upload::is_large;
 
@@ -58,6 +59,44 @@ impl WorkingCopy {
             }
         }
         Ok(all)
+    }
+
+    /// The dropped edits of which these changes still have a line.
+    pub(crate) fn dropped_in(&self, changes: &[Change]) -> Result<BTreeSet<EditId>> {
+        let mut all = BTreeSet::new();
+        for change in changes {
+            if let Some(record) =
+                change.was.as_ref().and_then(|was| self.state.dropped.get(&was.tracked.file))
+            {
+                let lines =
+                    BTreeSet::from_iter(self.local_pairs(change.path())?.into_iter().map(|[_, line]| line));
+                all.extend(
+                    record.edits.iter().filter(|_| record.pairs.iter().any(|[_, it]| lines.contains(it))),
+                );
+            }
+        }
+        Ok(all)
+    }
+
+    /// Whether a decision has put lines of these `dropped` edits in a changed file since its last sync.
+    pub(crate) async fn have_returned(
+        &self,
+        client: &Client,
+        changes: &[Change],
+        dropped: &BTreeSet<EditId>,
+    ) -> Result<bool> {
+        let files = changes.iter().filter_map(|change| Some(change.was.as_ref()?.tracked.file));
+        for file in files.filter(|file| !dropped.is_empty() && self.state.dropped.contains_key(file)) {
+            let Some(seen) = self.state.seen(file) else { continue };
+            let count = async |cut: Token| {
+                let view = client.at(cut).read(Target::File(file), Wanted::default()).await?;
+                Result::<_>::Ok(view.authors(&view.lines).filter(|by| dropped.contains(&by.edit)).count())
+            };
+            if count(client.latest().await?).await? > count(seen.clone()).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Tells each candidate which of its lines at the new cut are such ones.

@@ -207,7 +207,12 @@ impl WorkingCopy {
     }
 
     async fn succession(&self, client: &Client, how: &Land<'_>, changes: &[Change]) -> Result<Succession> {
-        let mut land = Succession { previous: self.state.previous, ..Succession::new(how.each_file) };
+        let dropped = self.dropped_in(changes)?;
+        if self.have_returned(client, changes, &dropped).await? {
+            return Client::decided_meanwhile();
+        }
+        let mut land =
+            Succession { previous: self.state.previous, dropped, ..Succession::new(how.each_file) };
         self.heed_notes(client, changes, &mut land).await.map(|()| land)
     }
 

@@ -151,7 +151,9 @@ impl<'a> Past<'a> {
             .flat_map(|(it, _)| (0..).map(|index| EditId { op: it.id, index }).zip(it.op.edits()));
         let places = |piece: &Piece| match piece {
             Piece::Text(text) => split_lines(text).any(|line| texts.contains(bare(line))),
-            Piece::Copy(it) => lines.range((it.edit, it.start)..(it.edit, it.start + it.count)).next().is_some(),
+            Piece::Copy(it) => {
+                lines.range((it.edit, it.start)..(it.edit, it.start + it.count)).next().is_some()
+            }
             _ => false,
         };
         let placing = edits.filter(|(id, edit)| edit.file(*id) == self.file && edit.pieces().any(places));
@@ -164,7 +166,11 @@ impl<'a> Past<'a> {
     }
 
     /// Of some lines that both sides have added, those that people have at some time had where Git has them.
-    pub async fn once_in_gits_place(&self, texts: &Comparison<'_>, mut lines: Vec<Unique>) -> Result<Vec<Unique>> {
+    pub async fn once_in_gits_place(
+        &self,
+        texts: &Comparison<'_>,
+        mut lines: Vec<Unique>,
+    ) -> Result<Vec<Unique>> {
         let mut packs = Vec::from_iter(self.unshared().await?.map(|op| op.position));
         packs.dedup();
         let mut views = stream::iter(packs).map(|pack| self.text_at(pack)).buffered(RECENT);

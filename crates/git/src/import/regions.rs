@@ -112,7 +112,8 @@ impl<'a> Comparison<'a> {
 
     /// The places in Git's version of the lines that both sides have added in one region.
     pub fn added_by_both(&self) -> FxHashSet<usize> {
-        let is_shared = |line: &&Unique| matches!(self.regions_of(line), [None, ours, theirs] if ours == theirs);
+        let is_shared =
+            |line: &&Unique| matches!(self.regions_of(line), [None, ours, theirs] if ours == theirs);
         self.unique.iter().filter(is_shared).filter_map(|line| line.theirs).collect()
     }
 

@@ -331,7 +331,12 @@ impl Admission {
     }
 
     /// The checks that need the parents. `others` come with the candidates, and their findings come last.
-    async fn vet(&self, batch: &Batch<'_>, candidates: &[&Candidate], others: &[&Signed]) -> Vec<Result<Finding>> {
+    async fn vet(
+        &self,
+        batch: &Batch<'_>,
+        candidates: &[&Candidate],
+        others: &[&Signed],
+    ) -> Vec<Result<Finding>> {
         let (live, mut token) = (batch.live, batch.token.clone());
         token.cluster = self.peers.topology().layout().cluster;
         candidates.iter().for_each(|it| token.packs.join(&it.parents.needs));

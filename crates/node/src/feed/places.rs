@@ -66,14 +66,13 @@ impl Places {
         Ok(ops)
     }
 
-    pub fn find(&self, op: OpId, pack: &Pack) -> Result<Option<Signed>> {
+    /// The bytes of an operation that the index has in this pack. If no other's id starts alike, nothing is decoded.
+    pub fn find(&self, op: OpId, pack: &Pack) -> Result<Option<Bytes>> {
         let starts = self.0.lock().packs.get(&pack.position).cloned().unwrap_or_default();
-        for (bytes, _) in pack.ops.iter().zip(&*starts).filter(|(_, start)| **start == start_of(op)) {
-            let signed = Signed::decode(bytes.clone())?;
-            if signed.id == op {
-                return Ok(Some(signed));
-            }
+        let mut alike = pack.ops.iter().zip(&*starts).filter(|(_, start)| **start == start_of(op));
+        if let (Some((bytes, _)), None) = (alike.next(), alike.next()) {
+            return Ok(Some(bytes.clone()));
         }
-        Ok(self.decode(pack, &[])?.into_iter().find(|signed| signed.id == op))
+        Ok(self.decode(pack, &[])?.into_iter().find(|signed| signed.id == op).map(|signed| signed.bytes))
     }
 }

@@ -39,7 +39,8 @@ impl Query {
     }
 
     pub async fn summarise_here(&self, wanted: Vec<(OpId, Position)>) -> Result<Vec<Summary>> {
-        self.each_stored(wanted, summary, summary_bytes).await
+        let take = |op, bytes, position| Ok(summary(&Signed::decode_known(bytes, Some(op))?, position));
+        self.each_stored(wanted, take, summary_bytes).await
     }
 
     pub async fn scan(

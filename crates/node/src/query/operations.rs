@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ogv_core::api::Stored;
-use ogv_core::{OpId, Pack, Position, Receipt, Result, Shard, Signed, StreamId, Token, fail};
+use ogv_core::{OpId, Pack, Position, Receipt, Result, Shard, StreamId, Token, fail};
 use ogv_net::HEDGE_DELAY;
 use ogv_view::{Located, Snapshot, Standing};
 use serde::de::DeserializeOwned;
@@ -119,32 +119,37 @@ impl Query {
 
     pub async fn fetch_here(&self, wanted: Vec<(OpId, Position)>) -> Result<Vec<Bytes>> {
         // A slice would keep its whole pack in memory.
-        self.each_stored(wanted, |signed, _| Bytes::copy_from_slice(&signed.bytes), Bytes::len).await
+        self.each_stored(wanted, |_, bytes, _| Ok(Bytes::copy_from_slice(&bytes)), Bytes::len).await
     }
 
-    pub(super) async fn each_stored<T>(
+    pub(super) async fn each_stored<T: Send + 'static>(
         &self,
         wanted: Vec<(OpId, Position)>,
-        take: fn(&Signed, Position) -> T,
+        take: fn(OpId, Bytes, Position) -> Result<T>,
         size: fn(&T) -> usize,
     ) -> Result<Vec<T>> {
         let (mut answer, mut last) = (Filling::new(size), None::<Arc<Pack>>);
         for (op, position) in wanted {
             let found = match position.number {
-                0 => Some(Signed::clone(&self.genesis)).filter(|genesis| genesis.id == op),
+                0 => (self.genesis.id == op)
+                    .then(|| take(op, self.genesis.bytes.clone(), position))
+                    .transpose()?,
                 number => {
                     let pack = match last.take().filter(|pack| pack.position == position) {
                         Some(pack) => pack,
                         None => self.stored(position.stream, number..number + 1).await?.remove(0),
                     };
                     let (places, pack) = (self.places.clone(), last.insert(pack).clone());
-                    sized(bytes_of(&pack), move || places.find(op, &pack)).await?
+                    let (size, find) = (bytes_of(&pack), move || {
+                        places.find(op, &pack)?.map(|bytes| take(op, bytes, position)).transpose()
+                    });
+                    sized(size, find).await?
                 }
             };
-            let Some(signed) = found else {
+            let Some(found) = found else {
                 fail!(Corrupt, "operation {op} is not where the index says; run `ogv verify`");
             };
-            if !answer.add(take(&signed, position)) {
+            if !answer.add(found) {
                 break;
             }
         }

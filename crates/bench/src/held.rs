@@ -148,7 +148,8 @@ async fn settle(run: &Arc<Run>, who: usize, op: OpId, mut known: Option<Conflict
         match decide(run, agent, &conflict, way, &mut rng).await? {
             Some(decided) if !decided.held => _ = open.pop(),
             Some(lost) if lost.saved => open.insert(0, lost.op),
-            _ => {}
+            Some(late) => known = late.met.into_iter().next(),
+            None => {}
         }
     }
     Ok(())

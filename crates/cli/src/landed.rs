@@ -30,7 +30,7 @@ impl Context {
     /// A line for the operation, and one for each thing that its author should know.
     pub fn print_landed(&self, landed: &Landed) -> Result<()> {
         tell_of_earlier(&landed.earlier);
-        if let Some(client) = self.connected().filter(|_| !landed.met.is_empty()) {
+        if let Some(client) = self.connected().filter(|_| landed.saved && !landed.met.is_empty()) {
             self.sightings(client)?.note(landed.met.iter().map(|conflict| &conflict.seen));
         }
         self.print(&as_json(landed), |out| {

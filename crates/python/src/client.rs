@@ -369,7 +369,10 @@ impl Client {
 
     /// The open conflict with this id, or this start of one, with its sides.
     fn conflict(&self, id: String) -> Job {
-        self.job(async move |client| client.conflict(&id).await, conflicts::whole)
+        self.job(
+            async move |client| client.conflict(&id).await.inspect(|it| client.keep_reading(&it.seen)),
+            conflicts::whole,
+        )
     }
 
     /// A listing may have thousands of conflicts in one file, so its text comes only if it is wanted.
@@ -377,6 +380,7 @@ impl Client {
         let work = async move |client: ogv_client::Client| {
             let seen = parse_seen(&seen)?;
             let mut conflict = client.sides(&seen).await?;
+            client.keep_reading(&conflict.seen);
             // The outline of a wide change may show a file that is not contested, and so has nothing to merge.
             conflict.text.take_if(|_| !with_text || seen.file.is_some_and(|shown| shown != conflict.file));
             Ok(conflict)

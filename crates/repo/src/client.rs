@@ -36,6 +36,7 @@ pub(crate) struct Session {
     pub(crate) outbox: Outbox,
     pub(crate) notes: Arc<crate::notes::OwnNotes>,
     pub(crate) rules: Arc<KnownRules>,
+    pub(crate) met: Arc<crate::met::Met>,
     /// For each list that it decides in, the line above which no conflict reached last time.
     pub(crate) lists: Mutex<BTreeMap<FileId, u32>>,
     /// It drafts for a caller who signs once and posts.
@@ -62,8 +63,9 @@ impl Client {
         let cluster = Cluster(calls.cluster().clone());
         let signer = Signer { repository: cluster.repository(), author, key: calls.key().clone() };
         let signers = Arc::new(Signers::new(signer));
-        let (previous, outbox, notes, rules, lists) = Default::default();
-        let session = Arc::new(Session { cluster, signers, previous, outbox, notes, rules, lists, is_proxy });
+        let (previous, outbox, notes, rules, met, lists) = Default::default();
+        let session =
+            Arc::new(Session { cluster, signers, previous, outbox, notes, rules, met, lists, is_proxy });
         Self { calls, session, labels: Arc::default(), outbox: None }
     }
 
@@ -78,6 +80,7 @@ impl Client {
             outbox: Outbox::default(),
             notes: shared.notes.clone(),
             rules: shared.rules.clone(),
+            met: shared.met.clone(),
             lists: Mutex::default(),
             is_proxy: shared.is_proxy,
         });

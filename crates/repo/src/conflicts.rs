@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{ConflictFilter, OpenConflict, Response, Target};
+use ogv_core::api::{ConflictFilter, OpenConflict, Response, Sites, Target};
 use ogv_core::{
     Code, ConflictId, ConflictKind, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted,
     WantedConflicts, fail,
@@ -224,11 +224,15 @@ impl Client {
         files.sort_by_key(|&view| (!has_rival(view), &view.last_entry.path));
         let first = *files.first().ok_or_else(wrong_reply)?;
         let seen = Seen::outline(id, token.clone(), first.file);
+        self.session.met.note_place(id, first.file);
         // What it has met in such a file may be no contender there, and takes some finding.
-        let may_have_met_more = |view: &&FileView| {
-            held_name(view, id).is_some()
-                || view.entry.is_none()
+        let may_have_met_more = |view: &&FileView| match held_name(view, id) {
+            Some((_, Some(_))) => false,
+            Some((_, None)) => view.source(view.deepest_content).edit != view.file.0,
+            None => {
+                view.entry.is_none()
                     && view.conflict(id).is_some_and(|it| it.kind != ConflictKind::DeletedAndEdited)
+            }
         };
         // A decision that has been undone is in nobody's way.
         let has_met_a_decision = |view: &&FileView| {
@@ -237,8 +241,15 @@ impl Client {
         };
         let is_unexplained =
             !has_rival(first) || files.iter().any(has_met_a_decision) || files.iter().any(may_have_met_more);
-        if is_unexplained && count <= WHOLE_FILES {
-            let (then, is_kept) = (self.at(token.clone()), purpose == Purpose::Deciding);
+        let (then, is_kept) = (self.at(token.clone()), purpose == Purpose::Deciding);
+        let paths = files.iter().filter_map(|view| Some(held_name(view, id)?.1.as_ref()?.path.clone()));
+        let paths = BTreeSet::from_iter(paths);
+        // Whoever is about to decide needs the dossier anyway, and that has the sites.
+        let are_free = async || {
+            let is_free = |sites: Sites| sites.notes.is_empty() && sites.occupants.is_empty();
+            Result::<_>::Ok(paths.is_empty() || !is_kept && is_free(then.sites(paths.clone(), 1).await?))
+        };
+        if count <= WHOLE_FILES && (is_unexplained || !are_free().await?) {
             let reading = Arc::new(then.read_conflict_as(first.file, id, deciding(id), is_kept).await?.0);
             let seen =
                 Seen { file: Some(reading.view.file), reading: is_kept.then(|| reading.clone()), ..seen };
@@ -253,14 +264,31 @@ impl Client {
 
     /// The one open conflict whose id starts with these hexadecimal digits, with its sides.
     pub async fn conflict(&self, prefix: &str) -> Result<Conflict> {
-        let (file, id) = self.find_conflict(prefix).await?;
-        let (reading, token) = self.read_conflict_as(file, id, deciding(id), true).await?;
+        let (reading, token) = self.seek_conflict(prefix, self, true).await?;
+        let id = reading.id;
         self.sides(&Seen {
             file: Some(reading.view.file),
             reading: Some(Arc::new(reading)),
             ..Seen::at(id, token)
         })
         .await
+    }
+
+    /// Reads a conflict where this session has met it, or else where `finder` finds it open.
+    async fn seek_conflict(
+        &self,
+        prefix: &str,
+        finder: &Client,
+        with_messages: bool,
+    ) -> Result<(Reading, Token)> {
+        if let Some((id, file)) = prefix.parse().ok().and_then(|id| Some((id, self.session.met.place(id)?))) {
+            match self.read_conflict_as(file, id, deciding(id), with_messages).await {
+                Err(error) if error.code == Code::NotFound => {}
+                read => return read,
+            }
+        }
+        let (file, id) = Box::pin(finder.find_conflict(prefix)).await?;
+        self.read_conflict_as(file, id, deciding(id), with_messages).await
     }
 
     /// A conflict with its sides, as it was when it was listed.
@@ -293,20 +321,18 @@ impl Client {
     }
 
     async fn read_as_seen(&self, seen: &Seen, with_messages: bool) -> Result<Arc<Reading>> {
-        if let Some(reading) = &seen.reading {
-            return Ok(reading.clone());
-        }
         self.observe(&seen.token)?;
-        let then = self.at(seen.token.clone());
-        let read = async |file| {
-            then.read_conflict_as(file, seen.conflict, deciding(seen.conflict), with_messages).await
-        };
-        let find = async |client: &Client| Box::pin(client.find_conflict(&seen.conflict.to_string())).await;
+        if let Some(reading) = seen.reading.clone().or_else(|| self.session.met.reading(seen)) {
+            return Ok(reading);
+        }
+        let (then, id) = (self.at(seen.token.clone()), seen.conflict);
         let (mut reading, _) = match seen.file {
-            Some(file) => read(file).await?,
+            Some(file) => then.read_conflict_as(file, id, deciding(id), with_messages).await?,
             // It is far cheaper to find as it is now, and as a rule still open.
-            None => match async { read(find(&self.live()).await?.0).await }.await {
-                Err(error) if error.code == Code::NotFound => read(find(&then).await?.0).await?,
+            None => match then.seek_conflict(&id.to_string(), &self.live(), with_messages).await {
+                Err(error) if error.code == Code::NotFound => {
+                    then.seek_conflict(&id.to_string(), &then, with_messages).await?
+                }
                 found => found?,
             },
         };

@@ -59,6 +59,15 @@ pub(crate) struct Deciding {
     is_partial: bool,
     /// How many edits the draft had with it. Any more are its caller's own.
     edits: usize,
+    /// What became of the conflict, if the decision has been found stale.
+    since: Since,
+}
+
+#[derive(Clone)]
+enum Since {
+    Unread,
+    Closed,
+    Open(Arc<Reading>),
 }
 
 impl Client {
@@ -375,10 +384,20 @@ impl Client {
         {
             return Ok(false);
         }
-        let now = match self.live().read_to_decide(then.view.file, then.id, decision).await {
-            Err(error) if error.code == Code::NotFound => return Ok(false),
-            read => read?,
+        let (then, decision) = (&then.clone(), &decision.clone());
+        let now = match self
+            .live()
+            .read_conflict_as(then.view.file, then.id, keeping(then.id, decision), true)
+            .await
+        {
+            Err(error) if error.code == Code::NotFound => {
+                plan.decides[0].since = Since::Closed;
+                return Ok(false);
+            }
+            read => Arc::new(read?.0),
         };
+        plan.decides[0].since = Since::Open(now.clone());
+        let now = self.at(now.cut.clone()).unabridged(&now, decision).await?.map_or(now, Arc::new);
         let place = |reading| {
             let kept = contenders(reading).find(|(source, _)| *decision == Decision::Keep(source.edit));
             kept.map(|(_, each)| each.in_tree)
@@ -440,7 +459,7 @@ impl Client {
         self.carry_moves(&mut draft, &now).await?;
         plan.decides[0].is_partial = is_partial(&now, &plan.decides[0].decision);
         plan.decides[0].edits = draft.edits().count();
-        plan.draft = draft;
+        (plan.draft, plan.decides[0].since) = (draft, Since::Unread);
         Ok(true)
     }
 
@@ -463,11 +482,23 @@ impl Client {
         Ok(rest)
     }
 
-    /// The result of a decision that no longer fits.
+    /// The result of a decision that no longer fits. If its conflict has been read again, `met` has that.
     pub(crate) async fn too_late(&self, plan: &Plan, stale: &[FileId]) -> Result<Landed> {
-        let files = plan.decides.iter().flat_map(|it| it.reading.case().files());
-        let mut landed =
-            self.unsaved_beside(stale, files.map(|(view, it)| (view.file, it.id)).collect()).await?;
+        let mut landed = match &plan.decides[..] {
+            [Deciding { since: Since::Open(now), .. }] => {
+                let seen = Seen::outline(now.id, now.cut.clone(), now.view.file);
+                let met = vec![self.report(now, Seen { reading: Some(now.clone()), ..seen }, false).await?];
+                Landed { conflicts: vec![now.id], met, ..self.unsaved(stale).await? }
+            }
+            // A change may have been decided in some of its files only.
+            [Deciding { since: Since::Closed, reading, .. }] if reading.case().files().nth(1).is_none() => {
+                self.unsaved(stale).await?
+            }
+            all => {
+                let files = all.iter().flat_map(|it| it.reading.case().files());
+                self.unsaved_beside(stale, files.map(|(view, it)| (view.file, it.id)).collect()).await?
+            }
+        };
         let why = if landed.conflicts.is_empty() { Why::Decided } else { Why::Contested };
         landed.files.iter_mut().for_each(|file| file.why = Some(why));
         Ok(landed)
@@ -485,8 +516,7 @@ impl Client {
     }
 
     async fn read_to_decide(&self, file: FileId, id: ConflictId, decision: &Decision) -> Result<Reading> {
-        let first = if let Decision::Keep(kept) = decision { vec![kept.op] } else { Vec::new() };
-        let (reading, token) = self.read_conflict(file, id, first).await?;
+        let (reading, token) = self.read_conflict_as(file, id, keeping(id, decision), false).await?;
         Ok(self.at(token).unabridged(&reading, decision).await?.unwrap_or(reading))
     }
 
@@ -570,9 +600,16 @@ impl Plan {
             reading,
             decision,
             edits: self.draft.edits().count(),
+            since: Since::Unread,
         });
         Ok(())
     }
+}
+
+/// Asks for a conflict, such that the side which `decision` keeps is the last to be left out.
+fn keeping(id: ConflictId, decision: &Decision) -> WantedConflicts {
+    let first = if let Decision::Keep(kept) = decision { vec![kept.op] } else { Vec::new() };
+    WantedConflicts::Deciding { id, first }
 }
 
 /// Every contender in every file of a conflict.

@@ -20,7 +20,7 @@ pub struct Landed {
     pub held: bool,
     /// The open conflicts that name one of its edits, in the tree or held.
     pub conflicts: Vec<ConflictId>,
-    /// The same conflicts, in outline.
+    /// The same conflicts, in outline. After a decision that came too late, it may lack them.
     pub met: Vec<Conflict>,
     /// Every file that it changed, or past 64 files, those that have a conflict.
     pub files: Vec<Outcome>,

@@ -26,6 +26,7 @@ mod landed;
 mod log;
 mod logged;
 mod meant;
+mod met;
 mod moment;
 mod notes;
 mod outbox;

@@ -79,16 +79,6 @@ pub(crate) fn open(view: &FileView, id: ConflictId) -> Result<&ogv_core::Conflic
 }
 
 impl Client {
-    /// The sides of the operations in `first` are the last to be left out of a crowded conflict.
-    pub(crate) fn read_conflict(
-        &self,
-        file: FileId,
-        id: ConflictId,
-        first: Vec<OpId>,
-    ) -> BoxFuture<'_, Result<(Reading, Token)>> {
-        self.read_conflict_as(file, id, WantedConflicts::Deciding { id, first }, false)
-    }
-
     pub(crate) fn read_conflict_as(
         &self,
         file: FileId,

@@ -10,7 +10,7 @@ use ogv_core::{
 use ogv_edit::{Decision, Implied, KeptSide, Loss};
 
 use crate::decide::contenders;
-use crate::reading::{Reading, open};
+use crate::reading::{Reading, deciding, open};
 use crate::{Choice, Client, Seen, Sight};
 
 /// The most contenders that a refusal names.
@@ -26,7 +26,7 @@ impl Client {
         last: Option<Seen>,
         choice: &Choice,
     ) -> Result<Seen> {
-        let (reading, token) = self.read_conflict(file, id, Vec::new()).await?;
+        let (reading, token) = self.read_conflict_as(file, id, deciding(id), false).await?;
         let reading = Arc::new(reading);
         let now = Seen { reading: Some(reading.clone()), ..Seen::outline(id, token, file) };
         let mut unseen = parties(&reading);

@@ -1,12 +1,11 @@
 //! What the clients of one process share: connections, the layout and caches.
 
-use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
-use ogv_core::api::{Answers, Author, Call, Chain, News, Welcome};
+use ogv_core::api::{Answers, Call, Chain, News, Welcome};
 use ogv_core::{Code, NodeId, OpId, RepoPath, Result, SecretKey, Shard, Signed, SignedLayout, Token};
 use ogv_net::{HEDGE_DELAY, Link, Network, hedged};
 use parking_lot::{Mutex, RwLock};
@@ -15,6 +14,7 @@ use rand::{Rng, SeedableRng};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::time::Instant;
 
+use crate::authors::KnownAuthors;
 use crate::crowd::Crowd;
 use crate::health::HedgeBudget;
 use crate::news::Heard;
@@ -69,7 +69,7 @@ pub(crate) struct Shared {
     heard: Heard,
     /// By the hash of a path. Only a hint.
     shards: RwLock<FxHashMap<u64, Shard>>,
-    pub(crate) authors: RwLock<BTreeMap<OpId, Arc<Author>>>,
+    pub(crate) authors: KnownAuthors,
 }
 
 impl Client {
@@ -92,7 +92,7 @@ impl Client {
         };
         let peers = layout.layout.ids().map(linked).collect();
         let cluster = Cluster::new(Some(network), layout, peers, entry, options)?;
-        cluster.0.authors.write().insert(caller.id, Arc::new(caller.clone()));
+        cluster.0.authors.learn(vec![caller.clone()]);
         cluster.hear(news, took);
         Ok(cluster.client_of(bearer, caller.id))
     }
@@ -160,7 +160,7 @@ impl Cluster {
             crowd: Crowd::default(),
             heard: Heard::default(),
             shards: RwLock::default(),
-            authors: RwLock::default(),
+            authors: KnownAuthors::default(),
         })))
     }
 

@@ -49,7 +49,7 @@ impl Answerer {
                 break;
             }
         }
-        Ok(Answers { token, replies, news: News::default(), ticket: None })
+        Ok(Answers { token, replies, authors: Vec::new(), news: News::default(), ticket: None })
     }
 }
 

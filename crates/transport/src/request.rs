@@ -150,7 +150,9 @@ impl Client {
                 poll: patience_for_poll(chain),
             };
             let waited_ms = (sent - retry.began).as_millis() as u32;
-            let approach = Approach { waited_ms, has_choice: retry.rounds == 0 && rank + 1 < nodes.len() };
+            let has_choice = retry.rounds == 0 && rank + 1 < nodes.len();
+            let approach =
+                Approach { waited_ms, has_choice, lacks_authors: self.cluster.0.authors.lacks_some() };
             let avoid = avoid.or((rank > 0).then(|| nodes[0])).filter(|&avoid| avoid != node);
             let call = async move {
                 // Both sides of a cut would save it, and the other would never hear what became of it.
@@ -261,7 +263,8 @@ impl Client {
             }
             _ => health.note_answer(),
         }
-        let (answers, took) = (outcome?, sent.elapsed());
+        let (mut answers, took) = (outcome?, sent.elapsed());
+        self.cluster.0.authors.learn(std::mem::take(&mut answers.authors));
         match (admission_delay(&answers), plan.bytes_saved) {
             // It may have waited to get in, which says nothing of how soon a ping is answered.
             _ if answers.news.is_overloaded && chain.calls[0].is_new_work(chain.exact) => {}

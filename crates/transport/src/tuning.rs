@@ -56,6 +56,8 @@ pub const BATCHES_AT_ONCE: usize = 8;
 /// A process asks for a path's shard before reading it if its nodes are this near, but not for its first few reads.
 pub const NEAR: Duration = Duration::from_millis(5);
 pub const SHORT_LIFE: usize = 2;
+/// A process stops asking for the grants that conflicts name once so many answers in a row have had no new one.
+pub const NEEDLESS_AUTHORS: u32 = 8;
 /// Paths whose shard is remembered. When there are more, all are forgotten.
 pub const ROUTED_PATHS: usize = 2_000_000;
 

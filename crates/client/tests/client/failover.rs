@@ -74,7 +74,13 @@ impl Script {
         let Response { token, reply } = self.answer_call(node, envelope.approach, request).await?;
         let refused = calls.first().map(|_| Err(Error::new(Code::NotFound, "scripted")));
         let replies = [Ok(reply)].into_iter().chain(refused).collect();
-        Ok(Answers { token, replies, news: News::default(), ticket: Some(Ticket([0; 32])) })
+        Ok(Answers {
+            token,
+            replies,
+            authors: Vec::new(),
+            news: News::default(),
+            ticket: Some(Ticket([0; 32])),
+        })
     }
 
     async fn answer_call(&self, node: usize, approach: Approach, request: Request) -> Result<Response> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ogv_client::{Change, Choice, Client, Conclusion, Landed, Wish};
-use ogv_core::{FileView, Level};
+use ogv_core::{Code, FileView, Level, codec};
 
 use crate::world::{World, create, run_at, write};
 
@@ -30,7 +30,6 @@ async fn stale_views(world: &World) -> Vec<Arc<FileView>> {
     let views = world.files(b).await;
     land(a, vec![write(&views[0], "1\nA\n3\n")]).await;
     world.now().await;
-    b.authors(world.authors.iter().map(|it| it.author())).await.unwrap();
     views
 }
 
@@ -103,5 +102,37 @@ fn a_decision_that_comes_too_late_asks_only_its_own_file() {
         let (late, made) = calls(&world, b.choose(&conflict.seen, Choice::Keep("B".into()), "")).await;
         assert_eq!(late.map(|it| (it.conclusion(), it.conflicts)), Ok((Conclusion::Unsaved, Vec::new())));
         assert_eq!(made, "dossier read save");
+    })
+}
+
+#[test]
+fn a_late_decision_brings_its_conflict_as_it_is_now() {
+    run_at(Level::SUPPORTED, async |world| {
+        let (a, b) = (&world.authors[0], &world.authors[1]);
+        let held = land(b, vec![write(&stale_views(&world).await[0], "1\nB\n3\n")]).await;
+        let conflict = b.sides(&held.met[0].seen).await.unwrap();
+        land(a, vec![write(&world.files(a).await[0], "1\nA again\n3\n")]).await;
+        let late = b.choose(&conflict.seen, Choice::Keep("B".into()), "").await.unwrap();
+        assert_eq!(late.conclusion(), Conclusion::Unsaved);
+        let (now, made) = calls(&world, b.sides(&late.met[0].seen)).await;
+        assert_eq!((now.unwrap().text.unwrap(), &made[..]), ("1\nA again\n3\n".into(), ""));
+    })
+}
+
+#[test]
+fn a_caller_with_only_ids_and_stored_sightings_takes_three_calls_too() {
+    run_at(Level::SUPPORTED, async |world| {
+        let (changes, b) = (vec![write(&stale_views(&world).await[0], "1\nB\n3\n")], &world.authors[1]);
+        let work = async {
+            let id = land(b, changes).await.conflicts[0].to_string();
+            let seen = b.conflict(&id).await.unwrap().seen;
+            b.keep_reading(&seen);
+            let stored = codec::decode(&codec::encode(&seen)).unwrap();
+            assert!(!b.choose(&stored, Choice::Keep("B".into()), "").await.unwrap().held);
+            id
+        };
+        let (id, made) = calls(&world, work).await;
+        assert_eq!(made, "dossier save save");
+        assert_eq!(b.conflict(&id).await.unwrap_err().code, Code::NotFound);
     })
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Call, Reply};
+use super::{Author, Call, Reply};
 use crate::{NodeId, PublicKey, Result, Signature, Token, codec};
 
 /// What a client sends on a connection. It is answered with a `Result<Answers>`.
@@ -68,6 +68,8 @@ pub struct Answers {
     pub token: Token,
     /// They end early at an error, or at a save that left something unsaved.
     pub replies: Vec<Result<Reply>>,
+    /// If the client [lacks them](Approach::lacks_authors): grants that the conflicts and notices in the replies name.
+    pub authors: Vec<Author>,
     pub news: News,
     pub ticket: Option<Ticket>,
 }
@@ -91,6 +93,8 @@ pub struct Approach {
     pub waited_ms: u32,
     /// It has another node to ask, so one that is catching up need not pass the request on.
     pub has_choice: bool,
+    /// It has lately met grants that it did not know, and would have to ask about those in the next conflict too.
+    pub lacks_authors: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -154,7 +154,8 @@ impl Service {
             session.gate.open();
             Ticket(self.tickets.ticket(key).into())
         });
-        Ok(Answers { token, replies, news: self.news(), ticket })
+        let authors = if approach.lacks_authors { self.authors_in(&replies) } else { Vec::new() };
+        Ok(Answers { token, replies, authors, news: self.news(), ticket })
     }
 
     pub fn news(&self) -> News {

@@ -1,6 +1,7 @@
 //! A call, from its connection to the part that answers it.
 
 mod answer;
+mod authors;
 mod clients;
 mod forward;
 mod kinds;

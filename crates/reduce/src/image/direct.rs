@@ -311,7 +311,7 @@ impl Image {
             });
             grown = grown.wrapping_add(lines.count + 1).wrapping_sub(spent);
         }
-        self.push(&Step { sources, splices, text: text.into(), ..Step::default() });
+        self.push(&Step { sources: sources.into(), splices, text: text.into(), ..Step::default() });
     }
 
     /// The last gap has the number 1.

@@ -8,7 +8,7 @@ use ogv_core::{Carried, EditId, FileView, ImageUpdate, ImageVersion, Lines, OpId
 
 use super::step::{Known, ROOM, Splice, Step, damaged, splice};
 use super::{HASH_BYTES, MOST_SPLICES};
-use crate::Map;
+use crate::{Map, Set};
 use crate::track::record::extend_spans;
 
 /// A file's lines, their writers and its gaps. A client that keeps one is sent only what has changed since.
@@ -96,8 +96,14 @@ struct Renumbering<'a> {
     numbers: Vec<Option<SourceIx>>,
     /// By edit, and for a credited writer, by the carrier and the shift too.
     known: Map<(EditId, Option<(SourceIx, u32)>), SourceIx>,
+    /// The start of each operation that a step after the first refers to. Any other edit is in that one alone, and once.
+    later: Set<u64>,
     sources: Vec<Known>,
     carried: Vec<Carried>,
+}
+
+fn start_of(known: &Known) -> u64 {
+    u64::from_le_bytes(known.source.edit.op.0.as_chunks().0[0])
 }
 
 impl Renumbering<'_> {
@@ -114,12 +120,16 @@ impl Renumbering<'_> {
             Some(Carried { by, shift, .. }) => Some((self.of(step, by)?, shift)),
             None => None,
         };
-        let number = *self.known.entry((known.source.edit, carrier)).or_insert_with(|| {
+        let mut add = || {
             let writer = self.sources.len() as SourceIx;
             self.carried.extend(carrier.map(|(by, shift)| Carried { writer, by, shift }));
             self.sources.push(known.clone());
             writer
-        });
+        };
+        let number = match carrier.is_none() && !self.later.contains(&start_of(known)) {
+            true => add(),
+            false => *self.known.entry((known.source.edit, carrier)).or_insert_with(add),
+        };
         self.numbers[place] = Some(number);
         Some(number)
     }
@@ -179,7 +189,7 @@ impl Picture {
     pub(super) fn as_base(&self) -> Step<'_> {
         let whole = Splice { at: 0, spent: 0, gaps: self.gaps.clone(), origins: self.lines.origins.clone() };
         Step {
-            sources: self.sources.clone(),
+            sources: Cow::Borrowed(&self.sources),
             carried: self.carried.clone(),
             splices: vec![whole],
             blob: self.lines.blob.clone(),
@@ -217,9 +227,11 @@ impl Picture {
         }
 
         let room = steps.iter().map(|step| step.sources.len()).sum();
-        let known = Map::with_capacity_and_hasher(room, Default::default());
+        let mut later = Set::with_capacity_and_hasher(room - steps[0].sources.len(), Default::default());
+        later.extend(steps[1..].iter().flat_map(|step| step.sources.iter()).map(start_of));
+        let known = Map::with_capacity_and_hasher(later.len(), Default::default());
         let (numbers, sources) = (vec![None; room], Vec::with_capacity(room));
-        let mut renumbering = Renumbering { steps, numbers, known, sources, carried: Vec::new() };
+        let mut renumbering = Renumbering { steps, numbers, known, later, sources, carried: Vec::new() };
         let runs = chunks.iter().map(|chunk| chunk.gaps.spans.len()).sum::<usize>() + count;
         let [mut gaps, mut origins] = [(); 2].map(|()| Vec::with_capacity(runs));
         let mut text = Vec::with_capacity(line_pieces.len());

@@ -30,7 +30,7 @@ pub struct Splice {
 
 #[derive(Clone, Debug, Default)]
 pub struct Step<'a> {
-    pub sources: Vec<Known>,
+    pub sources: Cow<'a, [Known]>,
     pub carried: Vec<Carried>,
     pub splices: Vec<Splice>,
     /// Only in a base, whose one line it is.

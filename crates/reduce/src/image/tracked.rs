@@ -89,7 +89,7 @@ impl Image {
             vec![Known { source, depth: 0, is_alone: true }],
             vec![Splice { at: 0, spent: 0, gaps, origins }],
         );
-        image.set_base(&Step { sources, splices, text: text[..].into(), ..Step::default() }, frame);
+        image.set_base(&Step { sources: sources.into(), splices, text: text[..].into(), ..Step::default() }, frame);
         image.start_tail();
         Some(image)
     }
@@ -186,7 +186,7 @@ fn with_sources(reader: &mut Reader, sources: Sources) -> Result<Step<'static>> 
             header.map_or((0, false), |header| (header.depth, header.siblings.len() == 1));
         known.push(Known { source, depth, is_alone });
     }
-    Ok(Step { sources: known, carried: sources.carried, ..Step::default() })
+    Ok(Step { sources: known.into(), carried: sources.carried, ..Step::default() })
 }
 
 /// `None` if they bring a blob, or more text than there is `room` for.

@@ -23,11 +23,13 @@ const MOST_REWOUND: usize = 48;
 /// What a version does not share with the next is about this part of its weight, and so many bytes.
 const UNSHARED: usize = 32;
 const UNSHARED_BYTES: usize = 32 << 10;
+/// Only a few patches come between two recent ones.
+const RECENT_UNSHARED: usize = 96;
 
 /// What a track takes beside another that it was copied from.
-fn unshared_weight(reduced: &Reduced) -> usize {
+fn unshared_weight(reduced: &Reduced, part: usize) -> usize {
     let whole = size_of::<Reduced>() + reduced.track.weight();
-    whole / UNSHARED + whole.min(UNSHARED_BYTES)
+    whole / part + whole.min(UNSHARED_BYTES)
 }
 
 pub struct Recent {
@@ -82,7 +84,7 @@ impl Versions {
 
     /// Those that are spaced out take about `room` bytes at most, and their checkpoints half as many.
     pub fn keep(&mut self, now: Arc<Reduced>, room: usize) {
-        self.each_weight = unshared_weight(&now);
+        self.each_weight = unshared_weight(&now, UNSHARED);
         self.spaced.retain(|version| is_within(version, &now, SPACED_MS));
         self.trim_recent(&now, room);
         self.rewound.lock().retain(|it| now.track.latest().saturating_sub(it.made) < RECENT_MS);
@@ -110,8 +112,7 @@ impl Versions {
     pub fn keep_recent(&mut self, now: Arc<Reduced>, image: &Image, next: Tick, room: usize) {
         let earlier = self.recent.back().and_then(|it| it.still.as_ref());
         let still = image.still(earlier);
-        // So few patches come between two of these that they share far more than those that are spaced out.
-        let weight = unshared_weight(&now) / 2 + still.as_ref().map_or(0, |it| it.weight_beside(earlier));
+        let weight = unshared_weight(&now, RECENT_UNSHARED) + still.as_ref().map_or(0, |it| it.weight_beside(earlier));
         self.recent_weight += weight;
         self.recent.push_back(Arc::new(Recent { reduced: now.clone(), still, weight, next }));
         self.trim_recent(&now, room);

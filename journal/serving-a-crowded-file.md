@@ -32,6 +32,7 @@ In the client, three sets had every line of the file for each decision. They now
 **What keeps an outline true.** It is stored with the open conflict, inside the track. Copies of a track share it as they share the conflict, so earlier versions and rewound ones need no care of their own.
 Whatever could change it empties it: a change to the conflict, an edit that comes or goes in the way of a waiting one, and the opening, closing or settling of an edit that a waiting one names.
 Two kinds are never kept: a change's, and one that is built on a settled edit, as that looks arbitrarily far down. A test compares kept and fresh outlines after every patch of random histories, in old and rewound copies too.
+Taking those rules out one by one showed that it missed the ones about chains, so a second test tangles chains and decisions.
 
 **A live list has no one cut.** By the time a list reaches a busy file, that has moved on. So each conflict may come with a later token, which is what a decision on it then covers. A held change is still told at the page's cut, as all its files must agree.
 Exact lists and single pages are as they were.

@@ -8,8 +8,8 @@ use ogv_core::{Carried, EditId, FileView, ImageUpdate, ImageVersion, Lines, OpId
 
 use super::step::{Known, ROOM, Splice, Step, damaged, splice};
 use super::{HASH_BYTES, MOST_SPLICES};
-use crate::{Map, Set};
 use crate::track::record::extend_spans;
+use crate::{Map, Set};
 
 /// A file's lines, their writers and its gaps. A client that keeps one is sent only what has changed since.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -89,7 +89,10 @@ impl Image {
             vec![Known { source, depth: 0, is_alone: true }],
             vec![Splice { at: 0, spent: 0, gaps, origins }],
         );
-        image.set_base(&Step { sources: sources.into(), splices, text: text[..].into(), ..Step::default() }, frame);
+        image.set_base(
+            &Step { sources: sources.into(), splices, text: text[..].into(), ..Step::default() },
+            frame,
+        );
         image.start_tail();
         Some(image)
     }

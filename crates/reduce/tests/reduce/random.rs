@@ -8,6 +8,7 @@ use ogv_reduce::plain::Replay;
 use ogv_reduce::{FileState, MemoryArchive, Recent, Repository, Track};
 use rand::prelude::*;
 
+use crate::story::{Story, hunk};
 use crate::world::{World, everything, patches_at, shuffled, singly};
 
 pub fn seeds(usual: u64) -> std::ops::Range<u64> {
@@ -161,28 +162,52 @@ fn what_is_kept_of_a_conflict_is_never_out_of_date_in_any_copy_of_its_track() {
             let rewound =
                 tracks.each_ref().map(|it| it.rewound(&going, |_, _| Receipt::default(), &archive).unwrap());
             for kept in [versions.choose(&mut rng).unwrap(), &rewound, &tracks] {
-                let fresh = kept
-                    .each_ref()
-                    .map(|it| Track::restore(&it.clone().checkpoint_keeping(u32::MAX).head).unwrap());
-                let told = |[names, content]: &[Track; 2]| {
-                    let state = FileState {
-                        names,
-                        content,
-                        rival: None,
-                        names_archive: &archive,
-                        content_archive: &archive,
-                    };
-                    let ids = names.conflict_ids().chain(content.conflict_ids());
-                    Vec::from_iter(ids.map(|id| {
-                        let authors =
-                            [names, content].map(|it| it.authors_in(id, &archive).unwrap().to_vec());
-                        (id, state.outline(id).unwrap(), authors)
-                    }))
+                let [names, content] = kept;
+                let state = FileState {
+                    names,
+                    content,
+                    rival: None,
+                    names_archive: &archive,
+                    content_archive: &archive,
                 };
-                assert_eq!(told(kept), told(&fresh), "seed {seed}, patch {locator}");
+                check_kept(state, format_args!("seed {seed}, patch {locator}"));
             }
         }
     }
+}
+
+/// Random worlds seldom have long chains of held edits, with some in the middle settled.
+#[test]
+fn nor_is_it_in_a_tangle_of_held_chains_and_decisions() {
+    for seed in seeds(150) {
+        let (mut story, mut rng) = (Story::new("oak\nelm\nfir\n"), StdRng::seed_from_u64(seed));
+        let mut writers = vec![story.base];
+        for step in 0..30 {
+            let (on, first) = (*writers.choose(&mut rng).unwrap(), rng.gen_range(0..3));
+            let new = hunk(on, first..first + rng.gen_range(1..3), &format!("{step}\n").repeat(3));
+            let subject = Vec::from_iter(writers[1..].choose(&mut rng).copied());
+            match rng.gen_range(0..4) {
+                0 if !subject.is_empty() => _ = story.decide(Vec::new(), &subject, &[]),
+                1 => writers.push(story.decide(vec![new], &subject, &[])),
+                _ => writers.push(story.write(new)),
+            }
+            check_kept(story.state(), format_args!("seed {seed}, step {step}"));
+        }
+    }
+}
+
+/// A track that is restored from a checkpoint has kept nothing.
+fn check_kept(state: FileState, place: std::fmt::Arguments) {
+    let told = |state: FileState| {
+        let tracks = [(state.names, state.names_archive), (state.content, state.content_archive)];
+        Vec::from_iter(state.names.conflict_ids().chain(state.content.conflict_ids()).map(|id| {
+            let authors = tracks.map(|(track, archive)| track.authors_in(id, archive).unwrap().to_vec());
+            (id, state.outline(id).unwrap(), authors)
+        }))
+    };
+    let [names, content] = &[state.names, state.content]
+        .map(|it| Track::restore(&it.clone().checkpoint_keeping(u32::MAX).head).unwrap());
+    assert_eq!(told(state), told(FileState { names, content, ..state }), "{place}");
 }
 
 /// Both tracks of the wanted patches, with rests and checkpoints on the way. A locator is a place in `log`.

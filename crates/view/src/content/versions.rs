@@ -112,7 +112,8 @@ impl Versions {
     pub fn keep_recent(&mut self, now: Arc<Reduced>, image: &Image, next: Tick, room: usize) {
         let earlier = self.recent.back().and_then(|it| it.still.as_ref());
         let still = image.still(earlier);
-        let weight = unshared_weight(&now, RECENT_UNSHARED) + still.as_ref().map_or(0, |it| it.weight_beside(earlier));
+        let weight =
+            unshared_weight(&now, RECENT_UNSHARED) + still.as_ref().map_or(0, |it| it.weight_beside(earlier));
         self.recent_weight += weight;
         self.recent.push_back(Arc::new(Recent { reduced: now.clone(), still, weight, next }));
         self.trim_recent(&now, room);

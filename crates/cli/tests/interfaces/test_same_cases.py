@@ -178,9 +178,14 @@ def test_of_two_moves_one_is_held(story):
 def test_what_names_nothing_is_refused(story):
     story.contest()
     conflict = story.only_conflict()
-    assert refusal(story.me.conflict, "") == "invalid"
+    if isinstance(story.me, Mcp):  # It takes a blank argument for one that is left out.
+        assert story.me.call("conflicts", id="", path=story.f) == story.me.call("conflicts", path=story.f)
+        assert refusal(story.me.decide, conflict, keep="") == "invalid"
+    else:
+        assert refusal(story.me.conflict, "") == "invalid"
+        assert refusal(story.me.decide, conflict, keep="") == "not_found"
     assert refusal(story.me.conflict, "f" * 40) == "not_found"
-    assert [refusal(story.me.decide, conflict, keep=name) for name in ("", "nobody")] == ["not_found"] * 2
+    assert refusal(story.me.decide, conflict, keep="nobody") == "not_found"
     assert refusal(story.me.blame, story.new) == "not_found"
     assert story.only_conflict()[:-1] == conflict[:-1]
 

@@ -48,7 +48,7 @@ Random stories then found three kinds of fault, each in under 1 of 200.
 | An undone removal came in again. | A second undo had spent both gaps of the restored line, which hid the first. | Each edit of people's that wrote or copied the line is asked, and not only the gaps' makers. |
 
 A fourth was the test's own. People add a line, remove it and undo that, so the squash neither adds nor removes it. The test wanted it gone once Git's side was kept. No side shows it, so that would lose a line.
-The test now requires such a line to stay, exactly once, unless a contested stretch has it.
+The test now requires such a line to stay, exactly once, unless a contested stretch has it. It then passed 50 fresh seeds, with 6,000 stories.
 
 ## What it costs
 

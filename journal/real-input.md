@@ -45,3 +45,28 @@ Seeds 2 and 3 had the failed fix below. Those after them did not.
 Two runs of 60 s used a repository of one commit, made of some of ogv's own sources. Seed 2, `regional`, was right, with 878 required lines. Seed 9, `global`, with 765, doubled three lines of one working copy's land, and lost one line.
 The loss has nothing to do with the excuse. Two new files raced for one path, so that neither was held. A decision joined them, and its undo took the joined line out but left the second file deleted, and said so.
 The doubling was again a second land that was kept beside the first, here after an undo had held it again.
+
+## After those fixes
+
+Both stories now have a script, and pass: `undo-of-a-join-of-two-unheld-files-loses-no-line.py` and `second-land-that-an-undo-holds-again-doubles-no-line.py`.
+These runs were of `pallets/click` again, for 60 s, on a machine with four to seven times more work than cores. A seed fixes the choices and not the races, so a run does not replay.
+
+| Seed | Placement | Decisions | Lines written | Required | Result |
+|---|---|---|---|---|---|
+| 9 | `global` | 149 | 1,117 | 783 | 1 lost, and the import left 11 files in conflict |
+| 4711 | `regional` | 183 | 1,571 | 1,126 | 1 doubled |
+| 8128 | `global` | 185 | 1,731 | 1,256 | Right |
+
+Each was a new bug, and is fixed: [the lost line](bugs/keeping-a-lost-undo-spares-a-line-kept-again.md), [the import](bugs/a-call-is-checked-as-a-whole.md) and [the doubled line](bugs/keeping-all-doubles-no-line-that-was-landed-again.md#when-the-first-land-was-decided-already).
+Five more lines were lost with the one, and the account excused them, as a keep had chosen against their copy. That is a fourth blind spot.
+
+| Seed | Placement | Decisions | Lines written | Required | Result with those fixes |
+|---|---|---|---|---|---|
+| 9 | `global` | 78 | 740 | 542 | Right |
+| 4711 | `regional` | 102 | 1,063 | 760 | Right |
+| 31337 | `global` | 83 | 967 | 734 | Right |
+| 555 | `global` | 165 | 1,603 | 1,136 | Right |
+| 20270 | `regional` | 132 | 1,279 | 904 | 1 doubled, and named. One working copy gave up. |
+
+In the last, a land had moved a line. On two sides of a cut it was dropped and kept, and the drop won. `--all` on the lost keep added the line and removed none, as the manual says, and its result named the line as there twice. The check still counts that as wrong.
+The working copy was refused twice in a row, both times rightly: its change was kept, held again and kept anew. The driver merged only once. It now follows that one hint up to three times, and gives up at once on any other refusal.

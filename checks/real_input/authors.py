@@ -21,6 +21,8 @@ from .account import Account, lines_of
 LIST = "ENTRIES.list"
 BUSY_LINES = 12
 """Edits stay this near the top of a file, so that they collide."""
+LANDS = 4
+"""The change that a land replaces may be decided, held again by an undo, and decided anew, each time just before it."""
 WAYS = ("keep", "all", "drop", "words", "by hand", "tool", "undone")
 TOOL = '{ cat "$OURS"; grep -vxFf "$OURS" "$THEIRS" | grep -vxFf "$BASE"; true; } >"$MERGED"'
 MARKERS = re.compile(
@@ -239,12 +241,15 @@ class Person(Author):
 
     def _land(self, message: str, gone: set[str]) -> bool:
         """Whether it is held."""
-        try:
-            landed = self._run("land", "-m", message)
-        except Refused:  # Someone has decided the change that it would replace.
-            self.counts["refused: land"] += 1
-            self._merge()
-            landed = self._run("land", "-m", message)
+        for left in reversed(range(LANDS)):
+            try:
+                landed = self._run("land", "-m", message)
+                break
+            except Refused as refusal:
+                if not left or "somebody has decided" not in str(refusal):
+                    raise
+                self.counts["refused: land"] += 1
+                self._merge()
         self.account.saved.update(self.account.written[message])
         self.account.given_up.update(gone)
         self.counts.update({"land": int(bool(landed["op"])), "held": int(bool(landed["held"]))})

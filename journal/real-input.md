@@ -67,6 +67,7 @@ Five more lines were lost with the one, and the account excused them, as a keep 
 | 31337 | `global` | 83 | 967 | 734 | Right |
 | 555 | `global` | 165 | 1,603 | 1,136 | Right |
 | 20270 | `regional` | 132 | 1,279 | 904 | 1 doubled, and named. One working copy gave up. |
+| 777 | `regional` | 148 | 1,034 | 727 | Right |
 
-In the last, a land had moved a line. On two sides of a cut it was dropped and kept, and the drop won. `--all` on the lost keep added the line and removed none, as the manual says, and its result named the line as there twice. The check still counts that as wrong.
+In seed 20270, a land had moved a line. On two sides of a cut it was dropped and kept, and the drop won. `--all` on the lost keep added the line and removed none, as the manual says, and its result named the line as there twice. The check still counts that as wrong.
 The working copy was refused twice in a row, both times rightly: its change was kept, held again and kept anew. The driver merged only once. It now follows that one hint up to three times, and gives up at once on any other refusal.

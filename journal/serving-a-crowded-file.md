@@ -59,3 +59,6 @@ Exact lists and single pages are as they were.
 
 No part of a crowded file's cost is now over 7%. From Python, a hot edit costs the nodes 1.8 times an ordinary one at 500 a second, so most of the rest is the cost of any call and any edit.
 The client needs about 7 µs for each conflict that it lists, and several milliseconds to decide in a file of 30,000 lines.
+
+The full 1,000 edits a second has not been seen to hold. Both runs at that rate shared their cores with compilers, and landed a half to two thirds. In the second, which fell 12 s behind, reading a conflict's sides
+averaged 5 ms, probably because its tokens were older than the versions that are kept. So late deciders may still deepen an overload.

@@ -12,7 +12,7 @@ Area: Undo
 | Seed 80013 | Two lines of a list were swapped. | A removed line stays in the gap that an entry named, below the entry. A later hunk replaced the lines on both sides of it, and never met it. | A hunk that removes entries gathers the gone lines that stand among them. |
 | Seed 80058 | The undo of a decision left a line. | A held undo counted as carried out, since its mark on the file's name was quiet. | A quiet edit counts only if it gave way to another. |
 | Seed 80158 | A moved line was lost. | Two edits moved it. A merge left out the held one's insertion, but its removal counted as taken, since the line was gone. | If an insertion was left out, only those removals count that the decision itself made. |
-| Seed 80225 | An entry returned above others. | They stood above a last line with no newline, though they belong below it. The gap above that line is above them in the lasting order. | A line that returns there hangs on the line before it. That costs one more gap to contend for, in any file with no final newline. |
+| Seed 80225 | An entry returned above others. | They stood above a last line with no newline, though they belong below it. The gap above that line is above them in the lasting order. | A line that returns there hangs on the line before it. That costs one more gap to contend for. |
 | Seed 80237 | An undone line came back. | An undo in a deleted file counted only once another undo had restored the file. A decision restored it. | If the lines are as it wants them already, it counts at once. |
 | `undone-decision-between-two-unheld-files-brings-both-back.py` | The undo was refused. | Such a decision settles no edit, so the undo took it for a plain delete. | An operation that deletes one file and names another in place, at one path, is that decision. |
 
@@ -33,17 +33,32 @@ The second state was behind seeds 80133, 80225 and 81029. It arises when an undo
 
 With seed 81093 it called the refusal of a stale keep wrong. The kept delete had since been ended, by a restore that waited for its path, and the account compared only trees.
 
-## Still open
+## The next 410,000 steps
 
-With these fixes, seeds from 82000 and from 83000 passed 410,000 steps, and six failed. Each was read, but none was traced, and the checks have been left as they are.
+Seeds from 82000 and from 83000 then failed six times. Two more failed just after those were fixed, for older causes. The stories are tests in `lists.rs` and `undo.rs`.
 
-| Seed | Test | What happens | It looks like |
+| Seed | What went wrong | Cause | Fix |
 |---|---|---|---|
-| 83105 | Lists | A redo restores two lines, and a late decision displaces the undo that had removed them. They are there twice. | A wrong answer. The redo seems to spend an entry's gap, and so not to need the undo. |
-| 83089 | Lists | An undo puts a line below one that it had been above, which had been last with no newline. | A wrong answer, from crossed lines. |
-| 83181 | Lists | An entry's own operation ends a crossed line, and the entry is undone. | The account's: it does not combine its two cases. |
-| 83118 | Moves | A kept move of a held line is undone. The line stays out, and the result says so. | The account's: it does not take a move for a removal. |
-| 83010 | Moves | An undo of a move puts the line at its first place, after a decision had put it elsewhere. | The account's: it has forgotten that first order. |
-| 82020 | Plain | An undo holds an undone edit again, and a bot keeps all. That edit replaces a line of another held one, which its side does not show. | The account's. |
+| 83105, lists | A redo's lines were there twice, once a late decision had displaced the undo. Two undos of one removal could double them too. | A line that returns above an entry spends that entry's gap. So it did not need its remover, and did not contend with an undo that had not seen the entry. | The trace names the gap that the removal left, and every return spends that too. |
+| 83089, lists | A line came back below one that it had been above. | It hung on an entry that stood above a last line with no newline. The fix of 80225 covered only the last gap. | In a file that has had entries and lacks its newline, any returning line hangs on the line before it. Other files no longer pay for that. |
+| 90017, lists | Two lines were swapped. | A line that returns above an entry is below all older gone lines in the lasting order. | A gone line does not pass a copy whose original is above its own. |
+| 90013, lists | A line was ended with `\n` among new lines with `\r\n`. | The list's one old line had no ending to go by. | The new lines then show it. |
+| 83118, moves | Undoing a kept move of a held line lost the line, and said so. | The line had never been in the file, so the trace has no place for it. | It comes in where its replacement is, or beside the lines that it was written with. |
+
+For 83105, naming the remover in `keeps` would have ended only the first half, and `keeps` marks an undo's held copies as well.
+**Wrong guess.** 83118 had been put down to the account.
+
+Three were the account's mistakes.
+
+| Seed | Its mistake | What it now expects |
+|---|---|---|
+| 83181 | It ended a list's last line first, and so never saw that entries had crossed it. | Both: the line is ended, and above them. |
+| 83010 | It forgets a line's order while that is held, and then called its first place wrong. | The undo of a move may give that line an order which it has had. |
+| 82020 | It did not know that an undo's copy replaces the held lines that its original did. No side shows those. | To keep the copy is to be without just those lines. |
+
+## What is left
+
+A struck held line comes in only if the decision put in some line of the striking edit, or of the hunk that it struck from. Otherwise nothing shows whether the two were taken or dropped, and the result names the line.
+That is so in the lists of seed 71010. A merge by hand closed both an edit and its held undo, and left the lines as it would have by dropping both. To bring the line in could overrule that decision. History has it.
 
 A gone line is gathered only while the line that the entries named is still the one below its gap, and through at most eight entries that hang on each other.

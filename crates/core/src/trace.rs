@@ -14,6 +14,8 @@ pub struct Trace {
     pub gone: Vec<Gone>,
     /// The names that the file has had, from the one before the first of those edits to the one that it has.
     pub names: Vec<Named>,
+    /// Whether the file has had any entry.
+    pub has_entries: bool,
 }
 
 impl Trace {
@@ -71,8 +73,11 @@ pub struct Dropped {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gone {
     pub lines: Span<SourceIx>,
-    /// The gap where they would stand now, counted from 0. Every edit that brings them back spends it, so only one can.
+    /// The gap where they would stand now, counted from 0.
     pub at: u32,
+    /// Every edit that brings them back spends this gap. So only one can, and only while they are out. It is `at`,
+    /// unless entries have parted the two.
+    pub home: u32,
     /// The edit that last took them out.
     pub by: SourceIx,
     /// Whether that edit put other lines in their place.

@@ -24,7 +24,7 @@ pub(crate) struct Surroundings {
     ends_last_line: bool,
     /// The file was text, and the edit makes it binary or a blob.
     ends_text: bool,
-    /// How its lines end, if it is text.
+    /// How its lines end, or else the new ones, if it is text.
     newline: Option<&'static [u8]>,
 }
 
@@ -49,6 +49,9 @@ impl Surroundings {
             }
             above.insert(runs[0].edit);
         }
+        let last_ending = |text: &[u8]| memchr::memrchr(b'\n', text).and_then(|at| ending(&text[..=at]));
+        let written =
+            || pieces().find_map(|it| if let Piece::Text(text) = it { last_ending(text) } else { None });
         let is_whole = matches!(replacements, [only] if only.at == (0..view.total_lines));
         Self {
             above: above.into_iter().map(|maker| view.source(maker).clone()).collect(),
@@ -59,8 +62,7 @@ impl Surroundings {
             ends_text: was_text
                 && is_whole
                 && !pieces().all(|it| is_text(it) || matches!(it, Piece::Copy(_))),
-            newline: was_text
-                .then(|| memchr::memrchr(b'\n', old).and_then(|at| ending(&old[..=at])).unwrap_or(b"\n")),
+            newline: was_text.then(|| last_ending(old).or_else(written).unwrap_or(b"\n")),
         }
     }
 }

@@ -51,6 +51,7 @@ mod scaffold;
 mod seal;
 mod seniority;
 mod split;
+mod struck;
 mod swaps;
 mod targets;
 mod twins;

@@ -12,6 +12,7 @@ use crate::ledger::{Ledger, Net, Tally, Void};
 use crate::line::{Line, LineId, ending, finished, ids, is_same_text, join, run_of};
 use crate::order::{Order, Place};
 use crate::rewrite::Rewrite;
+use crate::struck::with_struck;
 use crate::voids::{Earlier, Voids};
 use crate::witnesses::disturbed;
 use crate::{Left, is_binary};
@@ -45,6 +46,19 @@ pub(crate) struct Request<'a> {
     pub operations: &'a BTreeMap<OpId, Signed>,
 }
 
+impl<'a> Request<'a> {
+    /// The bytes of an edit's lines, if its operation is at hand. Those of a copy or a blob are empty.
+    pub fn lines_of(&self, source: SourceIx) -> Option<Vec<&'a [u8]>> {
+        let EditId { op, index } = self.view.source(source).edit;
+        let edit = self.operations.get(&op)?.op.edits().get(index as usize)?;
+        let lines = edit.pieces().flat_map(|piece| match piece {
+            Piece::Text(text) => Vec::from_iter(split_lines(text)),
+            other => vec![&[][..]; other.line_count() as usize],
+        });
+        Some(lines.collect())
+    }
+}
+
 /// The edit that made each of the file's gaps.
 pub(crate) fn gap_makers(view: &FileView) -> Vec<SourceIx> {
     view.gaps.iter().flat_map(|run| std::iter::repeat_n(run.edit, run.count as usize)).collect()
@@ -53,12 +67,12 @@ pub(crate) fn gap_makers(view: &FileView) -> Vec<SourceIx> {
 /// A line, what is left there, and the edit that stood in the way.
 type Remark = (Option<u32>, String, Option<SourceIx>);
 
-struct Restoring<'a, 'l> {
+struct Restoring<'a, 'l, 'g> {
     request: Request<'a>,
     ledger: &'l Ledger<'a>,
     standing: &'l [Line<'a>],
     /// The lines that are gone, in the order of the file.
-    ghosts: Vec<(Line<'a>, &'a Gone)>,
+    ghosts: Vec<(Line<'a>, &'g Gone)>,
     /// Which of `ghosts` each line has.
     ghosts_of: FxHashMap<LineId, Vec<usize>>,
     /// When each line last came into the file, where the trace shows that.
@@ -90,7 +104,8 @@ pub(crate) fn restore(request: Request) -> Restored {
     let wanted_before = |id: &LineId| before.wants(id, &voids_before);
     let wanted = |id: &LineId| after.wants(id, &voids);
 
-    let mut work = Restoring::new(request, &ledger, &rewrite.standing);
+    let gone = with_struck(request, &ledger, &concerned, |id| wanted(id) == Some(true));
+    let mut work = Restoring::new(request, &ledger, &rewrite.standing, &gone);
     let places = work.places(&after, &fresh, &voids);
     let absent = work.ghosts_of.iter().filter(|(id, _)| !ledger.standing.contains_key(id));
     let due = absent.filter(|(id, _)| wanted(id) == Some(true));
@@ -151,7 +166,7 @@ pub(crate) fn restore(request: Request) -> Restored {
         if request.targets.contains(&step.id.op) && voids_before.undone_at(step.id.op).is_none() {
             counted_on.extend(hunk.old.iter().filter_map(|id| ledger.standing.get(id)));
             let gone = hunk.new.iter().filter(|id| !is_there(id)).filter_map(|id| work.ghosts_of.get(id));
-            done.extend(gone.map(|all| work.ghosts[work.last(all)].1.at));
+            done.extend(gone.map(|all| work.ghosts[work.last(all)].1.home));
         }
     }
     // Its writer is no longer undone, and nobody has chosen to be without it.
@@ -204,15 +219,14 @@ pub(crate) fn restore(request: Request) -> Restored {
     for (line, gap) in placed.into_iter().map(|(at, gap)| (&ghosts[at].0, gap)) {
         // Another undo may be putting the line in another place that it has had.
         for &other in line.id().iter().flat_map(|id| &ghosts_of[id]) {
-            rewrite.spend(ghosts[other].1.at..ghosts[other].1.at);
+            rewrite.spend(ghosts[other].1.home..ghosts[other].1.home);
         }
-        // In a list, entries may stand above an unfinished last line that they belong below. A line that was put in
-        // the gap above it would pass them, so it hangs on the line before instead.
-        if let [.., above, last] = &rewrite.standing[..]
-            && last.is_unfinished()
-            && gap as usize + 1 == stays.len()
-            && stays[gap as usize - 1..] == [true, true]
-            && above.id().map(|id| id.0) != last.id().map(|id| id.0)
+        // In a list, entries may stand above an unfinished last line that they belong below. A line that hung on
+        // the one below it could end up on the wrong side of either, so it hangs on the line before instead.
+        if trace.has_entries
+            && rewrite.standing.last().is_some_and(Line::is_unfinished)
+            && gap > 0
+            && stays[gap as usize - 1..].starts_with(&[true, true])
         {
             rewrite.spend(gap - 1..gap);
         }
@@ -232,17 +246,17 @@ pub(crate) fn restore(request: Request) -> Restored {
     }
 }
 
-impl<'a, 'l> Restoring<'a, 'l> {
-    fn new(request: Request<'a>, ledger: &'l Ledger<'a>, standing: &'l [Line<'a>]) -> Self {
+impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
+    fn new(request: Request<'a>, ledger: &'l Ledger<'a>, standing: &'l [Line<'a>], gone: &'g [Gone]) -> Self {
         let (mut ghosts, mut ghosts_of) = (Vec::new(), FxHashMap::<_, Vec<_>>::default());
-        for run in &request.trace.gone {
+        for run in gone {
             // A copy needs no text, but it must be known where one has no newline, and which to give it.
             let text: &[u8] = if run.is_crlf { b"\r\n" } else { b"\n" };
             ghosts.extend(
                 run_of(request.view, run.lines).map(|line| (Line { text: text.into(), ..line }, run)),
             );
             if let (Some(text), Some((last, _))) = (&run.unfinished, ghosts.last_mut()) {
-                last.text = text[..].into();
+                last.text = text.to_vec().into();
             }
         }
         for (at, (line, _)) in ghosts.iter().enumerate() {
@@ -389,15 +403,8 @@ impl<'a, 'l> Restoring<'a, 'l> {
         let (mut texts, mut edits) = (Vec::new(), FxHashMap::<SourceIx, Vec<&[u8]>>::default());
         for &at in ghosts {
             let (source, number) = self.ghosts[at].0.copy?;
-            let EditId { op, index } = self.request.view.source(source).edit;
-            let edit = self.request.operations.get(&op)?.op.edits().get(index as usize)?;
-            let lines = edits.entry(source).or_insert_with(|| {
-                let lines = edit.pieces().flat_map(|piece| match piece {
-                    Piece::Text(text) => Vec::from_iter(split_lines(text)),
-                    other => vec![&[][..]; other.line_count() as usize],
-                });
-                lines.collect()
-            });
+            let lines =
+                edits.entry(source).or_insert_with(|| self.request.lines_of(source).unwrap_or_default());
             texts.push(*lines.get(number as usize)?);
         }
         Some(texts)

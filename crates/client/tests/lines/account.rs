@@ -480,6 +480,7 @@ impl Play {
                 Choice::Replace { old, new: self.text(&new, true) }
             }
         };
+        gone.extend(self.model.struck_by_copies(conflict, &before));
         let is_fresh = before.token == conflict.seen.token;
         let plan = match self.world.authors[step.who].plan_decision(&conflict.seen, choice).await {
             Err(error) if self.may_refuse(conflict, how, &error) => return Ok(()),
@@ -621,7 +622,10 @@ impl Play {
         require!(round.failed.is_empty(), "a bot failed: {:?}", round.failed);
         for (_, landed) in round.landed {
             self.story.push(format!("    -> {}", landed.op.short()));
-            let gone = self.state().conflicts.iter().flat_map(struck).collect();
+            let state = self.state();
+            let gone =
+                state.conflicts.iter().flat_map(|it| &struck(it) | &self.model.struck_by_copies(it, &state));
+            let gone = gone.collect();
             let decided = self.state().conflicts.iter().flat_map(contenders).collect();
             self.note(BOT, &landed, Record { gone, decided, ..Record::default() }, &Words::new());
         }
@@ -712,8 +716,8 @@ impl Play {
         if let Some((op, earlier)) = earlier
             && earlier.conflicts.iter().all(|it| it.kind != ConflictKind::PathTaken)
         {
-            let expected = earlier.with_newlines(&self.ended_for(op).await);
-            let expected = self.model.uncrossed(expected, &before);
+            let expected = self.model.uncrossed((*earlier).clone(), &before);
+            let expected = expected.with_newlines(&self.ended_for(op).await);
             require!(
                 expected.tree(&left) == after.tree(&left),
                 "undoing the last change did not restore the tree"

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ogv_client::Choice;
+use ogv_client::{Choice, Undo};
 use ogv_core::FileView;
 
 use crate::story::*;
@@ -178,5 +178,86 @@ fn replaced_lines_return_around_an_entry_that_was_redone() {
         world.undo(undo.op).await;
         world.undo(replacement.op).await;
         assert_eq!(world.blame("log").await, "1 a@A 2 3 4");
+    })
+}
+
+/// B's entry parts the place of A's line from the gap that its removal leaves. Then C's rewrite may span that place.
+#[test]
+fn two_undos_that_an_entry_comes_between_bring_a_line_back_once() {
+    for is_rewritten in [false, true] {
+        run(async |world| {
+            let [log, _] = world.start_with([("log", "0 1"), (".ogvrules", "log=all")]).await;
+            world.land('A', [splice(&log, 2..2, "a")]).await;
+            let with_a = world.read("log").await;
+            let removal = world.land('A', [splice(&with_a, 2..3, "")]).await;
+            let undo = Undo { op: Some(removal.op.to_string()), ..Undo::default() };
+            let early = world.by('D').plan_undo(&undo).await.unwrap();
+            world.land('B', [splice(&with_a, 3..3, "b b2 b3")]).await;
+            if is_rewritten {
+                world.land('C', [splice(&world.read("log").await, 2..4, "c")]).await;
+            }
+            world.undo(removal.op).await;
+            world.race(world.by('D'), early).await.unwrap();
+            assert_eq!(world.text("log").await.matches('a').count(), 1, "{is_rewritten}");
+        })
+    }
+}
+
+#[test]
+fn a_line_that_has_returned_above_an_entry_is_there_once_if_its_removal_is_displaced() {
+    run(async |world| {
+        let [log, _] = world.start_with([("log", "0 1"), (".ogvrules", "log=all")]).await;
+        world.land('A', [splice(&log, 2..2, "a")]).await;
+        let with_a = world.read("log").await;
+        let removal = world.land('A', [splice(&with_a, 2..3, "")]).await;
+        world.land('B', [splice(&with_a, 3..3, "b")]).await;
+        world.undo(removal.op).await;
+        world.clock.fetch_add(1500, Relaxed);
+        world.race(world.by('C'), world.plan('C', [splice(&with_a, 1..2, "one")]).await).await.unwrap();
+        assert_eq!(world.text("log").await, lines("0 one a b"));
+    })
+}
+
+#[test]
+fn a_line_that_returns_above_entries_stays_above_a_last_line_that_they_have_crossed() {
+    run(async |world| {
+        world.file(".ogvrules", "f=all\n").await;
+        let f = world.file("f", "1\n2\n3\nend").await;
+        let removal = world.land('A', [splice(&f, 2..3, "")]).await;
+        world.land('B', [splice(&f, 4..4, "b")]).await;
+        world.undo(removal.op).await;
+        assert_eq!(world.text("f").await, "1\n2\n3\nb\nend");
+        world.land('C', [splice(&world.read("f").await, 5..5, "c")]).await;
+        assert_eq!(world.text("f").await, lines("1 2 3 end b c"));
+    })
+}
+
+#[test]
+fn lines_return_above_an_entry_in_their_order_whichever_is_first() {
+    for order in [&[0, 1][..], &[1, 0]] {
+        run(async |world| {
+            let [log, _] = world.start_with([("log", "0 1 2"), (".ogvrules", "log=all")]).await;
+            let last = world.land('C', [splice(&log, 2..3, "")]).await;
+            world.land('B', [splice(&world.read("log").await, 2..2, "b")]).await;
+            let middle = world.land('C', [splice(&world.read("log").await, 1..2, "")]).await;
+            for &at in order {
+                world.undo([last.op, middle.op][at]).await;
+            }
+            assert_eq!(world.text("log").await, lines("0 1 2 b"), "{order:?}");
+            if order[0] == 0 {
+                world.undo_author("E").await.unwrap();
+                world.undo_author("C").await.unwrap();
+                assert_eq!(world.text("log").await, lines("0 1 2 b"));
+            }
+        })
+    }
+}
+
+#[test]
+fn a_last_line_is_ended_like_those_written_with_it_if_the_list_shows_no_ending() {
+    run(async |world| {
+        world.file(".ogvrules", "log=all\n").await;
+        world.land('A', [write(&world.file("log", "only").await, "a\r\nb")]).await;
+        assert_eq!(world.text("log").await, "a\r\nb\r\n");
     })
 }

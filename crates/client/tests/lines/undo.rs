@@ -1268,3 +1268,50 @@ fn an_entry_returns_below_the_others_above_a_last_line_that_has_lost_its_newline
         assert_eq!(world.text("f").await, "1\ntwo\na\nc\nend");
     })
 }
+
+#[test]
+fn a_held_line_comes_in_when_the_kept_edit_that_struck_it_out_is_undone() {
+    for (changed, is_kept) in
+        [("0 y 2 x 3", true), ("0 z y 2 3", true), ("0 y 2 3", true), ("0 z y 2 3", false)]
+    {
+        run(async |world| {
+            let [f] = world.start_with([("f", "0 1 2 3")]).await;
+            let first = world.by('B').sign(world.plan('B', [put(&f, "0 x y 2 3")]).await, "").unwrap();
+            let with_first = first.applied_to(&f).unwrap().into();
+            let second = world.by('C').sign(world.plan('C', [put(&with_first, changed)]).await, "").unwrap();
+            world.land('A', [put(&f, "0 a 2 3"), create("claimed", "")]).await;
+            world.by('B').deliver(&first).await.unwrap();
+            let second = world.by('C').deliver(&second).await.unwrap();
+            world.decide('D', if is_kept { keep("C") } else { Choice::File(lines("0 d 2 3").into()) }).await;
+            let undone = world.take_back(Undo { op: Some(second.op.to_string()), ..Undo::default() }).await;
+            assert_eq!(
+                world.blame("f").await,
+                if is_kept { "0 x@B y@B 2 3" } else { "0 d@D 2 3" },
+                "{changed}"
+            );
+            if is_kept {
+                world.undo(undone.unwrap().op).await;
+                assert_eq!(world.text("f").await, lines(changed));
+            }
+        })
+    }
+}
+
+#[test]
+fn a_held_undo_does_not_count_before_it_is_kept() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "old")]).await;
+        world.land('A', [put(&f, "a")]).await;
+        let mut plan = world.plan('B', [put(&f, "b"), put(&g, "new")]).await;
+        plan.each_file = true;
+        let change = world.by('B').land(plan, "").await.unwrap();
+        let undo = Undo { op: Some(change.op.to_string()), ..Undo::default() };
+        let undo = world.by('D').plan_undo(&undo).await.unwrap();
+        world.decide('C', Choice::All).await;
+        assert!(world.race(world.by('D'), undo).await.unwrap().held);
+        let kept = world.decide('C', Choice::All).await;
+        assert_eq!(world.blame("g").await, "old");
+        world.undo(kept.op).await;
+        assert_eq!(world.blame("g").await, "new@B");
+    })
+}

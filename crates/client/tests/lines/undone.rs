@@ -4,9 +4,10 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use ogv_client::Left;
+use ogv_client::report::Conflict;
 use ogv_core::*;
 
-use crate::model::{Model, Record, State, Verdict, Words, words};
+use crate::model::{Model, Record, State, Verdict, Words, new_lines, words};
 use crate::require;
 
 /// An undo that has landed, or that found nothing left to do.
@@ -53,6 +54,21 @@ impl Model {
     pub fn excuses(&self, word: &String) -> bool {
         let mut choices = self.records.iter().enumerate().filter(|(_, record)| record.gone.contains(word));
         choices.any(|(at, _)| self.undos_of(at).all(|undo| undo.left.contains(word)))
+    }
+
+    /// The held lines that an undo's copies in a conflict replace, as their originals did. No side shows that, since
+    /// it goes from the tree to what the whole chain makes of it.
+    pub fn struck_by_copies(&self, conflict: &Conflict, state: &State) -> Words {
+        let mut struck = Words::new();
+        for held in conflict.contenders.iter().filter(|each| !each.in_tree) {
+            let made_it = |it: &&Record| it.op == held.edit.op || it.copies.contains(&held.credit.op);
+            let originals =
+                BTreeSet::from_iter(self.records.iter().filter(made_it).flat_map(|it| &it.originals));
+            let offered = new_lines(held);
+            let is_it = |it: &&Record| originals.contains(&it.op) && !it.wrote.is_disjoint(&offered);
+            struck.extend(self.records.iter().filter(is_it).flat_map(|it| &it.gone - &offered));
+        }
+        &struck - &state.in_tree()
     }
 
     /// Whether no undo has ever named a record, nor any of the edits that it decided between.
@@ -171,9 +187,16 @@ impl Model {
             !was.contains(&line.0)
                 && around.any(|(above, below)| is_reversed(line, above) && is_reversed(below, line))
         };
+        // To undo a move gives the line its first place again, wherever a decision has put it meanwhile.
+        let unmoved = Words::from_iter(undo.targets.iter().flat_map(|&at| &past[at].moved).cloned());
+        let is_moved_back = |a: &Line, b: &Line| {
+            (unmoved.contains(&a.0) || unmoved.contains(&b.0))
+                && self.former_orders.contains(&(a.clone(), b.clone()))
+        };
         for (a, b) in after.files.iter().flat_map(|view| self.pairs(view)) {
             require!(
                 !(is_fixed(&a) && is_fixed(&b) && is_reversed(&a, &b))
+                    || is_moved_back(&a, &b)
                     || has_no_place(&a, &b)
                     || has_no_place(&b, &a),
                 "an undo swapped two lines: {} and {}",

@@ -42,6 +42,8 @@ struct Ghost {
     sticks: bool,
     /// The line is back with another ending or mark. This stays just above it, for an undo that restores that.
     is_form: bool,
+    /// The gap that it was gathered from, if it was. Only that one is sure to rest on its removal.
+    home: Option<(Ref, u32)>,
 }
 
 #[derive(Default)]
@@ -77,6 +79,7 @@ impl Reading<'_> {
                 }
             }
         }
+        trace.has_entries = self.content.track.is_woven();
         trace.gone = follower.finish(&mut self.content, sources)?;
         let mut at = self.named_by;
         loop {
@@ -260,7 +263,7 @@ impl Reader<'_> {
             let run = self.track.runs.rest_from(at - 1);
             let line =
                 self.record(run.maker)?.shape.line_after(run.maker, run.gap).expect("a gap follows it");
-            if !stands_before(self, ghost.near, line)? {
+            if !self.is_above(ghost, line)? {
                 break;
             }
             at -= 1;
@@ -268,7 +271,37 @@ impl Reader<'_> {
         Ok(at)
     }
 
-    /// The same among lines that are gone: how many at the end of `earlier` it stands before.
+    /// Whether a line that is gone belongs above another. One that has returned above an entry hangs on that, and so
+    /// below every older line that is gone from there. Its first place says where it belongs among those.
+    fn is_above(&mut self, ghost: &Ghost, line: Line) -> Result<bool> {
+        let is_before = stands_before(self, ghost.near, line)?;
+        if !is_before || line.origin.0 == line.maker {
+            return Ok(is_before);
+        }
+        let mut first = |Line { origin: (edit, number), .. }| {
+            let shape = &self.record(edit)?.shape;
+            Result::<Line>::Ok(
+                shape.line_after(edit, shape.gap_before(number)).expect("a line follows its gap"),
+            )
+        };
+        let (own, other) = (first(ghost.near)?, first(line)?);
+        Ok(!stands_before(self, other, own)?)
+    }
+
+    /// The place of a gap, or of one that has come of it.
+    fn live_heir(&mut self, mut gap: Option<(Ref, u32)>) -> Result<Option<u64>> {
+        while let Some((edit, start)) = gap {
+            let record = self.record(edit)?;
+            let Some(spent) = record.spent_among(Span { edit, start, count: 1 }).next() else {
+                return Ok(self.track.runs.position(edit, start));
+            };
+            let spender = self.record(spent.by)?;
+            gap = spender.shape.hunks.get(spent.hunk as usize).map(|it| (spent.by, it.first_gap + it.lines));
+        }
+        Ok(None)
+    }
+
+    /// The same as [`Self::above_entries`] among lines that are gone: how many at the end of `earlier` it stands before.
     fn passes<'g>(
         &mut self,
         ghost: &Ghost,
@@ -276,7 +309,7 @@ impl Reader<'_> {
     ) -> Result<usize> {
         let mut count = 0;
         for other in earlier.rev() {
-            if !self.track.is_woven() || ghost.sticks || !stands_before(self, ghost.near, other.near)? {
+            if !self.track.is_woven() || ghost.sticks || !self.is_above(ghost, other.near)? {
                 break;
             }
             count += 1;
@@ -394,14 +427,15 @@ impl Follower {
             let mut staying = Vec::new();
             for ghost in self.ghosts.remove(&gap).into_iter().flatten() {
                 while let [at, rest @ ..] = places
-                    && (ghost.sticks || !stands_before(reader, ghost.near, removed[*at])?)
+                    && (ghost.sticks || !reader.is_above(&ghost, removed[*at])?)
                 {
                     places = rest;
                 }
                 self.moves += usize::from(!places.is_empty());
                 match places.first() {
-                    Some(&at) if stands_before(reader, removed[at - 1], ghost.near)? => {
-                        self.ghosts.entry(spent[at]).or_default().push(ghost);
+                    Some(&at) if !reader.is_above(&ghost, removed[at - 1])? => {
+                        let home = ghost.home.or(Some(gap));
+                        self.ghosts.entry(spent[at]).or_default().push(Ghost { home, ..ghost });
                     }
                     _ => staying.push(ghost),
                 }
@@ -460,6 +494,7 @@ impl Follower {
                     is_replaced: last > 0,
                     sticks: last > 0 && at < above_entry,
                     is_form: false,
+                    home: None,
                 };
                 moved.push((place(&ghost), ghost));
             }
@@ -579,9 +614,10 @@ impl Follower {
         let live = self
             .ghosts
             .into_iter()
-            .filter_map(|((maker, gap), ghosts)| Some((runs.position(maker, gap)?, ghosts)));
+            .filter_map(|((maker, gap), ghosts)| Some((runs.position(maker, gap)?, ((maker, gap), ghosts))));
         let (mut gone, mut placed) = (Vec::new(), BTreeMap::<u64, Vec<Ghost>>::new());
-        for (mut at, mut ghosts) in BTreeMap::from_iter(live) {
+        for (mut at, (gap, mut ghosts)) in BTreeMap::from_iter(live) {
+            ghosts.iter_mut().for_each(|ghost| _ = ghost.home.get_or_insert(gap));
             ghosts.retain(|ghost| self.followed.contains(&ghost.id));
             let mut places = Vec::with_capacity(ghosts.len());
             for ghost in ghosts.iter().rev() {
@@ -601,11 +637,13 @@ impl Follower {
             let goes_on = |a: &Ghost, b: &Ghost| {
                 (a.by, a.is_replaced, a.line.ending) == (b.by, b.is_replaced, Ending::Whole)
                     && (a.line.origin.0, a.line.origin.1 + 1) == b.line.origin
+                    && a.home == b.home
             };
             for run in ghosts.chunk_by(goes_on) {
                 let (Ghost { line: Line { origin: (edit, start), .. }, by, is_replaced, .. }, mut spans) =
                     (run[0], Vec::new());
                 let (count, by, at) = (run.len() as u32, sources.of(reader, by)?, at as u32);
+                let home = reader.live_heir(run[0].home)?.map_or(at, |it| it as u32);
                 sources.extend_origins(reader, &mut spans, Span { edit, start, count })?;
                 let is_crlf = run[0].line.ending == Ending::Whole
                     && reader.text(Span { edit, start, count: 1 })?.ends_with(b"\r\n");
@@ -613,6 +651,7 @@ impl Follower {
                     is_crlf,
                     lines,
                     at,
+                    home,
                     by,
                     is_replaced,
                     unfinished: None,

@@ -35,7 +35,7 @@ With seed 81093 it called the refusal of a stale keep wrong. The kept delete had
 
 ## The next 410,000 steps
 
-Seeds from 82000 and from 83000 then failed six times. Two more failed just after those were fixed, for older causes. The stories are tests in `lists.rs` and `undo.rs`.
+Seeds from 82000 and from 83000 then failed six times. Five more, from 90000 on, failed after those were fixed, for older causes. The stories are tests in `lists.rs` and `undo.rs`.
 
 | Seed | What went wrong | Cause | Fix |
 |---|---|---|---|
@@ -43,17 +43,20 @@ Seeds from 82000 and from 83000 then failed six times. Two more failed just afte
 | 83089, lists | A line came back below one that it had been above. | It hung on an entry that stood above a last line with no newline. The fix of 80225 covered only the last gap. | In a file that has had entries and lacks its newline, any returning line hangs on the line before it. Other files no longer pay for that. |
 | 90017, lists | Two lines were swapped. | A line that returns above an entry is below all older gone lines in the lasting order. | A gone line does not pass a copy whose original is above its own. |
 | 90013, lists | A line was ended with `\n` among new lines with `\r\n`. | The list's one old line had no ending to go by. | The new lines then show it. |
+| 91063, new files | A redo lost the lines of a held new file, and said so. | Two undos had taken back the decision that joined it to another. Undoing the first dropped its held copy, while the second kept the lines out. | The copy stays held if the undo leaves anything in a file that its lines were carried into. |
+| 91147, new files | The same. | The redo could not give the kept file its path, and dropped the held copy all the same. | The same rule. |
 | 83118, moves | Undoing a kept move of a held line lost the line, and said so. | The line had never been in the file, so the trace has no place for it. | It comes in where its replacement is, or beside the lines that it was written with. |
 
 For 83105, naming the remover in `keeps` would have ended only the first half, and `keeps` marks an undo's held copies as well.
 **Wrong guess.** 83118 had been put down to the account.
 
-Three were the account's mistakes.
+Four were the account's mistakes.
 
 | Seed | Its mistake | What it now expects |
 |---|---|---|
 | 83181 | It ended a list's last line first, and so never saw that entries had crossed it. | Both: the line is ended, and above them. |
 | 83010 | It forgets a line's order while that is held, and then called its first place wrong. | The undo of a move may give that line an order which it has had. |
+| 91113 | It took a late merge for the remover of a line that had come since its read, and that it had only displaced. | Such a line may come back, if it was still in a conflict. |
 | 82020 | It did not know that an undo's copy replaces the held lines that its original did. No side shows those. | To keep the copy is to be without just those lines. |
 
 ## What is left

@@ -299,6 +299,10 @@ impl Client {
         // The edit that had named each file before the chosen operations, with its stamp.
         let (mut namings, mut over_paths) = (BTreeMap::new(), PathDecisions::default());
         let (mut planned, mut unmet) = (BTreeMap::new(), paths.to_vec());
+        // For each file, what is dropped there, and the operations whose new files it may have been made of.
+        let (mut dropped_in, mut made_of) = (BTreeMap::new(), BTreeMap::new());
+        // The files in which something is left, and those that have never been in the tree.
+        let (mut partial, mut waiting) = (BTreeSet::new(), Vec::new());
         while !todo.is_empty() {
             let files = todo.split_off(todo.len().saturating_sub(BATCH));
             let reads = files
@@ -326,7 +330,16 @@ impl Client {
                 let targets = targets.filter(|op| undone.contains_key(op) && !parted.contains(op));
                 planned.insert(view.file, view.last_entry.path.clone());
                 draft.targets.insert(view.file, (targets.collect(), false));
+                let left = draft.account.left.len();
                 draft.undo_after(view, undone, earlier, &operations)?;
+                partial.extend((draft.account.left.len() > left).then_some(view.file));
+                waiting.extend(view.gaps.is_empty().then_some(view.file));
+                let credited = view.carried.iter().map(|it| view.source(it.writer).edit.op);
+                made_of.insert(
+                    view.file,
+                    BTreeSet::from_iter(credited.chain(adopter(view).map(|_| view.file.0.op))),
+                );
+                dropped_in.insert(view.file, std::mem::take(&mut draft.account.dropped));
                 draft.account.removed.retain(|_| !view.last_entry.is_note());
                 removed.insert(view.file, std::mem::take(&mut draft.account.removed));
                 let named =
@@ -455,6 +468,21 @@ impl Client {
         }
         client.contest_paths(&mut draft, &over_paths).await?;
         client.leave_the_blocked(&mut draft, &in_place).await?;
+        // Like any copy that an undo holds, a new file stays unless its lines are all back where they were.
+        let unreturned =
+            BTreeSet::from_iter(partial.union(&draft.outdone).flat_map(|it| made_of.get(it)).flatten());
+        for file in waiting {
+            if chosen
+                .held_again
+                .get(&file)
+                .is_some_and(|op| unreturned.contains(op) && !chosen.ops.contains_key(op))
+            {
+                draft.forget(file);
+                draft.targets.remove(&file);
+                dropped_in.remove(&file);
+            }
+        }
+        draft.account.dropped.extend(dropped_in.into_values().flatten());
         client.move_back(&mut draft, &namings).await?;
         removed.retain(|&file, _| draft.changes(file));
         draft.account.removed = removed.into_values().flatten().collect();

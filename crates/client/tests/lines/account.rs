@@ -509,13 +509,17 @@ impl Play {
         };
         let landed = self.land(step, plan).await?;
         if landed.saved {
-            let returned = before.returned(&State::read(&self.world).await);
+            let after = State::read(&self.world).await;
+            let read = self.states.iter().find(|it| it.token == conflict.seen.token).unwrap_or(&before);
+            let pushed_out = &(&before.in_tree() - &after.in_tree()) & &after.reachable();
+            let (returned, displaced) = (before.returned(&after), &pushed_out - &read.in_tree());
             self.note(
                 step.who,
                 &landed,
                 Record {
                     brought: &written | &returned,
                     gone,
+                    displaced,
                     decided: contenders(conflict).collect(),
                     ..Record::default()
                 },

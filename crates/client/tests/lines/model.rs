@@ -46,6 +46,8 @@ pub struct Record {
     pub gave: Words,
     /// Of a decision, the lines that it put in a file which is out of the tree.
     pub put_back: Words,
+    /// Of a late decision, the lines that had come since its read, and that it only pushed into a conflict.
+    pub displaced: Words,
     /// Of a decision, the contenders.
     pub decided: BTreeSet<OpId>,
     pub is_undo: bool,

@@ -1315,3 +1315,38 @@ fn a_held_undo_does_not_count_before_it_is_kept() {
         assert_eq!(world.blame("g").await, "new@B");
     })
 }
+
+#[test]
+fn a_joined_file_stays_held_while_any_undo_of_its_decision_stands() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
+        let late = world.plan('B', [put(&f, "b"), create("new", "held\n")]).await;
+        let late = world.by('B').sign(late, "").unwrap();
+        world.land('A', [put(&f, "a"), create("new", "a\n")]).await;
+        world.by('B').deliver(&late).await.unwrap();
+        let joined = world.decide('C', Choice::All).await;
+        world.land('C', [put(&g, "c")]).await;
+        let first = world.undo(joined.op).await;
+        world.undo_author("C").await.unwrap();
+        let paths = vec![RepoPath::default()];
+        _ = world.take_back(Undo { op: Some(first.op.to_string()), paths, ..Undo::default() }).await;
+        let all = world.tree().await + &String::from_iter(world.open().await.iter().map(held_text));
+        assert_eq!(all.matches("held").count(), 1, "{all}");
+    })
+}
+
+#[test]
+fn a_new_file_stays_held_if_a_redo_cannot_give_it_its_path() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        world.land('A', [put(&f, "a")]).await;
+        world.land('B', [put(&f, "b"), create("new", "held\n")]).await;
+        let kept = world.decide('C', keep("B")).await;
+        let undone = world.undo(kept.op).await;
+        world.land('D', [create("new", "other\n")]).await;
+        let paths = vec![RepoPath::default()];
+        _ = world.take_back(Undo { op: Some(undone.op.to_string()), paths, ..Undo::default() }).await;
+        let all = world.tree().await + &String::from_iter(world.open().await.iter().map(held_text));
+        assert_eq!(all.matches("held").count(), 1, "{all}");
+    })
+}

@@ -127,7 +127,7 @@ impl Model {
         for word in is.difference(&was).filter(is_unique) {
             let last = past.iter().rposition(|it| it.took.contains(word) || it.gave.contains(word));
             let remover = last.filter(|&at| !past[at].is_undo && past[at].gone.contains(word));
-            let remover = remover.filter(|&at| !past[at].is_restored);
+            let remover = remover.filter(|&at| !past[at].is_restored && !past[at].displaced.contains(word));
             // What took it out may have been an equal edit, another of a bot's round, or one that had been held until then.
             let is_twin = |at: usize, it: usize| match it.cmp(&at) {
                 Ordering::Less => past[it].was_held || past[it].took == past[at].took,

@@ -59,7 +59,16 @@ Four were the account's mistakes.
 | 91113 | It took a late merge for the remover of a line that had come since its read, and that it had only displaced. | Such a line may come back, if it was still in a conflict. |
 | 82020 | It did not know that an undo's copy replaces the held lines that its original did. No side shows those. | To keep the copy is to be without just those lines. |
 
-## What is left
+## Still open
+
+With all those fixes but that of 91147, seeds from 92000 passed 539,000 steps, and three failed. Each fails without the fixes too. They were read, and not traced.
+
+| Seed | Test | What happens | It looks like |
+|---|---|---|---|
+| 92162 | Moves | A line is added to a deleted file, and undone there. The file is restored, deleted and restored by undos. Undoing one of those brings the line back. | A wrong answer. |
+| 92373 | Lists | The last entry above an unfinished line is removed, and that line is then ended. The undo puts the entry above it, and above earlier entries. | A wrong answer. The gone entry seems to stay in the gap above that line. |
+| 92617 | Lists | A change ends a list's last line, and its undo leaves that newline, as the manual says. | The account's: it may miss the ending's operation, which it finds by its stamp. |
+
 
 A struck held line comes in only if the decision put in some line of the striking edit, or of the hunk that it struck from. Otherwise nothing shows whether the two were taken or dropped, and the result names the line.
 That is so in the lists of seed 71010. A merge by hand closed both an edit and its held undo, and left the lines as it would have by dropping both. To bring the line in could overrule that decision. History has it.

@@ -61,13 +61,15 @@ Four were the account's mistakes.
 
 ## Still open
 
-With all those fixes but that of 91147, seeds from 92000 passed 539,000 steps, and three failed. Each fails without the fixes too. They were read, and not traced.
+With all those fixes but that of 91147, seeds from 92000 passed 539,000 steps, and three failed. With that fix too, seeds from 94000 passed 91,000, and two failed. Each fails without the fixes too. They were read, and not traced.
 
 | Seed | Test | What happens | It looks like |
 |---|---|---|---|
 | 92162 | Moves | A line is added to a deleted file, and undone there. The file is restored, deleted and restored by undos. Undoing one of those brings the line back. | A wrong answer. |
 | 92373 | Lists | The last entry above an unfinished line is removed, and that line is then ended. The undo puts the entry above it, and above earlier entries. | A wrong answer. The gone entry seems to stay in the gap above that line. |
 | 92617 | Lists | A change ends a list's last line, and its undo leaves that newline, as the manual says. | The account's: it may miss the ending's operation, which it finds by its stamp. |
+| 94021 | Lists | An undo by author swaps two lines, after 21 steps. | Unknown. |
+| 94073 | Lists | An undo by author brings back a line that the keep of a lost decision had removed. | Unknown. |
 
 
 A struck held line comes in only if the decision put in some line of the striking edit, or of the hunk that it struck from. Otherwise nothing shows whether the two were taken or dropped, and the result names the line.

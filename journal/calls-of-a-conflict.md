@@ -1,6 +1,6 @@
 # The calls that a conflict takes
 
-**Problem.** An operation of `peak` asks for three calls: a read, a save and a read-back. The nodes counted 4.6, watchers' polls included. One operation in 25 is held, so each of those cost about 30 more.
+**Problem.** An operation of `peak` asks for three calls: a read, a save and a read-back. The nodes counted 4.7, watchers' polls included. One operation in 25 is held, so each of those cost about 30 more.
 The nodes' [counts by kind](../docs/benchmark.md#what-counts) showed where. A held change was read whole three times: for its outline, for its author's watch, and for its sides. Each reading took four calls or more, in turn.
 
 ## What was changed
@@ -23,7 +23,25 @@ A dossier may lack anything but its first file. The client's own logic asks for 
 
 Calls for each landed operation of `peak`, at 2,000 a second on 30,000 files and three nodes, in one run of 10 s each. Times on that machine varied too much to compare, so these are counts.
 
-FIGURES
+| | Before | With one-cut read-backs, sites and a first dossier | With all of this, and notices that need no read |
+|---|---|---|---|
+| Reads, saves and read-backs, with the load's probes | 3.28 | 3.23 | 3.23 |
+| Watchers' polls | 0.19 | 0.18 | 0.17 |
+| Outlines, sides and conflicts by id | 0.34 | 0.30 | 0.06 |
+| Operations and claims | 0.43 | 0.29 | 0.03 |
+| Paths, notes and cuts | 0.42 | 0.12 | 0.05 |
+| All | 4.67 | 4.15 | 3.53 |
+
+The last step has the change to watches too, so its own share is not known. In `fleet` at 1,000 a second, calls for authors went from 0.22 to 0.04.
+
+The two builds also ran side by side on the same cores, three times, at 1,000 a second. The later has other work on watches, lists and claims too.
+
+| µs an operation | Before | After |
+|---|---|---|
+| The client | 893, 811, 836 | 757, 709, 760 |
+| The nodes | 2,297, 2,170, 2,218 | 2,297, 2,179, 2,265 |
+
+So a quarter fewer calls did not lower the nodes' total at that rate.
 
 `crates/client/tests/lines/calls.rs` holds the counts for each job, by the node's own figures.
 

@@ -67,3 +67,26 @@ the driver and the witness 3%, and the rows of sets and of the log 3%. The rest 
 
 The lock file's full rate was not reached: 160 changes a second filled the three cores, a third of them with the generator. There the largest costs are reads of conflicts at past cuts, which rewind its
 track, and sending its text: 600 kB a change.
+
+## Where the disk goes
+
+Counted as they were written, with `peak` at 1,200 on three nodes, in bytes an operation. A region's disk grew by about 1,700.
+
+| Part | Bytes | Of which for changes |
+|---|---|---|
+| Packs | About 600 | Attempts and their steps: about 45, by their fields |
+| The view's logs: edits | 390 | Edits that keep a name: 7 |
+| The view's logs: what comes before the edits | 240 | First links 93, steps 68, listings 13 |
+| The view's logs: checkpoints | 150 | |
+| The table | 265 | Sets 53, landings 29 |
+
+So all that is particular to changes is about 310, and no trimming of it alone brings the whole back to 1,400. The larger lever is that the view stores each edit a second time.
+
+| Step | Gain |
+|---|---|
+| A step names its attempt by the offset of the link that came with it | STEP |
+| A change's links on name tracks name it and its attempt by the first of them, as they share one log. Every node of a region has those. | NAME |
+| A step on a change itself is logged on no track | In the first row's count |
+| A view with no row of a change in its log keeps no note of where it landed | None on three nodes. By reasoning, 4 of 10 such rows with eight nodes a region. |
+
+The first two can cost a cold load one more read for each such link. Links of content could point to the log of names too, for about 30 more bytes. That would be a read far from the rest of the file, so it was left.

@@ -33,6 +33,8 @@ pub struct Set {
     pub author: Option<u16>,
     /// Of a node's attempt, the change that it is to land.
     pub change: Option<OpId>,
+    /// It is such a change. That lists nothing by itself, so its own steps mean nothing to its tracks.
+    is_change: bool,
     pub members: Vec<Member>,
     /// Each with its pack, and with its id if the set's operation is of this view's shards.
     steps: Vec<(Step, ShortPosition, Option<OpId>)>,
@@ -279,6 +281,7 @@ impl Sets {
             kind: Kind::Claim,
             author: (is_of_one && age.first == change.unwrap_or(id)).then(|| start_of(author)),
             change,
+            is_change,
             shards,
             read: read.filter(|_| !is_change).map(Box::new),
             ..Set::default()
@@ -339,7 +342,7 @@ impl Sets {
             row.steps.push((step, self.storage.shorten(position), op));
             self.storage.rows.put(Key::Set(set), &row);
         }
-        Ok((if is_news { row.members } else { Vec::new() }, row.change))
+        Ok((if is_news && !row.is_change { row.members } else { Vec::new() }, row.change))
     }
 
     pub fn add_refusal(&self, attempt: OpId, seat: NodeId) {

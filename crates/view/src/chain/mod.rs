@@ -16,7 +16,7 @@ use archive::Recalled;
 use bytes::Bytes;
 pub use checkpoint::{Prepared, Progress};
 pub use image::{Imaged, Refused};
-use ogv_core::{FileId, Patch, ReceiptKey, Result, Shard, TrackKind};
+use ogv_core::{FileId, Patch, ReceiptKey, Result, Role, Shard, TrackKind};
 use parking_lot::Mutex;
 use recent::RecentOperations;
 use record::Decoder;
@@ -67,13 +67,15 @@ pub struct Incoming {
     /// Those as they were sent, and as they are logged.
     pub sent: Bytes,
     pub compressed: Bytes,
+    /// Of a change with its attempt, or of that attempt's step: where the same log has a link of those two.
+    pub attempted_at: Option<u64>,
 }
 
 impl Incoming {
     /// For a patch that the view makes up, which has no edits.
     pub fn of(head: Patch) -> Self {
         let sent = for_sending(head.encode_edits());
-        Self { head, compressed: sent.clone(), sent }
+        Self { head, compressed: sent.clone(), sent, attempted_at: None }
     }
 }
 
@@ -124,11 +126,12 @@ impl Chains {
     /// Logs a patch at the end of `chain`.
     pub fn link(&self, id: TrackId, chain: &mut Chain, pack: Applied, patch: &Incoming) {
         let (head, mut recent) = (record::link_head(&self.storage, chain.tail, pack), self.recent.lock());
-        let locate = |op| recent.find(id, op).filter(|&at| !self.storage.logs.is_discarded(id.space(), at));
-        let head = record::append_patch(head, &self.storage, id, &patch.head, locate);
+        let is_kept = |&at: &u64| !self.storage.logs.is_discarded(id.space(), at);
+        let (locate, attempted_at) = (|op| recent.find(id, op).filter(is_kept), patch.attempted_at.filter(is_kept));
+        let head = record::append_patch(head, &self.storage, id, (&patch.head, attempted_at), locate);
         (chain.tail, chain.tick) =
             (self.storage.logs.append(id.space(), &[&head, &patch.compressed]), pack.tick);
-        if patch.head.op != id.file.0.op {
+        if patch.head.op != id.file.0.op && !matches!(patch.head.role, Role::Step(..)) {
             recent.note(id, patch.head.op, chain.tail);
         }
     }
@@ -145,7 +148,7 @@ impl Chains {
 
     /// Logs a staged patch, in no chain, and gives its offset.
     pub fn park(&self, id: TrackId, patch: &Incoming) -> u64 {
-        let head = record::append_patch(Vec::new(), &self.storage, id, &patch.head, |_| None);
+        let head = record::append_patch(Vec::new(), &self.storage, id, (&patch.head, None), |_| None);
         self.storage.logs.append(id.space(), &[&head, &patch.compressed])
     }
 

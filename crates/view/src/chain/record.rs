@@ -1,7 +1,8 @@
 //! Patches and links as the logs have them.
 
 use bytes::Bytes;
-use ogv_core::{Age, Edit, EditId, Entry, Format, Manner, OpId, Patch, Result, Role, Step, codec, fail};
+use ogv_core::{Age, Edit, EditId, Entry, Format, Manner, OpId, Patch, Result, Role, Step, codec, error, fail};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::TrackId;
@@ -28,8 +29,10 @@ enum Named {
     /// The one that created the file.
     Creator,
     Id(OpId),
-    /// That of the track's link at this offset.
+    /// That of the link at this offset of the track's log.
     At(u64),
+    /// The attempt that came with that one.
+    AttemptAt(u64),
 }
 
 /// A [`Role`], without what the rest of its record says.
@@ -38,7 +41,7 @@ enum ShortRole {
     Edits,
     FirstClaim,
     /// A change that replaces none, with this attempt.
-    Attempted(OpId),
+    Attempted(Named),
     /// With the one operation whose edits it names, and their indexes.
     Step(Step, Named, Vec<u32>),
     Other(Role),
@@ -89,33 +92,38 @@ pub(super) fn append_parked(out: Vec<u8>, offset: u64) -> Vec<u8> {
     codec::append(&Body::Parked(offset), out)
 }
 
-/// Appends all of `patch` but its edits. `locate` may know where the track has a link of an operation.
+/// Appends all of `patch` but its edits. `locate` may know where the track has a link of an operation. The log has the
+/// ids of its change and attempt already if it is given `attempted_at`, the offset of a link with both.
 pub(super) fn append_patch(
     out: Vec<u8>,
     storage: &Storage,
     id: TrackId,
-    patch: &Patch,
+    (patch, attempted_at): (&Patch, Option<u64>),
     locate: impl Fn(OpId) -> Option<u64>,
 ) -> Vec<u8> {
     let name = |&op: &OpId| {
         if op == id.file.0.op { Named::Creator } else { locate(op).map_or(Named::Id(op), Named::At) }
     };
+    let change = |op: &OpId| attempted_at.filter(|_| *op != id.file.0.op).map_or_else(|| name(op), Named::At);
     let role = match &patch.role {
         Role::Edits => ShortRole::Edits,
         Role::Claim(age) if *age == (Age { stamp: patch.stamp, first: patch.op }) => ShortRole::FirstClaim,
         Role::Attempted(age, attempt) if *age == (Age { stamp: patch.stamp, first: patch.op }) => {
-            ShortRole::Attempted(*attempt)
+            ShortRole::Attempted(attempted_at.map_or(Named::Id(*attempt), Named::AttemptAt))
         }
         Role::Step(step, edits)
             if !edits.is_empty()
                 && edits.iter().all(|(track, edit)| (*track, edit.op) == (id.kind, edits[0].1.op)) =>
         {
-            ShortRole::Step(*step, name(&edits[0].1.op), edits.iter().map(|(_, edit)| edit.index).collect())
+            ShortRole::Step(*step, change(&edits[0].1.op), edits.iter().map(|(_, edit)| edit.index).collect())
         }
         other => ShortRole::Other(other.clone()),
     };
     let body = Body::Patch {
-        op: name(&patch.op),
+        op: match (&patch.role, attempted_at) {
+            (Role::Step(..), Some(at)) => Named::AttemptAt(at),
+            _ => change(&patch.op),
+        },
         author: storage.authors.number(patch.author),
         vouched: patch.vouched.clone(),
         stamp: patch.stamp,
@@ -130,12 +138,13 @@ pub(super) fn append_patch(
 pub struct Decoder<'a> {
     storage: &'a Storage,
     id: TrackId,
-    known: rustc_hash::FxHashMap<u64, OpId>,
+    known: FxHashMap<u64, OpId>,
+    attempts: FxHashMap<u64, OpId>,
 }
 
 impl<'a> Decoder<'a> {
     pub(super) fn new(storage: &'a Storage, id: TrackId) -> Self {
-        Self { storage, id, known: Default::default() }
+        Self { storage, id, known: Default::default(), attempts: Default::default() }
     }
 
     /// A patch's record, and what follows that.
@@ -154,6 +163,12 @@ impl<'a> Decoder<'a> {
                 Some(&op) => Ok(op),
                 None => self.op(&read_link(self.storage, self.id, offset)?),
             },
+            Named::AttemptAt(offset) => {
+                if !self.attempts.contains_key(&offset) {
+                    self.op(&read_link(self.storage, self.id, offset)?)?;
+                }
+                self.attempts.get(&offset).copied().ok_or_else(|| error!(Corrupt, "a link in the view names no attempt"))
+            }
         }
     }
 
@@ -172,11 +187,22 @@ impl<'a> Decoder<'a> {
     }
 
     fn op(&mut self, link: &Link) -> Result<OpId> {
-        let (Body::Patch { op, .. }, _) = self.body(&link.body)? else {
+        let (Body::Patch { op, role, .. }, _) = self.body(&link.body)? else {
             unreachable!("parked ones are followed")
         };
+        self.learn(link, op, &role)
+    }
+
+    /// Remembers the operations of a link, and gives its own.
+    fn learn(&mut self, link: &Link, op: Named, role: &ShortRole) -> Result<OpId> {
         let op = self.resolve(op)?;
         self.known.insert(link.offset, op);
+        let attempt = match *role {
+            ShortRole::Attempted(attempt) => self.resolve(attempt)?,
+            ShortRole::Other(Role::Attempted(_, attempt)) => attempt,
+            _ => return Ok(op),
+        };
+        self.attempts.insert(link.offset, attempt);
         Ok(op)
     }
 
@@ -187,13 +213,12 @@ impl<'a> Decoder<'a> {
         else {
             unreachable!("parked ones are followed")
         };
-        let (op, author) = (self.resolve(op)?, self.storage.authors.id(author)?);
-        self.known.insert(link.offset, op);
+        let (op, author) = (self.learn(link, op, &role)?, self.storage.authors.id(author)?);
         let parents = parents.into_iter().map(|parent| self.resolve(parent)).collect::<Result<_>>()?;
         let role = match role {
             ShortRole::Edits => Role::Edits,
             ShortRole::FirstClaim => Role::Claim(Age { stamp, first: op }),
-            ShortRole::Attempted(attempt) => Role::Attempted(Age { stamp, first: op }, attempt),
+            ShortRole::Attempted(attempt) => Role::Attempted(Age { stamp, first: op }, self.resolve(attempt)?),
             ShortRole::Step(step, op, own) => {
                 let op = self.resolve(op)?;
                 Role::Step(step, own.into_iter().map(|index| (self.id.kind, EditId { op, index })).collect())

@@ -93,7 +93,14 @@ impl History {
         listed.others =
             claim.lists.iter().map(|it| it.op).chain([change]).filter(|op| *op != claim.id).collect();
         listed.others.dedup();
-        self.save(claim.id, &listed);
+        // In a large region, most views have no row of it or of what it lands.
+        let mut has_rows = !listed.rows.0.is_empty();
+        for &other in &listed.others {
+            has_rows = has_rows || self.listed(other)?.is_some();
+        }
+        if has_rows {
+            self.save(claim.id, &listed);
+        }
         Ok(())
     }
 

@@ -28,15 +28,17 @@ The rule is in [in doubt](../docs/reduction.md#in-doubt).
 | Only a seat drives, with the other two as witnesses | A stuck attempt while each group has kept its majority |
 | An edit that meets an attempt in doubt is held | The displacement, from about 1.5 s after the fault. Before that it is the manual's race of two landings within two seconds. |
 | The witness that is left lands the change by a new attempt | The wait of its rivals, once the group has a majority. Two attempts at one change list the same edits, so the old one may then end either way. The held edits keep the new one from being stale. |
-| No witness signs on a trial that is over a second old | A `Publish` that is signed after its condition has failed |
+| No witness signs on a trial that is over a second old, not counting the wait for one that has failed | A `Publish` that is signed after its condition has failed |
 | `latest` is incomplete while a change with a condition is in doubt | An answer that contradicts the order below |
 
 The first witness still tests a fresh condition again. Leaving that out saves a round trip, and the time in which an edit goes unseen is about as long. But `if-unchanged-sees-a-last-moment-edit.py` failed, so it stayed.
-The second does not, or one crash beside one edit would leave the attempt in doubt.
+The second does not, or one crash beside one edit would leave the attempt in doubt. At first the driver gave the first witness up to 5 s for that test. One freeze then made the trial too old for the second,
+and left the attempt in doubt with a majority up. It now has 600 ms and two round trips, and that wait does not count as age if it does not answer the second either. To discount the wait always failed the story of a short cut.
+So after one fault a change can land over an edit that came during that wait, as a rule within its last second.
 
 ### A late change with a condition is in order
 
-Its `Publish` was signed within a second of a trial at which the condition held. Put the change at that moment.
+Its `Publish` was signed within about two seconds of a trial at which the condition held. Put the change at that moment.
 
 - **Its author** has had no answer but "not confirmed", since "not saved" is given only once every attempt has ended.
 - **Later edits** of other lines have the same result in either order, and those that meet it are held, as they would be after it. Later changes that read or meet it wait for it.

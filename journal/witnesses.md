@@ -52,7 +52,7 @@ Each but the last two was reproduced, and has a story in the simulator or a scri
 | The driver is cut off for 1.1 s after its look | It asked again at the heal, with no test of the condition, since a witness might have signed. The change landed over an edit, or with a failed condition. | The call says when the trial was. A witness tries again unless the other may have signed and is down, since only a `Publish` can then end the attempt. |
 | A client gives up on a change that it has made again, and sends the first form | It was told "held", and the later form then landed. This came once in 1,300 changes under random faults. | A step on the first form ends the later ones, and the answer waits for their pending attempts. |
 | A decision is withdrawn, over HTTP with no `outcome` | The status was 200, 39 times in one run of the history check. | It is refused, and the check accepts a withdrawal only if nobody was told "saved". |
-| A repeat finds the change stale while an earlier attempt is about to land it | The client would make it again, and get a final error for a change that had landed. | An attempt lingers only once the others have ended. |
+| A repeat finds the change stale while an earlier attempt is about to land it | The client would make it again, and get a final error for a change that had landed. | An attempt lingers only once the others have ended, or linger too. At first they had to end, so six drivers of one change took turns for 20 s, and starved its rivals. |
 | The first group is retired, with `regional` placement | The home went to the next group's region, though the first region had a new group. Looks then needed both regions. | The home is the first region that has a group. |
 
 A move or a delete with no claim is now saved at home too, so the far side of a partition refuses it.

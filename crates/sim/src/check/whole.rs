@@ -83,7 +83,8 @@ pub fn check(truth: &mut Truth, history: &History, counts: &mut Counts) -> Resul
     for (id, attempt) in &scene.attempts {
         ensure!(
             attempt.is_firm() || attempt.is_voided(),
-            "Whole: the claim {id:?} is still pending at the end"
+            "Whole: the claim {id:?} is still pending at the end{}",
+            scene.story_of_claim(*id)
         );
         counts.add(if attempt.is_firm() { "claims published" } else { "claims voided" }, 1);
         ensure!(!attempt.is_crossed(), "Whole: the claim {id:?} is both published and voided");
@@ -243,6 +244,12 @@ impl<'a> Scene<'a> {
         deliberate.any(|(_, attempt)| {
             attempt.edits.iter().any(|(id, edit)| edit.entry().is_some() && edit.file(*id) == file)
         })
+    }
+
+    /// A claim, and all that names it.
+    fn story_of_claim(&self, claim: OpId) -> String {
+        let naming = self.ops.values().filter(|it| it.id == claim || it.op.parents.contains(&claim));
+        naming.map(|it| format!("\n  {} {:?} {:?}", it.op.stamp, it.id, it.op.body)).collect()
     }
 
     /// Every edit of a file, by its author's clock, with the steps that its operation has had.

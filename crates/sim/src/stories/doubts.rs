@@ -167,6 +167,32 @@ fn a_change_blocks_no_other_once_its_group_has_a_majority_again() {
     }
 }
 
+/// The first witness freezes at some moment of its second look, and an edit then makes the condition fail.
+#[test]
+fn one_frozen_witness_leaves_no_change_in_doubt() {
+    for (delay, frozen) in (500..1000).step_by(150).flat_map(|delay| [1, 2].map(|it| (delay, it))) {
+        let ((mut world, clients), sound) = (start(3, 3, Placement::Global), 3 - frozen);
+        world.warm_up(&clients[0]);
+        world.network.distance = 100;
+        // Nodes measure their distances again.
+        world.run_for(35_000);
+        let (client, edit) = (clients[0].clone(), world.sign(sound, &clients[sound], &["a"], "edit"));
+        let change = world.wait(0, async move {
+            let mut draft = writing(&client, &["f", "g"], "new").await?;
+            draft.claiming.read = Some(Basis { cut: client.token().packs, paths: vec!["a".into()] });
+            Ok(client.sign(draft, "")?)
+        });
+        let client = clients[0].clone();
+        let landing = world.spawn(0, async move { Ok(client.deliver(&change).await?.saved) });
+        world.run_for(delay);
+        world.process(NodeId(frozen as u16)).unwrap().is_paused = true;
+        assert!(!world.deliver(sound, &clients[sound], &edit));
+        let is_saved = world.finish("the change", landing).unwrap();
+        assert_eq!(world.text(sound, &clients[sound], "g") == "new\n", is_saved, "node {frozen} after {delay} ms");
+        assert!(clients[sound].is_complete());
+    }
+}
+
 /// The change is stale, so no new attempt could land it.
 #[test]
 fn a_change_that_is_sent_to_a_leaf_blocks_no_other_when_that_and_a_seat_fail() {

@@ -53,3 +53,9 @@ fn a_layout_is_not_confirmed_by_a_node_with_no_seat() {
 fn a_damaged_view_does_not_deny_a_grant() {
     assert_eq!(ogv_sim::run(9_190_384, Cast::Users).broken, None);
 }
+
+/// Round trips are long, so clients send their stale changes to one node after another, and each of those drives.
+#[test]
+fn many_drivers_of_a_stale_change_do_not_take_turns() {
+    assert_eq!(ogv_sim::run(520_010_193, Cast::Users).broken, None);
+}

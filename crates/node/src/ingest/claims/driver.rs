@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::{join, try_join};
+use futures::future::{join, join_all, try_join};
 use ogv_core::api::{Driving, Hindrance, SetFacts, Verdict};
 use ogv_core::{
     Allowance, Attempt, Body, Claim, ClaimKind, Code, Cut, Error, FileId, NodeId, OpId, Position,
@@ -241,7 +241,7 @@ impl Driver {
             };
             let twins = Vec::from_iter(standing.pending.into_iter().filter(|&it| it != own.id));
             let has_others = !driving.is_new && twins.len() + standing.voided.len() > 0;
-            let obstacles = match contest.next(&rivals, &twins, self.not_allowed(obstacles, &token).await?) {
+            let obstacles = match contest.next(&rivals, self.not_allowed(obstacles, &token).await?) {
                 Next::Await(rivals) => {
                     self.check_deadline()?;
                     self.await_ends(&rivals).await;
@@ -254,7 +254,12 @@ impl Driver {
                     }
                     return Ok(None);
                 }
-                Next::Linger(obstacles) => return Ok(Some(self.linger(own, obstacles))),
+                Next::Linger(obstacles) => {
+                    if twins.is_empty() || self.yield_to(&own, twins).await? {
+                        return Ok(Some(self.linger(own, obstacles)));
+                    }
+                    return self.end(&mut own, None).await.map(|()| None);
+                }
                 Next::Fail(obstacles) => obstacles,
                 Next::Publish
                     if looked.elapsed() > FRESH_LOOK && may_look_again
@@ -385,6 +390,9 @@ impl Driver {
         let (peers, witnesses, began) = (&self.claims.query.peers, own.attempt.witnesses, Instant::now());
         let slack = DRIVING_AN_EDIT * self.edits() as u32;
         let (tried_at, has_condition) = (self.claims.signer.clock.now(), self.claim().read.is_some());
+        // A witness looks again at a condition.
+        let looking = witnesses.iter().filter_map(|&it| peers.round_trip(it)).max().filter(|_| has_condition);
+        let patience = WITNESS_WAIT + 2 * looking.unwrap_or_default() + slack;
         let is_down = |&seat: &NodeId| seat != peers.me && peers.is_down(seat);
         loop {
             for witness in witnesses {
@@ -396,17 +404,18 @@ impl Driver {
                     continue;
                 }
                 let is_first = std::mem::replace(&mut own.may_void, false);
+                let other = witnesses.into_iter().find(|&other| other != witness && !is_first);
                 let call = PeerCall::Publish(Plea {
                     attempt: own.id,
                     cut: cut.clone(),
                     tried_at,
                     has_condition,
-                    is_second: !is_first,
+                    in_doubt: other.map(|other| (other, began.elapsed().min(patience))),
                 });
                 let testimony = tokio::select! {
                     biased;
                     testimony = peers.call(witness, &call) => testimony.ok(),
-                    () = peers.overdue(witness, if has_condition { APPLYING } else { WITNESS_WAIT } + slack) => None,
+                    () = peers.overdue(witness, patience) => None,
                 };
                 match testimony {
                     Some(Testimony::Published) => return Vec::new(),
@@ -458,6 +467,22 @@ impl Driver {
         self.claims.take_steps(&self.live, &steps, &self.live.view.cut()).await?;
         own.may_void = false;
         Ok(())
+    }
+
+    /// Gives up publishing an attempt, and says whether its `twins` have done so too. One that looked earlier could
+    /// otherwise land what the client would make again.
+    async fn yield_to(&self, own: &Own, mut twins: Vec<OpId>) -> Result<bool> {
+        self.claims.own.lock().insert(own.id, Stage::Lingering);
+        let began = Instant::now();
+        while began.elapsed() < TWIN_WAIT {
+            let stages = join_all(Vec::from_iter(twins.iter().map(|&twin| self.stage_of(twin, TWIN_WAIT)))).await;
+            twins = twins.into_iter().zip(stages).filter(|it| it.1 != Some(Stage::Lingering)).map(|it| it.0).collect();
+            if self.await_ends(&twins).await {
+                let standing = self.standing().await?;
+                return Ok(standing.published_at.is_none() && standing.last.is_none());
+            }
+        }
+        Ok(false)
     }
 
     /// Leaves an attempt pending until its change's next is saved, or for a moment.
@@ -550,19 +575,21 @@ impl Driver {
 
     /// Whether some node says that it is at work on one of these attempts.
     async fn has_other_driver(&self, attempts: &[OpId]) -> bool {
-        let peers = &self.claims.query.peers;
         for &id in attempts {
-            let attempt = self.live.view.pending_claim(id).and_then(|it| it.attempt);
-            if let Some(Attempt { driver, .. }) =
-                attempt.filter(|it| self.claims.is_witnessed(it) && !peers.has_stopped(it.driver))
-                && let Ok(stages) =
-                    peers.call_within::<Vec<_>>(RIVAL_WAIT, driver, &PeerCall::Stages(vec![id])).await
-                && stages.contains(&Some(Stage::Driven))
-            {
+            if self.stage_of(id, RIVAL_WAIT).await == Some(Stage::Driven) {
                 return true;
             }
         }
         false
+    }
+
+    /// What the driver of a pending attempt says of it, if it does so in time.
+    async fn stage_of(&self, id: OpId, time: Duration) -> Option<Stage> {
+        let (peers, attempt) = (&self.claims.query.peers, self.live.view.pending_claim(id)?.attempt?);
+        if !self.claims.is_witnessed(&attempt) || peers.has_stopped(attempt.driver) {
+            return None;
+        }
+        peers.call_within::<Vec<_>>(time, attempt.driver, &PeerCall::Stages(vec![id])).await.ok()?.pop()?
     }
 
     /// Waits a moment for some attempts to end, and says whether all have. If not, it tells those who could end them.

@@ -34,8 +34,8 @@ impl Contest {
         Self { own: (age, attempt), remakes, awaited: None }
     }
 
-    /// `obstacles` ascend, and lack those that the author has allowed. `twins` are the other pending attempts at its change.
-    pub fn next(&mut self, rivals: &[(Age, OpId)], twins: &[OpId], obstacles: Obstacles) -> Next {
+    /// `obstacles` ascend, and lack those that the author has allowed.
+    pub fn next(&mut self, rivals: &[(Age, OpId)], obstacles: Obstacles) -> Next {
         let (pending, is_first) = (BTreeSet::from_iter(rivals.iter().map(|it| it.1)), self.awaited.is_none());
         let awaited = self.awaited.get_or_insert_with(|| pending.clone());
         awaited.retain(|rival| pending.contains(rival));
@@ -54,9 +54,6 @@ impl Contest {
             () if !awaited.is_empty() => Next::Await(awaited.iter().copied().collect()),
             () if obstacles.is_empty() => Next::Publish,
             () if stale == 0 => Next::Fail(obstacles),
-            // A twin that looked earlier may yet land what the client would make again.
-            () if twins.iter().any(|&twin| twin < self.own.1) => Next::GiveWay(twins.into()),
-            () if !twins.is_empty() => Next::Await(twins.into()),
             () => Next::Linger(obstacles),
         }
     }
@@ -77,33 +74,24 @@ mod tests {
     #[test]
     fn the_older_waits_only_for_those_that_may_not_have_seen_it() {
         let [old, young, late] = [rival(1, 1), rival(2, 2), rival(3, 3)];
-        assert_eq!(contest(young, false).next(&[old], &[], Vec::new()), Next::GiveWay(vec![old.1]));
+        assert_eq!(contest(young, false).next(&[old], Vec::new()), Next::GiveWay(vec![old.1]));
         let mut older = contest(old, false);
-        assert_eq!(older.next(&[young], &[], Vec::new()), Next::Await(vec![young.1]));
-        assert_eq!(older.next(&[late], &[], Vec::new()), Next::Publish);
+        assert_eq!(older.next(&[young], Vec::new()), Next::Await(vec![young.1]));
+        assert_eq!(older.next(&[late], Vec::new()), Next::Publish);
     }
 
     #[test]
     fn two_of_one_age_do_not_wait_for_each_other_for_good() {
         let [low, high] = [rival(1, 1), rival(1, 2)];
         let mut higher = contest(high, false);
-        assert_eq!(higher.next(&[low], &[], Vec::new()), Next::Await(vec![low.1]));
-        assert_eq!(higher.next(&[low], &[], Vec::new()), Next::GiveWay(vec![low.1]));
+        assert_eq!(higher.next(&[low], Vec::new()), Next::Await(vec![low.1]));
+        assert_eq!(higher.next(&[low], Vec::new()), Next::GiveWay(vec![low.1]));
     }
 
     #[test]
     fn a_stale_change_ends_at_once_unless_it_will_be_made_again() {
         let stale = || vec![(FileId::default(), Hindrance::Stale)];
-        assert_eq!(contest(rival(2, 2), false).next(&[rival(1, 1)], &[], stale()), Next::Fail(stale()));
-        assert_eq!(contest(rival(2, 2), true).next(&[], &[], stale()), Next::Linger(stale()));
-    }
-
-    #[test]
-    fn a_stale_change_is_not_made_again_while_another_attempt_may_land_it() {
-        let stale = || vec![(FileId::default(), Hindrance::Displaces)];
-        let [low, high] = [rival(1, 1), rival(1, 2)];
-        assert_eq!(contest(low, true).next(&[], &[high.1], stale()), Next::Await(vec![high.1]));
-        assert_eq!(contest(high, true).next(&[], &[low.1], stale()), Next::GiveWay(vec![low.1]));
-        assert_eq!(contest(high, true).next(&[], &[low.1], Vec::new()), Next::Publish);
+        assert_eq!(contest(rival(2, 2), false).next(&[rival(1, 1)], stale()), Next::Fail(stale()));
+        assert_eq!(contest(rival(2, 2), true).next(&[], stale()), Next::Linger(stale()));
     }
 }

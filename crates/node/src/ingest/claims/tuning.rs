@@ -13,6 +13,8 @@ pub const FRESH_LOOK: Duration = Duration::from_secs(1);
 pub const WIDE: usize = 64;
 /// How long rivals are waited for between two trials.
 pub const RIVAL_WAIT: Duration = Duration::from_millis(500);
+/// How long the other attempts at a stale change are given to find it stale too.
+pub const TWIN_WAIT: Duration = Duration::from_secs(3);
 /// How long an attempt stays pending for its client to make it again.
 pub const LINGER: Duration = Duration::from_secs(1);
 /// How long a witness that is up has before the other is asked too.

@@ -16,8 +16,9 @@ use ogv_view::PendingClaim;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::tuning::FRESH_LOOK;
-use super::{Claims, reach};
+use super::tuning::{FRESH_LOOK, WITNESS_WAIT};
+use super::{Claims, Stage, reach};
+use crate::cluster::PeerCall;
 use crate::views::LiveView;
 
 /// What this seat has signed, or is about to, for attempts that its view has not seen end.
@@ -43,8 +44,8 @@ pub struct Plea {
     pub cut: Cut,
     pub tried_at: u64,
     pub has_condition: bool,
-    /// The other witness may have signed a `Publish` already, so to decline would end nothing.
-    pub is_second: bool,
+    /// The other witness, if that may have signed a `Publish` already, and how long it was waited for.
+    pub in_doubt: Option<(NodeId, Duration)>,
 }
 
 /// A witness's answer. After an error, it may or may not have signed.
@@ -162,12 +163,17 @@ impl Claims {
 
     /// Unless it gives a pack, it has sealed nothing.
     async fn seal_publish(&self, plea: Plea) -> Result<Result<Position, Vec<FileId>>> {
-        let Plea { attempt, cut, tried_at, has_condition, is_second } = plea;
+        let Plea { attempt, cut, tried_at, has_condition, in_doubt } = plea;
         let cluster = self.query.peers.topology().layout().cluster;
         let (live, asked) = (self.query.views.any()?, Instant::now());
         reach(&live, &cut).await?;
-        let is_old = Duration::from_millis(self.signer.clock.now().saturating_sub(tried_at)) > FRESH_LOOK;
-        if is_old || has_condition && !is_second {
+        let age = Duration::from_millis(self.signer.clock.now().saturating_sub(tried_at));
+        let is_old = match in_doubt {
+            // To wait for one that has failed does not make the trial old, or that one fault could leave it in doubt.
+            Some((other, waited)) if age > FRESH_LOOK && age <= FRESH_LOOK + waited => self.answers(other).await,
+            _ => age > FRESH_LOOK,
+        };
+        if is_old || has_condition && in_doubt.is_none() {
             self.look(&live, has_condition).await?;
             let obstacles = self.query.trial(attempt, &live.view.now()?.token).await?.obstacles;
             let changed =
@@ -188,6 +194,15 @@ impl Claims {
         // A call that has waited out a freeze of this node comes with a trial that is stale.
         let sealed = self.seal(&live, signed, cut, asked.checked_sub(FRESH_LOOK).unwrap_or(asked)).await;
         sealed.inspect_err(|_| _ = self.book.lock().words.remove(&attempt)).map(Ok)
+    }
+
+    async fn answers(&self, node: NodeId) -> bool {
+        let (peers, call) = (&self.query.peers, PeerCall::Stages(Vec::new()));
+        tokio::select! {
+            biased;
+            answer = peers.call::<Vec<Option<Stage>>>(node, &call) => answer.is_ok(),
+            () = peers.overdue(node, WITNESS_WAIT + peers.round_trip(node).unwrap_or_default()) => false,
+        }
     }
 
     async fn seal(&self, live: &LiveView, signed: Signed, needs: Cut, checked: Instant) -> Result<Position> {

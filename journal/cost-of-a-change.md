@@ -84,8 +84,8 @@ So all that is particular to changes is about 310, and no trimming of it alone b
 
 | Step | Gain |
 |---|---|
-| A step names its attempt by the offset of the link that came with it | STEP |
-| A change's links on name tracks name it and its attempt by the first of them, as they share one log. Every node of a region has those. | NAME |
+| A step names its attempt by the offset of the link that came with it | Its link takes 35 bytes in place of 58. With the third row, steps take 35 bytes an operation in place of 68. |
+| A change's links on name tracks name it and its attempt by the first of them, as they share one log. Every node of a region has those. | 65 bytes in place of 109, or 15 an operation on each node |
 | A step on a change itself is logged on no track | In the first row's count |
 | A view with no row of a change in its log keeps no note of where it landed | None on three nodes. By reasoning, 4 of 10 such rows with eight nodes a region. |
 

@@ -200,8 +200,14 @@ impl<'a> Batch<'a> {
                     let edits =
                         edits.map(|&(whose, index)| (track, EditId { op: whose.op(claim, change), index }));
                     let patch = Incoming::of(Patch::step(claim, step, edits.collect()));
-                    let came_with_it = same.len() == 1 && same[0].edits.iter().all(|it| it.0 == Whose::Change);
-                    self.link(ix, track, effect, Incoming { attempted_at: came_with_it.then_some(at), ..patch });
+                    let came_with_it =
+                        same.len() == 1 && same[0].edits.iter().all(|it| it.0 == Whose::Change);
+                    self.link(
+                        ix,
+                        track,
+                        effect,
+                        Incoming { attempted_at: came_with_it.then_some(at), ..patch },
+                    );
                 }
             }
             Item::Refuse(attempt, seat) => sets.add_refusal(attempt, seat),
@@ -249,8 +255,12 @@ impl<'a> Batch<'a> {
         let compressed = compressed.unwrap_or_else(|| storage.compressor.compress_sent(&edits));
         // All name tracks share one log. A file's first link leaves out the id of its operation.
         let has_ids = |it: &&Member| it.track == TrackKind::Name && files.get(it.ix).id.0.op != op;
-        let earlier = self.gathered.get(&op).filter(|_| track == TrackKind::Name && matches!(head.role, Role::Attempted(..)));
-        let attempted_at = earlier.and_then(|members| members.iter().take(FEW_TRACKS).find(has_ids)).map(|it| it.at);
+        let earlier = self
+            .gathered
+            .get(&op)
+            .filter(|_| track == TrackKind::Name && matches!(head.role, Role::Attempted(..)));
+        let attempted_at =
+            earlier.and_then(|members| members.iter().take(FEW_TRACKS).find(has_ids)).map(|it| it.at);
         let patch = Incoming { head, sent: edits, compressed, attempted_at };
         let Touched { file, .. } = self.touched(ix);
         file.logged_bytes = file.logged_bytes.saturating_add(expanded_size(&patch.sent) as u32);

@@ -6,7 +6,9 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use ogv_core::api::Target;
-use ogv_core::{Body, Edit, EditId, Fate, FileId, FileView, OpId, Placement, Signed, Step, Wanted, WantedConflicts};
+use ogv_core::{
+    Body, Edit, EditId, Fate, FileId, FileView, OpId, Placement, Signed, Step, Wanted, WantedConflicts,
+};
 use ogv_reduce::Repository;
 
 use super::whole::is_drop;
@@ -81,7 +83,10 @@ pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Count
                 kind.is_some() && is_accounted_for,
                 "Kept: {edit:?} landed at {landed} ms, and is {fate:?} after what was first sent at {sent} ms.\n  {:?}\n  {cause:?}\n  {:?}",
                 truth.signed(edit.op).map(|signed| &signed.op),
-                repository.read(&Target::File(file), &Wanted { conflicts: WantedConflicts::All, ..Wanted::default() })
+                repository.read(
+                    &Target::File(file),
+                    &Wanted { conflicts: WantedConflicts::All, ..Wanted::default() }
+                )
             );
             counts.add(kind.unwrap_or_default(), 1);
         }

@@ -188,7 +188,11 @@ fn one_frozen_witness_leaves_no_change_in_doubt() {
         world.process(NodeId(frozen as u16)).unwrap().is_paused = true;
         assert!(!world.deliver(sound, &clients[sound], &edit));
         let is_saved = world.finish("the change", landing).unwrap();
-        assert_eq!(world.text(sound, &clients[sound], "g") == "new\n", is_saved, "node {frozen} after {delay} ms");
+        assert_eq!(
+            world.text(sound, &clients[sound], "g") == "new\n",
+            is_saved,
+            "node {frozen} after {delay} ms"
+        );
         assert!(clients[sound].is_complete());
     }
 }

@@ -127,7 +127,8 @@ impl Chains {
     pub fn link(&self, id: TrackId, chain: &mut Chain, pack: Applied, patch: &Incoming) {
         let (head, mut recent) = (record::link_head(&self.storage, chain.tail, pack), self.recent.lock());
         let is_kept = |&at: &u64| !self.storage.logs.is_discarded(id.space(), at);
-        let (locate, attempted_at) = (|op| recent.find(id, op).filter(is_kept), patch.attempted_at.filter(is_kept));
+        let (locate, attempted_at) =
+            (|op| recent.find(id, op).filter(is_kept), patch.attempted_at.filter(is_kept));
         let head = record::append_patch(head, &self.storage, id, (&patch.head, attempted_at), locate);
         (chain.tail, chain.tick) =
             (self.storage.logs.append(id.space(), &[&head, &patch.compressed]), pack.tick);

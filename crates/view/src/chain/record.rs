@@ -1,7 +1,9 @@
 //! Patches and links as the logs have them.
 
 use bytes::Bytes;
-use ogv_core::{Age, Edit, EditId, Entry, Format, Manner, OpId, Patch, Result, Role, Step, codec, error, fail};
+use ogv_core::{
+    Age, Edit, EditId, Entry, Format, Manner, OpId, Patch, Result, Role, Step, codec, error, fail,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -167,7 +169,10 @@ impl<'a> Decoder<'a> {
                 if !self.attempts.contains_key(&offset) {
                     self.op(&read_link(self.storage, self.id, offset)?)?;
                 }
-                self.attempts.get(&offset).copied().ok_or_else(|| error!(Corrupt, "a link in the view names no attempt"))
+                self.attempts
+                    .get(&offset)
+                    .copied()
+                    .ok_or_else(|| error!(Corrupt, "a link in the view names no attempt"))
             }
         }
     }
@@ -218,7 +223,9 @@ impl<'a> Decoder<'a> {
         let role = match role {
             ShortRole::Edits => Role::Edits,
             ShortRole::FirstClaim => Role::Claim(Age { stamp, first: op }),
-            ShortRole::Attempted(attempt) => Role::Attempted(Age { stamp, first: op }, self.resolve(attempt)?),
+            ShortRole::Attempted(attempt) => {
+                Role::Attempted(Age { stamp, first: op }, self.resolve(attempt)?)
+            }
             ShortRole::Step(step, op, own) => {
                 let op = self.resolve(op)?;
                 Role::Step(step, own.into_iter().map(|index| (self.id.kind, EditId { op, index })).collect())

@@ -475,8 +475,14 @@ impl Driver {
         self.claims.own.lock().insert(own.id, Stage::Lingering);
         let began = Instant::now();
         while began.elapsed() < TWIN_WAIT {
-            let stages = join_all(Vec::from_iter(twins.iter().map(|&twin| self.stage_of(twin, TWIN_WAIT)))).await;
-            twins = twins.into_iter().zip(stages).filter(|it| it.1 != Some(Stage::Lingering)).map(|it| it.0).collect();
+            let stages =
+                join_all(Vec::from_iter(twins.iter().map(|&twin| self.stage_of(twin, TWIN_WAIT)))).await;
+            twins = twins
+                .into_iter()
+                .zip(stages)
+                .filter(|it| it.1 != Some(Stage::Lingering))
+                .map(|it| it.0)
+                .collect();
             if self.await_ends(&twins).await {
                 let standing = self.standing().await?;
                 return Ok(standing.published_at.is_none() && standing.last.is_none());

@@ -170,7 +170,9 @@ impl Claims {
         let age = Duration::from_millis(self.signer.clock.now().saturating_sub(tried_at));
         let is_old = match in_doubt {
             // To wait for one that has failed does not make the trial old, or that one fault could leave it in doubt.
-            Some((other, waited)) if age > FRESH_LOOK && age <= FRESH_LOOK + waited => self.answers(other).await,
+            Some((other, waited)) if age > FRESH_LOOK && age <= FRESH_LOOK + waited => {
+                self.answers(other).await
+            }
             _ => age > FRESH_LOOK,
         };
         if is_old || has_condition && in_doubt.is_none() {

@@ -40,4 +40,4 @@ The history check's two allowances [were narrowed](history-check-allows-only-two
 | `nine_nodes_killed_at_once…` allows more operations after the second restart | No, by a witness's late step. Nothing can be lost unseen: all four digests at the earlier token must still be the same. |
 | With `regional` placement, only the home's writers in the command line's fault tests made whole changes | No: only the region that is cut off has to stop. The third region's writers make them again, through the cut. |
 | The test of a toll was replaced | Yes, for the new rule that an overloaded node is not left. It counts every call exactly. A call that is put off is now sent twice, where the old test allowed 3% more than once. |
-| `dead-claim-blocks-nothing-in-a-cut` restarts the dead node before it judges | No: it would have passed if only the restart ended the claim, or if no claim had been saved. A witness must now void it while the node is down. |
+| `dead-claim-blocks-nothing-in-a-cut` restarts the dead node before it judges | No: it would have passed if only the restart ended the claim, or if no claim had been saved. A witness must now void it while the node is down. Under load that script then failed, as its first client had 3 s to connect. That client now dies with its node, and has no short timeout. |

@@ -91,6 +91,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 ### Git
 
 - [A broken tag](a-broken-tag.md)
+- [An edit that comes with the return of its file is not held](a-call-is-checked-as-a-whole.md)
 - [A cherry-pick of an export](a-cherry-pick-of-an-export.md)
 - [A held commit is made on the lines that Git's earlier ones wrote](a-commit-is-made-on-gits-own-lines.md)
 - [A commit on top of a held one](a-commit-on-a-held-commit.md)
@@ -695,6 +696,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [`--mine` has the file that is in the way of one that follows a move](mine-has-the-rival-of-a-followed-file.md)
 - [The pages of a log are the whole log](pages-of-a-log-are-the-whole-log.md)
 - [Python's watchers catch up without bringing the cluster down](python-watchers-catch-up-cheaply.md)
+- [A view that is built again tells no old news](rebuilt-view-tells-no-old-news.md)
 - [An author hears of removed lines, however much they have written since](removals-are-told-after-a-wide-change.md)
 - [Replicas list the same conflicts at a past token](replicas-list-the-same-past-conflicts.md)
 - [A sync does not trace all that its author has written](sync-after-many-rewrites.md)

@@ -6,10 +6,10 @@
 `crates/sim/src/stories/doubts.rs` strike both at each moment of a landing, and showed three faults:
 
 - An edit of the same lines landed through another group, and was displaced when the witness came back.
-- The attempt stayed pending when the driver was back and the group had its majority again. Its rivals failed with `not_confirmed` for as long as the witness was down.
+- A driver that woke asked the second witness, which signed with no trial, however late, as the first was down. So a change landed after its condition had failed.
 - A leaf could drive. With it and one seat down every group had its majority, and the attempt was stuck all the same.
 
-Two more were found by reading. The second witness signed with no trial, however late, if the first was down: so a change could land 20 s after its condition had failed. And a witness that did try again
+One more was found by reading. A witness that did try again
 looked only for displaced lines and the condition, and not for a taken path or for new lines in a file that the change deletes.
 
 ## What cannot be had
@@ -61,5 +61,13 @@ What is left is the time until a node has noticed, and the race that [formats](.
 ## What is left
 
 - If the new attempt fails, the old one stays pending until its witness is back or replaced. That takes two faults at once, and a condition that fails or an edit that lands in the first second.
+- A driver that has restarted cannot help while the witness is down, as its group can then give no look. No change to several files lands until that node is back or replaced, as after any two such faults.
 - A node that has never heard of the attempt holds nothing for it. That takes a third fault, as the attempt was saved two round trips before its `Publish`.
 - While any attempt is in doubt, nodes check every edit, also one that its client has just checked. More of a hot file's edits are then held. Not measured.
+
+## What the simulator found afterwards
+
+| Seed, in that build | What it was |
+|---|---|
+| 520010193 | An attempt was pending at the end. Six drivers of one stale change took turns to linger. They now linger together. Two more seeds had the same message, and were not traced. |
+| 520005315 | No fault of the product, and the check still reports it. A delete of format 1 had seen the edit that replaced a landed line. An edit from beyond a cut displaced that, so the line was back in the deleted file, and named in its conflict. |

@@ -57,9 +57,7 @@ pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Count
                 };
                 published.is_some_and(is_decision_or_undo)
             };
-            // So may anyone, if it had its path on their side of a cut.
-            let was_cut = world.layout().placement == Placement::Regional && has_fault(world, landed..sent);
-            let is_decided = is_deleted && (was_cut || ops.iter().any(decides));
+            let is_decided = is_deleted && ops.iter().any(decides);
             let kind = kind
                 .or((waiting.contains(&file) && is_decided && matches!(fate, Some(Fate::Open(_))))
                     .then_some("deleted with a file that waited for its path"));

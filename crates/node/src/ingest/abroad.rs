@@ -20,7 +20,7 @@ impl Abroad {
             return Ok(());
         }
         live.reach(&token.packs).await?;
-        let whole = live.view.at(token)?.cut;
+        let whole = live.watch(live.view.at(token))?.cut;
         let new = whole.beyond(&self.0.lock());
         let of_group = async |(group, holders): (usize, &Vec<NodeId>)| {
             let packs =

@@ -88,7 +88,7 @@ A wrong guess: that a decision which restores a file at a taken path names both 
 
 | Check | Before | Now |
 |---|---|---|
-| `decisions_do_as_told` | It passed over a keep whose id named several contenders. | Such a keep names the edit, and is judged. Old lines that a side shows around its own edits are not demanded. |
+| `decisions_do_as_told` | It passed over a keep whose id named several contenders. | Such a keep names the edit, and is judged. Old lines that a side shows around its own edits are not demanded, if they had left the tree already. |
 | `no_line_is_lost` | What a decision brought counted for every edit that waited anywhere in the scene. | It counts for those that the decision showed or settled, and for the edits that they are copies of. |
 | All on lines | A deleted file's lines were held only if it was its conflict's first file. | They are held if any side shows them. |
 | `saved`, `replaced_work_stays` | A land that only withdraws had no operation. | It has the withdrawal, which must be in its token, and explains only the lines that it took back. |

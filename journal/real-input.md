@@ -58,7 +58,8 @@ These runs were of `pallets/click` again, for 60 s, on a machine with four to se
 | 8128 | `global` | 185 | 1,731 | 1,256 | Right |
 
 Each was a new bug, and is fixed: [the lost line](bugs/keeping-a-lost-undo-spares-a-line-kept-again.md), [the import](bugs/a-call-is-checked-as-a-whole.md) and [the doubled line](bugs/keeping-all-doubles-no-line-that-was-landed-again.md#when-the-first-land-was-decided-already).
-Five more lines were lost with the one, and the account excused them, as a keep had chosen against their copy. That is a fourth blind spot.
+Five more lines were lost with the one, and the account excused them, as a keep had chosen against their copy. A choice against a held contender now excuses none of its lines that are in the tree at that cut.
+One run with that rule (seed 9, `global`, one commit of ogv's sources) withheld 16 such excuses, and was right. The lost five were not played again.
 
 | Seed | Placement | Decisions | Lines written | Required | Result with those fixes |
 |---|---|---|---|---|---|

@@ -151,11 +151,11 @@ class Agent(Author):
         how: dict[str, Any] = {"keep_all": True}
         if way == "keep":
             how = {"keep": kept.edit}
-            gone = self._own_lines([it for it in conflict.contenders if it.edit != kept.edit])
+            gone = self._given_up([it for it in conflict.contenders if it.edit != kept.edit], token)
             gone.update(lines_of(*(side.now for side in kept.sides if not kept.in_tree)))
             gone.difference_update(lines_of(*(side.text for side in kept.sides)))
         elif way == "drop":
-            how, gone = {"drop": True}, self._own_lines(held)
+            how, gone = {"drop": True}, self._given_up(held, token)
         elif way == "words":
             how = {"merge": True}
         elif way in ("by hand", "tool") and conflict.kind == "path_taken":
@@ -179,6 +179,14 @@ class Agent(Author):
         )
         if way == "undone" and landed.saved:
             self._save("undo", self.begin(), set(), lambda: self.repo.undo(landed.op))
+
+    def _given_up(self, losers: list[ogv.Contender], token: str) -> set[str]:
+        """To drop a held contender removes nothing. So a line of it that is in the tree, as a copy's may be, must stay."""
+        held = [it for it in losers if not it.in_tree]
+        paths = sorted({side.path for it in held for side in it.sides})
+        files = self.repo.at(token).read_many(paths, missing_ok=True)
+        standing = set(lines_of(*(file.text for file in files)))
+        return self._own_lines(held) - standing | self._own_lines([it for it in losers if it.in_tree])
 
     def _own_lines(self, contenders: list[ogv.Contender]) -> set[str]:
         """A held change goes with its uncontested files too, and a decision that lost with the lines that it kept."""

@@ -41,3 +41,17 @@ The history check's two allowances [were narrowed](history-check-allows-only-two
 | With `regional` placement, only the home's writers in the command line's fault tests made whole changes | No: only the region that is cut off has to stop. The third region's writers make them again, through the cut. |
 | The test of a toll was replaced | Yes, for the new rule that an overloaded node is not left. It counts every call exactly. A call that is put off is now sent twice, where the old test allowed 3% more than once. |
 | `dead-claim-blocks-nothing-in-a-cut` restarts the dead node before it judges | No: it would have passed if only the restart ended the claim, or if no claim had been saved. A witness must now void it while the node is down. Under load that script then failed, as its first client had 3 s to connect. That client now dies with its node, and has no short timeout. |
+
+## The changes after `40527d0f`
+
+| Change | As strict as before? |
+|---|---|
+| The account of lines computes a list's newline and crossed lines, knows a change's other operations, a restored file and a displaced line | Yes, and stricter for lists. |
+| It lets the undo of a move give a line an order that it has had | No: any such order passes, and not only that from before the move. |
+| It takes a kept copy to remove what its original did | No: it does so for any decision on the copy's conflict, a drop too. |
+| `decisions_do_as_told` did not demand a line that any kept side had in its base | No: that spared a moved line, and one that another kept edit was built on. Now it spares only those that had left the tree. |
+| The check of promises takes a line as held if a side shows it standing, and the tree lacks it | No: it does not ask that the line's file is deleted. |
+| `random-squashes-bring-back-nothing` requires people's lines beside Git's side | Yes, but it takes the contested stretch from the product, and ignores order. |
+| The driver on real input follows one hint three times | No for that refusal, whose cause it does not check. Any other now fails at once. |
+| An idle watcher on twelve nodes may allocate 19.4 times, and not 8.2 | No: it was measured at 10.1, so the usual margin gives 11.7. |
+| MCP's tests of cancelled work and of blank arguments, the view's test of notices, and `undo OP .` in a script | Yes. The simulator's stories now show that the right watcher is woken. |

@@ -174,9 +174,11 @@ def decision_does(intent: Intent, before: Step, after: Step) -> Iterator[Case]:
         return  # The file that it changed may be the one that waits for its path.
     conflict, how, value = (intent.event[part] for part in ("conflict", "how", "value"))
     kept = [c for c in conflict["contenders"] if not c["in_tree"] and (how == "all" or is_named(c, value))]
-    wanted = {m for c in kept for m in own_lines(c)}
-    # A file that it moves is shown whole, with any old lines beside its edits that others have removed since.
-    wanted -= {m for c in kept for side in c["sides"] for m in markers(side["base"])}
+    wanted = set[str]()
+    for contender in kept:
+        # A file that it moves is shown whole, with any old lines beside its edits that others have removed since.
+        old = {m for side in contender["sides"] for m in markers(side["base"])}
+        wanted |= own_lines(contender) - (old - set(before.tree))
     if how == "all":  # It keeps new lines, and not old ones that a held decision would have put back.
         wanted &= {m for other in before.waiting for m in other.writes}
         wanted -= {m for other in before.inside if other.what == "edit" for m in other.takes}

@@ -35,8 +35,19 @@ A read whose caller has gone also leaves the queue for memory, where it had stay
 
 By itself, with `peak` at 500 a second and a load of 250, the p99 was 905 and 422 ms before, and 766 and 416 after. That is within the noise.
 
-**The four minutes are not explained for certain.** The same scenes on the old build, on five and on two cores at a load of 100 to 200, did not stop. On two cores the windows did stand at 16,
-and long reads filled their half of the budget, at 20 MB each. Their wait for it is one cause of the error that was seen.
+## The four minutes
+
+The low priority was a wrong guess at their cause. With 44 scenes at once on three cores, the cluster stopped after all its nodes were killed, with and without the two changes above.
+Its cores were full, its queues short, and long reads held their half of the budget, at 20 MB each. Of one node's time, 57% went on reading packs from the disk, for pages of the log.
+
+- After a restart no pack is in memory. A page of up to 1,024 operations read each pack by itself, and so unpacked its run again from the start. Wanted packs that lie close are now read together (`query/picking.rs`).
+- Such a page took seconds, so it was asked of other regions too, and then again by its client. Nothing stopped the earlier copies: these calls between nodes did not count as long reads,
+  and a node whose own caller had gone went on waiting for them. Both now end, and free their memory.
+
+Before, the clients of two such runs had not finished after five minutes. With both fixes they had after 157 s, in one run at a somewhat lower load. The fixes were not measured apart.
+The nodes still took 18 s to be ready after all were killed, against 22 and 45 before. Reading the cuts back was still going on two minutes later, so that run was not judged.
+
+Two earlier tries did not show it. Their Python package was too old for the scenes, some of which ended early.
 
 ## What this could not measure
 

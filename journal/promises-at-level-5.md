@@ -114,6 +114,6 @@ A *storm* is a throwaway variant that plays only `claims` and `sides`, with more
 | Promises | 9203 | `global` | After | 3,493 of 3,514 | Nothing |
 | Promises | 9204 | `regional` | After | 2,692 | Nothing |
 
-Storms 3 and 4 ran at once, and nearly stopped for four minutes after their last fault, as the machine's load rose to 200. Clients were told `overloaded`, or got no answer. [Two faults](busy-nodes.md) may explain it, but it was not seen again.
+Storms 3 and 4 ran at once, and nearly stopped for four minutes after their last fault, as the machine's load rose to 200. Clients were told `overloaded`, or got no answer. [Pages of the log that nobody waited for](busy-nodes.md#the-four-minutes) stopped a cluster in the same way.
 
 The throwaway test still reports about one scene in a thousand. In that one, a line that had been undone came back with a kept move of its deleted file, and a later undo took it out again. The judge would probably report that too.

@@ -92,7 +92,8 @@ impl PeerCall {
     pub fn is_long_read(&self) -> bool {
         match self {
             Self::Answer { request, .. } => request.call.is_long_read(),
-            Self::Contents { .. } => true,
+            Self::Contents { .. } | Self::Fetch(_) | Self::Summarise(_) => true,
+            Self::Ask(_, Ask::Search { .. } | Ask::Changes { .. } | Ask::Summarise(_)) => true,
             Self::Ask(_, ask) => matches!(ask, Ask::Conflicts(_) | Ask::Happened { .. } | Ask::Grep(_)),
             _ => false,
         }

@@ -237,7 +237,12 @@ impl Peers {
         let is_long_read = call.is_long_read();
         async move {
             match is_long_read {
-                true => link.rpc().await?.call_or_cancel(message.into(), Duration::ZERO).await,
+                true => {
+                    let call =
+                        async { link.rpc().await?.call_or_cancel(message.into(), Duration::ZERO).await };
+                    // Boxed, as nearly all calls are short ones.
+                    Box::pin(errand::unless_abandoned(call)).await?
+                }
                 false => link.call(message.into()).await,
             }
         }

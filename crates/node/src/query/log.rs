@@ -1,6 +1,6 @@
 //! Pages of history, from the views' indexes. The stores have what is said of each operation.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ogv_core::api::{By, LogCursor, LogFilter, LogPage, Summary, Target};
 use ogv_core::{OpId, Position, RepoPath, Result, Shard, ShardSet, Signed, Token, fail};
@@ -12,6 +12,7 @@ use crate::query::Query;
 use crate::query::bounds::{Filling, in_order, page};
 use crate::query::history::{as_edits, name_files, summary, summary_bytes};
 use crate::query::operations::OPERATIONS_PER_CALL;
+use crate::query::picking::Picker;
 use crate::views::LiveView;
 
 /// A page of a file's history first reads this many more patches than it needs, as some are repeats.
@@ -125,19 +126,15 @@ impl Query {
     }
 
     pub(super) async fn summarise_places(&self, places: Vec<(Position, u32)>) -> Result<Vec<Summary>> {
-        let (mut answer, mut packs) = (Filling::new(summary_bytes), BTreeMap::new());
+        let (mut answer, mut packs) =
+            (Filling::new(summary_bytes), Picker::new(self, places.iter().map(|it| it.0)));
         for (position, place) in places {
             let signed = if position.number == 0 {
                 Signed::clone(&self.genesis)
             } else {
-                let pack = match packs.remove(&position.stream) {
-                    Some((number, pack)) if number == position.number => pack,
-                    _ => self.stored(position.stream, position.number..position.number + 1).await?.remove(0),
-                };
-                let Some(op) = pack.ops.get(place as usize).cloned() else {
+                let Some(op) = packs.pack(position).await?.ops.get(place as usize).cloned() else {
                     fail!(Corrupt, "an operation is not where the index says"; "verify the repository");
                 };
-                packs.insert(position.stream, (position.number, pack));
                 crate::work::sized(op.len(), move || Signed::decode(op)).await?
             };
             if !answer.add(summary(&signed, position)) {

@@ -13,6 +13,7 @@ mod history;
 mod log;
 mod notices;
 mod operations;
+mod picking;
 mod search;
 
 use std::sync::Arc;

@@ -14,6 +14,7 @@ use crate::cluster::{PeerCall, SLOW_HEDGE_DELAY, all_of};
 use crate::feed::bytes_of;
 use crate::query::Query;
 use crate::query::bounds::{ANSWER_BYTES, Filling, in_order};
+use crate::query::picking::Picker;
 use crate::work::sized;
 
 pub const OPERATIONS_PER_CALL: usize = 1024;
@@ -128,18 +129,14 @@ impl Query {
         take: fn(OpId, Bytes, Position) -> Result<T>,
         size: fn(&T) -> usize,
     ) -> Result<Vec<T>> {
-        let (mut answer, mut last) = (Filling::new(size), None::<Arc<Pack>>);
+        let (mut answer, mut packs) = (Filling::new(size), Picker::new(self, wanted.iter().map(|it| it.1)));
         for (op, position) in wanted {
             let found = match position.number {
                 0 => (self.genesis.id == op)
                     .then(|| take(op, self.genesis.bytes.clone(), position))
                     .transpose()?,
-                number => {
-                    let pack = match last.take().filter(|pack| pack.position == position) {
-                        Some(pack) => pack,
-                        None => self.stored(position.stream, number..number + 1).await?.remove(0),
-                    };
-                    let (places, pack) = (self.places.clone(), last.insert(pack).clone());
+                _ => {
+                    let (places, pack) = (self.places.clone(), packs.pack(position).await?);
                     let (size, find) = (bytes_of(&pack), move || {
                         places.find(op, &pack)?.map(|bytes| take(op, bytes, position)).transpose()
                     });

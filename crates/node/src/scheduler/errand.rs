@@ -34,7 +34,7 @@ impl Scheduler {
 }
 
 /// Gives up `wait` once nobody waits for the answer.
-pub(super) async fn unless_abandoned<T>(wait: impl Future<Output = T>) -> Result<T> {
+pub async fn unless_abandoned<T>(wait: impl Future<Output = T>) -> Result<T> {
     let gone = OptionFuture::from(CURRENT.try_with(|errand| errand.gone.clone()).ok());
     tokio::select! {
         biased;

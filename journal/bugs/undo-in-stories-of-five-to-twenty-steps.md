@@ -59,16 +59,25 @@ Four were the account's mistakes.
 | 91113 | It took a late merge for the remover of a line that had come since its read, and that it had only displaced. | Such a line may come back, if it was still in a conflict. |
 | 82020 | It did not know that an undo's copy replaces the held lines that its original did. No side shows those. | To keep the copy is to be without just those lines. |
 
+## Gone lines in the wrong gap
+
+A gone line is kept in a gap, which need not be its place in the lasting order. Two hunks took the gap for the place. The stories are tests in `lists.rs`.
+
+| Seed | What went wrong | Cause | Fix |
+|---|---|---|---|
+| 92373, lists | An entry returned above earlier ones. | It was removed while it stood above an unfinished last line. When that line was ended, the standing entries went below it, and the gone one stayed above. | A hunk that ends or removes such a line puts the gone lines that belong below it there. |
+| 94021, lists | A line returned below an entry that it had been above. | It was kept in the gap below two entries. A hunk replaced the second entry and the next line, and counted it among the lines that it replaced. So it never passed the first. | A gone line that belongs above all that a hunk removes is not bound to that hunk's lines. |
+
+Seed 92617 was the account's mistake. It expected `\n` after a list's only line, where the new lines have shown the ending since 90013. It now expects theirs.
+**Wrong guess.** That seed had been put down to how the account finds the ending's operation.
+
 ## Still open
 
-With all those fixes but that of 91147, seeds from 92000 passed 539,000 steps, and three failed. With that fix too, seeds from 94000 passed 91,000, and two failed. Each fails without the fixes too. They were read, and not traced.
+With all those fixes but that of 91147, seeds from 92000 passed 539,000 steps, and three failed. With that fix too, seeds from 94000 passed 91,000, and two failed. Each fails without the fixes too. Those that are left were read, and not traced.
 
 | Seed | Test | What happens | It looks like |
 |---|---|---|---|
 | 92162 | Moves | A line is added to a deleted file, and undone there. The file is restored, deleted and restored by undos. Undoing one of those brings the line back. | A wrong answer. |
-| 92373 | Lists | The last entry above an unfinished line is removed, and that line is then ended. The undo puts the entry above it, and above earlier entries. | A wrong answer. The gone entry seems to stay in the gap above that line. |
-| 92617 | Lists | A change ends a list's last line, and its undo leaves that newline, as the manual says. | The account's: it may miss the ending's operation, which it finds by its stamp. |
-| 94021 | Lists | An undo by author swaps two lines, after 21 steps. | Unknown. |
 | 94073 | Lists | An undo by author brings back a line that the keep of a lost decision had removed. | Unknown. |
 
 

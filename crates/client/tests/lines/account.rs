@@ -721,7 +721,7 @@ impl Play {
             && earlier.conflicts.iter().all(|it| it.kind != ConflictKind::PathTaken)
         {
             let expected = self.model.uncrossed((*earlier).clone(), &before);
-            let expected = expected.with_newlines(&self.ended_for(op).await);
+            let expected = expected.with_newlines(&self.ended_for(op).await, self.ending);
             require!(
                 expected.tree(&left) == after.tree(&left),
                 "undoing the last change did not restore the tree"

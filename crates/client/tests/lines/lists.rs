@@ -261,3 +261,34 @@ fn a_last_line_is_ended_like_those_written_with_it_if_the_list_shows_no_ending()
         assert_eq!(world.text("log").await, "a\r\nb\r\n");
     })
 }
+
+/// B's entries cross A's edit, which keeps the last line from being ended. Later that line is ended, or removed.
+#[test]
+fn an_entry_that_was_removed_above_an_unfinished_last_line_returns_below_earlier_entries() {
+    for (at, words, expected) in [(4..4, "d", "a end b1 b2 b3 d"), (3..4, "", "a b1 b2 b3")] {
+        run(async |world| {
+            world.file(".ogvrules", "f=all\n").await;
+            let f = world.file("f", "1\nend").await;
+            world.land('A', [splice(&f, 0..1, "a")]).await;
+            world.land('B', [splice(&f, 2..2, "b1 b2 b3")]).await;
+            let removal = world.land('C', [splice(&world.read("f").await, 3..4, "")]).await;
+            assert_eq!(world.text("f").await, "a\nb1\nb2\nend");
+            world.land('D', [splice(&world.read("f").await, at, words)]).await;
+            world.undo(removal.op).await;
+            assert_eq!(world.text("f").await, lines(expected));
+        })
+    }
+}
+
+#[test]
+fn a_line_returns_above_an_entry_though_the_next_entry_has_been_replaced() {
+    run(async |world| {
+        let [log, _] = world.start_with([("log", "1 2 3 4"), (".ogvrules", "log=all")]).await;
+        world.land('A', [splice(&log, 2..2, "a1 a2")]).await;
+        let removal = world.land('C', [splice(&log, 1..3, "")]).await;
+        world.land('B', [splice(&world.read("log").await, 2..4, "b")]).await;
+        assert_eq!(world.text("log").await, lines("1 a1 b"));
+        world.undo(removal.op).await;
+        assert_eq!(world.text("log").await, lines("1 2 a1 3 b"));
+    })
+}

@@ -162,8 +162,9 @@ impl State {
         Self { token, offered, files, conflicts: world.conflicts(&reader).await, deleted }
     }
 
-    /// As it is once the last lines of some files have been ended, each like the line above it.
-    pub fn with_newlines(&self, files: &BTreeSet<FileId>) -> Self {
+    /// As it is once the last lines of some files have been ended, each like the line above it. An only line
+    /// ends like the `new` lines that are written with it.
+    pub fn with_newlines(&self, files: &BTreeSet<FileId>, new: &str) -> Self {
         let mut state = self.clone();
         for view in state.files.iter_mut().filter(|view| files.contains(&view.file)) {
             let text = &mut Arc::make_mut(view).lines.text;
@@ -172,7 +173,7 @@ impl State {
                     .iter()
                     .rev()
                     .nth(1)
-                    .is_some_and(|it| it.ends_with(b"\r\n"));
+                    .map_or(new == "\r\n", |it| it.ends_with(b"\r\n"));
                 *text = [&text[..], if is_crlf { &b"\r\n"[..] } else { b"\n" }].concat().into();
             }
         }
@@ -299,7 +300,7 @@ impl Model {
                 |it: &&Line| below.contains(it) && self.crossed.contains(&((*it).clone(), last.clone()));
             let passed = above.iter().rev().take_while(is_passed).count();
             if passed > 0 {
-                state = state.with_newlines(&[file].into());
+                state = state.with_newlines(&[file].into(), "\n");
                 let Lines { text, origins, .. } = &mut Arc::make_mut(&mut state.files[at]).lines;
                 let each = origins.iter().flat_map(|run| {
                     (0..run.count).map(|it| Span { start: run.start + it, count: 1, ..*run })

@@ -445,6 +445,29 @@ impl Follower {
         Ok(())
     }
 
+    /// Entries may stand above an unfinished last line that they belong below. Once that line is ended or `removed`,
+    /// those that are gone from the gap above it go below it, as the standing ones do.
+    fn uncross(&mut self, reader: &mut Reader, removed: &[Line], spent: &[(Ref, u32)]) -> Result<()> {
+        let (&[.., last], &[.., above, below]) = (removed, spent) else { return Ok(()) };
+        if last.ending == Ending::Whole || !reader.track.is_woven() {
+            return Ok(());
+        }
+        let mut floor = 0;
+        for ghost in self.ghosts.remove(&above).into_iter().flatten() {
+            // Any other was gone before that line came, and the hunk that wrote the line has placed it.
+            let may_have_crossed = ghost.by > last.maker || reader.record(ghost.line.maker)?.shape.is_entry();
+            if may_have_crossed && !ghost.sticks && stands_before(reader, last, ghost.near)? {
+                let there = self.ghosts.entry(below).or_default();
+                let index = there.len() - reader.passes(&ghost, there[floor..].iter())?;
+                there.insert(index, ghost);
+                floor = index + 1;
+            } else {
+                self.ghosts.entry(above).or_default().push(ghost);
+            }
+        }
+        Ok(())
+    }
+
     /// Moves what was in the gaps that a hunk spends, and the lines that it removes, into the gaps that it makes.
     fn visit(&mut self, reader: &mut Reader, edit: Ref, index: u32) -> Result<()> {
         let record = reader.record(edit)?;
@@ -465,6 +488,9 @@ impl Follower {
         let spent =
             Vec::from_iter(spent.flat_map(|it| (it.start..it.start + it.count).map(|gap| (it.edit, gap))));
         self.gather_above_entries(reader, &removed, &spent)?;
+        self.uncross(reader, &removed, &spent)?;
+        // How many of `moved` are above all that the hunk removes.
+        let mut outside = 0;
         for (at, &gap) in spent.iter().enumerate() {
             let place = |ghost: &Ghost| match at {
                 _ if count == 0 => usize::from(ghost.sticks) * last,
@@ -474,12 +500,15 @@ impl Follower {
             };
             let mut floor = 0;
             for ghost in self.ghosts.remove(&gap).into_iter().flatten() {
+                let index = moved.len() - reader.passes(&ghost, moved[floor..].iter().map(|(_, it)| it))?;
+                // One that belongs above the entries before its gap may be above the whole hunk, and further up yet.
+                let is_within = index > outside;
+                outside += usize::from(!is_within);
                 let sticks = if at == count {
                     ghost.sticks
                 } else {
-                    last > 0 && at < above_entry && (ghost.sticks || at > 0 && count != last)
+                    last > 0 && at < above_entry && (ghost.sticks || is_within && count != last)
                 };
-                let index = moved.len() - reader.passes(&ghost, moved[floor..].iter().map(|(_, it)| it))?;
                 let place = moved.get(index).map_or(place(&ghost), |(place, _)| *place);
                 self.moves += moved.len() - index;
                 moved.insert(index, (place, Ghost { sticks, ..ghost }));

@@ -56,6 +56,8 @@ So a quarter fewer calls did not lower the nodes' total at that rate.
 ## Wrong guesses
 
 - The first dossier followed only a conflict's `attempts`. Those are a node's claims, which list edits and have none, so it found no other files and saved half of what it should. The test that counts calls showed that.
+- An outline skipped the dossier for a held delete if the file's deepest edit was its creation, taking that to mean that it had no other. But an edit in the same second is no deeper, so the outline left out its author.
+  The account of lines found that in 5 of 90 seeds. A held delete reads the dossier again.
 - We expected the client's decisions to have a hot spot. They are 18% of its time, and no function has over 1%.
 
 ## The client's own time

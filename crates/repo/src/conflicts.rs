@@ -227,8 +227,7 @@ impl Client {
         self.session.met.note_place(id, first.file);
         // What it has met in such a file may be no contender there, and takes some finding.
         let may_have_met_more = |view: &&FileView| match held_name(view, id) {
-            Some((_, Some(_))) => false,
-            Some((_, None)) => view.source(view.deepest_content).edit != view.file.0,
+            Some((_, entry)) => entry.is_none(),
             None => {
                 view.entry.is_none()
                     && view.conflict(id).is_some_and(|it| it.kind != ConflictKind::DeletedAndEdited)

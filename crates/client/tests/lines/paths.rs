@@ -336,3 +336,18 @@ fn a_held_move_shows_the_lines_that_it_would_bring_whichever_file_of_its_change_
         })
     }
 }
+
+/// An edit within the second of its file's creation is no deeper than that.
+#[test]
+fn the_outline_of_a_held_delete_names_an_edit_that_it_has_not_seen() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        world.land('A', [put(&f, "a")]).await;
+        world.land('B', [to(&f, Wish::Move("g".into()))]).await;
+        let landed = world.land('C', [to(&f, Wish::Delete)]).await;
+        assert!(landed.held);
+        let listed = world.by('C').list_conflicts(Default::default());
+        let listed: Vec<_> = futures::TryStreamExt::try_collect(listed).await.unwrap();
+        assert!(listed.iter().any(|it| it.names(world.by('A').signer().author)), "{listed:#?}");
+    })
+}

@@ -71,15 +71,27 @@ A gone line is kept in a gap, which need not be its place in the lasting order. 
 Seed 92617 was the account's mistake. It expected `\n` after a list's only line, where the new lines have shown the ending since 90013. It now expects theirs.
 **Wrong guess.** That seed had been put down to how the account finds the ending's operation.
 
+## An undo that a restore finishes
+
+An undo that finds its file deleted leaves the lines, and the undo that restores the file takes them back for it. Seed 92162 showed one fault in that. Reading the code suggested two more, and a short story proved each.
+
+| What went wrong | Cause | Fix |
+|---|---|---|
+| Seed 92162: after a second restore, undoing the first again brought back an undone line. | The count placed the finished undo when it was made, and so took the file to have lacked the line from then on. | It counts from the restore that finished it. |
+| Undoing a restore brought back an undone line, if the file stayed for others' work. | The lines go back to wait for the next restore, and none comes. | If the file stays, this undo finishes the earlier one in its turn. |
+| An undo by author restored a file, and an earlier undo of one of its edits was then undone. The line came back. | The restore's list did not tell its own targets from those that it had finished. | The latter have rows of their own, without `took_lines`. Lists from before are read as they were. |
+
+The account can miss the last two: it asks nothing of an undo that has said that its file is deleted, or whose file has been restored.
+To keep the lines out even when the undo of a restore deletes the file again was not built. By reading, they would be lost if the first undo were then undone.
+
+Seed 94073 was the account's mistake. A lost decision was kept, which only carried one author's lines, and that author was then undone. The rival's lines return, as the manual says.
+The account followed a lost decision to the edits that it settled, but not through a second one. It now goes by the lines that were kept: the rival's may return only if the undo takes back all of those.
+
 ## Still open
 
-With all those fixes but that of 91147, seeds from 92000 passed 539,000 steps, and three failed. With that fix too, seeds from 94000 passed 91,000, and two failed. Each fails without the fixes too. Those that are left were read, and not traced.
+Before the last two sections' fixes, seeds from 92000 passed 539,000 steps and three failed, and seeds from 94000 passed 91,000 and two failed. Those five are ended.
 
-| Seed | Test | What happens | It looks like |
-|---|---|---|---|
-| 92162 | Moves | A line is added to a deleted file, and undone there. The file is restored, deleted and restored by undos. Undoing one of those brings the line back. | A wrong answer. |
-| 94073 | Lists | An undo by author brings back a line that the keep of a lost decision had removed. | Unknown. |
-
+Seed 92162 also fails in three tests, with no undo in the story that was read. A keep from an old read is refused, as a held change needs a directory where a file is, and the advice is to keep a side. It has not been traced.
 
 A struck held line comes in only if the decision put in some line of the striking edit, or of the hunk that it struck from. Otherwise nothing shows whether the two were taken or dropped, and the result names the line.
 That is so in the lists of seed 71010. A merge by hand closed both an edit and its held undo, and left the lines as it would have by dropping both. To bring the line in could overrule that decision. History has it.

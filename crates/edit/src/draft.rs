@@ -33,6 +33,8 @@ pub struct Draft {
     pub(crate) copied: Copied,
     /// Of an undo, what it takes back.
     pub targets: Targets,
+    /// In each file, the targets of earlier undos whose lines an undo takes back for them.
+    pub(crate) finished: BTreeMap<FileId, BTreeSet<OpId>>,
     /// Of an undo, the files in which it leaves lines or a name, because others have since changed them or taken
     /// the old path.
     pub outdone: BTreeSet<FileId>,

@@ -195,8 +195,10 @@ impl<'a> Ledger<'a> {
             let by_stamp = next.map(|(_, at)| at - 1).fold(by_stamp, Moment::min);
             own.unwrap_or_else(|| (after_targets.fold(by_stamp, Moment::max), undo.stamp))
         };
-        let mut undos =
-            Vec::from_iter(earlier.iter().filter(|it| it.took_lines).map(|it| (moment_of(it), it)));
+        let finisher =
+            |undo: &Earlier| undo.finisher.and_then(|op| earlier.iter().find(|it| it.ops.contains(&op)));
+        let undos = earlier.iter().filter(|it| it.took_lines);
+        let mut undos = Vec::from_iter(undos.map(|it| (moment_of(finisher(it).unwrap_or(it)), it)));
         for (at, undo) in &undos {
             undo.ops.iter().for_each(|&op| _ = moments.entry(op).or_insert(*at));
         }

@@ -41,7 +41,9 @@ impl Earlier {
             ops,
             stamp,
             targets: self.ops.clone(),
+            own_targets: None,
             took_lines: true,
+            finisher: None,
         })
     }
 }

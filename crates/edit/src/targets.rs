@@ -36,7 +36,8 @@ pub struct Target {
     pub op: OpId,
     /// Whether the undo has an edit of that file which is meant to apply.
     pub is_edited: bool,
-    /// Whether it takes back the target's lines there.
+    /// Whether it takes back the target's lines there. If it does so for another row of the file, a row without this
+    /// is the target of an earlier undo, whose work it finishes. An operation can have a row of each kind.
     pub took_lines: bool,
 }
 
@@ -58,7 +59,9 @@ impl Draft {
     pub(crate) fn list_targets(&self, signer: &Signer, about: &mut About) -> Result<Vec<Vec<Outgoing>>> {
         let rows = self.targets.iter().flat_map(|(&file, &(ref ops, took_lines))| {
             let is_edited = self.changed.get(&file).is_some_and(|it| !it.edits.is_empty());
-            ops.iter().map(move |&op| Target { file, op, is_edited, took_lines })
+            let others = self.finished.get(&file).into_iter().flatten().map(|op| (op, false));
+            let all = ops.iter().map(move |op| (op, took_lines)).chain(others);
+            all.map(move |(&op, took_lines)| Target { file, op, is_edited, took_lines })
         });
         let (rows, mut pages) = (Vec::from_iter(rows), Vec::<Outgoing>::new());
         let mark = self.mark(about);

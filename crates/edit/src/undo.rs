@@ -29,6 +29,8 @@ struct Undo<'a> {
     /// Those of `undone` that have a bearing on the file.
     targets: BTreeSet<OpId>,
     earlier: &'a [Earlier],
+    /// The targets of earlier undos whose lines were taken back by a restore that is now undone.
+    lapsing: BTreeSet<OpId>,
     /// What stands undone once this is done.
     voids: Voids,
     /// The held edits that a decision took, and that only carried the lines of others, which stay: lost decisions,
@@ -192,7 +194,8 @@ impl Draft {
         let restorers = returns.map(|pair| view.source(pair[1].source).edit.op).collect();
         let known = view.sources.iter().map(|it| &it.edit.op).chain(earlier.iter().flat_map(|it| &it.ops));
         let targets = BTreeSet::from_iter(known.filter(|op| undone.contains_key(op)).copied());
-        let earlier = &with_finished(earlier, &restorers, &targets)[..];
+        let (earlier, lapsing) = with_finished(earlier, &restorers, &targets);
+        let earlier = &earlier[..];
         let originals =
             taken_unwritten(view).filter_map(|it| Some((it.source, original(view, it, operations)?.op)));
         let originals = BTreeMap::from_iter(originals);
@@ -205,7 +208,8 @@ impl Draft {
         let copiers = lost.chain(taken_copies(view).filter(is_opened_again)).map(|edit| edit.source);
         let copiers = copiers.chain(originals.keys().copied()).collect();
         let (voids, left) = (Voids::of_all(earlier, &targets), self.account.left.len());
-        let undo = Undo { view, trace, undone, targets, earlier, voids, copiers, originals, operations };
+        let undo =
+            Undo { view, trace, undone, targets, earlier, lapsing, voids, copiers, originals, operations };
         // An undo with no edit of the file has only its stamp to show which came first.
         self.not_before = earlier.iter().map(|it| it.stamp.saturating_add(1)).fold(self.not_before, u64::max);
         // A file that was never in the tree has only held edits.
@@ -297,7 +301,11 @@ impl Draft {
         let Undo { view, trace, earlier, operations, .. } = *undo;
         let mut left_of_names = Vec::new();
         let (entry, delete) = undo.name(&mut left_of_names);
-        let postponed = if entry.is_some() { undo.postponed() } else { BTreeSet::new() };
+        let mut postponed = if entry.is_some() { undo.postponed() } else { BTreeSet::new() };
+        // Only a deleted file can wait for another restore to take those lines back.
+        if entry.is_some() || delete.is_some_and(|delete| undo.later_writer(delete).is_some()) {
+            postponed.extend(&undo.lapsing);
+        }
         let (targets, copiers) = (&(&undo.targets | &postponed), &undo.copiers);
         let request =
             Request { view, trace, targets, earlier, copiers, originals: &undo.originals, operations };
@@ -450,12 +458,15 @@ impl Draft {
             self.not_before = self.not_before.max(view.source(view.named_by).stamp.saturating_add(1));
         }
         if let Some(listed) = self.targets.get_mut(&view.file).filter(|_| took_lines || found_them_taken) {
-            *listed = (&listed.0 | &postponed, true);
-            if view.in_tree
-                && !view.last_entry.is_note()
-                && !listed.0.is_empty()
-                && self.file(view).edits.is_empty()
-            {
+            listed.1 = true;
+            let is_listed = !listed.0.is_empty() || !postponed.is_empty();
+            // Only beside targets of its own can the list show which are another's.
+            if listed.0.is_empty() {
+                listed.0 = postponed;
+            } else {
+                self.finished.insert(view.file, postponed);
+            }
+            if view.in_tree && !view.last_entry.is_note() && is_listed && self.file(view).edits.is_empty() {
                 self.file(view).place = Some(self.file(view).mark(view));
             }
         }

@@ -17,24 +17,30 @@ pub struct Earlier {
     pub stamp: u64,
     /// What it took back there.
     pub targets: BTreeSet<OpId>,
+    /// Those that it was asked for, if it says that it took back others for earlier undos.
+    pub own_targets: Option<BTreeSet<OpId>>,
     /// Whether it took back their lines. Those of a file that it left deleted are as they were.
     pub took_lines: bool,
+    /// An operation of the later undo that took its lines back for it. Only from then on has the file been without them.
+    pub finisher: Option<OpId>,
 }
 
 /// An undo that restores a file lists the targets of those that had left its lines as they were, and takes those lines
 /// back. That is their doing, and ends if they are undone, even while the restore is too and only `targets` keep it so.
+///
+/// Also gives the targets whose lines are out only by a restore that is among `targets`.
 pub(crate) fn with_finished(
     undos: &[Earlier],
     restorers: &BTreeSet<OpId>,
     targets: &BTreeSet<OpId>,
-) -> Vec<Earlier> {
+) -> (Vec<Earlier>, BTreeSet<OpId>) {
     let (before, after) = (Voids::of_all(undos, &BTreeSet::new()), Voids::of_all(undos, targets));
     let stands = |undo: &Earlier, voids: &Voids| undo.ops.iter().all(|&op| voids.undone_at(op).is_none());
-    let mut all = undos.to_vec();
+    let (mut all, mut lapsing) = (undos.to_vec(), BTreeSet::new());
     for (at, waited) in undos.iter().enumerate().filter(|(_, it)| !it.took_lines && !it.targets.is_empty()) {
         let finishes = |it: &Earlier| {
             it.took_lines
-                && !it.ops.is_disjoint(restorers)
+                && (it.own_targets.is_some() || !it.ops.is_disjoint(restorers))
                 && it.stamp > waited.stamp
                 && it.targets.len() > waited.targets.len()
                 && it.targets.is_superset(&waited.targets)
@@ -45,12 +51,19 @@ pub(crate) fn with_finished(
             all.min_by_key(|&it| undos[it].stamp)
         };
         let revived = || finisher(&after).filter(|_| !stands(waited, &after));
+        if stands(waited, &after) && finisher(&before).is_some() && finisher(&after).is_none() {
+            lapsing.extend(&waited.targets);
+        }
         if let Some(finisher) = finisher(&before).or_else(revived) {
-            all[finisher].targets.retain(|op| !waited.targets.contains(op));
+            let is_own = |op: &OpId| undos[finisher].own_targets.as_ref().is_some_and(|it| it.contains(op));
+            all[finisher].targets.retain(|op| is_own(op) || !waited.targets.contains(op));
             all[at].took_lines = true;
+            // If the restore is taken back, the lines wait in the deleted file again.
+            let lasts = [&before, &after].iter().all(|voids| stands(&undos[finisher], voids));
+            all[at].finisher = undos[finisher].ops.first().copied().filter(|_| lasts);
         }
     }
-    all
+    (all, lapsing)
 }
 
 pub(crate) struct Voids {

@@ -40,8 +40,10 @@ struct Saved {
     targets: BTreeMap<FileId, BTreeSet<OpId>>,
     /// The files in which it has an edit that is meant to apply.
     edited: BTreeSet<FileId>,
-    /// The files in which it took back lines.
-    lined: BTreeSet<FileId>,
+    /// The files in which it took back lines, each with the targets that were its own.
+    lined: BTreeMap<FileId, BTreeSet<OpId>>,
+    /// The files in which it lists targets otherwise.
+    unlined: BTreeSet<FileId>,
 }
 
 #[derive(Default)]
@@ -161,7 +163,11 @@ impl Client {
                 for target in page.targets {
                     undo.targets.entry(target.file).or_default().insert(target.op);
                     undo.edited.extend(target.is_edited.then_some(target.file));
-                    undo.lined.extend(target.took_lines.then_some(target.file));
+                    if target.took_lines {
+                        undo.lined.entry(target.file).or_default().insert(target.op);
+                    } else {
+                        undo.unlined.insert(target.file);
+                    }
                 }
                 next.extend(page.next.map(|page| (key, page)).filter(is_parent));
             }
@@ -300,7 +306,13 @@ impl Client {
                     ops,
                     stamp: undo.stamp,
                     targets: undo.targets[&view.file].clone(),
-                    took_lines: undo.lined.contains(&view.file),
+                    own_targets: undo
+                        .lined
+                        .get(&view.file)
+                        .filter(|_| undo.unlined.contains(&view.file))
+                        .cloned(),
+                    took_lines: undo.lined.contains_key(&view.file),
+                    finisher: None,
                 })
             });
             let earlier = earlier.collect();

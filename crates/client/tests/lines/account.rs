@@ -513,10 +513,14 @@ impl Play {
             let read = self.states.iter().find(|it| it.token == conflict.seen.token).unwrap_or(&before);
             let pushed_out = &(&before.in_tree() - &after.in_tree()) & &after.reachable();
             let (returned, displaced) = (before.returned(&after), &pushed_out - &read.in_tree());
+            let lost = held.iter().filter(|each| !each.settles.is_empty());
+            let carried =
+                &lost.flat_map(|each| new_lines(each)).collect() & &(&after.in_tree() - &before.in_tree());
             self.note(
                 step.who,
                 &landed,
                 Record {
+                    carried,
                     brought: &written | &returned,
                     gone,
                     displaced,

@@ -50,6 +50,8 @@ pub struct Record {
     pub displaced: Words,
     /// Of a decision, the contenders.
     pub decided: BTreeSet<OpId>,
+    /// Of a decision, the lines that it took from lost decisions. Those only carried them for their writers.
+    pub carried: Words,
     pub is_undo: bool,
     /// Of a change that landed file by file, its other operations that were held.
     pub apart: BTreeSet<OpId>,

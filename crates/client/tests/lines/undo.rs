@@ -492,6 +492,87 @@ fn an_undo_that_found_its_file_deleted_is_finished_and_can_still_be_undone() {
 }
 
 #[test]
+fn a_line_that_was_undone_in_a_deleted_file_stays_out_after_a_second_restore() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        let edit = world.plan('D', [put(&f, "1 d")]).await;
+        let delete = world.land('D', [to(&f, Wish::Delete)]).await;
+        let edit = world.race(world.by('D'), edit).await.unwrap();
+        let undo = async |who, op| {
+            world.clock.fetch_add(5, std::sync::atomic::Ordering::Relaxed);
+            world.now().await;
+            world.by(who).undo(ogv_client::Undone::Operation(op), "").await
+        };
+        undo('B', edit.op).await.unwrap();
+        let restore = undo('D', delete.op).await.unwrap();
+        undo('D', restore.op).await.unwrap();
+        world.undo_author("D").await.unwrap();
+        assert_eq!(world.tree().await, "f: 1");
+        let again = undo('B', restore.op).await;
+        assert_eq!(world.tree().await, "f: 1");
+        assert!(again.unwrap_err().message.contains("nothing is left"));
+    })
+}
+
+/// A changes two files and deletes one, and the change is undone. Gives the delete and that undo.
+async fn undone_in_a_deleted_file(world: &crate::world::World) -> [ogv_core::OpId; 2] {
+    let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
+    let edit = world.land('A', [put(&f, "1 a"), put(&g, "1 a")]).await;
+    let delete = world.land('A', [to(&world.read("f").await, Wish::Delete)]).await;
+    [delete.op, world.undo(edit.op).await.op]
+}
+
+#[test]
+fn an_undone_line_stays_out_of_a_file_that_outlives_the_undo_of_its_restore() {
+    for redos in 0..3 {
+        run(async |world| {
+            let [delete, undone] = undone_in_a_deleted_file(&world).await;
+            world.now().await;
+            world.by('C').undo(ogv_client::Undone::Operation(delete), "").await.unwrap();
+            world.land('B', [put(&world.read("f").await, "b 1")]).await;
+            world.land('C', [put(&world.read("g").await, "c 1")]).await;
+            let mut last = world.undo_author("C").await.unwrap().op;
+            assert_eq!(world.tree().await, "f: b@B 1 | g: 1");
+            for _ in 0..redos {
+                last = world.undo(last).await.op;
+                assert_eq!(world.blame("f").await, "b@B 1");
+            }
+            world.undo(undone).await;
+            assert_eq!(world.blame("f").await, "b@B 1 a@A");
+        })
+    }
+}
+
+#[test]
+fn a_restore_keeps_out_its_own_targets_when_the_undo_that_it_finished_is_undone() {
+    run(async |world| {
+        let [_, undone] = undone_in_a_deleted_file(&world).await;
+        world.undo_author("A").await.unwrap();
+        _ = world.take_back(Undo { op: Some(undone.to_string()), ..Undo::default() }).await;
+        assert_eq!(world.tree().await, "f: 1 | g: 1");
+    })
+}
+
+#[test]
+fn a_rival_returns_when_all_that_was_kept_from_a_lost_decision_is_undone() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2")]).await;
+        world.land('A', [put(&f, "a 2")]).await;
+        world.land('B', [put(&f, "b 2")]).await;
+        let late = world.by('C').plan_decision(&world.only_conflict().await.seen, keep("B")).await.unwrap();
+        world.land('D', [put(&world.read("f").await, "d 2")]).await;
+        assert!(world.race(world.by('C'), late).await.unwrap().held);
+        let is_lost =
+            |it: &ogv_client::report::Conflict| it.contenders.iter().any(|it| !it.settles.is_empty());
+        let lost = world.open().await.into_iter().find(is_lost).unwrap();
+        world.by('C').choose(&lost.seen, keep("C"), "").await.unwrap();
+        assert_eq!(world.blame("f").await, "b@B 2");
+        world.undo_author("B").await.unwrap();
+        assert_eq!(world.blame("f").await, "d@D 2");
+    })
+}
+
+#[test]
 fn a_second_undo_leaves_out_what_the_first_left_out() {
     run(async |world| {
         let [f] = world.start_with([("f", "1 2 3")]).await;

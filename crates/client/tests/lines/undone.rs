@@ -147,8 +147,13 @@ impl Model {
                 copiers.any(|it| is_target(&it.op) || it.originals.iter().any(is_target))
                     || past.iter().any(|it| it.is_undo && closed.contains(&it.op) && is_target(&it.op))
             };
+            // Or it went as the rival of a lost decision, and this takes back every line that was kept from that.
+            let lost_to_targets = |at: usize| {
+                let written = Words::from_iter(undo.targets.iter().flat_map(|&it| &past[it].wrote).cloned());
+                !past[at].carried.is_empty() && past[at].carried.is_subset(&written)
+            };
             require!(
-                remover.is_none_or(|at| is_lifted(at) || is_for_an_undo(at)),
+                remover.is_none_or(|at| is_lifted(at) || is_for_an_undo(at) || lost_to_targets(at)),
                 "a removed line is back: {word}"
             );
             let keeps_it_out = |it: &Taking| {

@@ -145,10 +145,11 @@ async fn settle(run: &Arc<Run>, who: usize, op: OpId, mut known: Option<Conflict
             Some(own) if open.len() == 1 && rng.r#gen() => Way::Keep(own.edit),
             _ => Way::Tree,
         };
+        let holds = |it: &Conflict| it.contenders.iter().any(|each| !each.in_tree && each.credit.op == op);
         match decide(run, agent, &conflict, way, &mut rng).await? {
             Some(decided) if !decided.held => _ = open.pop(),
             Some(lost) if lost.saved => open.insert(0, lost.op),
-            Some(late) => known = late.met.into_iter().next(),
+            Some(late) => known = late.met.into_iter().find(holds),
             None => {}
         }
     }

@@ -49,7 +49,8 @@ impl Answerer {
                 break;
             }
         }
-        Ok(Answers { token, replies, authors: Vec::new(), news: News::default(), ticket: None })
+        let answers = Answers { token, replies, authors: Vec::new(), news: News::default(), ticket: None };
+        retry.copies.unless_saved_elsewhere(answers)
     }
 }
 

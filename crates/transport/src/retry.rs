@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use ogv_core::api::{Answers, Reply, Saved};
+use ogv_core::api::{Answers, Reply, Saved, no_home, too_far_behind};
 use ogv_core::{Code, Error, Result, error, fail};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -50,11 +50,28 @@ impl Copies {
         }
     }
 
+    /// A copy that has found no home is not saved, and counts no more. Only the last says that of the write.
+    pub(crate) fn unless_saved_elsewhere(&self, answers: Answers) -> Result<Answers> {
+        match answers.replies.first() {
+            Some(Ok(Reply::Save(all)))
+                if matches!(all.first(), Some(Ok(Saved::NoHome))) && self.0.fetch_sub(1, Relaxed) > 1 =>
+            {
+                Err(no_home())
+            }
+            _ => Ok(answers),
+        }
+    }
+
     /// One node's word that it saved nothing is passed on only if no other may have. A key that has expired or been
     /// revoked was still in force for an earlier copy.
     pub(crate) fn end(&self, outcome: Result<Answers>, saves: bool, is_repeat: bool) -> Result<Answers> {
         let lacks_right = |error: &Error| matches!(error.code, Code::Forbidden | Code::RevokedKey);
+        let outcome = outcome.and_then(|answers| self.unless_saved_elsewhere(answers));
         let is_refused = match outcome.as_ref().map(|answers| answers.replies.first()) {
+            Err(error) | Ok(Some(Err(error))) if error.code == Code::Behind && *error == too_far_behind() => {
+                self.0.fetch_sub(1, Relaxed);
+                false
+            }
             Ok(Some(Ok(Reply::Later { .. }))) => {
                 self.0.fetch_sub(1, Relaxed);
                 false

@@ -2,8 +2,6 @@
 Without the fix: east-1 says that it is behind, which leaves open whether it has saved her change. She waits out her timeout, and is told that it is not confirmed.
 Right: it is refused, as no copy of it has found a home."""
 
-# Known issue: With `regional` placement, a change can wait out its timeout and end as `not_confirmed` while the home has no majority, although no node has saved it. Send it again once the home is back. [broken promise, race]
-
 from storelab import *
 
 c = Cluster(each=[3, 1, 1], placement="regional", proxied=True)

@@ -88,7 +88,7 @@ pub enum Saved {
     Stale(Vec<FileId>),
     /// It is a change, which is saved and has been driven.
     Driven(Ack, Box<Ending>),
-    /// It is not saved, because the home region of claims is out of reach.
+    /// This copy of it is not saved, because the home region of claims is out of reach.
     NoHome,
 }
 
@@ -111,6 +111,11 @@ impl Saved {
             Saved::Acked(ack) | Saved::Driven(ack, _) => Ok(*ack),
         }
     }
+}
+
+/// Why a node has saved nothing of a call whose token it cannot serve.
+pub fn too_far_behind() -> crate::Error {
+    crate::error!(Behind, "this region does not have all that the token of the write names"; "try again")
 }
 
 /// Why a claim is refused on the far side of a partition.

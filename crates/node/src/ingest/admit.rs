@@ -121,7 +121,11 @@ impl Admission {
         }
         if topology.layout().placement == Placement::Regional {
             // Both sides of a cut take writes, and no region could serve a token with packs of both.
-            live.reach(&token.packs).await?;
+            let unsaved = |cause: ogv_core::Error| match cause.code {
+                ogv_core::Code::Behind => ogv_core::api::too_far_behind(),
+                _ => cause,
+            };
+            live.reach(&token.packs).await.map_err(unsaved)?;
         }
         let bytes: usize = saving.ops.iter().map(|it| it.op.len()).sum();
         let _room = match bytes {

@@ -90,11 +90,7 @@ impl Claims {
             }
             if self.is_home_lost(layout).await {
                 let reply = Reply::Save(vec![Ok(Saved::NoHome); saving.ops.len()]);
-                return if saving.is_repeat {
-                    Err(no_home())
-                } else {
-                    Ok(Some(Response { token: token.clone(), reply }))
-                };
+                return Ok(Some(Response { token: token.clone(), reply }));
             }
         }
         let is_at_home = layout.is_at_home(peers.me);

@@ -602,6 +602,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Only a claim's own region takes its publish](change-published-beyond-a-cut-stays.md)
 - [A change that fails over in a cut stays](change-that-fails-over-in-a-cut-stays.md)
 - [A change that lands at home in a cut stays](change-that-lands-at-home-in-a-cut-stays.md)
+- [A change with no home is refused, whoever is asked](change-with-no-home-is-refused-whoever-is-asked.md)
 - [A conditional change lands when its region stops answering](conditional-change-lands-when-its-region-stops-answering.md)
 - [A cut-off claim blocks nothing](cut-off-claim-blocks-nothing.md)
 - [A dead claim blocks nothing in a cut](dead-claim-blocks-nothing-in-a-cut.md)

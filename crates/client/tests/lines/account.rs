@@ -502,7 +502,10 @@ impl Play {
                 require!(is_changed, "a keep was refused, though the tree is as it was shown: {error}");
                 return Ok(());
             }
-            Err(error) if error.message.starts_with("the change needs the path") => {
+            Err(error)
+                if error.message.starts_with("the change needs the path")
+                    || error.message.starts_with("the change edits a file that has lost the path") =>
+            {
                 return if is_fresh { self.decide_first(step, &error).await } else { Ok(()) };
             }
             plan => plan.map_err(|error| format!("a listed conflict cannot be decided: {error}"))?,
@@ -556,7 +559,8 @@ impl Play {
     async fn decide_first(&mut self, step: &Step, refusal: &Error) -> Verdict {
         let state = self.state();
         let mut over_paths = state.conflicts.iter().filter(|it| it.kind == ConflictKind::PathTaken);
-        match over_paths.find(|it| refusal.message.contains(&it.id.short())) {
+        let names = |it: &Conflict| [it.id.short(), format!("has lost the path {:?}", it.path)];
+        match over_paths.find(|it| names(it).iter().any(|name| refusal.message.contains(name))) {
             Some(named) => Box::pin(self.decide(step, named, &How::Drop)).await,
             None => Err(format!("a listed conflict cannot be decided: {refusal}")),
         }

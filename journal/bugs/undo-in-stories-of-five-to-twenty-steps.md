@@ -93,6 +93,19 @@ Before the last two sections' fixes, seeds from 92000 passed 539,000 steps and t
 
 Seed 92162 also fails in three tests, with no undo in the story that was read. A keep from an old read is refused, as a held change needs a directory where a file is, and the advice is to keep a side. It has not been traced.
 
+About 250 more seeds of lists, from 95000 and from 96000, then passed 260,000 steps, and found these. Each fails without the fixes of gone lines too. Only 95105 was traced, and only by reading.
+
+| Seed | What happens | It looks like |
+|---|---|---|
+| 95105 | A hunk replaces an unfinished last line and an entry that had crossed it. Lines that were gone from below that line then return below the entry before it. | A wrong answer. They cannot pass the replaced line. To move them above it would put them in the wrong order with that line instead. |
+| 95094 | The undo of a merge by hand puts a line above entries that it had been below. | A wrong answer. |
+| 96076 | A redo puts an entry above lines that it had been below, after 24 steps. | A wrong answer. |
+| 95117 | An undo by author, from an old read, takes back a merge and the undo that had held its edit again. The edit's lines go, and it is not held. | A wrong answer. The result says only that a line stays out. |
+| 95109 | A decision removes an unfinished last line that an entry had crossed. Its undo brings the line back ended, and above the entry. | That is its lasting place, but not the tree as it was. |
+| 95088 | A keep puts back an undone author's lines. The undo of an earlier merge then brings back another of them. | Perhaps the account's. |
+
+With seed 95134 the account did not know a refusal: a change cannot be kept while its file has lost its path. It now decides that conflict first, as advised.
+
 A struck held line comes in only if the decision put in some line of the striking edit, or of the hunk that it struck from. Otherwise nothing shows whether the two were taken or dropped, and the result names the line.
 That is so in the lists of seed 71010. A merge by hand closed both an edit and its held undo, and left the lines as it would have by dropping both. To bring the line in could overrule that decision. History has it.
 

@@ -3,7 +3,7 @@
 //! Only the latter is saved. After a restart, the files that were open are looked at again.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ogv_core::api::ConflictFilter;
 use ogv_core::{ConflictId, EditId, OpId, RepoPath, Result, Source, TrackKind};
@@ -13,6 +13,9 @@ use super::queue::{Queue, Stir};
 use crate::storage::keys::path_and_file;
 use crate::storage::{FileIx, Key, Rows};
 use crate::timeline::{Snapshot, Tick};
+
+/// The files of so many closed conflicts are remembered, as late deciders ask for those by id.
+const CLOSED: usize = 4096;
 
 /// An edit that waits on a track, or else in its file's clash.
 pub type Seat = (Option<TrackKind>, EditId);
@@ -33,6 +36,11 @@ pub type Move = (Seat, Party, [Option<ConflictId>; 2]);
 pub fn moved(seat: Seat, old: Option<Party>, new: Option<Party>) -> Option<Move> {
     let ids = [&old, &new].map(|party| party.as_ref().map(|party| party.id));
     new.or(old).filter(|_| ids[0] != ids[1]).map(|party| (seat, party, ids))
+}
+
+/// The id that a filter asks for, if that is only one.
+pub fn one_id(filter: &ConflictFilter) -> Option<ConflictId> {
+    filter.ids.as_ref().filter(|ids| ids.start() == ids.end()).map(|ids| *ids.start())
 }
 
 /// What a look at a file has found.
@@ -58,6 +66,9 @@ pub struct Index {
     open: FxHashMap<FileIx, OpenFile>,
     /// With whether it is known to be in no other file.
     by_id: BTreeMap<(ConflictId, FileIx), bool>,
+    /// The last of those that have closed and were known to be in no other file. Then their ids, oldest first.
+    closed: FxHashMap<ConflictId, FileIx>,
+    closings: VecDeque<ConflictId>,
     by_path: BTreeSet<(RepoPath, FileIx)>,
     /// With how many times a party names the author.
     by_author: BTreeMap<(OpId, ConflictId, FileIx), u32>,
@@ -91,8 +102,20 @@ impl Index {
             waiting.extend(is_open.then_some(path_and_file(key).1));
         })?;
         let by_tick = contested.iter().map(|(&ix, &tick)| (tick, ix)).collect();
-        let (queue, open, by_id, by_path, by_author, restored) = Default::default();
-        let mut index = Index { rows, queue, open, by_id, by_path, by_author, contested, by_tick, restored };
+        let (queue, open, by_id, closed, closings, by_path, by_author, restored) = Default::default();
+        let mut index = Index {
+            rows,
+            queue,
+            open,
+            by_id,
+            closed,
+            closings,
+            by_path,
+            by_author,
+            contested,
+            by_tick,
+            restored,
+        };
         waiting.into_iter().for_each(|ix| index.restore(ix, Stir { has_content: true, is_renamed: true }));
         Ok(index)
     }
@@ -118,10 +141,27 @@ impl Index {
         self.open.contains_key(&ix)
     }
 
-    /// The only file that can ever have this conflict, if that is known. Only a change's is in several.
-    pub fn only_file_of(&self, id: ConflictId) -> Option<FileIx> {
-        let (&(_, ix), &is_alone) = self.by_id.range((id, 0)..=(id, FileIx::MAX)).next()?;
-        is_alone.then_some(ix)
+    /// The only file in which a conflict can ever pass `filter`, if that is known. Only a change's is in several.
+    pub fn only_file_for(&self, filter: &ConflictFilter) -> Option<FileIx> {
+        let id = one_id(filter)?;
+        match self.by_id.range((id, 0)..=(id, FileIx::MAX)).next() {
+            Some((&(_, ix), &is_alone)) => is_alone.then_some(ix),
+            None => self.closed.get(&id).copied(),
+        }
+    }
+
+    fn close(&mut self, id: ConflictId, ix: FileIx) {
+        if self.by_id.remove(&(id, ix)) == Some(true) && self.closed.insert(id, ix).is_none() {
+            self.closings.push_back(id);
+        }
+        if let Some(oldest) = (self.closings.len() >= CLOSED).then(|| self.closings.pop_front()).flatten() {
+            self.closed.remove(&oldest);
+        }
+    }
+
+    /// How many conflicts are open in a file.
+    pub fn len_of(&self, ix: FileIx) -> usize {
+        self.open.get(&ix).map_or(0, |file| file.ids.len())
     }
 
     /// How many conflicts are open, counted once for each file.
@@ -147,11 +187,10 @@ impl Index {
             for (party, is_added) in [(&old, false), (&new, true)].into_iter().filter(|_| old != new) {
                 let Some(party) = party else { continue };
                 if count(&mut file.ids, party.id, is_added) {
-                    _ = if is_added {
-                        self.by_id.insert((party.id, ix), party.holder.is_some())
-                    } else {
-                        self.by_id.remove(&(party.id, ix))
-                    };
+                    match is_added {
+                        true => _ = self.by_id.insert((party.id, ix), party.holder.is_some()),
+                        false => self.close(party.id, ix),
+                    }
                 }
                 for author in party.holder.map(|(_, author)| author).into_iter().chain([party.edit.author]) {
                     count(&mut self.by_author, (author, party.id, ix), is_added);

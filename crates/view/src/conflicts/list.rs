@@ -2,6 +2,7 @@
 //! since the cut are reduced as they were then, or else only the conflicts that they still have are looked for there.
 //! A live list takes a busy file as it is now.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -14,6 +15,7 @@ use ogv_reduce::Hindering;
 use serde::{Deserialize, Serialize};
 
 use super::Conflicts;
+use super::index::one_id;
 use super::look::Look;
 use crate::content::Seen;
 use crate::history::Work;
@@ -72,9 +74,9 @@ fn keep_first(found: &mut Vec<Candidate>, most: usize) -> usize {
 
 impl Conflicts {
     /// The shards in which a conflict may pass `filter`, as far as its id or its scope tell.
-    pub fn shards_for(&self, ConflictFilter { ids, scope, .. }: &ConflictFilter) -> Result<ShardSet> {
-        let only = ids.as_ref().filter(|ids| ids.start() == ids.end());
-        let files = match only.and_then(|ids| self.index.lock().only_file_of(*ids.start())) {
+    pub fn shards_for(&self, filter @ ConflictFilter { scope, .. }: &ConflictFilter) -> Result<ShardSet> {
+        let only = self.index.lock().only_file_for(filter);
+        let files = match only {
             Some(ix) => Some(vec![ix]),
             None if scope.0.is_empty() => None,
             None => self.namespace.paths.within(scope, FEW_FILES)?.map(|mut files| {
@@ -223,7 +225,9 @@ impl Conflicts {
             }
         }
         let (table, index) = (self.files.read(), self.index.lock());
-        let is_asked = |ix: FileIx| shards.contains(Shard::of_file(table.get(ix).id));
+        let only = index.only_file_for(filter);
+        let is_asked =
+            |ix: FileIx| only.is_none_or(|it| it == ix) && shards.contains(Shard::of_file(table.get(ix).id));
         let unsure = match pending {
             _ if is_exact => index.unsure_at(snapshot),
             Pending::Files(_) => index.queue.behind(snapshot.upper).collect(),
@@ -257,13 +261,21 @@ impl Conflicts {
         for (id, file, ix) in claims {
             found.extend(is_within(ix)?.then_some((id, file, ix, None)));
         }
-        let mut room = 2 * most;
+        let (mut room, mut unsure) = (2 * most, Vec::from_iter(unsure));
+        // The search for one conflict may end early, so it starts where most of them are.
+        if one_id(filter).is_some() {
+            let index = self.index.lock();
+            unsure.sort_by_cached_key(|&ix| Reverse(index.len_of(ix)));
+        }
         for ix in unsure {
             if is_within(ix)?
                 && let Some(look) = self.look(ix, filter, snapshot, is_live)?
             {
                 let ids = self.passing(&look, filter, first, most)?.into_iter();
                 found.extend(ids.map(|id| (id, look.file, ix, Some(look.clone()))));
+                if one_id(filter).map_or(Ok(false), |id| look.has_alone(id))? {
+                    break;
+                }
             }
             if found.len() > room {
                 keep_first(&mut found, most);

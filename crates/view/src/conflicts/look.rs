@@ -38,6 +38,16 @@ impl<'a> Look<'a> {
         TrackKind::BOTH.into_iter().any(|kind| self.seen.track(kind).0.has_change(id))
     }
 
+    /// Whether a conflict is open here, and known to be in no other file.
+    pub fn has_alone(&self, id: ConflictId) -> Result<bool> {
+        for (track, archive) in TrackKind::BOTH.map(|kind| self.seen.track(kind)) {
+            if track.outline(id, archive)?.is_some_and(|it| it.holder.is_some()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// `None` unless that conflict is open.
     pub fn outline(&self, id: ConflictId) -> Result<Option<Outline>> {
         let state = self.seen.state();

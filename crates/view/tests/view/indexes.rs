@@ -225,6 +225,31 @@ async fn a_list_of_conflicts_is_the_models_by_any_filter_at_any_cut() {
 }
 
 #[tokio::test]
+async fn a_conflict_is_found_by_its_id_alone_and_one_that_has_closed_is_sought_in_one_shard() {
+    let narrowed = std::cell::Cell::new(0);
+    at_cuts(4, |views, world, (token, cut), _| {
+        let mut open = BTreeMap::<_, BTreeSet<_>>::new();
+        for (conflict, view) in open_in(&world.repository(cut)) {
+            open.entry(conflict.id).or_default().insert((conflict.id, view.file));
+        }
+        let now = open_in(&world.repository(&views[0].cut()));
+        for (id, files) in open {
+            let filter =
+                ConflictFilter { ids: Some(id..=id), pending_before: u64::MAX, ..Default::default() };
+            let found = views.iter().flat_map(|view| listed(view, &filter, token, 2, true));
+            assert_eq!(BTreeSet::from_iter(found), files);
+            let is_narrow = |view: &Arc<View>| {
+                view.unmaterialised() == 0 && view.shards_for_conflicts(&filter).unwrap().iter().count() == 1
+            };
+            let is_closed = now.iter().all(|(it, _)| it.id != id);
+            narrowed.set(narrowed.get() + usize::from(is_closed && views.iter().any(is_narrow)));
+        }
+    })
+    .await;
+    assert!(narrowed.get() > 0);
+}
+
+#[tokio::test]
 async fn a_change_is_found_by_its_attempts_in_all_its_files_though_it_has_been_closed_in_some_since() {
     let sought = std::cell::Cell::new(0);
     at_cuts(4, |views, world, (token, cut), _| {

@@ -45,6 +45,31 @@ So a quarter fewer calls did not lower the nodes' total at that rate.
 
 `crates/client/tests/lines/calls.rs` holds the counts for each job, by the node's own figures.
 
+## A conflict by its id alone
+
+Offered 12,000 a second, `peak` spent 160 to 220 µs an operation on `conflict_by_id`, in under 0.005 calls. We suspected watchers that catch up, but they name a change's attempts, and so its files.
+The callers are the hot file's rival deciders, who have only an id and a cut, as a person may. An id is a hash, so only the index knows its file, and the index forgot that when the conflict closed.
+A late decider thus had a node rewind every file that had been contested since its cut. The later it was, the more files those were.
+
+Now the index remembers the files of the last 4,096 closed conflicts that were of no change, and a search by id looks at that one file. If the index never saw the conflict, the search starts with the file that has the most open,
+and ends where it finds it. The two were not measured apart.
+
+These are alternate runs of 10 s on a busy machine. `peak` was offered 3,500 a second, 400 of them on the hot file, and landed 2,300 to 3,000. With the hot file's usual share, such calls were too few to show.
+
+| `conflict_by_id` | Before | After |
+|---|---|---|
+| `peak`: µs a call | 7,119, 2,328, 6,054 | 537, 446, 379 |
+| `peak`: µs an operation | 25, 8, 21 | 1.5, 1.3, 1.3 |
+| `fleet` at 1,500 a second: µs an operation | 33, 44 | 46, 31 |
+
+The nodes' total did not show it: 1,455, 1,451 and 1,362 µs before, and 1,498, 1,620 and 1,470 after. The client's code is the same, and its time rose as much, so we put that down to the machine.
+
+`fleet` gained nothing that could be seen. A search for a change's conflict, or for one that is not in the index yet, first works off the queue of changed files. That work is owed anyway, but is counted for the call.
+A change's conflict that has closed is still sought in every contested file. So is any closed conflict at the nodes that do not have its file, when a region has several and the one that was asked is among those.
+
+**`dossier_at` was left as it is.** It took 0.7 ms a call here, and has no one dear part. Of the nodes' time, all reads of conflicts spent 1.8% on their sides and outlines, 1.4% on finding and fetching operations, 0.8% on rewinding,
+and 0.5% on reducing name tracks. A file that has not changed since the cut is not rewound even now, so to skip rewinding for far edits would save under 1%. At the hot file's full rate it may be more.
+
 ## What was not done
 
 - **A verdict in the save's own answer.** The read-back travels in the same message, and the load needs its lines anyway. A verdict at admission would also be another rule beside reduction: an edit can lose to one in the same pack.

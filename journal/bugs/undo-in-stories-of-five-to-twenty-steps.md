@@ -93,7 +93,7 @@ Before the last two sections' fixes, seeds from 92000 passed 539,000 steps and t
 
 Seed 92162 also fails in three tests, with no undo in the story that was read. A keep from an old read is refused, as a held change needs a directory where a file is, and the advice is to keep a side. It has not been traced.
 
-About 250 more seeds of lists, from 95000 and from 96000, then passed 260,000 steps, and found these. Each fails without the fixes of gone lines too. Only 95105 was traced, and only by reading.
+About 290 more seeds of lists, from 95000 and from 96000, then passed 285,000 steps, and found these. Each fails without the fixes of gone lines too. Only 95105 was traced, and only by reading.
 
 | Seed | What happens | It looks like |
 |---|---|---|
@@ -101,6 +101,8 @@ About 250 more seeds of lists, from 95000 and from 96000, then passed 260,000 st
 | 95094 | The undo of a merge by hand puts a line above entries that it had been below. | A wrong answer. |
 | 96076 | A redo puts an entry above lines that it had been below, after 24 steps. | A wrong answer. |
 | 95117 | An undo by author, from an old read, takes back a merge and the undo that had held its edit again. The edit's lines go, and it is not held. | A wrong answer. The result says only that a line stays out. |
+| 96131, 96136 | An undo, and the undo of a keep, each swap two lines. | Wrong answers. |
+| 96117, 96121 | After `--all`, a line that the conflict showed is neither in the tree nor held. In 96117 the decision is from an old read. | Unknown. |
 | 95109 | A decision removes an unfinished last line that an entry had crossed. Its undo brings the line back ended, and above the entry. | That is its lasting place, but not the tree as it was. |
 | 95088 | A keep puts back an undone author's lines. The undo of an earlier merge then brings back another of them. | Perhaps the account's. |
 

@@ -1,5 +1,5 @@
 """Input: the node that drives a change to 70 files freezes once the claim is saved. Bob lands an edit of one of the lines, three seconds into the pause.
-Eight seconds after that, the node wakes.
+While the change is in doubt that edit is held, and he tries the next file. Eight seconds after one has landed, the node wakes.
 Without the fix: it publishes on its old verdict, and Bob's edit is pushed out of the tree.
 Right: Lasting. Bob's edit stays."""
 
@@ -14,10 +14,12 @@ def pause():
     time.sleep(0.6)  # It has begun its look.
     c.signal(signal.SIGSTOP, "east-1")
     time.sleep(3)
-    file = bob.read("f1")
-    told.append(
-        file.text == "old\n" and not bob.land(file.write("bob\n"), message="lands during the pause").held
-    )
+    for name in (f"f{n}" for n in range(1, 70)):
+        if (file := bob.read(name)).text != "old\n":
+            break
+        if not bob.land(file.write("bob\n"), message="lands during the pause").held:
+            told.append(name)
+            break
     time.sleep(8)
     c.signal(signal.SIGCONT, "east-1")
 
@@ -25,5 +27,6 @@ def pause():
 pausing = once_saved(bob, pause)
 landed = ann.land(*edits, message="wide")
 pausing.join()
-told == [True] or unset("the wide change was published before the pause")
-verdict(landed.held and tree(bob)["f1"] == "bob\n", f"f1 is {tree(bob)['f1']!r}, conflicts {listed(bob)}")
+told or unset("the wide change was published before the pause")
+text = tree(bob)[told[0]]
+verdict(landed.held and text == "bob\n", f"{told[0]} is {text!r}, conflicts {listed(bob)}")

@@ -87,11 +87,11 @@ To keep the lines out even when the undo of a restore deletes the file again was
 Seed 94073 was the account's mistake. A lost decision was kept, which only carried one author's lines, and that author was then undone. The rival's lines return, as the manual says.
 The account followed a lost decision to the edits that it settled, but not through a second one. It now goes by the lines that were kept: the rival's may return only if the undo takes back all of those.
 
+Seed 92162 then failed on a right refusal. A held change was kept from an old read, and a file had since come to a path where it needs a directory. The account now accepts that, if the file was not there at the read.
+
 ## Still open
 
 Before the last two sections' fixes, seeds from 92000 passed 539,000 steps and three failed, and seeds from 94000 passed 91,000 and two failed. Those five are ended.
-
-Seed 92162 also fails in three tests, with no undo in the story that was read. A keep from an old read is refused, as a held change needs a directory where a file is, and the advice is to keep a side. It has not been traced.
 
 About 290 more seeds of lists, from 95000 and from 96000, then passed 285,000 steps, and found these. Each fails without the fixes of gone lines too. Only 95105 was traced, and only by reading.
 

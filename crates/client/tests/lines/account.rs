@@ -502,6 +502,19 @@ impl Play {
                 require!(is_changed, "a keep was refused, though the tree is as it was shown: {error}");
                 return Ok(());
             }
+            // A keep must not take the place of a file that its author was not shown there.
+            Err(error) if error.message.starts_with("the change needs a directory at") => {
+                let blocker = |state: &State| {
+                    let is_named =
+                        |it: &&Arc<FileView>| error.message.contains(&format!("at {:?}", it.last_entry.path));
+                    state.files.iter().find(is_named).map(|it| it.file)
+                };
+                let then = self.states.iter().find(|it| it.token == conflict.seen.token);
+                let is_new =
+                    blocker(&before).is_some() && then.is_some_and(|it| blocker(it) != blocker(&before));
+                require!(is_new, "a listed conflict cannot be decided: {error}");
+                return Ok(());
+            }
             Err(error)
                 if error.message.starts_with("the change needs the path")
                     || error.message.starts_with("the change edits a file that has lost the path") =>

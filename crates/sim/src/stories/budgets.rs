@@ -225,8 +225,8 @@ fn twelve_nodes_keep_to_their_budgets() {
             [2.3, 0.5, 114.0, 7150.0, 1190.0, 297.0, 3.4],
             [5.8, 4.5, 165.0, 23800.0, 4240.0, 966.0, 27.6],
             [8.1, 5.9, 141.0, 27700.0, 4500.0, 1060.0, 44.8],
-            // A watcher allocates as on three nodes. But here 1% of the idle count is 7 for each.
-            [1.1, 0.5, 1.0, 158.0, 19.4, 19.8, 0.0],
+            // A watcher's allocations are a small difference of two large counts: 1% of the idle one is 7 for each.
+            [1.1, 0.5, 1.0, 158.0, 11.7, 19.8, 0.0],
             [0.1, 25.6, 856.0, 42800.0, 12600.0, 2.2, 0.0],
         ],
     );

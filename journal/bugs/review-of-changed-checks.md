@@ -55,3 +55,14 @@ The history check's two allowances [were narrowed](history-check-allows-only-two
 | The driver on real input follows one hint three times | No for that refusal, whose cause it does not check. Any other now fails at once. |
 | An idle watcher on twelve nodes may allocate 19.4 times, and not 8.2 | No: it was measured at 10.1, so the usual margin gives 11.7. |
 | MCP's tests of cancelled work and of blank arguments, the view's test of notices, and `undo OP .` in a script | Yes. The simulator's stories now show that the right watcher is woken. |
+
+Three of these have been narrowed since, and a change to the benchmark put right.
+
+| Check | Now |
+|---|---|
+| The undo of a move | It may restore only an order that the line had just before the move, in the tree or in its author's read. |
+| A copy removes what its original did | Only if the decision takes that copy: it is kept, all sides are, or a text by hand has one of its lines. A drop and a replacement excuse nothing. A bot's round is still taken to keep all sides of every conflict. |
+| An idle watcher on twelve nodes | Its budget is 11.7. Six runs all measured 10.1, so the count does not vary at random. It did move from 7.1 with changes elsewhere, and may again. |
+| The benchmark took a late decision's first conflict, without asking whether its author's edit was still held | That changed a frozen load. It now takes only a conflict that holds the edit, and otherwise asks for the outcome, as it used to. |
+
+No fault was planted to show that the two narrower rules of the account catch what the wider ones passed.

@@ -332,6 +332,11 @@ impl Play {
                             .map(to),
                     );
                     record.moved.insert(word.clone());
+                    // Lines may have come between its author's read and the move.
+                    let now = self.state();
+                    let views = now.files.iter().filter(|it| it.file == view.file).chain([view]);
+                    let pairs = views.flat_map(|view| self.model.pairs(view));
+                    record.stood.extend(pairs.filter(|(a, b)| a.0 == *word || b.0 == *word));
                 }
                 Deed::Append(count) => {
                     let (lines, end) = (self.fresh(*count), view.total_lines);
@@ -405,7 +410,7 @@ impl Play {
 
     async fn decide(&mut self, step: &Step, conflict: &Conflict, how: &How) -> Verdict {
         let (before, mut written, mut wanted) = (self.state(), Words::new(), Words::new());
-        let mut unwanted = Words::new();
+        let (mut unwanted, mut taken) = (Words::new(), Vec::new());
         let held = Vec::from_iter(conflict.contenders.iter().filter(|each| !each.in_tree));
         let own_lines = |contender: &&ogv_client::report::Contender| {
             let record = self.model.records.iter().find(|record| record.op == contender.edit.op);
@@ -424,6 +429,7 @@ impl Play {
                 let is_plain = !kept.in_tree && kept.settles.is_empty() && conflict.kind.name() == "content";
                 let standing = kept.sides.iter().flat_map(|side| &side.now).flat_map(|now| words(now));
                 unwanted.extend(&removed_by(kept) & &standing.filter(|_| is_plain).collect());
+                taken.push(kept);
                 Choice::Keep(kept.edit.to_string())
             }
             How::Drop => Choice::Drop,
@@ -432,6 +438,7 @@ impl Play {
                 // A line that a later contender rewrote is not kept.
                 wanted.retain(|word| self.model.records.iter().all(|record| !record.gone.contains(word)));
                 gone = struck(conflict);
+                taken.extend(held.iter().copied());
                 if matches!(how, How::All) { Choice::All } else { Choice::Merge(Grain::Lines) }
             }
             How::Hand { .. } if self.has_other_endings(conflict.text.as_deref().unwrap_or_default()) => {
@@ -457,6 +464,7 @@ impl Play {
                 let merged = [&tree[..at.start], &chosen, &tree[at.end..]].concat();
                 gone.retain(|word| !merged.contains(word));
                 wanted.extend(merged.iter().cloned());
+                taken.extend(held.iter().copied().filter(|each| !new_lines(each).is_disjoint(&wanted)));
                 Choice::File(self.text(&merged, true))
             }
             How::Replace => {
@@ -480,7 +488,7 @@ impl Play {
                 Choice::Replace { old, new: self.text(&new, true) }
             }
         };
-        gone.extend(self.model.struck_by_copies(conflict, &before));
+        gone.extend(self.model.struck_by_copies(taken.into_iter(), &before));
         let is_fresh = before.token == conflict.seen.token;
         let plan = match self.world.authors[step.who].plan_decision(&conflict.seen, choice).await {
             Err(error) if self.may_refuse(conflict, how, &error) => return Ok(()),
@@ -648,8 +656,10 @@ impl Play {
         for (_, landed) in round.landed {
             self.story.push(format!("    -> {}", landed.op.short()));
             let state = self.state();
-            let gone =
-                state.conflicts.iter().flat_map(|it| &struck(it) | &self.model.struck_by_copies(it, &state));
+            let gone = state
+                .conflicts
+                .iter()
+                .flat_map(|it| &struck(it) | &self.model.struck_by_copies(it.contenders.iter(), &state));
             let gone = gone.collect();
             let decided = self.state().conflicts.iter().flat_map(contenders).collect();
             self.note(BOT, &landed, Record { gone, decided, ..Record::default() }, &Words::new());

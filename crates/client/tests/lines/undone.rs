@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use ogv_client::Left;
-use ogv_client::report::Conflict;
+use ogv_client::report::Contender;
 use ogv_core::*;
 
 use crate::model::{Model, Record, State, Verdict, Words, new_lines, words};
@@ -56,11 +56,11 @@ impl Model {
         choices.any(|(at, _)| self.undos_of(at).all(|undo| undo.left.contains(word)))
     }
 
-    /// The held lines that an undo's copies in a conflict replace, as their originals did. No side shows that, since
+    /// The held lines that an undo's copies replace if they are kept, as their originals did. No side shows that, since
     /// it goes from the tree to what the whole chain makes of it.
-    pub fn struck_by_copies(&self, conflict: &Conflict, state: &State) -> Words {
+    pub fn struck_by_copies<'a>(&self, kept: impl Iterator<Item = &'a Contender>, state: &State) -> Words {
         let mut struck = Words::new();
-        for held in conflict.contenders.iter().filter(|each| !each.in_tree) {
+        for held in kept.filter(|each| !each.in_tree) {
             let made_it = |it: &&Record| it.op == held.edit.op || it.copies.contains(&held.credit.op);
             let originals =
                 BTreeSet::from_iter(self.records.iter().filter(made_it).flat_map(|it| &it.originals));
@@ -193,10 +193,10 @@ impl Model {
                 && around.any(|(above, below)| is_reversed(line, above) && is_reversed(below, line))
         };
         // To undo a move gives the line its first place again, wherever a decision has put it meanwhile.
-        let unmoved = Words::from_iter(undo.targets.iter().flat_map(|&at| &past[at].moved).cloned());
         let is_moved_back = |a: &Line, b: &Line| {
-            (unmoved.contains(&a.0) || unmoved.contains(&b.0))
-                && self.former_orders.contains(&(a.clone(), b.clone()))
+            let pair = (a.clone(), b.clone());
+            self.former_orders.contains(&pair)
+                && undo.targets.iter().any(|&at| past[at].stood.contains(&pair))
         };
         for (a, b) in after.files.iter().flat_map(|view| self.pairs(view)) {
             require!(

@@ -7,7 +7,8 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use ogv_core::api::Target;
 use ogv_core::{
-    Body, Edit, EditId, Fate, FileId, FileView, OpId, Placement, Signed, Step, Wanted, WantedConflicts,
+    Body, ConflictId, ConflictKind, Edit, EditId, Fate, FileId, FileView, Format, OpId, Placement, Signed,
+    Step, Wanted, WantedConflicts,
 };
 use ogv_reduce::Repository;
 
@@ -35,10 +36,15 @@ pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Count
             counts.add("edits that had to stay", standing.len() - before);
         }
         let mut waiting = BTreeSet::from_iter(standing.iter().map(|(file, ..)| *file));
+        let deletes = waiting.iter().filter_map(|&file| Some((file, old_delete(truth, &repository, file)?)));
+        let deletes = BTreeMap::from_iter(deletes);
         waiting.retain(|&file| waits_for_its_path(&repository, file));
         ops.iter().try_for_each(|signed| repository.add(signed))?;
         let is_displaced =
-            |&mut (file, edit, _): &mut _| fate(&repository, file, edit) != Some(Fate::Applied);
+            |&mut (file, edit, _): &mut _| match (fate(&repository, file, edit), deletes.get(&file)) {
+                (Some(Fate::Open(id)), Some(&delete)) => !is_conflict_of(&repository, file, id, delete),
+                (fate, _) => fate != Some(Fate::Applied),
+            };
         for (file, edit, landed) in standing.extract_if(.., is_displaced) {
             let is_apart = |signed: &&Signed| were_apart(truth, world, edit.op, signed, landed..sent);
             let (kind, fate) = (
@@ -114,13 +120,28 @@ fn has_fault(world: &World, times: Range<Time>) -> bool {
 /// The rule's one other exception that lets an operation take out an edit that landed long ago.
 fn exception(signed: &&Signed) -> Option<&'static str> {
     let has_name_edit = signed.op.edits().iter().any(|edit| matches!(edit, Edit::Name { .. }));
-    (has_name_edit && signed.op.format == ogv_core::Format::One)
-        .then_some("displaced by a Name edit of format 1")
+    (has_name_edit && signed.op.format == Format::One).then_some("displaced by a Name edit of format 1")
 }
 
 fn fate(repository: &Repository, file: FileId, edit: EditId) -> Option<Fate> {
     let fates = outline(repository, file, vec![edit.op])?.fates;
     fates.into_iter().find_map(|(other, fate)| (other == edit).then_some(fate))
+}
+
+/// The file's delete, if that is older than format 3. Such a one has seen only the edits that it names, so an earlier
+/// edit comes to wait in its conflict if what replaced that is displaced. The earlier edit is still applied then.
+fn old_delete(truth: &Truth, repository: &Repository, file: FileId) -> Option<EditId> {
+    let view = outline(repository, file, Vec::new()).filter(|view| view.entry.is_none())?;
+    let delete = view.source(view.named_by).edit;
+    (truth.signed(delete.op)?.op.format < Format::Three).then_some(delete)
+}
+
+fn is_conflict_of(repository: &Repository, file: FileId, id: ConflictId, delete: EditId) -> bool {
+    let wanted = Wanted { conflicts: WantedConflicts::All, ..Wanted::default() };
+    repository.read(&Target::File(file), &wanted).is_ok_and(|view| {
+        view.source(view.named_by).edit == delete
+            && view.conflict(id).is_some_and(|it| it.kind == ConflictKind::DeletedAndEdited)
+    })
 }
 
 fn waits_for_its_path(repository: &Repository, file: FileId) -> bool {

@@ -70,7 +70,7 @@ What is left is the time until a node has noticed, and the race that [formats](.
 | Seed, in that build | What it was |
 |---|---|
 | 520010193 | An attempt was pending at the end. Six drivers of one stale change took turns to linger. They now linger together. Two more seeds had the same message, and were not traced. |
-| 520005315 | No fault of the product, and the check still reports it. A delete of format 1 had seen the edit that replaced a landed line. An edit from beyond a cut displaced that, so the line was back in the deleted file, and named in its conflict. |
-| 520525983 | It looks the same as the last: a file that was deleted already, and an edit from beyond a cut. |
-| 520516155 | Not diagnosed. A file that one decision had given its path lost it, five seconds later, to a claim that names another file and withdraws if it fails. A `path_taken` conflict names it. |
+| 520005315 | No fault of the product. A delete of format 1 had seen the edit that replaced a landed line. An edit from beyond a cut displaced that, so the line was back in the deleted file, and named in its conflict. |
+| 520525983 | The same, traced. The landed edit was still applied, and the tree did not change. The check took its fate, which is open in a `deleted_and_edited` conflict, for a displacement. It now goes on watching such an edit, if the same delete of an older format stood before. |
+| 520516155 | A wrong answer: [a kept move evicted a file](bugs/a-decision-evicts-no-file.md) that stood where it needed a directory. |
 | 520510219 | A writer got `corrupt` from a damaged view, in a cluster of two regions. The wait for a second region read the view without reporting damage, and now reports it. That is by reading, as the seed does not show it in later builds. |

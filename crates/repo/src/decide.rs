@@ -546,16 +546,6 @@ impl Plan {
     fn refuse_restoring_at(&self, taken: &RepoPath) -> Result<()> {
         let named = self.draft.edits().filter_map(|it| Some((it.file(EditId::default()), &it.entry()?.path)));
         let clashing = BTreeMap::from_iter(named.filter(|(_, path)| path.clashes_with(taken)));
-        let creates_under = |it: &Edit| {
-            (matches!(it, Edit::Create { .. }) || it.adopts().is_some())
-                && it.entry().is_some_and(|entry| entry.path.is_within(taken) && entry.path != *taken)
-        };
-        if !self.decides.is_empty() && self.draft.edits().any(creates_under) {
-            fail!(
-                Ambiguous, "the change needs a directory at {taken:?}, and this would leave a file there";
-                "keep a side, or move that file and decide again"
-            );
-        }
         for Deciding { reading, .. } in &self.decides {
             let is_among_others = reading.case().files().nth(1).is_some();
             // Keeping all spares a file that the change replaces, and then the new one waits beside it.
@@ -572,6 +562,16 @@ impl Plan {
                     );
                 }
             }
+        }
+        // So would that of a file which the decision creates or moves.
+        let is_beneath = |path: &RepoPath| path.is_within(taken) && path != taken;
+        if !self.decides.is_empty()
+            && self.draft.edits().filter_map(Edit::entry).any(|it| is_beneath(&it.path))
+        {
+            fail!(
+                Ambiguous, "the change needs a directory at {taken:?}, and this would leave a file there";
+                "keep another side, or move that file and decide again"
+            );
         }
         Ok(())
     }

@@ -133,6 +133,28 @@ fn a_decision_does_not_bring_a_file_back_beneath_another() {
 }
 
 #[test]
+fn a_kept_rename_does_not_put_a_file_beneath_another() {
+    for is_late in [false, true] {
+        run(async |world| {
+            let [f] = world.start_with([("f", "1")]).await;
+            world.land('C', [to(&f, Wish::Move("g".into()))]).await;
+            world.land_unclaimed('A', world.plan('A', [to(&f, Wish::Move("conf/main".into()))]).await).await;
+            let (seen, decider) = (world.only_conflict().await.seen, world.by('D'));
+            let early = decider.plan_decision(&seen, keep("A")).await.unwrap();
+            world.land('B', [create("conf", "b\n")]).await;
+            world.now().await;
+            let decided = if is_late {
+                decider.land(early, "").await
+            } else {
+                decider.choose(&seen, keep("A"), "").await
+            };
+            let refusal = decided.err().map(|error| error.code);
+            assert_eq!((refusal, &*world.tree().await), (Some(Code::Ambiguous), "conf: b@B | g: 1"));
+        })
+    }
+}
+
+#[test]
 fn a_change_is_kept_only_once_its_deleted_file_can_have_its_path() {
     run(async |world| {
         let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;

@@ -43,7 +43,7 @@ class Wire:
         return self.frame(
             sized(bytes.fromhex(self.key.public))
             + self.proof
-            + bytes(4)
+            + bytes(5)
             + token
             + bytes([exact, 1])
             + call

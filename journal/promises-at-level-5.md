@@ -113,6 +113,8 @@ A *storm* is a throwaway variant that plays only `claims` and `sides`, with more
 | Promises | 9202 | `regional` | After | 2,426 of 2,940 | Nothing. `--doctor` noticed all 49 cases. |
 | Promises | 9203 | `global` | After | 3,493 of 3,514 | Nothing |
 | Promises | 9204 | `regional` | After | 2,692 | Nothing |
+| Promises | 9401 | `global` | `7a033ec8` | All 6,319 | Nothing |
+| Promises | 9402 | `regional` | `7a033ec8` | All 6,215 | Nothing |
 
 Storms 3 and 4 ran at once, and nearly stopped for four minutes after their last fault, as the machine's load rose to 200. Clients were told `overloaded`, or got no answer. [Pages of the log that nobody waited for](busy-nodes.md#the-four-minutes) stopped a cluster in the same way.
 

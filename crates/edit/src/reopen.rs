@@ -14,13 +14,11 @@ use crate::hunks::FileDraft;
 use crate::{About, Draft, Outgoing, Sealed, Signer, Undone};
 
 /// The settled edits that an undo opens again: those that undone decisions settled, and the equal edits that were
-/// dropped in favour of undone ones. Only the undone operations that are `due` count. An edit that is undone itself
-/// stays settled, unless it is a copy that is still `owed`.
+/// dropped in favour of undone ones. Only the undone operations that are `due` count.
 pub(crate) fn reopened<'a>(
     view: &'a FileView,
     undone: &'a Undone,
     due: &'a Undone,
-    owed: impl Fn(SourceIx) -> bool,
 ) -> impl Iterator<Item = &'a Dropped> {
     let op = |source: SourceIx| view.source(source).edit.op;
     let edits = view.trace.iter().flat_map(|trace| &trace.edits);
@@ -32,7 +30,7 @@ pub(crate) fn reopened<'a>(
         let is_incidental = edit.hunks.is_empty() && edit.keeps && builders.contains(&op(edit.source));
         edit.settles.iter().filter(move |_| !is_incidental).chain(&edit.twins)
     });
-    dropped.filter(move |dropped| !undone.contains_key(&op(dropped.source)) || owed(dropped.source))
+    dropped.filter(move |dropped| !undone.contains_key(&op(dropped.source)))
 }
 
 impl Draft {
@@ -41,11 +39,10 @@ impl Draft {
         view: &FileView,
         undone: &Undone,
         due: &Undone,
-        owed: impl Fn(SourceIx) -> bool,
         operations: &BTreeMap<OpId, Signed>,
     ) -> Result<()> {
         let mut found: BTreeMap<EditId, (&Dropped, &Signed, &Edit)> = BTreeMap::new();
-        for dropped in reopened(view, undone, due, owed) {
+        for dropped in reopened(view, undone, due) {
             let (id, signed) =
                 (view.source(dropped.source).edit, operations.get(&view.source(dropped.source).edit.op));
             match signed.zip(signed.and_then(|signed| signed.op.edits().get(id.index as usize))) {

@@ -73,9 +73,8 @@ fn original(view: &FileView, held: &Traced, operations: &BTreeMap<OpId, Signed>)
 
 /// The operations that [`Draft::undo`] needs for this file.
 pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = OpId> {
-    let sources = reopened(view, undone, undone, |_| true)
-        .map(|it| it.source)
-        .chain(taken_unwritten(view).map(|it| it.source));
+    let sources =
+        reopened(view, undone, undone).map(|it| it.source).chain(taken_unwritten(view).map(|it| it.source));
     // Their text may have been typed back. Only lines that the edits asked about have touched can return.
     let asked = BTreeSet::from_iter(view.fates.iter().map(|(edit, _)| edit.op));
     let edits = view.trace.iter().flat_map(|trace| &trace.edits);
@@ -249,9 +248,9 @@ impl Draft {
         let mut due = Undone::from_iter(standing.map(|op| (*op, undone[op])));
         if let Some(whole) = adopter.and_then(|op| due.get(&op).copied()) {
             let adoption = due.extract_if(.., |_, it| *it == whole).collect();
-            self.open_again(&as_never_created(view), &closed, &adoption, |_| false, operations)?;
+            self.open_again(&as_never_created(view), &closed, &adoption, operations)?;
         }
-        self.open_again(view, &closed, &due, |it| undo.is_owed(it), operations)?;
+        self.open_again(view, &closed, &due, operations)?;
         // The copies of others are not dropped: they made the same change, and have not taken it back.
         for &(applied, copy) in view.quiet_copies.iter().filter(|(_, copy)| undo.is_undone(*copy)) {
             let track = if applied == view.named_by { TrackKind::Name } else { TrackKind::Content };
@@ -261,7 +260,6 @@ impl Draft {
         // An undo that opened a conflict again holds others' lines there. They stay unless all else is as it was.
         let is_whole = self.account.left.len() == left;
         let held = contest.all().map(|(each, _)| each).filter(|each| undo.is_undone(each.source));
-        let held = held.filter(|each| !undo.is_owed(each.source));
         let applied = BTreeSet::from_iter(trace.edits.iter().map(|it| view.source(it.source).edit.op));
         let is_of_an_undo = |op| {
             applied.contains(op) || operations.get(op).is_some_and(|it| it.op.labels.contains_key(UNDO_LABEL))
@@ -491,22 +489,6 @@ impl<'a> Undo<'a> {
 
     fn stands_undone(&self, source: SourceIx) -> bool {
         self.voids.undone_at(self.view.source(source).edit.op).is_some()
-    }
-
-    /// Whether an edit is an undo's copy of one whose decision stays undone, by another undo that found it held
-    /// already. Nothing else then has its lines, so it outlives the undo that made it.
-    fn is_owed(&self, source: SourceIx) -> bool {
-        let Some(copy) = self.signed(source) else { return false };
-        let stays = |first: &&EditId| {
-            !self.undone.contains_key(&first.op) && self.voids.undone_at(first.op).is_none()
-        };
-        let Some(copied) = first_original(copy).filter(stays).and(copy.terms().after.last()) else {
-            return false;
-        };
-        let settles_it =
-            |edit: &&Traced| edit.settles.iter().any(|it| self.view.source(it.source).edit == *copied);
-        let mut decisions = self.trace.edits.iter().filter(|it| it.taken_by.is_none()).filter(settles_it);
-        decisions.any(|it| !self.is_undone(it.source) && self.stands_undone(it.source))
     }
 
     /// Whether a held edit is the copy that an earlier undo made of one of those that are taken back.

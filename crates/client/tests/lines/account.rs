@@ -64,15 +64,6 @@ fn the_open_stories_of_lists_still_fail() {
     }
 }
 
-#[test]
-fn the_ended_stories_of_lists_pass() {
-    for line in include_str!("ended-stories.jsonl").lines() {
-        let (seed, (endings, history)): (u32, (u8, Vec<Step>)) = serde_json::from_str(line).unwrap();
-        run_at(Level::SUPPORTED, async |world| Play::through(world, true, endings, &history).await)
-            .unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-    }
-}
-
 fn play(are_lists: bool, varied: fn(Vec<Step>) -> Vec<Step>) {
     let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
     let through = |endings, history: &[Step]| {

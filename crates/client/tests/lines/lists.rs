@@ -292,20 +292,3 @@ fn a_line_returns_above_an_entry_though_the_next_entry_has_been_replaced() {
         assert_eq!(world.text("log").await, lines("1 2 a1 3 b"));
     })
 }
-
-/// The first decision puts B's line above C's entry, and so spends none of the gaps that B's edit does.
-#[test]
-fn a_line_that_an_undone_decision_had_put_beside_an_entry_is_kept_again() {
-    run(async |world| {
-        let [log, _] = world.start_with([("log", "0 1 2"), (".ogvrules", "log=all")]).await;
-        world.land('A', [splice(&log, 0..1, "a1 a2")]).await;
-        world.land('C', [splice(&world.read("log").await, 1..1, "c")]).await;
-        assert!(world.land('B', [splice(&log, 0..2, "b")]).await.held);
-        world.decide('A', Choice::All).await;
-        world.undo_author("A").await.unwrap();
-        assert_eq!(world.blame("log").await, "0 c@C 1 2");
-        let shown = held_text(&world.only_conflict().await);
-        world.decide('D', Choice::All).await;
-        assert_eq!((&*world.blame("log").await, &*shown), ("b@B c@C 2", "b\nc\n"));
-    })
-}

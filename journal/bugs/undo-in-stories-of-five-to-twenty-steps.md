@@ -106,6 +106,14 @@ About 290 more seeds of lists, from 95000 and from 96000, then passed 285,000 st
 | 95109 | A decision removes an unfinished last line that an entry had crossed. Its undo brings the line back ended, and above the entry. | That is its lasting place, but not the tree as it was. |
 | 95088 | A keep puts back an undone author's lines. The undo of an earlier merge then brings back another of them. | Perhaps the account's. |
 
+The three lost lines have since been traced, and are the product's fault.
+
+- **96117 and 96121.** A decision put a held line beside an entry, and was undone. `woven_base` takes back the undo and not the decision, so `--all` takes the line for one that somebody has removed.
+- **95117** needs no list. Two undos of one decision share one held copy, which goes when its undo is undone, while the other undo keeps the lines out.
+
+`1dd27a34` ends those three stories, and is reverted: only the tests of `lines`, `cases` and `reduce` have run on it. With it, a held change to several files is still lost in the second way, and seed 97212 swaps two lines, as it does without.
+Each repair of order has exposed more seeds. Two rules of reduction, not yet tried, may end most: a returning line takes its own old place in the lasting order, and an unfinished last line keeps its place there.
+
 With seed 95134 the account did not know a refusal: a change cannot be kept while its file has lost its path. It now decides that conflict first, as advised.
 
 A struck held line comes in only if the decision put in some line of the striking edit, or of the hunk that it struck from. Otherwise nothing shows whether the two were taken or dropped, and the result names the line.

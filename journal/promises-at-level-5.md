@@ -115,6 +115,8 @@ A *storm* is a throwaway variant that plays only `claims` and `sides`, with more
 | Promises | 9204 | `regional` | After | 2,692 | Nothing |
 | Promises | 9401 | `global` | `7a033ec8` | All 6,319 | Nothing |
 | Promises | 9402 | `regional` | `7a033ec8` | All 6,215 | Nothing |
+| Promises | 9403 | `global` | `8b2790e5` | 6,611 | Nothing |
+| Promises | 9404 | `regional` | `8b2790e5` | 5,768 | Nothing |
 
 Storms 3 and 4 ran at once, and nearly stopped for four minutes after their last fault, as the machine's load rose to 200. Clients were told `overloaded`, or got no answer. [Pages of the log that nobody waited for](busy-nodes.md#the-four-minutes) stopped a cluster in the same way.
 

@@ -33,7 +33,7 @@
 //!
 //! # Deciding conflicts
 //!
-//! A listing has no text. [`Client::sides`] fetches it, and a decision then covers only what that showed.
+//! A listing has no text. [`Snapshot::sides`] fetches it, and a decision then covers only what that showed.
 //!
 //! ```no_run
 //! use futures::TryStreamExt;

@@ -5,9 +5,9 @@ use std::ops::Range;
 use ogv_core::api::{Author, Target};
 use ogv_core::{FileView, Result, Source, Token, Wanted, split_lines};
 
-use crate::{Authors, Client};
+use crate::{Authors, Snapshot};
 
-/// A file with the author of each line, from [`Client::blame`].
+/// A file with the author of each line, from [`Snapshot::blame`].
 #[derive(Clone, Debug)]
 pub struct Blame {
     /// The file, with the lines that were asked for.
@@ -45,7 +45,7 @@ impl Blame {
     }
 }
 
-impl Client {
+impl Snapshot {
     /// `lines` is counted from 0, and `None` is the whole file.
     pub async fn blame(&self, target: Target, lines: Option<Range<u32>>) -> Result<Blame> {
         let (view, token) = self.read_with_token(target, Wanted { lines, ..Wanted::default() }).await?;

@@ -13,7 +13,7 @@ use ogv_core::{
 };
 use ogv_edit::{Draft, is_binary, substituted};
 
-use crate::{Client, Plan};
+use crate::{Client, Plan, Snapshot};
 
 /// One thing to do to the tree. [`Client::plan`] makes one change of any number of them.
 #[derive(Clone, Debug)]
@@ -172,7 +172,9 @@ impl Client {
         self.know_rules(&plan).await?;
         Ok(plan)
     }
+}
 
+impl Snapshot {
     /// Each file under a directory, without its lines, and its new path.
     async fn moving(&self, from: &RepoPath, to: &RepoPath) -> Result<Vec<(FileView, RepoPath)>> {
         from.check().and(to.check())?;

@@ -1,4 +1,4 @@
-//! One key's use of a repository: the transport's client, with what it remembers of its writes.
+//! One key's use of a repository: a snapshot that reads, with what signs and remembers its writes.
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
@@ -7,22 +7,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::{Request, Response};
-use ogv_core::{FileId, Level, NodeId, OpId, Result, SecretKey, SignedLayout, Token};
+use ogv_core::{FileId, NodeId, OpId, Result, SecretKey, SignedLayout, Token};
 use ogv_edit::Signer;
 use ogv_net::Network;
 use parking_lot::Mutex;
 
-use crate::Options;
 use crate::land::Previous;
 use crate::outbox::Outbox;
 use crate::renewal::Signers;
-use crate::rules::KnownRules;
+use crate::{Options, Snapshot};
 
+/// Plans, signs and lands changes for one key. The calls that only read are those of [`Snapshot`], through `Deref`.
+///
 /// Reads see at least all that this client has read or written. Clones, and the variants made by
-/// [`Client::at`] and its like, share that token. The plain calls come through `Deref`.
+/// [`Client::at`] and its like, share that token.
 #[derive(Clone)]
 pub struct Client {
-    calls: ogv_transport::Client,
+    snapshot: Snapshot,
     pub(crate) session: Arc<Session>,
     pub(crate) labels: Arc<BTreeMap<String, String>>,
     /// Where unconfirmed changes are kept too.
@@ -30,13 +31,10 @@ pub struct Client {
 }
 
 pub(crate) struct Session {
-    cluster: Cluster,
     pub(crate) signers: Arc<Signers>,
     pub(crate) previous: Arc<Mutex<Previous>>,
     pub(crate) outbox: Outbox,
     pub(crate) notes: Arc<crate::notes::OwnNotes>,
-    pub(crate) rules: Arc<KnownRules>,
-    pub(crate) met: Arc<crate::met::Met>,
     /// For each list that it decides in, the line above which no conflict reached last time.
     pub(crate) lists: Mutex<BTreeMap<FileId, u32>>,
     /// It drafts for a caller who signs once and posts.
@@ -46,27 +44,26 @@ pub(crate) struct Session {
 impl From<ogv_transport::Client> for Client {
     fn from(calls: ogv_transport::Client) -> Self {
         let author = calls.author();
-        Self::signing_as(calls, author, false)
+        Self::signing_as(calls.into(), author, false)
     }
 }
 
 impl Deref for Client {
-    type Target = ogv_transport::Client;
+    type Target = Snapshot;
 
     fn deref(&self) -> &Self::Target {
-        &self.calls
+        &self.snapshot
     }
 }
 
 impl Client {
-    fn signing_as(calls: ogv_transport::Client, author: OpId, is_proxy: bool) -> Self {
-        let cluster = Cluster(calls.cluster().clone());
-        let signer = Signer { repository: cluster.repository(), author, key: calls.key().clone() };
+    fn signing_as(snapshot: Snapshot, author: OpId, is_proxy: bool) -> Self {
+        let signer =
+            Signer { repository: snapshot.cluster().repository(), author, key: snapshot.key().clone() };
         let signers = Arc::new(Signers::new(signer));
-        let (previous, outbox, notes, rules, met, lists) = Default::default();
-        let session =
-            Arc::new(Session { cluster, signers, previous, outbox, notes, rules, met, lists, is_proxy });
-        Self { calls, session, labels: Arc::default(), outbox: None }
+        let (previous, outbox, notes, lists) = Default::default();
+        let session = Arc::new(Session { signers, previous, outbox, notes, lists, is_proxy });
+        Self { snapshot, session, labels: Arc::default(), outbox: None }
     }
 
     /// The same client with an empty outbox of its own, for one of many callers that share a key. It neither
@@ -74,13 +71,10 @@ impl Client {
     pub fn apart(&self) -> Client {
         let shared = &*self.session;
         let session = Arc::new(Session {
-            cluster: shared.cluster.clone(),
             signers: shared.signers.clone(),
             previous: shared.previous.clone(),
             outbox: Outbox::default(),
             notes: shared.notes.clone(),
-            rules: shared.rules.clone(),
-            met: shared.met.clone(),
             lists: Mutex::default(),
             is_proxy: shared.is_proxy,
         });
@@ -90,7 +84,7 @@ impl Client {
     /// A client whose [`Client::sign`] makes the operations of another grant, for its holder to sign again and
     /// send. An id does not cover its signature.
     pub fn drafting_for(&self, grant: OpId) -> Client {
-        Client { labels: self.labels.clone(), ..Self::signing_as(self.calls.clone(), grant, true) }
+        Client { labels: self.labels.clone(), ..Self::signing_as(self.calls.clone().into(), grant, true) }
     }
 
     /// Connects through the first of `addresses` that answers, whose region becomes the client's own.
@@ -104,16 +98,6 @@ impl Client {
         Ok(ogv_transport::Client::connect(network, addresses, key, options).await?.into())
     }
 
-    /// The connections that this client uses, which other keys can share.
-    pub fn cluster(&self) -> &Cluster {
-        &self.session.cluster
-    }
-
-    /// The repository's feature level, as this client last heard it.
-    pub fn level(&self) -> Level {
-        Level(self.calls.level() as u8)
-    }
-
     /// What signs this client's operations.
     pub fn signer(&self) -> &Signer {
         &self.session.signers.last().first
@@ -122,7 +106,7 @@ impl Client {
     /// The same session, with its calls aimed otherwise.
     pub fn through(&self, calls: ogv_transport::Client) -> Client {
         Client {
-            calls,
+            snapshot: self.snapshot.through(calls),
             session: self.session.clone(),
             labels: self.labels.clone(),
             outbox: self.outbox.clone(),
@@ -132,6 +116,11 @@ impl Client {
     /// Reads exactly at `token`.
     pub fn at(&self, token: Token) -> Client {
         self.through(self.calls.at(token))
+    }
+
+    /// As [`Snapshot::at_named`].
+    pub async fn at_named(&self, token_or_tag: &str) -> Result<Client> {
+        Ok(self.through(self.snapshot.at_named(token_or_tag).await?.calls))
     }
 
     /// Reads exactly at one cut: this client's own if it has one, or else the current one.
@@ -172,7 +161,7 @@ impl Client {
 
 /// A connection or two to each node that is used, however many keys use it. Clones share everything.
 #[derive(Clone)]
-pub struct Cluster(ogv_transport::Cluster);
+pub struct Cluster(pub(crate) ogv_transport::Cluster);
 
 impl Deref for Cluster {
     type Target = ogv_transport::Cluster;

@@ -12,7 +12,7 @@ use ogv_transport::PARALLEL;
 
 use crate::report::Credit;
 use crate::whole::id_of;
-use crate::{Client, Update};
+use crate::{Snapshot, Update};
 
 /// Some operations on each file.
 type ByFile = BTreeMap<FileId, BTreeSet<OpId>>;
@@ -30,7 +30,7 @@ fn are_all_of_a_change(id: ConflictId, files: &[&FileView], log: &BTreeMap<OpId,
     own.is_some_and(|own| own.files.iter().all(|(file, _)| files.iter().any(|it| it.file == *file)))
 }
 
-impl Client {
+impl Snapshot {
     /// Fills in `update`, whose later cut is this client's.
     pub(crate) async fn compare_files(&self, update: &mut Update, scope: &RepoPath) -> Result<()> {
         let (then, filter) =
@@ -179,7 +179,7 @@ impl Client {
         Ok(all.into_iter().map(credit).collect())
     }
 
-    async fn differs_from(&self, then: &Client, changed: &Changed) -> Result<bool> {
+    async fn differs_from(&self, then: &Snapshot, changed: &Changed) -> Result<bool> {
         if changed.before != changed.after {
             return Ok(true);
         }

@@ -16,7 +16,7 @@ use ogv_transport::FileReads;
 use crate::reading::{Reading, WHOLE_FILES, deciding};
 use crate::report::Conflict;
 use crate::reporter::Reporter;
-use crate::{Authors, Client, Seen, Sight, Stream, wrong_reply};
+use crate::{Authors, Seen, Sight, Snapshot, Stream, wrong_reply};
 
 /// The most conflicts in one page. A listing starts with fewer, as its reader may want only some.
 const PAGE: u32 = 1000;
@@ -68,7 +68,7 @@ pub struct ConflictPage {
     pub token: Token,
 }
 
-impl Client {
+impl Snapshot {
     /// Open conflicts in outline. Unless this client is exact, each is as it stands when its turn comes, so one that opens
     /// or closes meanwhile may be missing.
     pub fn list_conflicts(&self, listing: Listing) -> Stream<Conflict> {
@@ -76,7 +76,7 @@ impl Client {
         let pages = stream::try_unfold(Some((self.clone(), None)), move |next| {
             let listing = listing.clone();
             async move {
-                let Some((client, after)): Option<(Client, Option<String>)> = next else { return Ok(None) };
+                let Some((client, after)): Option<(Snapshot, Option<String>)> = next else { return Ok(None) };
                 let limit = if after.is_none() { FIRST_PAGE } else { PAGE };
                 let page = client.page_of(&listing, after.as_deref(), limit, skips_closed).await?;
                 let next = page.next.map(|after| (client, Some(after)));
@@ -86,7 +86,7 @@ impl Client {
         pages.try_flatten().boxed()
     }
 
-    /// One page of [`Client::list_conflicts`], of at most `limit`.
+    /// One page of [`Snapshot::list_conflicts`], of at most `limit`.
     pub async fn conflict_page(
         &self,
         listing: &Listing,
@@ -224,7 +224,7 @@ impl Client {
         files.sort_by_key(|&view| (!has_rival(view), &view.last_entry.path));
         let first = *files.first().ok_or_else(wrong_reply)?;
         let seen = Seen::outline(id, token.clone(), first.file);
-        self.session.met.note_place(id, first.file);
+        self.known.met.note_place(id, first.file);
         // What it has met in such a file may be no contender there, and takes some finding.
         let may_have_met_more = |view: &&FileView| match held_name(view, id) {
             Some((_, entry)) => entry.is_none(),
@@ -277,10 +277,10 @@ impl Client {
     async fn seek_conflict(
         &self,
         prefix: &str,
-        finder: &Client,
+        finder: &Snapshot,
         with_messages: bool,
     ) -> Result<(Reading, Token)> {
-        if let Some((id, file)) = prefix.parse().ok().and_then(|id| Some((id, self.session.met.place(id)?))) {
+        if let Some((id, file)) = prefix.parse().ok().and_then(|id| Some((id, self.known.met.place(id)?))) {
             match self.read_conflict_as(file, id, deciding(id), with_messages).await {
                 Err(error) if error.code == Code::NotFound => {}
                 read => return read,
@@ -321,7 +321,7 @@ impl Client {
 
     async fn read_as_seen(&self, seen: &Seen, with_messages: bool) -> Result<Arc<Reading>> {
         self.observe(&seen.token)?;
-        if let Some(reading) = seen.reading.clone().or_else(|| self.session.met.reading(seen)) {
+        if let Some(reading) = seen.reading.clone().or_else(|| self.known.met.reading(seen)) {
             return Ok(reading);
         }
         let (then, id) = (self.at(seen.token.clone()), seen.conflict);

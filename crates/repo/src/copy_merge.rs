@@ -7,9 +7,9 @@ use ogv_core::{Cut, EditId, FileId, FileView, RepoPath, Result, Token, Wanted, f
 use ogv_edit::{Decision, changes_beside, first_disturbed, held_name};
 
 use crate::reading::{Reading, open};
-use crate::{Client, Seen};
+use crate::{Seen, Snapshot};
 
-impl Client {
+impl Snapshot {
     /// For merges that were made in a working copy's own files, at `paths`. `version` gives the last cut at which the
     /// copy had a file as the tree did.
     pub async fn merged_in_copy(

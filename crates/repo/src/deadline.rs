@@ -8,13 +8,13 @@ use ogv_core::{OpId, Result, Token};
 use tokio::time::{sleep, timeout};
 
 use crate::watch::PACE;
-use crate::{Client, Landed, Update, Watching, wrong_reply};
+use crate::{Landed, Snapshot, Update, Watching, wrong_reply};
 
 /// The last look tries to reach a node for the client's own timeout, but within these bounds.
 const LAST_LOOK: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(5)];
 
-impl Client {
-    fn for_last_look(&self) -> Client {
+impl Snapshot {
+    fn for_last_look(&self) -> Snapshot {
         self.live().with_timeout(self.timeout().clamp(LAST_LOOK[0], LAST_LOOK[1]))
     }
 

@@ -520,7 +520,7 @@ impl Client {
         Ok(self.at(token).unabridged(&reading, decision).await?.unwrap_or(reading))
     }
 
-    /// Closes a conflict as it stood in `view`, a whole file from [`Client::conflicts`].
+    /// Closes a conflict as it stood in `view`, a whole file from [`Snapshot::conflicts`](crate::Snapshot::conflicts).
     pub async fn decide_seen(
         &self,
         view: &FileView,

@@ -4,7 +4,7 @@ use futures::TryStreamExt;
 use ogv_core::api::{Changed, Content};
 use ogv_core::{Entry, RepoPath, Result, Token};
 
-use crate::Client;
+use crate::Snapshot;
 
 /// One file at two cuts. It is `None` where it was not in the tree.
 #[derive(Clone, Debug)]
@@ -15,7 +15,7 @@ pub struct Difference {
     pub after: Option<(Entry, Content)>,
 }
 
-impl Client {
+impl Snapshot {
     /// The files within `scope` whose path, mode or bytes differ between `since` and this client's cut, by path.
     pub async fn differences(&self, since: Token, scope: RepoPath) -> Result<Vec<Difference>> {
         self.observe(&since)?;

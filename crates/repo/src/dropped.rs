@@ -11,7 +11,7 @@ use ogv_edit::Why;
 
 use crate::outcome::files_of;
 use crate::undos::Undos;
-use crate::{Client, Landed, Outcome, Standing};
+use crate::{Landed, Outcome, Snapshot, Standing};
 
 /// Some operations.
 type Known = BTreeMap<OpId, Signed>;
@@ -31,7 +31,7 @@ struct Decision {
     kept: Known,
 }
 
-impl Client {
+impl Snapshot {
     /// Adds to a result what decisions, and undos of them, have done to the edits of the operations `own`.
     pub(crate) async fn note_settled(&self, landed: &mut Landed, own: &BTreeSet<OpId>) -> Result<()> {
         loop {

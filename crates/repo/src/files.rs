@@ -4,9 +4,9 @@ use bytes::Bytes;
 use ogv_core::api::Target;
 use ogv_core::{FileView, RepoPath, Result, Wanted};
 
-use crate::Client;
+use crate::Snapshot;
 
-impl Client {
+impl Snapshot {
     /// Reads one file, by its path or its id. `wanted` picks its lines, and what else to report.
     pub async fn read(&self, target: Target, wanted: Wanted) -> Result<FileView> {
         Ok(self.read_all(vec![(target, wanted)]).await?.remove(0))
@@ -27,7 +27,7 @@ impl Client {
         self.read_files(reads).await
     }
 
-    /// As [`Client::read_each`], but it fails if any does.
+    /// As [`Snapshot::read_each`], but it fails if any does.
     pub async fn read_all(&self, reads: Vec<(Target, Wanted)>) -> Result<Vec<FileView>> {
         self.read_each(reads).await?.into_iter().collect()
     }

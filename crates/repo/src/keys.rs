@@ -10,7 +10,7 @@ use ogv_core::{Body, Code, Grant, Hash, Kind, Level, Limits, OpId, PublicKey, Re
 use ogv_edit::Outgoing;
 use ogv_transport::{PARALLEL, answer};
 
-use crate::{Client, create_key, read_key};
+use crate::{Client, Snapshot, create_key, read_key};
 
 /// A shorter start of a key is too easily a misspelt name, such as `a7` or `cafe`.
 const KEY_DIGITS: usize = 6;
@@ -45,7 +45,7 @@ fn refuse_several<T>(who: &str, found: &[Author]) -> Result<T> {
     fail!(Ambiguous, "{who:?} could be any of {}", listed.join(", "); "give SPONSOR/NAME, or the key")
 }
 
-impl Client {
+impl Snapshot {
     /// Some grants as they stand now, with their limits.
     pub async fn keys(&self, whose: Whose) -> Result<Vec<KeyFacts>> {
         let call = move |last: Option<&KeyFacts>, _| {
@@ -76,7 +76,9 @@ impl Client {
             .into_values()
             .collect())
     }
+}
 
+impl Client {
     /// The paths and the time that `limits` leaves open are those of this key.
     async fn granting(&self, grant: Grant, mut limits: Limits) -> Result<Body> {
         if self.level() >= Level::LIMITED_KEYS
@@ -98,7 +100,9 @@ impl Client {
     pub fn sign_revocation(&self, key: PublicKey, message: &str) -> Result<Outgoing> {
         self.signer().sign(Body::Revoke(key), &self.about_keys(message))
     }
+}
 
+impl Snapshot {
     /// The name of the person whom `who` means.
     pub async fn sponsor_named(&self, who: &str) -> Result<String> {
         match self.who(who).await?.swap_remove(0) {
@@ -108,7 +112,9 @@ impl Client {
             }
         }
     }
+}
 
+impl Client {
     /// Stops all the agents of one person, and gives those that were still in force. If a region is out of reach, it
     /// stops those that it knows of, and fails.
     pub async fn revoke_agents(&self, sponsor: &str) -> Result<Vec<Author>> {
@@ -136,13 +142,15 @@ impl Client {
     pub async fn grant_within(&self, grant: Grant, limits: Limits) -> Result<Ack> {
         self.write(self.granting(grant, limits).await?).await
     }
+}
 
+impl Snapshot {
     /// Every grant that `who` fits, as a name, as `SPONSOR/NAME`, or as a public key or its start.
     pub async fn all_called(&self, who: &str) -> Result<Vec<Author>> {
         Ok(self.keys_called(who, KEY_DIGITS).await?.into_iter().map(|it| it.author).collect())
     }
 
-    /// As [`Client::all_called`], but they must be the grants of one person, or of one sponsor's agent, unless
+    /// As [`Snapshot::all_called`], but they must be the grants of one person, or of one sponsor's agent, unless
     /// `SPONSOR/*` asks for all of those.
     pub async fn who(&self, who: &str) -> Result<Vec<Author>> {
         let found = self.all_called(who).await?;
@@ -153,7 +161,9 @@ impl Client {
             _ => refuse_several(who, &found),
         }
     }
+}
 
+impl Client {
     /// Revokes the one key that `who` means. That is for good, so any doubt is refused.
     pub async fn revoke_named(&self, who: &str) -> Result<(Author, Ack)> {
         let (mut found, now) = (self.keys_called(who, 1).await?, self.cluster().now());

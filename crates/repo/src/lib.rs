@@ -1,5 +1,7 @@
 //! The one layer under every interface. It alone knows what a change, a conflict report or an undo is.
 //!
+//! A [`Snapshot`] reads, and never calls on a [`Client`], which adds all that writes.
+//!
 //! A change starts as a [`Plan`], is signed into a [`Parcel`], and ends as a [`Landed`]. The pure rules are
 //! in `ogv-edit`, and the calls in `ogv-transport`. Front ends parse, call this, and render. What only
 //! the MCP server or a working copy needs is hidden from the reference.
@@ -50,6 +52,7 @@ mod seen;
 mod setbacks;
 mod side_tags;
 mod signing;
+mod snapshot;
 mod tags;
 mod told;
 mod trace;
@@ -85,6 +88,7 @@ pub use rules::{RULES_PATH, Rules};
 pub use search::{Found, by_name};
 pub use seen::{Seen, Sight, Sightings};
 pub use setbacks::{Setback, Taken};
+pub use snapshot::Snapshot;
 pub use told::{Telling, Told, ToldEdit};
 pub use trace::{TracedHunk, Tracer};
 pub use undo::{Undo, Undone};

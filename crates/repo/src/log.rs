@@ -9,7 +9,7 @@ use ogv_core::{Body, Code, FileId, OpId, Position, RepoPath, Result, Signed, Str
 use ogv_transport::in_order;
 use rustc_hash::FxHashSet;
 
-use crate::{Client, Stream, wrong_reply};
+use crate::{Snapshot, Stream, wrong_reply};
 
 /// A stream's first page is small, since most readers want only the newest few.
 const PAGES: Range<u32> = 32..1024;
@@ -38,16 +38,16 @@ struct Cursor {
 }
 
 struct Merge {
-    client: Client,
+    client: Snapshot,
     /// Reads at the earlier cut.
-    then: Client,
+    then: Snapshot,
     filter: Filter,
     cursors: Vec<Cursor>,
     /// A retried operation can be in two streams.
     seen: FxHashSet<OpId>,
 }
 
-impl Client {
+impl Snapshot {
     /// The operations that pass `filter`, newest first, without chunks and the steps of claims. If the scope is
     /// a file, they are that file's, across renames.
     pub fn log(&self, filter: Filter) -> Stream<Summary> {
@@ -95,7 +95,7 @@ impl Client {
         stream::once(async move { client.merged(client.at(since), filter).await }).try_flatten().boxed()
     }
 
-    async fn merged(&self, then: Client, filter: Filter) -> Result<Stream<Summary>> {
+    async fn merged(&self, then: Snapshot, filter: Filter) -> Result<Stream<Summary>> {
         let since = then.cut().await?.0;
         let cursor = |Position { stream, number }| Cursor {
             stream,
@@ -187,7 +187,7 @@ impl Merge {
 }
 
 impl Cursor {
-    async fn fill(&mut self, client: &Client, then: &Client, filter: &Filter) -> Result<()> {
+    async fn fill(&mut self, client: &Snapshot, then: &Snapshot, filter: &Filter) -> Result<()> {
         while self.found.is_empty() && !self.packs.is_empty() {
             let Self { stream, limit, .. } = *self;
             let call = Call::Scan { stream, packs: self.packs.clone(), filter: filter.clone(), limit };

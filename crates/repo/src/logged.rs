@@ -12,7 +12,7 @@ use crate::log::no_lines;
 use crate::outcome::files_of;
 use crate::report::Credit;
 use crate::whole::parts_of;
-use crate::{Client, Stream};
+use crate::{Snapshot, Stream};
 
 /// The entry of a change has all its files if it has at most so many parts, with so many edits.
 const LISTED_PARTS: usize = 16;
@@ -65,7 +65,7 @@ impl Search {
     }
 }
 
-impl Client {
+impl Snapshot {
     /// The cut that a token, a tag, an operation or a time names, if one is given.
     pub async fn token_named(&self, name: Option<&str>) -> Result<Option<Token>> {
         let Some(name) = name else { return Ok(None) };
@@ -179,7 +179,7 @@ impl Client {
         Ok(Summary { kind: if decides { OpKind::Decision } else { OpKind::Edits }, ..summary })
     }
 
-    /// Looks up the author of one entry of [`Client::log`], but not whether it was withdrawn.
+    /// Looks up the author of one entry of [`Snapshot::log`], but not whether it was withdrawn.
     pub async fn credited(&self, summary: Summary) -> Result<Logged> {
         let Summary { id, author, vouched, parents, stamp, message, labels, kind, files, .. } = summary;
         let credit = Credit::new(id, self.authors([author]).await?.get(author), vouched.as_deref(), stamp);

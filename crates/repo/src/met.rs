@@ -8,7 +8,7 @@ use ogv_core::{ConflictId, FileId};
 use parking_lot::Mutex;
 
 use crate::reading::Reading;
-use crate::{Client, Seen};
+use crate::{Seen, Snapshot};
 
 const PLACES: usize = 32;
 const READINGS: usize = 2;
@@ -41,7 +41,7 @@ impl Met {
     }
 }
 
-impl Client {
+impl Snapshot {
     /// For an interface that hands out only the stored form of `seen`: keeps what was read for it, for a while.
     #[doc(hidden)]
     pub fn keep_reading(&self, seen: &Seen) {
@@ -49,7 +49,7 @@ impl Client {
             it.others.iter().chain([&it.view]).map(|view| view.lines.text.len()).sum::<usize>()
         };
         if seen.reading.as_deref().is_some_and(|it| bytes(it) <= READING_BYTES) {
-            let mut read = self.session.met.read.lock();
+            let mut read = self.known.met.read.lock();
             read.truncate(READINGS - 1);
             read.push_front(seen.clone());
         }

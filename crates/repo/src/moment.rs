@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_core::api::{Filter, LogFilter, OpKind, Summary};
 use ogv_core::{Position, Result, Token};
 
-use crate::{Client, Stream};
+use crate::{Snapshot, Stream};
 
 /// The operations whose packs make up a cut at a time. Each pack rests on all that is a second older.
 const JUST_BEFORE: usize = 256;
@@ -19,7 +19,7 @@ fn is_work(op: &Summary) -> bool {
     matches!(op.kind, OpKind::Edits | OpKind::Decision | OpKind::Publish)
 }
 
-impl Client {
+impl Snapshot {
     /// The last packs of the cut at `time`. This client reads at one cut.
     pub(crate) async fn packs_by(&self, time: u64) -> Result<Vec<Position>> {
         // With the steps that end claims.
@@ -83,7 +83,7 @@ impl Client {
         pages.map_ok(|page| stream::iter(page.items).map(Ok)).try_flatten().boxed()
     }
 
-    fn at_packs(&self, packs: &[Position]) -> Client {
+    fn at_packs(&self, packs: &[Position]) -> Snapshot {
         self.at(Token { cluster: self.token().cluster, packs: packs.iter().copied().collect() })
     }
 

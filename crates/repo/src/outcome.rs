@@ -19,7 +19,7 @@ use crate::conflicts::Purpose;
 use crate::landed::lacks_its_path;
 use crate::plan::Notes;
 use crate::report::Credit;
-use crate::{Client, Landed, Lost, Outcome, Standing};
+use crate::{Landed, Lost, Outcome, Snapshot, Standing};
 
 /// The files of a change that are each read back. Of a larger one, only those with conflicts are.
 const READ_BACK_FILES: usize = 64;
@@ -125,12 +125,12 @@ impl<'a> ReadBack<'a> {
     }
 
     /// The read to send along with the write, unless the change has no files or too many.
-    pub fn prepare(&self, client: &Client) -> Option<FileReads> {
+    pub fn prepare(&self, client: &Snapshot) -> Option<FileReads> {
         (!self.files.is_empty() && !self.is_wide()).then(|| client.prepare_reads(self.reads()))
     }
 }
 
-impl Client {
+impl Snapshot {
     /// What has become of a saved change by now.
     pub async fn outcome(&self, op: OpId) -> Result<Landed> {
         self.live().outcome_then(op).await
@@ -183,12 +183,12 @@ impl Client {
         }
     }
 
-    /// As [`Client::wait_for`].
+    /// As [`Snapshot::wait_for`].
     pub async fn decided(&self, sealed: &Sealed) -> Result<Landed> {
         self.wait_for(sealed.op).await
     }
 
-    /// As [`Client::outcome`], for a caller that has the change's last operation in hand.
+    /// As [`Snapshot::outcome`], for a caller that has the change's last operation in hand.
     pub async fn outcome_of(&self, last: &Signed) -> Result<Landed> {
         match last.op.body {
             ogv_core::Body::Edits(_) => {

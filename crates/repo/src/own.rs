@@ -8,12 +8,12 @@ use ogv_core::{Fate, FileView, OpId, RepoPath, Result, Shard, Token};
 use ogv_transport::in_order;
 
 use crate::report::{Conflict, Credit};
-use crate::{Client, Happened, Notice, Stream, Update};
+use crate::{Happened, Notice, Snapshot, Stream, Update};
 
 /// Some conflicts with all their files, and the cut at which they are so.
 type Outlines = (Vec<OpenConflict>, Token);
 
-impl Client {
+impl Snapshot {
     pub(crate) fn pushed(&self, since: Token, author: OpId, scope: RepoPath) -> Stream<Update> {
         let wants_outlines = scope.0.is_empty();
         let (client, polls) =

@@ -14,7 +14,7 @@ use ogv_edit::predict::items;
 use ogv_edit::{Case, held_name};
 use ogv_transport::Enclosures;
 
-use crate::Client;
+use crate::Snapshot;
 use crate::notes::offer;
 use crate::outcome::files_of;
 
@@ -78,7 +78,7 @@ pub(crate) fn open(view: &FileView, id: ConflictId) -> Result<&ogv_core::Conflic
     }
 }
 
-impl Client {
+impl Snapshot {
     pub(crate) fn read_conflict_as(
         &self,
         file: FileId,

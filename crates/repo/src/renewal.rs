@@ -7,7 +7,7 @@ use ogv_core::api::Whose;
 use ogv_core::{Code, Error, Level, Limits, OpId, Result};
 use ogv_edit::{Sealed, Signer};
 
-use crate::{Client, wrong_reply};
+use crate::{Client, Snapshot, wrong_reply};
 
 /// A session's signer, and those that have taken its place.
 pub(crate) struct Signers {
@@ -90,7 +90,9 @@ impl Client {
         }
         Ok(())
     }
+}
 
+impl Snapshot {
     /// Whether no node has this operation.
     pub(crate) async fn is_nowhere(&self, op: OpId) -> bool {
         let found = async { self.everything().await.and(self.live().operation(op).await) };
@@ -106,7 +108,9 @@ impl Client {
         }
         Ok(all)
     }
+}
 
+impl Client {
     /// The grants of this client's key that have an edit in a conflict, and the one that it signs under.
     pub async fn own_in(&self, conflict: &crate::report::Conflict) -> Result<BTreeSet<OpId>> {
         let grants = conflict.contenders.iter().map(|each| each.credit.grant).collect();

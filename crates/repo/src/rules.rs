@@ -9,7 +9,7 @@ use ogv_core::{Code, EditId, Error, FileId, RepoPath, Result, Wanted};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Client, Landed, Left, Plan, Remedy, Rule};
+use crate::{Landed, Left, Plan, Remedy, Rule, Snapshot};
 
 /// The tracked file, at the root.
 pub const RULES_PATH: &str = ".ogvrules";
@@ -98,18 +98,18 @@ impl Plan {
     }
 }
 
-impl Client {
+impl Snapshot {
     /// The repository's rules, as they were at most two seconds ago.
     pub async fn rules(&self) -> Result<Arc<Rules>> {
-        match self.session.rules.within(FRESH) {
+        match self.known.rules.within(FRESH) {
             Some(rules) => Ok(rules),
-            None => Ok(self.session.rules.set(Box::pin(self.live().read_rules()).await?.0)),
+            None => Ok(self.known.rules.set(Box::pin(self.live().read_rules()).await?.0)),
         }
     }
 
     /// Reads the rules, if the plan depends on them and this session has not done so lately.
     pub(crate) async fn know_rules(&self, plan: &Plan) -> Result<()> {
-        match self.session.rules.within(KNOWN) {
+        match self.known.rules.within(KNOWN) {
             Some(_) => Ok(()),
             None => self.know_fresh_rules(plan).await,
         }
@@ -118,7 +118,7 @@ impl Client {
     /// If the rules are out of reach, it goes by those that it read last. At worst an insertion then contends as in
     /// any other file.
     pub(crate) async fn know_fresh_rules(&self, plan: &Plan) -> Result<()> {
-        let failed_at = &self.session.rules.failed_at;
+        let failed_at = &self.known.rules.failed_at;
         let has_just_failed = failed_at.lock().is_some_and(|it| it.elapsed() < FRESH);
         if plan.follows_rules() && plan.draft.depends_on_rules() && !has_just_failed {
             match self.rules().await {
@@ -131,13 +131,13 @@ impl Client {
 
     /// Makes entries of a plan's insertions in lists, by the rules that this session read last.
     pub(crate) fn enter_lists(&self, plan: &mut Plan) -> Result<()> {
-        let rules = self.session.rules.within(Duration::MAX).filter(|_| plan.follows_rules());
+        let rules = self.known.rules.within(Duration::MAX).filter(|_| plan.follows_rules());
         rules.map_or(Ok(()), |rules| plan.draft.enter_lists(|path| rules.keeps_all(path)))
     }
 
     /// Whether the plan has an insertion of which a rule that this session has not read yet would make an entry.
     pub(crate) fn may_miss_a_rule(&self, plan: &Plan) -> bool {
-        plan.follows_rules() && self.session.rules.within(FRESH).is_none() && !unlisted(plan).is_empty()
+        plan.follows_rules() && self.known.rules.within(FRESH).is_none() && !unlisted(plan).is_empty()
     }
 
     /// Reads the rules again, and gives the files in which that has made entries.
@@ -165,7 +165,7 @@ impl Client {
         if landed.files.iter().any(|file| is_rules(&file.path) && !file.is_held())
             && let Ok((rules, faults)) = Box::pin(self.read_rules()).await
         {
-            self.session.rules.set(rules);
+            self.known.rules.set(rules);
             landed.left.extend(faults);
         }
     }

@@ -8,7 +8,7 @@ use ogv_transport::answer;
 use tokio::time::Instant;
 
 use crate::report::Credit;
-use crate::{Authors, Client, wrong_reply};
+use crate::{Authors, Snapshot, wrong_reply};
 
 /// Some of a search's results, by path and line.
 #[derive(Clone, Debug, Default)]
@@ -58,7 +58,7 @@ pub fn by_name(name: &str, paths: Vec<RepoPath>) -> Searching {
     Searching { globs, paths, ignore_case: !is_glob, ..Searching::default() }
 }
 
-impl Client {
+impl Snapshot {
     /// Every match, or the first `limit`, however long that takes.
     pub async fn search_all(&self, searching: &Searching, limit: Option<usize>) -> Result<Found> {
         let mut all = Found { next: Some(SearchCursor::default()), ..Found::default() };

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, future};
 use ogv_core::Result;
 use ogv_core::api::{LogFilter, Summary};
 
-use crate::{Client, Stream};
+use crate::{Snapshot, Stream};
 
 /// Ranges of the numbers of imported commits.
 #[derive(Clone, Default)]
@@ -27,12 +27,12 @@ fn number(op: &Summary) -> Option<u64> {
     op.labels.get("git.number").filter(|_| op.vouched.is_some())?.parse().ok()
 }
 
-impl Client {
-    /// As [`Client::indexed`], by Git's ancestry where this client's cut, or the filter's, is that of such a tag.
+impl Snapshot {
+    /// As [`Snapshot::indexed`], by Git's ancestry where this client's cut, or the filter's, is that of such a tag.
     pub(crate) async fn indexed_by_ancestry(&self, filter: LogFilter) -> Result<Stream<Summary>> {
         let start = filter.since.clone().map(|since| self.at(since));
         let (own, earlier) =
-            futures::join!(self.lacked(), OptionFuture::from(start.as_ref().map(Client::lacked)));
+            futures::join!(self.lacked(), OptionFuture::from(start.as_ref().map(Snapshot::lacked)));
         let (own, earlier, mut log) =
             (own?, earlier.transpose()?.unwrap_or_default(), self.indexed(filter.clone()));
         if let Some((start, first)) = start.zip(earlier.0.iter().map(|range| *range.start()).min()) {

@@ -10,7 +10,7 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use crate::whole::id_of;
-use crate::{Client, reply, wrong_reply};
+use crate::{Client, Snapshot, reply, wrong_reply};
 
 /// A shorter start of an id is more likely a misspelt tag.
 const OP_DIGITS: usize = 6;
@@ -97,7 +97,9 @@ impl Client {
         let op = self.once_signed(request, sealed).await?.op;
         signed.into_iter().find(|each| each.id == op).ok_or_else(wrong_reply)
     }
+}
 
+impl Snapshot {
     /// Whether a tag has this name, also one that is newer than this client's cut.
     pub async fn has_tag(&self, name: &str) -> Result<bool> {
         Ok(!self.live().tags_named(Some(name.into())).await?.is_empty())
@@ -118,7 +120,7 @@ impl Client {
 
     /// Reads exactly at a token, given as text, or at the tag of that name. Failing those, it may be an
     /// operation, to read just after it, or a time with its offset, as in `2026-01-31T09:00Z`.
-    pub async fn at_named(&self, token_or_tag: &str) -> Result<Client> {
+    pub async fn at_named(&self, token_or_tag: &str) -> Result<Snapshot> {
         if let Ok(token) = token_or_tag.parse() {
             return Ok(self.at(token));
         }
@@ -137,7 +139,7 @@ impl Client {
         self.live().at_tag(first).await
     }
 
-    async fn at_moment(&self, text: &str) -> Result<Client> {
+    async fn at_moment(&self, text: &str) -> Result<Snapshot> {
         let positions = if let Ok(time) = text.parse::<jiff::Timestamp>() {
             Box::pin(self.snapshot().await?.packs_by(time.as_millisecond().max(0) as u64)).await?
         } else if text.len() >= OP_DIGITS && text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
@@ -177,7 +179,7 @@ impl Client {
         Ok(self.operations(&[step.unwrap_or(op)]).await?[0].1.position)
     }
 
-    async fn at_tag(&self, tagged: &Tagged) -> Result<Client> {
+    async fn at_tag(&self, tagged: &Tagged) -> Result<Snapshot> {
         if tagged.is_here {
             return Ok(self.at(tagged.token.clone()));
         }

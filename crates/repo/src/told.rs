@@ -10,7 +10,7 @@ use ogv_core::{Mode, Token, Wanted, split_lines};
 
 use crate::reader::is_shown_as_text;
 use crate::report::{CONTEXT, Credit};
-use crate::{Client, Seen, TracedHunk, Tracer};
+use crate::{Seen, Snapshot, TracedHunk, Tracer};
 
 /// Files that are in memory at once, to place hunks in them.
 const BATCH: usize = 64;
@@ -28,7 +28,7 @@ pub struct Telling {
     pub edits: Range<usize>,
 }
 
-/// An operation as `ogv show` prints it, from [`Client::tell`].
+/// An operation as `ogv show` prints it, from [`Snapshot::tell`].
 #[derive(Clone, Debug)]
 pub struct Told {
     /// Its id, author and time.
@@ -85,7 +85,7 @@ impl Telling {
     }
 }
 
-impl Client {
+impl Snapshot {
     /// The operation whose id starts with `prefix`.
     pub async fn tell(&self, prefix: &str, telling: Telling) -> Result<Told> {
         let (signed, receipt) = self.operations(&[self.find(prefix).await?]).await?.remove(0);

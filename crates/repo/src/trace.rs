@@ -8,7 +8,7 @@ use bytes::Bytes;
 use ogv_core::{Edit, EditId, OpId, Piece, Result, Span, split_lines};
 use ogv_edit::is_binary;
 
-use crate::Client;
+use crate::Snapshot;
 
 /// How many edits are followed back for one line, and the most lines shown of one hunk.
 const DEEPEST: usize = 500;
@@ -41,7 +41,7 @@ struct Made {
 /// A hunk as in a diff.
 #[derive(Clone, Debug, Default)]
 pub struct TracedHunk {
-    /// Where its first added line stood, counted from 0, if [`Client::tell`] found it in the file.
+    /// Where its first added line stood, counted from 0, if [`Snapshot::tell`] found it in the file.
     pub line: Option<u32>,
     /// The lines above it there, apart from those of other hunks.
     pub above: Vec<Bytes>,
@@ -64,14 +64,14 @@ impl TracedHunk {
 
 /// Keeps the operations that it has fetched, for the next edit.
 pub struct Tracer<'a> {
-    client: &'a Client,
+    client: &'a Snapshot,
     operations: BTreeMap<OpId, Vec<Edit>>,
     made: BTreeMap<EditId, Arc<Made>>,
 }
 
 impl<'a> Tracer<'a> {
     /// With nothing fetched yet.
-    pub fn new(client: &'a Client) -> Self {
+    pub fn new(client: &'a Snapshot) -> Self {
         Self { client, operations: BTreeMap::new(), made: BTreeMap::new() }
     }
 

@@ -9,7 +9,7 @@ use ogv_core::filing::{Tag, conflict_id};
 use ogv_core::{EditId, FileId, FileView, Format, Named, OpId, RepoPath, Result};
 use ogv_edit::{Draft, Undone};
 
-use crate::Client;
+use crate::Snapshot;
 
 /// What the undone operations did last to the names of some files.
 #[derive(Default)]
@@ -37,7 +37,7 @@ impl PathDecisions {
     }
 }
 
-impl Client {
+impl Snapshot {
     /// Sets the two files against each other again. The one that had the path before the decision gets it.
     pub(crate) async fn contest_paths(&self, draft: &mut Draft, decisions: &PathDecisions) -> Result<()> {
         let restored = draft.edits().filter(|edit| edit.entry().is_some());

@@ -14,7 +14,7 @@ use ogv_edit::{
     needs_lines, reversals, witnesses,
 };
 
-use crate::Client;
+use crate::Snapshot;
 use crate::whole::{id_of, parts_of};
 
 /// An undo that came after an operation may have a stamp this much lower, in milliseconds.
@@ -114,7 +114,7 @@ impl Undos {
     }
 }
 
-impl Client {
+impl Snapshot {
     /// The undos that may have come after an operation with this stamp. Those of version 0.2 list no targets.
     pub(crate) async fn undos_since(&self, stamp: u64) -> Result<Undos> {
         let labels = BTreeMap::from([(UNDO_KIND.0.into(), UNDO_KIND.1.into())]);

@@ -11,12 +11,12 @@ use ogv_edit::{Decision, Implied, KeptSide, Loss};
 
 use crate::decide::contenders;
 use crate::reading::{Reading, deciding, open};
-use crate::{Choice, Client, Seen, Sight};
+use crate::{Choice, Seen, Sight, Snapshot};
 
 /// The most contenders that a refusal names.
 const LISTED: usize = 10;
 
-impl Client {
+impl Snapshot {
     /// For an interface that remembers what it showed: the conflict as it is now, if it has the contenders
     /// that it had in `last`. One that was never shown passes if it has only two, or if all are to be kept.
     pub async fn unchanged(

@@ -9,7 +9,7 @@ use ogv_core::{ConflictId, FileId, OpId, RepoPath, Result, Shard, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::report::{Conflict, Credit};
-use crate::{Client, Stream};
+use crate::{Snapshot, Stream};
 
 /// The least time between two looks, so that a busy repository gives larger updates rather than more.
 pub(crate) const PACE: Duration = Duration::from_millis(50);
@@ -82,13 +82,13 @@ impl From<RepoPath> for Watching {
     }
 }
 
-impl Client {
+impl Snapshot {
     /// Every change within `scope` after `since`. It waits out outages, and ends only at a final error.
     pub fn watch(&self, since: Token, scope: RepoPath) -> Stream<Update> {
         self.watch_for(since, scope.into())
     }
 
-    /// As [`Client::watch`], perhaps for one author's edits alone. The nodes then push each notice, and one who
+    /// As [`Snapshot::watch`], perhaps for one author's edits alone. The nodes then push each notice, and one who
     /// goes on from an update's token may hear some again.
     pub fn watch_for(&self, since: Token, watching: Watching) -> Stream<Update> {
         let client = self.live().with_timeout(Duration::MAX);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{Body, Edit, OpId, Result, Signed};
 
-use crate::Client;
+use crate::Snapshot;
 
 /// A change, however many operations it took.
 pub(crate) struct Whole {
@@ -28,14 +28,14 @@ pub(crate) fn id_of(signed: &Signed) -> OpId {
     signed.op.claim().and_then(|claim| claim.first).map_or(signed.id, |age| age.first)
 }
 
-impl Client {
+impl Snapshot {
     /// The change that `op` belongs to. Lines and contenders may name a part or a later attempt, where a
     /// landing and the log name the whole.
     pub async fn whole_of(&self, op: OpId) -> Result<OpId> {
         Ok(id_of(&self.head_of(op).await?))
     }
 
-    /// As [`Client::whole_of`], for an operation that has edits. It fetches none, as one may have a megabyte.
+    /// As [`Snapshot::whole_of`], for an operation that has edits. It fetches none, as one may have a megabyte.
     pub(crate) async fn whole_of_edits(&self, op: OpId) -> Result<OpId> {
         let Some(set) = self.set(op).await? else { return Ok(op) };
         Ok(match (set.age, set.claims.first()) {

@@ -6,7 +6,7 @@ use ogv_core::api::{Hindrance, Target};
 use ogv_core::{FileId, FileView, Note, Proposal, RepoPath, Result, Signed, Wanted};
 use ogv_edit::{Draft, Left, held_name, note_in};
 
-use crate::Client;
+use crate::Snapshot;
 use crate::outcome::files_of;
 use crate::reading::Reading;
 
@@ -24,7 +24,7 @@ pub(crate) fn offer(views: &mut [FileView], paths: &BTreeMap<FileId, [RepoPath; 
     }
 }
 
-impl Client {
+impl Snapshot {
     /// For [`offer`]: the files of a held change whose paths are beneath notes that they do not pass.
     pub(crate) async fn moved_paths(
         &self,

@@ -9,9 +9,9 @@ use ogv_core::{
 };
 use ogv_edit::{Draft, Left, UNDO_LABEL};
 
-use crate::Client;
 use crate::log::no_lines;
 use crate::reading::Reading;
+use crate::{Client, Snapshot};
 
 /// Every file in a directory passes each of its notes. So where one name is moved away again and again, the oldest go.
 const NOTES_PER_PATH: usize = 8;
@@ -26,7 +26,7 @@ fn move_of(edit: &Edit) -> Option<DirectoryMove> {
     Some(DirectoryMove { to: edit.leads_to()?, from: edit.entry()?.path.clone() })
 }
 
-impl Client {
+impl Snapshot {
     /// Has a draft leave a note for each of the directories that it moves.
     #[doc(hidden)]
     pub async fn leave_notes(&self, draft: &mut Draft, moves: Vec<DirectoryMove>) -> Result<()> {
@@ -77,7 +77,9 @@ impl Client {
         }
         Ok(())
     }
+}
 
+impl Client {
     /// No conflict names a note. So a decision that takes a held change does again what that did to notes, with all that
     /// is in their directories by now. It passes the notes that stood when the conflict was read.
     pub(crate) async fn carry_moves(&self, draft: &mut Draft, reading: &Reading) -> Result<()> {

@@ -10,12 +10,12 @@ use std::collections::BTreeSet;
 
 use ogv_core::{Note, NoteSet, RepoPath, Result, Token};
 
-use crate::Client;
+use crate::Snapshot;
 use crate::reading::Reading;
 pub(crate) use following::{OwnNotes, notes_of};
 pub(crate) use held::offer;
 
-impl Client {
+impl Snapshot {
     /// The notes above some paths at this client's cut, and all that those lead on to. It asks nothing for the root's files.
     #[doc(hidden)]
     pub fn notes_over<'a>(

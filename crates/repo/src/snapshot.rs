@@ -1,0 +1,80 @@
+//! What reads a repository. It signs nothing, and remembers no write.
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::{Level, Result, Token};
+
+use crate::Cluster;
+use crate::met::Met;
+use crate::rules::KnownRules;
+
+/// A repository's files, history and conflicts: exactly at one cut, or at least at all that its session has seen.
+///
+/// A [`Client`](crate::Client) has all these calls through `Deref`, and adds those that write. So a function that
+/// takes a `&Snapshot` can be given a `&Client`. The plain calls come through `Deref` in turn.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub(crate) calls: ogv_transport::Client,
+    pub(crate) known: Arc<Known>,
+}
+
+/// What a session keeps of its reads.
+pub(crate) struct Known {
+    cluster: Cluster,
+    pub(crate) rules: KnownRules,
+    pub(crate) met: Met,
+}
+
+impl From<ogv_transport::Client> for Snapshot {
+    fn from(calls: ogv_transport::Client) -> Self {
+        let (rules, met) = Default::default();
+        Self { known: Arc::new(Known { cluster: Cluster(calls.cluster().clone()), rules, met }), calls }
+    }
+}
+
+impl Deref for Snapshot {
+    type Target = ogv_transport::Client;
+
+    fn deref(&self) -> &Self::Target {
+        &self.calls
+    }
+}
+
+impl Snapshot {
+    /// The connections that it uses, which other keys can share.
+    pub fn cluster(&self) -> &Cluster {
+        &self.known.cluster
+    }
+
+    /// The repository's feature level, as this session last heard it.
+    pub fn level(&self) -> Level {
+        Level(self.calls.level() as u8)
+    }
+
+    /// The same session, with its calls aimed otherwise.
+    pub fn through(&self, calls: ogv_transport::Client) -> Snapshot {
+        Snapshot { calls, known: self.known.clone() }
+    }
+
+    /// Reads exactly at `token`.
+    pub fn at(&self, token: Token) -> Snapshot {
+        self.through(self.calls.at(token))
+    }
+
+    /// Reads exactly at one cut: its own if it has one, or else the current one.
+    pub async fn snapshot(&self) -> Result<Snapshot> {
+        Ok(self.through(self.calls.snapshot().await?))
+    }
+
+    /// Reads at least at the session's token again, rather than exactly at a cut.
+    pub fn live(&self) -> Snapshot {
+        self.through(self.calls.live())
+    }
+
+    /// Retries each request for this long.
+    pub fn with_timeout(&self, timeout: Duration) -> Snapshot {
+        self.through(self.calls.with_timeout(timeout))
+    }
+}

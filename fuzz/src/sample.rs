@@ -72,7 +72,8 @@ fn new_in_format_2() -> Vec<Body> {
     let moves = vec![DirectoryMove { from: "d".into(), to: "e".into() }];
     let (first, read) =
         (Some(Age { stamp: 1, first: claim }), Some(Basis { cut: Cut::default(), paths: vec!["d".into()] }));
-    let limits = Limits { write: Some(vec!["d".into()]), expires: Some(9), can_grant: true };
+    let limits =
+        Limits { write: Some(vec!["d".into()]), expires: Some(9), can_grant: true, branches_only: false };
     vec![
         Body::Level(Raise { level: Level::READ_CLAIMS, admits_format_1: true }),
         Body::Hold(vec![Held { file, track: TrackKind::Content, edit: EditId { op: claim, index: 0 } }]),
@@ -105,7 +106,8 @@ fn new_in_format_3() -> Vec<Body> {
     };
     let mut note = Edit::note("d".into(), "e".into());
     note.terms_mut().passes = known.clone();
-    let allowance = Allowance { withdraws: true, pathless: vec![file], deletes: vec![(file, known)] };
+    let allowance =
+        Allowance { merging: None, withdraws: true, pathless: vec![file], deletes: vec![(file, known)] };
     let (cluster, driver, witnesses) = (ClusterId(1), NodeId(0), [NodeId(1), NodeId(2)]);
     let attempt =
         Attempt { change, author: GENESIS.id, withdraws: false, cluster, driver, witnesses, nonce: 1 };

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use crate::branch::Act;
 use crate::{
     Body, Claim, Edit, EditId, Format, Kind, Level, Limits, Manner, OpId, Operation, POLICY, Piece, Raise,
     RepoPath, Result, Span, fail, limits,
 };
 
-fn ascends<T: Ord>(items: &[T]) -> bool {
+pub(crate) fn ascends<T: Ord>(items: &[T]) -> bool {
     items.is_sorted_by(|a, b| a < b)
 }
 
@@ -32,7 +33,7 @@ impl Operation {
             );
         }
         self.check_body()?;
-        self.edits().iter().try_for_each(|edit| self.check_edit(edit))
+        self.body.written().iter().try_for_each(|edit| self.check_edit(edit))
     }
 
     fn has_parent(&self, op: &OpId) -> bool {
@@ -83,6 +84,8 @@ impl Operation {
                 fail!(NotCanonical, "a claim of format 3 has no `moves`"; "create a note at the directory's old path")
             }
             Body::Claim(claim) => check_claim(claim),
+            Body::Branch(branch) => branch.check(),
+            Body::Protect(rule) => rule.check(),
             Body::LimitedGrant(_, limits) if *limits == Limits::default() => {
                 fail!(NotCanonical, "a limited grant must have a limit")
             }
@@ -145,7 +148,7 @@ impl Operation {
             Manner::Yields if self.is_claimed() || edit.hunks().is_empty() || !edit.settles().is_empty() => {
                 fail!(Malformed, "only an edit of lines that is in no claim and settles nothing can yield")
             }
-            Manner::Entry if !edit.can_be_entry() => {
+            Manner::Entry if !edit.can_be_entry() && self.work().is_none() => {
                 fail!(Malformed, "only an edit that does nothing but insert whole lines can be an entry")
             }
             Manner::Defers
@@ -172,7 +175,7 @@ impl Operation {
                 "only an edit that gives a path passes notes, and those ascend without repeats"
             );
         };
-        if entry.is_note() && !self.is_claimed() {
+        if entry.is_note() && !self.is_claimed() && self.work().is_none() {
             fail!(Malformed, "only a claim can leave a note");
         }
         if entry.is_note()
@@ -196,10 +199,24 @@ impl Operation {
             fail!(Malformed, "anyone can sign as the key {key}"; "grant one that `ogv key new` made");
         }
         let moves = self.claim().into_iter().flat_map(|claim| &claim.moves).flat_map(|it| [&it.from, &it.to]);
-        self.edits().iter().filter_map(Edit::leads_to).try_for_each(|to| to.check())?;
-        let entries = self.edits().iter().filter_map(Edit::entry).map(|entry| &entry.path);
-        let scopes = self.key_paths().iter().chain(self.paths_read()).filter(|path| !path.0.is_empty());
+        self.body.written().iter().filter_map(Edit::leads_to).try_for_each(|to| to.check())?;
+        let entries = self.body.written().iter().filter_map(Edit::entry).map(|entry| &entry.path);
+        let protected = self.rule().into_iter().flat_map(|rule| &rule.paths);
+        let scopes = self
+            .key_paths()
+            .iter()
+            .chain(self.paths_read())
+            .chain(protected)
+            .filter(|path| !path.0.is_empty());
         entries.chain(moves).chain(scopes).try_for_each(RepoPath::check)
+    }
+
+    fn rule(&self) -> Option<&crate::branch::Protect> {
+        if let Body::Protect(rule) = &self.body { Some(rule) } else { None }
+    }
+
+    fn test(&self) -> Option<&crate::branch::Test> {
+        if let Act::Test(test) = &self.branch()?.act { Some(test) } else { None }
     }
 
     fn key_paths(&self) -> &[RepoPath] {
@@ -212,13 +229,21 @@ impl Operation {
 
     fn names(&self) -> impl Iterator<Item = &String> {
         let tag = if let Body::Tag(tag) = &self.body { Some(&tag.name) } else { None };
-        let credited = self.edits().iter().flat_map(|edit| &edit.terms().credits).flat_map(|it| &it.vouched);
-        self.vouched.iter().chain(tag).chain(self.grant().map(|grant| &grant.name)).chain(credited)
+        let credited =
+            self.body.written().iter().flat_map(|edit| &edit.terms().credits).flat_map(|it| &it.vouched);
+        let tests =
+            self.rule().into_iter().flat_map(|rule| &rule.tests).chain(self.test().map(|it| &it.name));
+        self.vouched
+            .iter()
+            .chain(tag)
+            .chain(self.grant().map(|grant| &grant.name))
+            .chain(credited)
+            .chain(tests)
     }
 
     /// What is limited, how much of it there is, and the limit.
-    fn sizes(&self) -> [(&'static str, u64, u64); 11] {
-        let edits = self.edits();
+    fn sizes(&self) -> [(&'static str, u64, u64); 13] {
+        let edits = self.body.written();
         let (parents, told) = match self.format {
             Format::One => {
                 let changed = edits.iter().filter_map(|edit| match edit {
@@ -229,7 +254,15 @@ impl Operation {
             }
             Format::Two | Format::Three => (limits::PARENTS_2, 0),
         };
-        let spanned = edits.iter().flat_map(|edit| spends(edit).chain(copies(edit)));
+        let rows = self.work().into_iter().flat_map(|work| &work.anchors).flat_map(|anchor| &anchor.rows);
+        let spanned = edits
+            .iter()
+            .flat_map(|edit| spends(edit).chain(copies(edit)))
+            .chain(rows.flat_map(|row| &row.removes));
+        let branches = self.merging().map(|it| it.merges.len()).or(self.test().map(|it| it.states.len()));
+        let ruled =
+            self.rule().map(|it| it.paths.len() + it.reviewers.len() + it.tests.len() + it.testers.len());
+        let ruled = ruled.or(self.merging().map(|it| it.tests.len()));
         let labels = self.all_labels();
         let longest = self.names().chain(labels.iter().flat_map(<[_; 2]>::from)).map(String::len).max();
         let largest = edits.iter().flat_map(Edit::blobs).map(|blob| blob.size).max();
@@ -248,6 +281,8 @@ impl Operation {
             ("listed edits", listed.sum(), limits::LISTED),
             ("directories moved or paths read", paths as u64, limits::CLAIM_PATHS as u64),
             ("paths that the key may change", self.key_paths().len() as u64, limits::KEY_PATHS as u64),
+            ("branches", branches.unwrap_or(0) as u64, limits::MERGED_BRANCHES as u64),
+            ("paths, keys and tests", ruled.unwrap_or(0) as u64, limits::RULE_ITEMS as u64),
         ]
     }
 }
@@ -267,6 +302,9 @@ fn check_claim(claim: &Claim) -> Result<()> {
     }
     if claim.edits.is_empty() && claim.lists.is_empty() {
         fail!(Malformed, "a claim must list an edit");
+    }
+    if let crate::Driver::Change(allowance) = &claim.driver {
+        allowance.merging.iter().try_for_each(|merging| merging.check(claim, allowance))?;
     }
     Ok(())
 }

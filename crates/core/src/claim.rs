@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::branch::Merging;
 use crate::{ClusterId, Cut, Edit, EditId, FileId, NodeId, OpId, Operation, RepoPath, Signed, TrackKind};
 
 /// A change, or one attempt to land it. Its edits are saved outside the tree until a [`Step::Publish`] puts them all in.
@@ -25,6 +26,14 @@ impl Claim {
     /// A first attempt, which its author drives.
     pub fn new(edits: Vec<Edit>) -> Self {
         Self { first: None, driver: Driver::Author, edits, lists: Vec::new(), moves: Vec::new(), read: None }
+    }
+
+    /// The change that merges some branches, given all their `parts`.
+    pub fn merge<'a>(merging: Merging, parts: impl IntoIterator<Item = &'a Signed>, read: Basis) -> Self {
+        let whole = |part: &Signed| Listing { op: part.id, start: 0, count: part.op.edits().len() as u32 };
+        let mut lists = Vec::from_iter(parts.into_iter().map(whole));
+        lists.sort_unstable_by_key(|it| it.op);
+        Self { driver: Driver::Change(merging.into()), lists, read: Some(read), ..Self::new(Vec::new()) }
     }
 
     /// Its change's age, given its own stamp and id.
@@ -81,13 +90,52 @@ impl Driver {
 
 /// What the author of a change has agreed to. Reduction does not read this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedAllowance", into = "EncodedAllowance")]
 pub struct Allowance {
     /// If it cannot land, it leaves no conflict.
     pub withdraws: bool,
     /// The files that it may leave waiting for their paths.
     pub pathless: Vec<FileId>,
     /// The files that it deletes so as to open a conflict, each with the short ids of the edits that its author knew there.
-    pub deletes: Vec<(FileId, Vec<crate::ShortId>)>,
+    pub deletes: Deletes,
+    /// The branches that it merges. It then withdraws, and allows nothing else.
+    pub merging: Option<Box<Merging>>,
+}
+
+type Deletes = Vec<(FileId, Vec<crate::ShortId>)>;
+
+impl From<Merging> for Allowance {
+    fn from(merging: Merging) -> Self {
+        Self { withdraws: true, merging: Some(Box::new(merging)), ..Self::default() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum EncodedAllowance {
+    Holds(Vec<FileId>, Deletes),
+    Withdraws(Vec<FileId>, Deletes),
+    Merges(Merging),
+}
+
+impl From<Allowance> for EncodedAllowance {
+    fn from(Allowance { withdraws, pathless, deletes, merging }: Allowance) -> Self {
+        match merging {
+            Some(merging) => Self::Merges(*merging),
+            None if withdraws => Self::Withdraws(pathless, deletes),
+            None => Self::Holds(pathless, deletes),
+        }
+    }
+}
+
+impl From<EncodedAllowance> for Allowance {
+    fn from(encoded: EncodedAllowance) -> Self {
+        use EncodedAllowance::*;
+        match encoded {
+            Holds(pathless, deletes) => Self { withdraws: false, pathless, deletes, merging: None },
+            Withdraws(pathless, deletes) => Self { withdraws: true, pathless, deletes, merging: None },
+            Merges(merging) => merging.into(),
+        }
+    }
 }
 
 /// One try by one node to land a change. Its claim lists the change's edits, and all that the change lists.

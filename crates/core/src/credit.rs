@@ -103,7 +103,7 @@ impl Edit {
         let own_lines = |edit: &Edit| {
             Vec::from_iter(written(edit).into_iter().filter(|(number, _)| !edit.credits_any(*number, 1)))
         };
-        let (new, old) = (own_lines(self), own_lines(&first.op.edits()[index as usize]));
+        let (new, old) = (own_lines(self), own_lines(&first.op.body.written()[index as usize]));
         if new.len() != old.len() || !new.iter().zip(&old).all(|((_, a), (_, b))| is_same(a, b)) {
             return;
         }
@@ -174,7 +174,7 @@ pub struct Credited {
 impl Credited {
     pub fn new(op: &Operation) -> Self {
         let mut credits = Vec::new();
-        for edit in op.edits().iter().filter(|edit| !edit.terms().credits.is_empty()) {
+        for edit in op.body.written().iter().filter(|edit| !edit.terms().credits.is_empty()) {
             let own = written(edit);
             for credit in &edit.terms().credits {
                 let lines = stretch(&own, credit.first, credit.lines.count).unwrap_or_default();
@@ -211,7 +211,9 @@ impl Credited {
     /// Refuses a credit to `writer` for lines that it did not write, or in another name than its own.
     pub fn check(&self, writer: &Signed) -> Result<()> {
         let op = &writer.op;
-        self.check_with(writer.id, (op.author, &op.vouched, op.stamp), |index| op.edits().get(index as usize))
+        self.check_with(writer.id, (op.author, &op.vouched, op.stamp), |index| {
+            op.body.written().get(index as usize)
+        })
     }
 
     /// The same, given a patch that has every edit of that operation which is credited.

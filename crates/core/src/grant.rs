@@ -29,6 +29,7 @@ pub enum Kind {
 
 /// What a key may not do, beyond its grant. The default is no limit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "EncodedLimits", into = "EncodedLimits")]
 pub struct Limits {
     /// The files and directories that it may change. With `Some` and no paths, it may only read.
     pub write: Option<Vec<RepoPath>>,
@@ -36,6 +37,26 @@ pub struct Limits {
     pub expires: Option<u64>,
     /// An agent that may grant keys to other agents, within its own limits.
     pub can_grant: bool,
+    /// It may work on branches, but neither change main nor merge. Only in format 3.
+    pub branches_only: bool,
+}
+
+/// The last field is 1 for `can_grant`, plus 2 for `branches_only`.
+#[derive(Serialize, Deserialize)]
+struct EncodedLimits(Option<Vec<RepoPath>>, Option<u64>, u8);
+
+impl From<Limits> for EncodedLimits {
+    fn from(Limits { write, expires, can_grant, branches_only }: Limits) -> Self {
+        Self(write, expires, u8::from(can_grant) | u8::from(branches_only) << 1)
+    }
+}
+
+impl TryFrom<EncodedLimits> for Limits {
+    type Error = &'static str;
+    fn try_from(EncodedLimits(write, expires, flags): EncodedLimits) -> Result<Self, Self::Error> {
+        let limits = Self { write, expires, can_grant: flags & 1 != 0, branches_only: flags & 2 != 0 };
+        (flags < 4).then_some(limits).ok_or("a key has a limit that is not known")
+    }
 }
 
 impl Limits {
@@ -60,13 +81,15 @@ impl Limits {
         self.expires.is_some_and(|end| now >= end)
     }
 
-    /// Whether these allow no path and no time that `outer` does not.
+    /// Whether these allow nothing that `outer` does not.
     pub fn are_within(&self, outer: &Limits) -> bool {
         let paths = match &self.write {
             Some(paths) => paths.iter().all(|path| outer.may_write(path)),
             None => outer.write.is_none(),
         };
-        paths && self.expires.unwrap_or(u64::MAX) <= outer.expires.unwrap_or(u64::MAX)
+        paths
+            && (self.branches_only || self.is_read_only() || !outer.branches_only)
+            && self.expires.unwrap_or(u64::MAX) <= outer.expires.unwrap_or(u64::MAX)
     }
 }
 
@@ -101,11 +124,17 @@ impl Grant {
             Body::Claim(_) if op.attempt().is_some() => fail!(Forbidden, "only a node may make an attempt"),
             // Whose keys these are is for admission to say.
             Body::Revoke(_) => Ok(()),
+            Body::Protect(_) if self.admin => Ok(()),
+            Body::Protect(_) => fail!(Forbidden, "only an admin may protect paths, or end their protection"),
+            Body::Branch(_) | Body::Chunk(_) => self.may_change(limits, op),
+            _ if limits.branches_only => fail!(
+                Forbidden, "the key of {name:?} may only work on branches";
+                "land on one with `--branch NAME`, and have another key submit it"
+            ),
             Body::Tag(_) if limits.write.is_some() => {
                 fail!(Forbidden, "the key of {name:?} is limited to paths, so it may not make tags")
             }
             Body::Tag(_)
-            | Body::Chunk(_)
             | Body::Edits(_)
             | Body::Staged(_)
             | Body::Publish(_)
@@ -120,7 +149,7 @@ impl Grant {
         if limits.is_read_only() {
             fail!(Forbidden, "the key of {name:?} may only read"; "ask for one that may write");
         }
-        match op.edits().iter().filter_map(Edit::entry).find(|entry| !limits.may_write(&entry.path)) {
+        match op.body.written().iter().filter_map(Edit::entry).find(|entry| !limits.may_write(&entry.path)) {
             Some(entry) => Err(limits.refusal(name, &entry.path)),
             None => Ok(()),
         }
@@ -139,7 +168,7 @@ impl Grant {
             fail!(
                 Forbidden,
                 "the new key would have more rights than that of {:?}", self.name;
-                "limit it to the same paths and time, or to fewer"
+                "give it the same limits, or narrower ones"
             );
         }
         Ok(())
@@ -234,6 +263,8 @@ fn permits_node(op: &Operation) -> Result<()> {
         | Body::Publish(_)
         | Body::Level(_)
         | Body::Part(_)
+        | Body::Branch(_)
+        | Body::Protect(_)
         | Body::LimitedGrant(..) => false,
     };
     if !may {

@@ -141,7 +141,8 @@ impl Body {
             Body::Grant(_) | Body::Revoke(_) | Body::Tag(_) | Body::Chunk(_) => Level::FORMAT_1,
             Body::Edits(_) | Body::Staged(_) | Body::Publish(_) => Level::FORMAT_1,
             Body::Level(_) | Body::Hold(_) => Level::FORMAT_2,
-            Body::Refuse { .. } => Level::FORMAT_3,
+            Body::Refuse { .. } | Body::Branch(_) | Body::Protect(_) => Level::FORMAT_3,
+            Body::LimitedGrant(_, limits) if limits.branches_only => Level::FORMAT_3,
             Body::Claim(claim) if matches!(claim.driver, Driver::Change(_) | Driver::Attempt(_)) => {
                 Level::FORMAT_3
             }

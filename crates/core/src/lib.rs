@@ -1,6 +1,7 @@
 //! The formats that every part of `ogv` shares. Nothing here does I/O or reads a clock.
 
 pub mod api;
+pub mod branch;
 mod checks;
 mod claim;
 pub mod codec;

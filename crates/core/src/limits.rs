@@ -16,6 +16,11 @@ pub const PARENTS_2: usize = 131_072;
 pub const LINES: usize = 1 << 20;
 /// The paths that a key is limited to.
 pub const KEY_PATHS: usize = 256;
+pub const BRANCH_NAME_BYTES: usize = 200;
+/// The branches that one change merges, or that one test names.
+pub const MERGED_BRANCHES: usize = 4096;
+/// The paths, keys and tests of one rule, and the tests that one merge names.
+pub const RULE_ITEMS: usize = 4096;
 /// The directories that one claim moves, and the paths that it has read.
 pub const CLAIM_PATHS: usize = 4096;
 /// The edits of other operations that one claim lists.

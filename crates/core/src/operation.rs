@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::branch::{Branch, Merging, Protect};
 use crate::edit::{Form, each};
 use crate::{
     Claim, Cut, Edit, EditId, FileId, Format, Grant, Hash, Held, Kind, Level, Limits, NodeId, OpId,
@@ -78,6 +79,8 @@ pub enum Body<R = EditId, T = Bytes> {
         attempt: OpId,
         seat: NodeId,
     },
+    Branch(Box<Branch<R, T>>),
+    Protect(Box<Protect>),
 }
 
 /// Names the operations in some packs. A backup keeps packs as they are, so a tag outlives its cluster.
@@ -90,7 +93,7 @@ pub struct Tag {
 }
 
 impl<R, T> Body<R, T> {
-    /// The edits that it holds itself.
+    /// The edits for main that it holds itself.
     pub fn edits(&self) -> &[Edit<R, T>] {
         match self {
             Body::Edits(edits) | Body::Staged(edits) | Body::Part(edits) => edits,
@@ -105,6 +108,8 @@ impl<R, T> Body<R, T> {
             | Body::Hold(_)
             | Body::Step { .. }
             | Body::Refuse { .. }
+            | Body::Branch(_)
+            | Body::Protect(_)
             | Body::LimitedGrant(..) => &[],
         }
     }
@@ -123,9 +128,12 @@ impl<R, T> Body<R, T> {
                     .map(|it| it.op)
                     .chain(claim.first.map(|age| age.first))
                     .chain(change)
+                    .chain(claim.driver.merging().into_iter().flat_map(Merging::named))
                     .collect()
             }
             Body::Step { claim, .. } | Body::Refuse { attempt: claim, .. } => vec![*claim],
+            Body::Branch(branch) => branch.named(),
+            Body::Protect(rule) => rule.replaces.clone(),
             Body::Genesis { .. }
             | Body::Grant(_)
             | Body::Revoke(_)
@@ -165,6 +173,8 @@ impl<R, T> Body<R, T> {
             })),
             &Body::Step { claim, step } => Body::Step { claim, step },
             &Body::Refuse { attempt, seat } => Body::Refuse { attempt, seat },
+            Body::Branch(branch) => Body::Branch(Box::new(branch.convert(form)?)),
+            Body::Protect(rule) => Body::Protect(rule.clone()),
             Body::LimitedGrant(grant, limits) => Body::LimitedGrant(grant.clone(), limits.clone()),
         })
     }
@@ -176,7 +186,7 @@ impl Operation {
     pub fn new(repository: OpId, author: OpId, stamp: u64, body: Body, others: &[OpId]) -> Self {
         let mut parents = body.named();
         parents.extend(others);
-        parents.extend(body.edits().iter().flat_map(Edit::referenced));
+        parents.extend(body.written().iter().flat_map(Edit::referenced));
         parents.retain(|parent| *parent != author);
         parents.sort_unstable();
         parents.dedup();
@@ -233,6 +243,14 @@ impl Operation {
                 format!("{verb} the change {}", claim.short())
             }
             Body::Refuse { attempt, .. } => format!("Gives up the attempt {}", attempt.short()),
+            Body::Branch(branch) => branch.purpose(),
+            Body::Protect(rule) if rule.paths.is_empty() => "Ends the protection of some paths".into(),
+            Body::Protect(rule) => {
+                format!(
+                    "Protects {}",
+                    Vec::from_iter(rule.paths.iter().map(crate::branch::scope_in_words)).join(", ")
+                )
+            }
             Body::Claim(_) => format!("Tries to land the change {}", self.attempt()?.change.short()),
             Body::Edits(_) | Body::Staged(_) | Body::Publish(_) | Body::Part(_) => {
                 return None;

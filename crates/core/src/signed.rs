@@ -67,7 +67,7 @@ impl Operation {
     }
 
     fn encode(&self, seed_for: impl FnOnce(&[u8]) -> Seed) -> Result<Unsigned> {
-        check_items(self.edits().iter().map(items_of).sum())?;
+        check_items(items_in(&self.body))?;
         self.check_form()?;
         let unsigned = match self.format {
             Format::One => v1::encode(self)?,
@@ -127,7 +127,7 @@ impl<'a> Fields<'a> {
 
     /// Gives the id of the fields that `bytes` start with, before `rest`.
     fn check(&self, format: Format, bytes: &[u8], rest: &[u8]) -> Result<OpId> {
-        check_items(self.body.edits().iter().map(items_of).sum())?;
+        check_items(items_in(&self.body))?;
         check_canonical(self, &bytes[..bytes.len() - rest.len()])?;
         let lines = self.lines()?;
         let seed = match (lines, rest.try_into()) {
@@ -162,7 +162,7 @@ impl<'a> Fields<'a> {
 
     /// How many salts it takes.
     fn lines(&self) -> Result<usize> {
-        let pieces = self.body.edits().iter().flat_map(Edit::pieces);
+        let pieces = self.body.written().iter().flat_map(Edit::pieces);
         let written = pieces.filter(|piece| !matches!(piece, Piece::Copy(_))).map(Piece::line_count);
         let lines =
             written.chain([count_lines(self.message.as_bytes())]).map(|lines| lines as usize).sum::<usize>()
@@ -199,6 +199,11 @@ pub(crate) fn check_canonical(decoded: &impl Serialize, bytes: &[u8]) -> Result<
         fail!(NotCanonical, "the operation is not in its canonical encoding"; "encode it again");
     }
     Ok(())
+}
+
+fn items_in<R>(body: &Body<R>) -> usize {
+    let rows = body.work().into_iter().flat_map(|work| &work.anchors).flat_map(|anchor| &anchor.rows);
+    body.written().iter().map(items_of).chain(rows.map(|row| row.removes.len())).sum()
 }
 
 fn items_of<R>(edit: &Edit<R>) -> usize {

@@ -23,6 +23,7 @@ impl Draft {
             self.changed.iter().filter(|(_, file)| !file.known.is_empty() && file.entry() == Some(&None));
         let deletes = knowing.map(|(&id, file)| (id, file.known.iter().map(|it| it.short_id()).collect()));
         Allowance {
+            merging: None,
             withdraws: self.claiming.withdraws || self.claiming.read.is_some() && !self.claiming.holds,
             pathless: self.pathless(),
             deletes: deletes.collect(),

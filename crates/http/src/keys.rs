@@ -30,7 +30,11 @@ impl NewKey {
         let Self { key, name, write, expires, can_grant } = self;
         let grant = Grant { key: key.parse()?, name, kind: Kind::Agent, admin: false, vouch: false };
         client
-            .sign_grant(grant, Limits { write: write.map(typed).transpose()?, expires, can_grant }, message)
+            .sign_grant(
+                grant,
+                Limits { write: write.map(typed).transpose()?, expires, can_grant, branches_only: false },
+                message,
+            )
             .await
     }
 }

@@ -256,6 +256,7 @@ impl Client {
             write: write.map(Place::scopes),
             expires: expires.map(seconds).transpose()?.map(end),
             can_grant,
+            branches_only: false,
         };
         let grant = |key| Grant { key, name, kind: Kind::Agent, admin: false, vouch: false };
         Ok(self.job(

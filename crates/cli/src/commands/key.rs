@@ -136,6 +136,7 @@ impl Rights {
             write,
             expires: self.expires.as_deref().map(end).transpose()?,
             can_grant: self.can_grant,
+            branches_only: false,
         })
     }
 

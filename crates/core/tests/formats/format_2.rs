@@ -42,7 +42,12 @@ fn every_kind() -> Vec<Body> {
         read: Some(Basis { cut: cut.clone(), paths: vec!["".into()] }),
         ..Claim::new(vec![inserting("c\n", Manner::Loose), delete])
     };
-    let limits = Limits { write: Some(vec!["docs".into()]), expires: Some(400), can_grant: true };
+    let limits = Limits {
+        write: Some(vec!["docs".into()]),
+        expires: Some(400),
+        can_grant: true,
+        branches_only: false,
+    };
     vec![
         Body::Grant(Grant { kind: Kind::Node, ..grant.clone() }),
         Body::Revoke(PublicKey([9; 32])),

@@ -19,6 +19,7 @@ fn every_kind() -> Vec<Signed> {
         withdraws: true,
         pathless: vec![FileId(edit(4, 0))],
         deletes: vec![(FileId(edit(5, 0)), known)],
+        merging: None,
     };
     let edits = vec![inserting("c\n", Manner::Plain), Edit::note("a".into(), "b".into())];
     let change =

@@ -75,6 +75,7 @@ fn a_limited_key_stays_within_its_paths_and_time_and_so_do_the_keys_that_it_gran
         write: Some(vec![path.into()]),
         expires: Some(expires),
         can_grant: true,
+        branches_only: false,
     };
     let may = |op| agent.permits_within(&limits("docs", 301), &op).is_ok();
     assert_eq!([creating("docs/a"), creating("docs2/a")].map(may), [true, false]);

@@ -102,7 +102,14 @@ async fn steps(exact: &Client, branch: &Branch, since: Token) -> Result<Vec<Step
     ops.retain(|op| {
         !matches!(
             op.kind,
-            OpKind::Grant | OpKind::Revoke | OpKind::Tag | OpKind::Chunk | OpKind::Staged | OpKind::Void
+            OpKind::Grant
+                | OpKind::Revoke
+                | OpKind::Tag
+                | OpKind::Chunk
+                | OpKind::Staged
+                | OpKind::Void
+                | OpKind::Branch
+                | OpKind::Protect
         )
     });
     put_claims_at_their_steps(exact, &mut ops).await?;

@@ -163,6 +163,8 @@ pub(super) fn summary(signed: &Signed, position: Position) -> Summary {
         Body::Publish(_) => OpKind::Publish,
         Body::Step { step: Step::Void, .. } => OpKind::Void,
         Body::Step { .. } | Body::Hold(_) | Body::Refuse { .. } => OpKind::Step,
+        Body::Branch(_) => OpKind::Branch,
+        Body::Protect(_) => OpKind::Protect,
         Body::Level(_) | Body::LimitedGrant(..) => OpKind::Grant,
     };
     Summary {

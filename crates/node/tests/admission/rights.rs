@@ -60,7 +60,12 @@ async fn a_line_is_credited_only_to_its_writer() {
 async fn a_limited_key_changes_only_its_paths_and_only_for_its_time() {
     let cluster = Cluster::at(Level::LIMITED_KEYS).await;
     let (inside, outside) = (cluster.file("docs/f").await, cluster.file("src/f").await);
-    let limits = Limits { write: Some(vec!["docs".into()]), expires: Some(EPOCH + 60_000), can_grant: false };
+    let limits = Limits {
+        write: Some(vec!["docs".into()]),
+        expires: Some(EPOCH + 60_000),
+        can_grant: false,
+        branches_only: false,
+    };
     let agent = cluster.limited("bot", Some(limits)).await;
     let entry = Some(Entry { path: "docs/taken".into(), mode: Mode::File });
     let change = Some(Rename { spends: outside.file.0, entry, seen: Vec::new(), seen_short: Vec::new() });
@@ -102,6 +107,7 @@ async fn a_limited_key_cannot_redirect_a_directory_and_an_expired_one_can_be_ren
         write: Some(vec!["docs".into()]),
         expires: Some(EPOCH + 1000 * seconds),
         can_grant: false,
+        branches_only: false,
     };
     let agent = cluster.limited("bot", Some(limits(60))).await;
     for (from, to) in [("src", "docs/src"), ("docs/src", "src")] {

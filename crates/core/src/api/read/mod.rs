@@ -1,5 +1,6 @@
 //! What reads ask for, and what they return.
 
+mod branches;
 mod claims;
 mod conflicts;
 mod dossier;
@@ -12,6 +13,7 @@ mod search;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+pub use branches::*;
 use bytes::Bytes;
 pub use claims::*;
 pub use conflicts::*;
@@ -36,6 +38,12 @@ pub enum Target {
 pub struct Page<T> {
     pub items: Vec<T>,
     pub more: bool,
+}
+
+impl<T> Default for Page<T> {
+    fn default() -> Self {
+        Self { items: Vec::new(), more: false }
+    }
 }
 
 impl<T> Page<T> {
@@ -139,6 +147,9 @@ pub enum OpKind {
     Step,
     /// Leaves a claim held. It names no file, so a scan passes it whatever the scope.
     Void,
+    /// Work on a branch, or its review, test or close.
+    Branch,
+    Protect,
 }
 
 impl OpKind {

@@ -1,0 +1,231 @@
+//! Whether a branch has what the rules ask for. A node's gate and every client judge by this.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Protect, Review, Test};
+use crate::api::{OpenBranch, Said, Signatory};
+use crate::{Code, Error, Hash, RepoPath};
+
+/// Something that keeps a branch from being merged. `path` is a protected path that asks for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// It starts from a tag, so it is never merged.
+    ReleaseLine,
+    /// An author's key is revoked or has expired.
+    KeyInForce {
+        author: String,
+    },
+    /// An author's key may not change this path.
+    Right {
+        author: String,
+        path: RepoPath,
+    },
+    /// `stale` are those whose approvals are of an earlier state.
+    Approvals {
+        path: RepoPath,
+        missing: u32,
+        stale: Vec<String>,
+    },
+    Rejected {
+        by: String,
+        why: String,
+    },
+    /// It has not been run on this state, or main has changed within the rule's paths since.
+    Test {
+        path: RepoPath,
+        name: String,
+    },
+    FailedTest {
+        name: String,
+        why: String,
+    },
+}
+
+impl Need {
+    /// The next step, for the branch of this name.
+    pub fn hint(&self, branch: &str) -> String {
+        match self {
+            Need::ReleaseLine => format!("tag it with `ogv tag NAME --branch {branch}`"),
+            Need::KeyInForce { .. } | Need::Right { .. } => {
+                format!("land that work on another branch under a key that may, and run `ogv close {branch}`")
+            }
+            Need::Approvals { .. } => {
+                format!("ask a reviewer who wrote none of it to run `ogv approve {branch}`")
+            }
+            Need::Rejected { by, .. } => {
+                format!("change the branch, or ask {by} to run `ogv approve {branch}`")
+            }
+            Need::Test { name, .. } => {
+                format!(
+                    "leave it to the queue, or have a tester run `ogv test {branch} --as {name} -- COMMAND`"
+                )
+            }
+            Need::FailedTest { name, .. } => {
+                format!(
+                    "change the branch, or have a tester run `ogv test {branch} --as {name} -- COMMAND` again"
+                )
+            }
+        }
+    }
+
+    /// Whether a test that passes would supply it.
+    pub fn is_test(&self) -> bool {
+        matches!(self, Need::Test { .. } | Need::FailedTest { .. })
+    }
+
+    /// The error for a merge of a branch that has these needs, if it has any.
+    pub fn refusal(needs: &[Need], branch: &str) -> Option<Error> {
+        let all = Vec::from_iter(needs.iter().map(Need::to_string)).join(", and ");
+        let hint = needs.first()?.hint(branch);
+        Some(
+            Error::new(Code::Forbidden, format!("the branch {branch} cannot be merged: {all}"))
+                .with_hint(hint),
+        )
+    }
+}
+
+/// A protected path, for people.
+pub fn scope_in_words(path: &RepoPath) -> String {
+    if path.0.is_empty() { "the whole tree".into() } else { format!("{path:?}") }
+}
+
+impl fmt::Display for Need {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let aside = |why: &str| why.lines().next().map(|line| format!(" ({line})")).unwrap_or_default();
+        match self {
+            Need::ReleaseLine => write!(out, "it is a release line"),
+            Need::KeyInForce { author } => {
+                write!(out, "the key of its author {author:?} is no longer in force")
+            }
+            Need::Right { author, path } => write!(out, "its author {author:?} may not change {path:?}"),
+            Need::Approvals { path, missing, stale } => {
+                let plural = if *missing == 1 { "" } else { "s" };
+                write!(out, "it needs {missing} more approval{plural} for {}", scope_in_words(path))?;
+                match stale.is_empty() {
+                    true => Ok(()),
+                    false => write!(out, " (it has changed since {} approved)", stale.join(" and ")),
+                }
+            }
+            Need::Rejected { by, why } => write!(out, "{by} has rejected it{}", aside(why)),
+            Need::Test { path, name } => {
+                write!(out, "it needs the test {name:?} to pass with {} as it is now", scope_in_words(path))
+            }
+            Need::FailedTest { name, why } => write!(out, "it has failed the test {name:?}{}", aside(why)),
+        }
+    }
+}
+
+impl Signatory {
+    /// Whether this is `other`, under any of its grants, or an agent that goes back to it.
+    fn acts_for(&self, other: &Signatory) -> bool {
+        let is_other = |key, name: &String| key == other.key || *name == other.name;
+        is_other(self.key, &self.name) || self.sponsors.iter().any(|(key, name)| is_other(*key, name))
+    }
+}
+
+impl Protect {
+    /// The first of its paths that one of these changed paths meets. With `None`, it asks nothing of that change.
+    pub fn met_by<'a>(&self, changed: impl IntoIterator<Item = &'a RepoPath>) -> Option<&RepoPath> {
+        changed.into_iter().find_map(|path| self.paths.iter().find(|protected| protected.clashes_with(path)))
+    }
+
+    pub fn takes_tests_of(&self, tester: &Signatory) -> bool {
+        tester.is_in_force && (tester.admin || self.testers.contains(&tester.key))
+    }
+
+    fn takes_reviews_of(&self, reviewer: &Signatory, changed: &BTreeSet<RepoPath>) -> bool {
+        let limits = &reviewer.limits;
+        let may_write = || changed.iter().all(|path| limits.may_write(path) || !self.guards(path));
+        reviewer.is_in_force
+            && match self.reviewers.is_empty() {
+                true => !limits.branches_only && may_write(),
+                false => self.reviewers.contains(&reviewer.key),
+            }
+    }
+
+    /// Those of `tests` that say that its test `name` has passed on just these states. One counts only if this rule's
+    /// paths are as they were at its cut.
+    pub fn passes<'a>(
+        &self,
+        name: &str,
+        states: &[Hash],
+        tests: &'a [Said<Test>],
+    ) -> impl Iterator<Item = &'a Said<Test>> {
+        let is_it = move |test: &Test| test.passed && test.name == name && test.states == states;
+        tests.iter().filter(move |said| is_it(&said.what) && self.takes_tests_of(&said.by))
+    }
+}
+
+impl OpenBranch {
+    /// Each key's last word on the present state. Of two with one number, the rejection stands.
+    pub fn verdicts(&self) -> impl Iterator<Item = &Said<Review>> {
+        let mut current = Vec::from_iter(self.reviews.iter().filter(|it| it.what.state == self.state));
+        current.sort_by_key(|it| (it.number, !it.what.approves));
+        BTreeMap::from_iter(current.into_iter().map(|it| (it.by.key, it))).into_values()
+    }
+
+    /// What it lacks, apart from fitting main and from [`Need::Right`]. `changed` has the old and new path of each
+    /// file that it changes. `has_passed` says whether a rule's test of some name [counts](Protect::passes).
+    pub fn needs<'a>(
+        &self,
+        rules: impl IntoIterator<Item = &'a Protect>,
+        changed: &BTreeSet<RepoPath>,
+        mut has_passed: impl FnMut(&Protect, &str) -> bool,
+    ) -> Vec<Need> {
+        let mut needs = Vec::from_iter(self.tag.map(|_| Need::ReleaseLine));
+        let ended = self.authors.iter().filter(|it| !it.is_in_force);
+        let mut found = Vec::from_iter(ended.map(|it| Need::KeyInForce { author: it.name.clone() }));
+        for rule in rules {
+            let Some(path) = rule.met_by(changed) else { continue };
+            found.extend(self.reviews_needed(rule, path, changed));
+            let untested = rule.tests.iter().filter(|name| !has_passed(rule, name));
+            found.extend(untested.map(|name| match self.last_test(rule, name) {
+                Some(last) if !last.what.passed => {
+                    Need::FailedTest { name: name.clone(), why: last.message.clone() }
+                }
+                _ => Need::Test { path: path.clone(), name: name.clone() },
+            }));
+        }
+        for need in found {
+            if !needs.contains(&need) {
+                needs.push(need);
+            }
+        }
+        needs
+    }
+
+    /// The latest test of this name on the present state, among those that `rule` takes.
+    pub fn last_test(&self, rule: &Protect, name: &str) -> Option<&Said<Test>> {
+        let taken = self.tests.iter().filter(|it| it.what.name == name && rule.takes_tests_of(&it.by));
+        taken.max_by_key(|it| (it.number, !it.what.passed))
+    }
+
+    fn reviews_needed(&self, rule: &Protect, path: &RepoPath, changed: &BTreeSet<RepoPath>) -> Vec<Need> {
+        let counts = |review: &&Said<Review>| {
+            rule.takes_reviews_of(&review.by, changed)
+                && !self.authors.iter().any(|it| review.by.acts_for(it))
+        };
+        let (approvals, rejections): (Vec<_>, Vec<_>) =
+            self.verdicts().filter(counts).partition(|it| it.what.approves);
+        // Whoever may grant keys could otherwise approve any number of times. An admin has chosen those that a rule names.
+        let voice = |by: &Signatory| match rule.reviewers.is_empty() {
+            true => (None, by.sponsors.last().map_or(&by.name, |(_, name)| name).clone()),
+            false => (Some(by.key), String::new()),
+        };
+        let voices = BTreeSet::from_iter(approvals.iter().map(|it| voice(&it.by)));
+        let rejected =
+            |it: &&Said<Review>| Need::Rejected { by: it.by.name.clone(), why: it.message.clone() };
+        let mut needs = Vec::from_iter(rejections.iter().map(rejected));
+        if let missing @ 1.. = rule.approvals.saturating_sub(voices.len() as u32) {
+            let has_spoken = |key| approvals.iter().chain(&rejections).any(|it| it.by.key == key);
+            let stale =
+                self.reviews.iter().filter(counts).filter(|it| it.what.approves && !has_spoken(it.by.key));
+            let stale = BTreeSet::from_iter(stale.map(|it| it.by.name.clone())).into_iter().collect();
+            needs.push(Need::Approvals { path: path.clone(), missing, stale });
+        }
+        needs
+    }
+}

@@ -46,6 +46,16 @@ Its `Publish` was signed within about two seconds of a trial at which the condit
 - **Reads** that have a later edit and lack the change say that they are incomplete: first because its group is unheard, and then because it is in doubt.
 
 What is left is the time until a node has noticed, and the race that [formats](../docs/formats.md) states for any change with a condition: an edit that lands during its last round trip.
+Version 0.3 stated the same race, for all the time since the claim was saved. It cannot be closed while an edit of one file never waits for a claim: that edit is acknowledged by its own group,
+which cannot have heard of a `Publish` that is signed elsewhere at that moment. To hold every edit of what a pending change has read would make each `--if-unchanged` a lock on the whole tree.
+Both writers get answers that fit the order "change, then edit". Only a reader in between, or the log, can show the other order.
+
+### Tags and exports
+
+They asked only that every group answer, and went on with a warning while a change was in doubt. So with the driver back and the witness down, a tag had the later edit and lacked the change for good.
+The story `no_tag_or_export_is_made_without_a_change_that_stands_before_it` shows that. The call behind them all, `everything`, now waits for every pending attempt with a condition, and fails after 5 s.
+It does not rely on the node having noticed a doubt, since it is rare enough to wait for a healthy change too. What only needs to know whether an operation is saved, such as stopping a person's agents,
+uses `acknowledged`, and goes on. A running mirror to Git fixes no cut: it adds the late change as a commit of its own, like any late operation.
 
 ## Options
 

@@ -250,7 +250,7 @@ impl Context {
                 return cause;
             }
             let message = format!(
-                "not every replica group was heard, so acknowledged work could be left out: {}",
+                "not every replica group was heard, or a change is in doubt, so work could be left out: {}",
                 cause.message
             );
             ogv_core::Error { message, ..cause }

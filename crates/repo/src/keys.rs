@@ -120,7 +120,7 @@ impl Client {
     pub async fn revoke_agents(&self, sponsor: &str) -> Result<Vec<Author>> {
         let sponsor = self.sponsor_named(sponsor).await?;
         let mut stopped = self.revoke_known_agents(sponsor.clone()).await?;
-        self.everything().await?;
+        self.acknowledged().await?;
         stopped.extend(self.revoke_known_agents(sponsor).await?);
         Ok(stopped)
     }

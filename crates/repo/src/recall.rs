@@ -195,7 +195,7 @@ impl Client {
         if replaced.is_empty() || self.at(self.latest().await?).still_held(replaced).await? == *replaced {
             return Ok(false);
         }
-        self.everything().await?;
+        self.acknowledged().await?;
         match self.operation(land.op()).await {
             Err(error) if error.code == Code::NotFound => Ok(true),
             found => found.map(|_| false),

@@ -95,7 +95,7 @@ impl Client {
 impl Snapshot {
     /// Whether no node has this operation.
     pub(crate) async fn is_nowhere(&self, op: OpId) -> bool {
-        let found = async { self.everything().await.and(self.live().operation(op).await) };
+        let found = async { self.acknowledged().await.and(self.live().operation(op).await) };
         Box::pin(found).await.is_err_and(|error| error.code == Code::NotFound)
     }
 

@@ -194,7 +194,7 @@ impl Snapshot {
             }
         }
         // Or the tag came sooner than its packs.
-        self.everything().await?;
+        self.acknowledged().await?;
         if self.cut().await?.0.covers(&tagged.tag.cut) {
             return Ok(self.at(tagged.token.clone()));
         }

@@ -41,7 +41,12 @@ impl Client {
         !self.session.missed_a_group.load(Relaxed)
     }
 
-    /// As [`Client::latest`], for a backup or a tag: it fails, retryably, rather than leave a group out.
+    /// As [`Client::latest`], but it fails, retryably, rather than leave a group out.
+    pub async fn acknowledged(&self) -> Result<Token> {
+        Ok(self.call(Call::Acknowledged).await?.token)
+    }
+
+    /// As [`Client::acknowledged`], for a backup or a tag: it also fails while a change with a condition is in doubt.
     pub async fn everything(&self) -> Result<Token> {
         Ok(self.call(Call::Everything).await?.token)
     }

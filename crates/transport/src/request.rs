@@ -47,7 +47,7 @@ impl Client {
     pub(crate) async fn chain_within(&self, calls: Vec<Call>, retry: &mut Retry) -> Result<Answers> {
         let is_timeless = |call: &Call| {
             call.submissions().is_some()
-                || matches!(call, Call::Latest | Call::Everything | Call::SetLayout(_))
+                || matches!(call, Call::Latest | Call::Acknowledged | Call::Everything | Call::SetLayout(_))
         };
         if let Some((Aim::Path(path), _)) = calls.first().map(Call::aim) {
             self.locate([path].into_iter()).await;
@@ -65,7 +65,7 @@ impl Client {
             self.session.first_token.get_or_init(|| self.token());
         }
         for (call, reply) in chain.calls.iter().zip(&answers.replies) {
-            if let (Call::Latest | Call::Everything, Ok(reply)) = (call, reply) {
+            if let (Call::Latest | Call::Acknowledged | Call::Everything, Ok(reply)) = (call, reply) {
                 self.session.missed_a_group.store(matches!(reply, Reply::Incomplete), Relaxed);
             }
         }

@@ -10,7 +10,7 @@ use crate::index::Updates;
 impl WorkingCopy {
     /// Makes this a working copy of `client`'s cluster, at `url`. No file is touched, and it may be done again.
     pub async fn move_to(&mut self, client: &Client, url: &str) -> Result<()> {
-        client.everything().await?;
+        client.acknowledged().await?;
         let ((cut, now), mut state) = (client.cut().await?, self.state.clone());
         let mut pending = self.pending()?;
         let parcel =

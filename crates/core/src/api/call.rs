@@ -94,6 +94,8 @@ pub enum Call {
     /// As `Digest`, but from this node's region alone, for those who compare regions.
     OwnDigest,
     /// As `Latest`, but fails retryably unless every group says what it has acknowledged.
+    Acknowledged,
+    /// As `Acknowledged`, and every change with a condition that was pending then must end in time.
     Everything,
     /// Answered by `Reply::Answer`.
     Query(super::Query),
@@ -168,7 +170,7 @@ impl Call {
         match self {
             Welcome | Cut | UpTo(_) | Shards(_) | Find { .. } | Authors { .. } => (Aim::Any, Pace::Quick),
             Save(_) => (Aim::Writer, Pace::Round),
-            Latest | Everything => (Aim::Any, Pace::Round),
+            Latest | Acknowledged | Everything => (Aim::Any, Pace::Round),
             History { target, .. } => (target.aim(), Pace::Sweep),
             Contents { files } => (first(files.first().map(|&file| Shard::of_file(file))), Pace::Sweep),
             Operations { ids } => (first(ids.first().map(|&op| Shard::of_op(op))), Pace::Sweep),

@@ -115,6 +115,7 @@ impl Query {
             | Call::Shards(_)
             | Call::Query(_)
             | Call::Latest
+            | Call::Acknowledged
             | Call::Everything
             | Call::Wait
             | Call::Status

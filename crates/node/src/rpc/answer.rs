@@ -173,7 +173,7 @@ impl Service {
     }
 
     async fn answer_rarer(&self, live: Arc<LiveView>, caller: OpId, request: &Request) -> Result<Response> {
-        if matches!(request.call, Call::Latest | Call::Everything) {
+        if matches!(request.call, Call::Latest | Call::Acknowledged | Call::Everything) {
             return self.answer_latest(&live, request).await;
         }
         if matches!(request.call, Call::Stranded | Call::StrandedPacks { .. } | Call::KeptGrants) {
@@ -206,9 +206,7 @@ impl Service {
 
     async fn answer_latest(&self, live: &Arc<LiveView>, request: &Request) -> Result<Response> {
         let (latest, mut token) = (self.feeds.latest(Wait::WhileAlive).await, request.token.clone());
-        let is_rescuing = self.peers.topology().rescuer.is_some();
-        let is_complete = latest.is_complete && !is_rescuing && self.claims.await_conditions(live).await;
-        if matches!(request.call, Call::Everything) {
+        if !matches!(request.call, Call::Latest) {
             latest.require_complete()?;
         }
         if !latest.is_complete {
@@ -217,7 +215,14 @@ impl Service {
         }
         token.packs.join(&latest.cut);
         token.cluster = self.peers.topology().layout().cluster;
-        match live.reach(&token.packs).await {
+        let reached = live.reach(&token.packs).await;
+        if matches!(request.call, Call::Everything) {
+            reached.clone()?;
+            self.claims.require_conditions_over(live).await?;
+        }
+        let is_rescuing = self.peers.topology().rescuer.is_some();
+        let is_complete = latest.is_complete && !is_rescuing && self.claims.await_conditions(live).await;
+        match reached {
             Ok(_) => token = Token::clone(&live.snapshot(&token, false).await?.token),
             // Only the view finds out whether a pack rests on one that is given up.
             Err(behind) if self.peers.topology().layout().losses().next().is_some() => return Err(behind),

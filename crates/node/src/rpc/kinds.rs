@@ -15,7 +15,7 @@ pub fn of_call(call: &Call, exact: bool) -> &'static str {
         Call::Contents { .. } => "contents",
         Call::Operations { .. } => "operations",
         Call::Packs { .. } => "packs",
-        Call::Latest | Call::Everything => "latest",
+        Call::Latest | Call::Acknowledged | Call::Everything => "latest",
         Call::Wait => "wait",
         Call::Authors { .. } => "authors",
         Call::Shards(_) => "shards",

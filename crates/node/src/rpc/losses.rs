@@ -41,7 +41,7 @@ impl Service {
                 self.peers.topology().layout().rescuers().contains(&key)
             }
             Call::Save(saving) => key == rescuer && saving.if_stale == IfStale::Ignore,
-            Call::Everything => false,
+            Call::Acknowledged | Call::Everything => false,
             _ => key == rescuer,
         };
         if !is_allowed {

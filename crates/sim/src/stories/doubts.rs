@@ -152,6 +152,39 @@ fn a_change_whose_condition_has_failed_lands_only_in_its_place_before_that() {
     assert!(was_late);
 }
 
+/// The same scene. A tag or an export would keep a tree for good that has the edit, and lacks the change before it.
+#[test]
+fn no_tag_or_export_is_made_without_a_change_that_stands_before_it() {
+    let mut was_late = false;
+    for mut scene in scenes(330) {
+        let (change, edit) =
+            (scene.sign_if(scene.author.clone(), ["f", "g"], "new", "a"), scene.edit(&["a"]));
+        scene.fail_twice(change);
+        assert!(!scene.is_held(&edit));
+        scene.wake_driver();
+        let (before, region) = (scene.text("g"), scene.region);
+        let to_keep = |scene: &mut Scene| {
+            let client = scene.other.without_retries();
+            scene.world.wait(region, async move {
+                client.acknowledged().await?;
+                Ok(match client.everything().await {
+                    Ok(token) => Ok(client.at(token).digest().await?.0.tree),
+                    Err(error) => Err(error),
+                })
+            })
+        };
+        let early = to_keep(&mut scene);
+        scene.come_back();
+        let late = to_keep(&mut scene).unwrap();
+        match early {
+            Ok(tree) => assert_eq!(tree, late),
+            Err(error) => assert!(error.retryable() && error.message.contains("condition"), "{error}"),
+        }
+        was_late |= before != scene.text("g");
+    }
+    assert!(was_late);
+}
+
 #[test]
 fn a_change_blocks_no_other_once_its_group_has_a_majority_again() {
     for mut scene in scenes(130) {

@@ -79,7 +79,7 @@ async fn upgrade(args: Args, cx: &Context) -> Result<Upgraded> {
     let cluster = ClusterDir::open(&args.dir)?;
     cluster.check_running()?;
     let client = super::connect(Some(&args.dir), cx).await?;
-    client.everything().await?;
+    client.acknowledged().await?;
     let (statuses, layout) = (client.status().await?, client.cluster().layout());
     let present = Level(statuses.iter().filter_map(|it| figure(it, "feature_level")).max().unwrap_or(0));
     let admitted = statuses.iter().all(|it| figure(it, "admits_format_1") != Some(0));

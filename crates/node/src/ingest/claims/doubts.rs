@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ogv_core::{OpId, Result};
+use ogv_core::{OpId, Result, fail};
 use ogv_view::PendingClaim;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::tuning::{DOUBT_WAIT, WITNESSES_UNHEARD};
 use super::{Claims, Request};
@@ -64,6 +64,21 @@ impl Claims {
         let Some(&first) = doubts.values().min() else { return true };
         let are_over = live.until(|_| doubts.keys().all(|&attempt| live.view.is_over(attempt)));
         timeout_at(first + DOUBT_WAIT, are_over).await.is_ok()
+    }
+
+    /// For a cut that is kept for good. It waits for every pending attempt that has a condition, as this node may not
+    /// have noticed yet that one is in doubt.
+    pub async fn require_conditions_over(&self, live: &LiveView) -> Result<()> {
+        let mut pending = live.view.pending_claims();
+        pending.retain(|it| it.has_condition && it.attempt.is_some_and(|it| self.is_witnessed(&it)));
+        let are_over = live.until(|_| pending.iter().all(|it| live.view.is_over(it.id)));
+        if !self.await_conditions(live).await || timeout(DOUBT_WAIT, are_over).await.is_err() {
+            fail!(
+                Unavailable, "a change with a condition may have landed, and a node that could tell has not answered";
+                "see `ogv cluster status`, and start or replace any node that is down"
+            );
+        }
+        Ok(())
     }
 
     async fn reland(self: Arc<Self>, live: Arc<LiveView>, claim: PendingClaim) {

@@ -28,5 +28,5 @@ pub const HOME_LOST: Duration = Duration::from_secs(3);
 pub const ABANDONED_KEPT: Duration = Duration::from_secs(600);
 /// An attempt is in doubt once the group of its witnesses has been unheard for so long.
 pub const WITNESSES_UNHEARD: Duration = Duration::from_millis(1200);
-/// How long `latest` waits for a change with a condition that has come into doubt.
+/// How long `latest` waits for a change with a condition that has come into doubt, and a tag or an export for any.
 pub const DOUBT_WAIT: Duration = Duration::from_secs(5);

@@ -71,6 +71,14 @@ A gone line is kept in a gap, which need not be its place in the lasting order. 
 Seed 92617 was the account's mistake. It expected `\n` after a list's only line, where the new lines have shown the ending since 90013. It now expects theirs.
 **Wrong guess.** That seed had been put down to how the account finds the ending's operation.
 
+## An undo that counted from too early
+
+In seed 95088 a keep put back an undone author's lines, and the undo of an earlier merge then brought back another of them. It needs no list, and is a test in `undo.rs`.
+
+The count places an undo at its own edit, or at an equal one that applied in its place. This undo had also held an edit again, and that copy was dropped for its equal rival, which was older than the undo's targets.
+So the undo was placed before them, and a count that began at the merge never met it. An equal edit now places an undo only if it follows every decision that the undo took back.
+**Wrong guess.** It had been put down to the account, since the keep had overruled the undo there. But the keep never showed that line.
+
 ## An undo that a restore finishes
 
 An undo that finds its file deleted leaves the lines, and the undo that restores the file takes them back for it. Seed 92162 showed one fault in that. Reading the code suggested two more, and a short story proved each.
@@ -104,7 +112,6 @@ About 290 more seeds of lists, from 95000 and from 96000, then passed 285,000 st
 | 96131, 96136 | An undo, and the undo of a keep, each swap two lines. | Wrong answers. |
 | 96117, 96121 | After `--all`, a line that the conflict showed is neither in the tree nor held. In 96117 the decision is from an old read. | Unknown. |
 | 95109 | A decision removes an unfinished last line that an entry had crossed. Its undo brings the line back ended, and above the entry. | That is its lasting place, but not the tree as it was. |
-| 95088 | A keep puts back an undone author's lines. The undo of an earlier merge then brings back another of them. | Perhaps the account's. |
 
 The three lost lines have since been traced, and are the product's fault.
 

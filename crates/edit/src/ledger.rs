@@ -181,10 +181,18 @@ impl<'a> Ledger<'a> {
         let applied = self.steps.iter().rev().flat_map(|step| {
             let quiet = self.view.quiet_copies.iter().filter(|(applied, _)| *applied == step.edit.source);
             let twins = quiet.map(|(_, copy)| *copy).chain(step.edit.twins.iter().map(|it| it.source));
-            twins.chain([step.edit.source]).map(|it| (self.view.source(it).edit.op, step.at))
+            let place = |it| (self.view.source(it).edit.op, (step.at, it == step.edit.source));
+            twins.chain([step.edit.source]).map(place)
         });
         let applied = FxHashMap::from_iter(applied);
-        let step_of = |undo: &Earlier| undo.ops.iter().filter_map(|op| applied.get(op)).min().copied();
+        let decisions = self.steps.iter().filter(|step| step.is_decision());
+        let decisions = FxHashMap::from_iter(decisions.map(|step| (step.id.op, step.at)));
+        // What an undo holds again may equal the rival of its original, which is older than the undone decision.
+        let step_of = |undo: &Earlier| {
+            let decided = undo.targets.iter().filter_map(|op| decisions.get(op)).max();
+            let steps = undo.ops.iter().filter_map(|op| applied.get(op));
+            steps.filter(|(at, is_own)| *is_own || Some(at) > decided).map(|(at, _)| *at).min()
+        };
         let stepped = Vec::from_iter(earlier.iter().filter_map(|undo| Some((undo.stamp, step_of(undo)?))));
         let moment_of = |undo: &Earlier| {
             let own = step_of(undo).map(|at| (at, 0));

@@ -1095,6 +1095,25 @@ fn an_undone_line_stays_out_when_what_displaced_its_removal_is_undone() {
 }
 
 #[test]
+fn an_undo_counts_from_its_own_time_although_what_it_held_again_equals_an_older_edit() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2 3 4 5")]).await;
+        world.land('A', [put(&f, "x 2 3 4 5")]).await;
+        assert!(world.land('B', [put(&f, "x 2 3 4 5")]).await.held);
+        world.land('A', [put(&world.read("f").await, "x 2 3 a b 5")]).await;
+        let merge = world.decide('A', Choice::File(lines("x 2 3 b m 5").into())).await.op;
+        let merged = world.read("f").await;
+        world.undo_author("A").await.unwrap();
+        world.decide('D', keep("A")).await;
+        assert!(world.land('C', [put(&merged, "x 2 3 b c m 5")]).await.held);
+        world.decide('D', keep("C")).await;
+        assert_eq!(world.tree().await, "f: 1 2 3 b@A c@C m@A 5");
+        world.undo(merge).await;
+        assert_eq!(world.tree().await, "f: 1 2 3 b@A c@C 5");
+    })
+}
+
+#[test]
 fn a_redo_that_crosses_the_undo_of_its_decision_is_held() {
     for keeps_all in [false, true] {
         run(async |world| {

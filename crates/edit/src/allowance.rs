@@ -1,11 +1,16 @@
 //! The conflicts that a change opens on purpose. A node lands it in spite of these, and of no others.
 
-use ogv_core::{Allowance, Edit, FileId, RepoPath};
+use ogv_core::{Allowance, Edit, FileId, Manner, RepoPath};
 
 use crate::Draft;
 use crate::hunks::FileDraft;
 
 impl FileDraft {
+    /// Whether the draft gives it a name that waits behind all others.
+    pub fn defers(&self) -> bool {
+        self.edits.iter().any(|edit| edit.terms().manner == Manner::Defers)
+    }
+
     /// The path that the draft leaves it with, unless that leaves it deleted.
     fn path_after(&self) -> Option<&RepoPath> {
         self.entry().map_or(self.path_before.as_ref(), |entry| entry.as_ref().map(|it| &it.path))
@@ -16,6 +21,14 @@ impl Draft {
     /// Whether it may open a conflict on purpose, and so must not be refused for that.
     pub fn is_tolerant(&self) -> bool {
         !self.tolerant.is_empty() || self.changed.values().any(|file| !file.known.is_empty())
+    }
+
+    /// The tolerant files that it brings to a path with a name which can win that.
+    pub fn contending(&self) -> impl Iterator<Item = (FileId, &RepoPath)> {
+        self.tolerant.iter().filter_map(|id| {
+            let file = self.changed.get(id).filter(|it| it.stays_since.is_none() && !it.defers())?;
+            Some((*id, &file.entry()?.as_ref()?.path))
+        })
     }
 
     pub(crate) fn allowance(&self) -> Allowance {
@@ -31,6 +44,7 @@ impl Draft {
     }
 
     /// The tolerant files, and those of its others that contend with one. Either of two may be the one that waits.
+    /// But a directory always wins over a file, so one that the draft does not name may not be in a directory's way.
     fn pathless(&self) -> Vec<FileId> {
         let settles = |file: &&FileDraft| file.edits.iter().any(|edit: &Edit| !edit.settles().is_empty());
         // A file that comes back with the rest of a change must be in the tree with that.
@@ -41,7 +55,10 @@ impl Draft {
             Vec::from_iter(self.tolerant.iter().copied().filter(|id| !(keeps_a_change && is_restored(id))));
         let paths = Vec::from_iter(files.iter().filter_map(|id| self.changed.get(id)?.path_after()));
         let contends = |file: &FileDraft| {
-            file.path_after().is_some_and(|own| paths.iter().any(|it| it.clashes_with(own)))
+            file.path_after().is_some_and(|own| {
+                let is_above = || paths.iter().any(|it| it.is_within(own) && *it != own);
+                paths.iter().any(|it| it.clashes_with(own)) && (file.entry().is_some() || !is_above())
+            })
         };
         files.extend(
             self.changed

@@ -1,7 +1,7 @@
 //! Of two files that claim one path, the one that was named first has it. A change of mode names a file again, and must
 //! not cost it that place.
 
-use ogv_core::{Body, Edit, EditId, FileId, Manner, RepoPath, Result};
+use ogv_core::{Body, Edit, EditId, FileId, RepoPath, Result};
 
 use crate::{About, Draft, Outgoing, Signer};
 
@@ -14,7 +14,11 @@ impl Draft {
 
     /// Has a claim keep one of those ahead of the files that wait for its path.
     pub fn keep_ahead(&mut self, file: FileId) {
-        self.changed.entry(file).and_modify(|file| file.is_awaited = true);
+        if let Some(file) = self.changed.get_mut(&file) {
+            file.is_awaited = true;
+            // The draft itself may name one of them.
+            self.not_before = self.not_before.max(file.stays_since.map_or(0, |it| it.saturating_add(1)));
+        }
     }
 
     /// Signs each such name as a part of the claim, with the stamp of the name that it replaces.
@@ -27,7 +31,7 @@ impl Draft {
         let mut parts = Vec::new();
         let gives_several = self.edits().filter_map(Edit::entry).nth(1).is_some();
         for file in self.changed.values_mut().filter(|file| file.entry().is_some()) {
-            let defers = gives_several && file.edits.iter().any(|edit| edit.terms().manner == Manner::Defers);
+            let defers = gives_several && file.defers();
             let senior = file.stays_since.filter(|_| file.is_awaited);
             let Some(stamp) = senior.or(defers.then_some(about.stamp)) else { continue };
             let names = file.edits.extract_if(.., |edit| matches!(edit, Edit::Name { change: Some(_), .. }));

@@ -306,7 +306,7 @@ impl Client {
         let has_all = |scope: &RepoPath| restated.iter().all(|(_, path)| path.is_within(scope));
         let scope = first.directories().chain([first.clone()]).filter(has_all).last().unwrap_or_default();
         let mut conflicts = self.live().open_conflicts(ConflictFilter { scope, ..ConflictFilter::default() });
-        let mut awaited = BTreeSet::new();
+        let mut awaited = BTreeSet::from_iter(draft.contending().map(|(_, path)| path.clone()));
         while let Some(open) = conflicts.try_next().await? {
             let waiting =
                 open.files.into_iter().filter(|view| lacks_its_path(view) && !draft.changes(view.file));

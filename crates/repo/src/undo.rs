@@ -555,8 +555,9 @@ impl Client {
             for (file, path) in names.iter().filter(|(file, _)| !draft.tolerant.contains(file)) {
                 path.iter().for_each(|path| wanted.entry(path.clone()).or_default().push(*file));
             }
-            let held =
-                self.occupants(wanted.keys().cloned().collect(), &names.keys().copied().collect(), 1).await?;
+            let contending = Vec::from_iter(draft.contending().map(|(file, path)| (file, path.clone())));
+            let asked = wanted.keys().chain(contending.iter().map(|(_, path)| path)).cloned().collect();
+            let held = self.occupants(asked, &names.keys().copied().collect(), 1).await?;
             let above = BTreeSet::from_iter(
                 held.iter()
                     .flat_map(|(_, path)| path.directories())
@@ -564,11 +565,15 @@ impl Client {
             );
             let held = BTreeSet::from_iter(held.into_iter().map(|(_, path)| path));
             let mut blocked = Vec::new();
-            for (path, files) in wanted {
-                let is_taken = above.contains(&path)
+            for (path, files) in &wanted {
+                let is_taken = above.contains(path)
                     || path.directories().chain([path.clone()]).any(|it| held.contains(&it));
-                blocked
-                    .extend(files.into_iter().skip(usize::from(!is_taken)).map(|file| (file, path.clone())));
+                blocked.extend(files.iter().skip(usize::from(!is_taken)).map(|file| (*file, path.clone())));
+            }
+            // A tolerant file waits for a taken path. But beneath another file it would win, and push that out.
+            if blocked.is_empty() {
+                let is_file = |path: RepoPath| held.contains(&path) || wanted.contains_key(&path);
+                blocked.extend(contending.into_iter().filter(|(_, path)| path.directories().any(is_file)));
             }
             if blocked.is_empty() {
                 return Ok(());

@@ -51,7 +51,8 @@ impl Snapshot {
                 {
                     continue;
                 }
-                if self.rank(*named).await? < self.rank(kept.source(before.source).edit).await? {
+                let kept_rank = self.rank(kept.source(before.source).edit, &before.entry.path).await?;
+                if self.rank(*named, path).await? < kept_rank {
                     draft.wait_again(kept, before)?;
                 } else {
                     draft.reopens.insert(conflict_id(*file, Tag::PathTaken, *named, 0));
@@ -61,10 +62,10 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Of two names for one path, the lower has it: see "Path taken" in `docs/reduction.md`.
-    async fn rank(&self, name: EditId) -> Result<impl Ord + use<>> {
+    /// Of two names that clash, the lower has its path: see "Path taken" in `docs/reduction.md`.
+    async fn rank(&self, name: EditId, path: &RepoPath) -> Result<impl Ord + use<>> {
         let op = self.operation(name.op).await?.op;
         let second = (!op.is_claimed() && op.format >= Format::Three).then_some(Reverse(op.stamp / 1000));
-        Ok((!op.is_claimed(), second, op.stamp, name))
+        Ok((!op.is_claimed(), Reverse(path.directories().count()), second, op.stamp, name))
     }
 }

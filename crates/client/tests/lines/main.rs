@@ -5,6 +5,7 @@ mod actions;
 mod adoption;
 mod calls;
 mod decisions;
+mod evictions;
 mod guards;
 mod lists;
 mod model;

@@ -39,6 +39,10 @@ impl Shard {
         Self(key.0[1])
     }
 
+    pub fn of_branch(name: &str) -> Self {
+        Self(crate::Hash::of(name.as_bytes()).0[0])
+    }
+
     pub fn of_file(file: FileId) -> Self {
         Self(file.0.op.0[1].wrapping_add((file.0.index as u8).wrapping_mul(159)))
     }

@@ -89,6 +89,7 @@ impl Node {
             genesis: genesis.clone(),
             receipts,
             vitals: vitals.clone(),
+            clock: clock.clone(),
             mailboxes: crate::mail::Mailboxes::new(views.clone(), peers.clone()),
         });
 

@@ -179,7 +179,9 @@ impl Merge {
                 newest = child;
             }
             let summary = self.cursors[newest].found.pop_front();
-            if summary.as_ref().is_some_and(|next| next.kind != OpKind::Chunk && self.seen.insert(next.id)) {
+            if summary.as_ref().is_some_and(|next| {
+                !matches!(next.kind, OpKind::Chunk | OpKind::Branch) && self.seen.insert(next.id)
+            }) {
                 return Ok(summary);
             }
         }

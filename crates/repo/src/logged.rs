@@ -103,6 +103,7 @@ impl Snapshot {
         let (carrier, within) =
             (if scope.is_some() { OpKind::Publish } else { OpKind::Staged }, scope.clone());
         let filter = LogFilter {
+            on_branches: false,
             by,
             labels,
             stamps,

@@ -191,6 +191,9 @@ impl<'a> Batch<'a> {
                     history.add_publish(claim, self.cursor(0))?;
                 }
                 let (mut members, change) = self.add_step((claim, Kind::Claim), step, op)?;
+                if let (Step::Publish, Some(change)) = (step, change) {
+                    self.view.branches.add_publish(change, pack, self.pass)?;
+                }
                 members.sort_by_key(|member| (member.ix, member.track));
                 for same in members.chunk_by(|a, b| (a.ix, a.track) == (b.ix, b.track)) {
                     let Member { ix, track, effect, at, .. } = same[0];
@@ -212,6 +215,7 @@ impl<'a> Batch<'a> {
             }
             Item::Refuse(attempt, seat) => sets.add_refusal(attempt, seat),
             Item::Event(event) => self.events.push(*event),
+            Item::Deed(deed) => self.view.branches.add_deed(*deed, pack)?,
         }
         Ok(())
     }
@@ -344,6 +348,7 @@ impl<'a> Batch<'a> {
             members.push(Member { ix, track, at, edits, effect });
         }
         self.add_to_logs(&claim)?;
+        self.view.branches.add_claim(&claim, self.pack, self.pass)?;
         self.view.sets.add_claim(claim, members, self.pack, self.pass)
     }
 

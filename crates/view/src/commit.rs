@@ -7,6 +7,7 @@ use ogv_disk::{Disk, blocking};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
+use crate::branches::Branches;
 use crate::chain::Chains;
 use crate::conflicts::{Conflicts, Index, Notices};
 use crate::content::Contents;
@@ -79,6 +80,7 @@ impl View {
             catalog: RwLock::new(Catalog::load(&genesis, &rows)?),
             history: history.clone(),
             sets: sets.clone(),
+            branches: Branches::load(storage.clone())?,
             conflicts: Conflicts {
                 sets,
                 timeline: timeline.clone(),

@@ -11,20 +11,22 @@
 //! | `storage` | The logs and the table |
 //! | `shards` | The shards that it serves, and those that are moving |
 //! | `timeline` | The cut, and what each pack depends on |
-//! | `auth` | Keys, tags and the feature level |
+//! | `auth` | Keys, tags, rules and the feature level |
 //! | `chain` | Tracks as chains of patches and checkpoints, and their reduction |
 //! | `slice` | What a view needs of a pack |
 //! | `files` | Where each file's chains end |
 //! | `operations`, `history`, `sets` | The indexes by id; by time, author, label and file; and of staged and claimed edits |
+//! | `branches` | The work, reviews and merges under each name |
 //! | `namespace` | Which file has which path |
 //! | `content` | Reduced files |
 //! | `conflicts`, `digest` | The index of open conflicts; the running sums |
 //! | `sieve` | Which words each file may have |
-//! | `apply`, `commit`, `moving`, `read`, `search`, `check`, `trial`, `audit` | No state: the work that takes several parts |
+//! | `apply`, `commit`, `moving`, `read`, `search`, `check`, `guarded`, `trial`, `audit` | No state: the work that takes several parts |
 
 mod apply;
 mod audit;
 mod auth;
+mod branches;
 mod chain;
 mod check;
 mod commit;
@@ -32,6 +34,7 @@ mod conflicts;
 mod content;
 mod digest;
 mod files;
+mod guarded;
 mod history;
 mod holds;
 mod moving;
@@ -51,7 +54,7 @@ mod trial;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-pub use auth::Catalog;
+pub use auth::{Catalog, Guard};
 pub use check::{Checked, Checking};
 pub use conflicts::{From, Heard, Listing, Sought};
 pub use content::Effort;
@@ -73,7 +76,7 @@ pub use slice::{Piece, Slice, pieces};
 pub use timeline::Snapshot;
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (19, ogv_reduce::CHECKPOINT_FORMAT);
+pub const FORMAT: (u32, u32) = (20, ogv_reduce::CHECKPOINT_FORMAT);
 
 #[derive(Clone)]
 pub struct Config {
@@ -98,6 +101,7 @@ pub struct View {
     operations: Arc<operations::Operations>,
     history: Arc<history::History>,
     sets: Arc<sets::Sets>,
+    branches: branches::Branches,
     namespace: Arc<namespace::Namespace>,
     contents: Arc<content::Contents>,
     conflicts: conflicts::Conflicts,

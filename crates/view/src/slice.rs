@@ -11,6 +11,7 @@ use ogv_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::auth::Event;
+use crate::branches::Deed;
 use crate::storage::for_sending;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +46,8 @@ pub(crate) enum Item {
     /// An attempt, and the witness that refuses it.
     Refuse(OpId, ogv_core::NodeId),
     Event(Box<Event>),
+    /// For the shard of its branch.
+    Deed(Box<Deed>),
 }
 
 /// What the indexes of operations need of one.
@@ -64,6 +67,7 @@ pub(crate) struct About {
     pub vouched: Option<String>,
     pub stamp: u64,
     pub labels: BTreeMap<String, String>,
+    pub is_on_branch: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,8 +127,12 @@ pub fn pieces(
                 vouched: op.vouched.clone(),
                 stamp: op.stamp,
                 labels: op.labels.clone(),
+                is_on_branch: op.branch().is_some(),
             });
             give(Some(Shard::of_op(id)), Item::Operation(Sighting { id, place, is_staged, about }));
+        }
+        if let Some((shard, deed)) = Deed::of(signed).filter(|(shard, _)| shards.contains(*shard)) {
+            give(Some(shard), Item::Deed(Box::new(deed)));
         }
         let has_content = |file: FileId| shards.contains(Shard::of_file(file));
         for (file, mut patch) in
@@ -219,6 +227,7 @@ impl Slice {
             Item::Claim(claim) => size_of::<ClaimOutline>() + size_of_val(&claim.lists[..]),
             Item::Publish(_, parts) => size_of_val(&parts[..]),
             Item::Event(_) => size_of::<Event>(),
+            Item::Deed(deed) => size_of::<Deed>() + ogv_core::codec::size(deed),
             Item::Operation(_) | Item::Part(..) | Item::Step { .. } | Item::Refuse(..) => 0,
         });
         128 + 16 * self.rests_on.iter().len() + size_of_val(&self.pieces[..]) + pieces.sum::<usize>()

@@ -71,6 +71,9 @@ impl View {
         let mut trial = Trial { view: self, claim, set, shards, snapshot, rivals, obstacles };
         let Some(changed) = trial.try_files(effort)? else { return Ok(None) };
         trial.try_paths(&changed)?;
+        if let (Some(change), Some(_)) = (trial.set.change, &trial.set.read) {
+            trial.rivals.extend(self.rival_merges(change, shards, snapshot)?);
+        }
         trial.set.read.take().iter().try_for_each(|read| trial.try_read(read))?;
         // Any other claim lands only by an attempt, and so is nobody's rival.
         let mut rivals = Vec::new();

@@ -1,6 +1,7 @@
-//! Checks each credit against the edit that it names, which is met again when its own file is reduced.
+//! Checks each credit against the edit that it names, which is met again when its own file is reduced. Work on a branch
+//! is in no file, so it is set aside.
 
-use ogv_core::{Credited, EditId, Hash, Patch, Result, Signed, codec};
+use ogv_core::{Credited, EditId, Hash, OpId, Operation, Patch, Result, Role, Signed, codec};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,7 @@ enum Said {
 pub struct Credits {
     credited: FxHashSet<EditId>,
     by_edit: Spill,
+    works: Spill,
 }
 
 fn key_of(edit: EditId) -> Key {
@@ -24,15 +26,19 @@ fn key_of(edit: EditId) -> Key {
 
 impl Credits {
     pub fn new() -> Result<Self> {
-        Ok(Self { credited: FxHashSet::default(), by_edit: Spill::new()? })
+        Ok(Self { credited: FxHashSet::default(), by_edit: Spill::new()?, works: Spill::new()? })
     }
 
     pub fn note(&mut self, signed: &Signed) {
-        let credits = signed.op.edits().iter().flat_map(|edit| &edit.terms().credits);
+        let credits = signed.op.body.written().iter().flat_map(|edit| &edit.terms().credits);
         self.credited.extend(credits.map(|credit| credit.lines.edit));
     }
 
-    pub fn push(&self, signed: &Signed) -> Result<()> {
+    /// With `is_own`, this part of the replay answers for the operation.
+    pub fn push(&self, signed: &Signed, is_own: bool) -> Result<()> {
+        if is_own && signed.op.work().is_some() {
+            self.works.push(&signed.id.0, &signed.bytes)?;
+        }
         let credited = Credited::new(&signed.op);
         credited
             .by_edit()
@@ -57,7 +63,17 @@ impl Credits {
     }
 
     /// An edit that was not offered is in a file of another part of the replay, which checks it.
-    pub fn check(self) -> Result<()> {
+    pub fn check(mut self) -> Result<()> {
+        let works = std::mem::replace(&mut self.works, Spill::new()?);
+        let offer_work = |(): &mut (), id: &Key, copies: Values| {
+            let bytes = copies.next().expect("a key has a value")?;
+            let Signed { id, op, .. } =
+                Signed::decode_known(bytes::Bytes::copy_from_slice(&bytes), Some(OpId(*id)))?;
+            let edits = (0..).zip(op.body.written().iter().cloned()).collect();
+            let Operation { format, author, vouched, parents, stamp, .. } = op;
+            self.offer(&Patch { op: id, format, author, vouched, stamp, parents, edits, role: Role::Part })
+        };
+        works.fold(offer_work, |(), ()| ())?;
         let check = |(): &mut (), _: &Key, said: Values| {
             let mut credits = Vec::new();
             for each in said {

@@ -107,9 +107,10 @@ impl Sorter {
 
     fn sort(&self, signed: &Signed, turn: Turn) -> Result<()> {
         let parents = signed.op.parents.iter().map(|&parent| (parent, Met::Parent(0)));
-        let credits = signed.op.edits().iter().flat_map(|edit| &edit.terms().credits).map(|it| it.lines.edit);
+        let credits =
+            signed.op.body.written().iter().flat_map(|edit| &edit.terms().credits).map(|it| it.lines.edit);
         let credited = credits.map(|edit| (edit.op, Met::Parent(edit.index as usize + 1)));
-        let all = parents.chain(credited).chain([(signed.id, Met::Itself(signed.op.edits().len()))]);
+        let all = parents.chain(credited).chain([(signed.id, Met::Itself(signed.op.body.written().len()))]);
         let driven = signed.op.claim().map(|_| (as_driven_by(signed.id, signed.op.author), Met::Receipt));
         for (id, met) in all.chain(driven).filter(|(id, _)| self.part.holds(&id.0)) {
             self.ids.push(&id.0, &codec::encode(&(turn, met)))?;
@@ -119,7 +120,7 @@ impl Sorter {
             .patches()
             .into_iter()
             .try_for_each(|(file, patch)| self.files.push(turn, file, is_staged, &patch))?;
-        self.credits.push(signed)?;
+        self.credits.push(signed, self.part.holds(&signed.id.0))?;
         self.claims.push(signed)
     }
 

@@ -160,11 +160,17 @@ impl Protect {
 }
 
 impl OpenBranch {
-    /// Each key's last word on the present state. Of two with one number, the rejection stands.
+    /// Each key's last word on this state. A rejection of another state takes back an earlier approval of this one, and
+    /// of two words with one number, the rejection stands.
     pub fn verdicts(&self) -> impl Iterator<Item = &Said<Review>> {
-        let mut current = Vec::from_iter(self.reviews.iter().filter(|it| it.what.state == self.state));
-        current.sort_by_key(|it| (it.number, !it.what.approves));
-        BTreeMap::from_iter(current.into_iter().map(|it| (it.by.key, it))).into_values()
+        let (mut reviews, mut last) = (Vec::from_iter(&self.reviews), BTreeMap::new());
+        reviews.sort_by_key(|it| (it.number, !it.what.approves));
+        for review in reviews {
+            if review.what.state == self.state || !review.what.approves && last.contains_key(&review.by.key) {
+                last.insert(review.by.key, review);
+            }
+        }
+        last.into_values()
     }
 
     /// What it lacks, apart from fitting main and from [`Need::Right`]. `changed` has the old and new path of each

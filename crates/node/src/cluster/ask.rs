@@ -1,6 +1,8 @@
 //! What one node asks another's view or store.
 
-use ogv_core::api::{LogCursor, LogFilter, Reading, SearchCursor, Searching, Subject};
+use ogv_core::api::{
+    BranchFilter, BranchReading, LogCursor, LogFilter, Reading, SearchCursor, Searching, Subject,
+};
 use ogv_core::{FileId, OpId, Position, RepoPath, ShardSet, Token};
 use ogv_view::{Checking, Listing};
 use serde::{Deserialize, Serialize};
@@ -54,6 +56,14 @@ pub enum Ask {
         after: Option<FileId>,
     },
     Notices(Collecting),
+    /// Each with the state to take it in, if that is not its whole one.
+    Branch(Vec<(BranchReading, Option<Vec<OpId>>)>),
+    Branches {
+        filter: BranchFilter,
+        shards: ShardSet,
+        after: Option<String>,
+        limit: u32,
+    },
 }
 
 /// A node asks a view for the notices that its watchers may want.

@@ -92,6 +92,13 @@ impl Query {
             Keys { whose, after } => Answer::Keys(
                 live.slowly(move |view| view.catalog().keys(&whose, after, KEYS_PER_PAGE)).await?,
             ),
+            Branch(readings) => Answer::Branch(
+                self.some_branches(readings.into_iter().map(|it| (it, None)).collect(), &token).await?,
+            ),
+            Branches { filter, after, limit } => {
+                Answer::Branches(self.list_branches(filter, (after, limit), &token).await?)
+            }
+            Rules => Answer::Rules(live.view.catalog().rules(&snapshot)),
             Notes(directories) => Answer::Notes(match directories.len() {
                 ..=QUICK_DIRECTORIES if directories.iter().all(|it| !it.0.is_empty()) => {
                     live.watch(live.view.notes(directories, &snapshot))?

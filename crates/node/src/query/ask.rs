@@ -30,6 +30,10 @@ impl Query {
                 reply(self.happened_here(subject, since, shards, after, &token).await)
             }
             Ask::Notices(round) => reply(crate::mail::hand_over(&self.views, round).await),
+            Ask::Branch(asked) => reply(self.branches_here(asked, &token).await),
+            Ask::Branches { filter, shards, after, limit } => {
+                reply(self.list_branches_here((filter, shards), (after, limit), &token).await)
+            }
             Ask::Grep(part) => reply(self.grep_here(part, &token).await),
             Ask::Summarise(places) => reply(self.summarise_places(places).await),
         }

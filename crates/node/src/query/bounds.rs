@@ -1,7 +1,7 @@
 //! How much one answer holds.
 
+use ogv_core::Result;
 use ogv_core::api::Page;
-use ogv_core::{FileId, Result};
 use serde::Serialize;
 
 /// An answer stops growing once it has this many bytes.
@@ -56,10 +56,10 @@ pub fn in_order<T>(answers: Vec<(Vec<usize>, Vec<T>)>, size: fn(&T) -> usize) ->
 }
 
 /// The first page of several views' first pages, which may overlap.
-pub fn merge<T: Serialize>(pages: Vec<Page<T>>, limit: u32, key: impl Fn(&T) -> FileId) -> Page<T> {
+pub fn merge<T: Serialize, K: Ord>(pages: Vec<Page<T>>, limit: u32, key: impl Fn(&T) -> K) -> Page<T> {
     let end = Page::end_of(&pages, &key);
     let mut items: Vec<T> = pages.into_iter().flat_map(|page| page.items).collect();
-    items.retain(|item| end.is_none_or(|end| key(item) <= end));
+    items.retain(|item| end.as_ref().is_none_or(|end| key(item) <= *end));
     items.sort_by_key(&key);
     items.dedup_by_key(|item| key(item));
     let page = Page::of(items, page(limit));
@@ -72,7 +72,7 @@ mod tests {
 
     #[test]
     fn a_merged_page_ends_where_a_view_that_has_more_does() {
-        let file = |index| FileId(ogv_core::EditId { op: Default::default(), index });
+        let file = |index| ogv_core::FileId(ogv_core::EditId { op: Default::default(), index });
         let pages = vec![Page { items: vec![1, 3], more: true }, Page { items: vec![2, 3, 9], more: false }];
         assert_eq!(merge(pages, 100, |&index| file(index)), Page { items: vec![1, 2, 3], more: true });
     }

@@ -44,7 +44,10 @@ impl Query {
         let mut found = BTreeSet::from_iter(parts.into_iter().flat_map(|part| part.operations));
         // The genesis is in no pack, and so in no index. It comes last.
         found.extend(Some(LogCursor::default()).filter(|genesis| {
-            filter.file.is_none() && filter.since.is_none() && before.is_none_or(|before| *genesis < before)
+            filter.file.is_none()
+                && filter.since.is_none()
+                && !filter.on_branches
+                && before.is_none_or(|before| *genesis < before)
         }));
         let found =
             Vec::from_iter(found.into_iter().rev().take_while(|entry| next.is_none_or(|end| *entry >= end)));

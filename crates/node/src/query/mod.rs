@@ -3,6 +3,7 @@
 mod answer;
 mod ask;
 mod bounds;
+mod branches;
 mod changes;
 mod claims;
 mod conflicts;
@@ -22,6 +23,7 @@ pub use gather::Part;
 use ogv_core::{ReceiptKey, Signed};
 use ogv_store::Store;
 
+use crate::clock::Clock;
 use crate::cluster::Peers;
 use crate::feed::{Losses, Places};
 use crate::mail::Mailboxes;
@@ -37,5 +39,6 @@ pub struct Query {
     pub genesis: Arc<Signed>,
     pub receipts: ReceiptKey,
     pub vitals: Arc<Vitals>,
+    pub clock: Arc<Clock>,
     pub mailboxes: Mailboxes,
 }

@@ -16,7 +16,10 @@ const FORWARDS: usize = 3;
 
 /// Whether it is aimed at one shard, though any node answers it by asking others. A change's attempts may be in any.
 fn asks_other_shards(call: &Call) -> bool {
-    matches!(call, Call::Contents { .. } | Call::Operations { .. } | Call::Query(Query::Set(_)))
+    matches!(
+        call,
+        Call::Contents { .. } | Call::Operations { .. } | Call::Query(Query::Set(_) | Query::Branch(_))
+    )
 }
 
 impl Service {

@@ -41,6 +41,8 @@ fn of_query(query: &Query, exact: bool) -> &'static str {
         Query::Changes { .. } => "changes",
         Query::Search { .. } => "search",
         Query::Keys { .. } => "keys",
+        Query::Branch(_) => "branch",
+        Query::Branches { .. } => "branches",
         _ => "other",
     }
 }

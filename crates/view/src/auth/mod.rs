@@ -1,14 +1,16 @@
-//! Who may sign what, and the tags and the feature level. Every view has them all.
+//! Who may sign what, and the tags, the rules and the feature level. Every view has them all.
 
 mod grants;
 mod renewal;
+mod rules;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use ogv_core::api::{Author, KeyFacts, Page, Tagged, Whose};
+use ogv_core::api::{Author, KeyFacts, Page, Protection, Signatory, Tagged, Whose};
+use ogv_core::branch::Protect;
 use ogv_core::{
     Body, Features, Grant, Kind, Limits, OpId, Position, PublicKey, Result, Signed, Tag, Token, fail,
 };
@@ -16,6 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use self::grants::{Granted, Grants};
 use self::renewal::covers;
+pub use self::rules::Guard;
+use self::rules::Rules;
 use crate::storage::{Key, Rows};
 use crate::timeline::Snapshot;
 
@@ -34,6 +38,7 @@ enum Change {
     Level(Features),
     Revoke(PublicKey),
     Tag(Tag),
+    Protect(Box<Protect>),
 }
 
 impl Event {
@@ -46,6 +51,7 @@ impl Event {
             Body::Level(_) => Change::Level(Features::of(signed)),
             Body::Revoke(key) => Change::Revoke(*key),
             Body::Tag(tag) => Change::Tag(tag.clone()),
+            Body::Protect(rule) => Change::Protect(rule.clone()),
             _ => return None,
         };
         Some(Event { op: signed.id, author: signed.op.author, stamp: signed.op.stamp, position, change })
@@ -60,6 +66,7 @@ pub struct Catalog {
     /// By stamp and id, with the author and every copy's position.
     tags: BTreeMap<(u64, OpId), (Tag, OpId, Vec<Position>)>,
     tags_by_name: BTreeMap<String, BTreeSet<(u64, OpId)>>,
+    rules: Rules,
     events: u64,
 }
 
@@ -67,8 +74,15 @@ impl Catalog {
     pub(crate) fn load(genesis: &Signed, rows: &Rows) -> Result<Catalog> {
         let (grants, features, (tags, tags_by_name)) =
             (Grants::load(rows.clone())?, Features::of(genesis), Default::default());
-        let mut catalog =
-            Catalog { grants, features, raises: BTreeSet::new(), tags, tags_by_name, events: 0 };
+        let mut catalog = Catalog {
+            grants,
+            features,
+            raises: BTreeSet::new(),
+            tags,
+            tags_by_name,
+            rules: Rules::default(),
+            events: 0,
+        };
         catalog.add(Event::of(genesis, Position::default()).expect("a genesis grants a key"));
         rows.each(&Key::Event(0).kind(), |_, event| {
             catalog.events += 1;
@@ -83,7 +97,7 @@ impl Catalog {
     }
 
     pub(crate) fn record(&mut self, event: Event, rows: &Rows) {
-        if matches!(event.change, Change::Level(_) | Change::Tag(_)) {
+        if matches!(event.change, Change::Level(_) | Change::Tag(_) | Change::Protect(_)) {
             rows.put(Key::Event(self.events), &event);
             self.events += 1;
         }
@@ -100,6 +114,7 @@ impl Catalog {
                 self.raises.insert(op);
             }
             Change::Revoke(key) => self.grants.revoke(key),
+            Change::Protect(rule) => self.rules.add(Protection { op, author, stamp, rule: *rule }, position),
             Change::Tag(tag) => {
                 self.tags_by_name.entry(tag.name.clone()).or_default().insert((stamp, op));
                 self.tags.entry((stamp, op)).or_insert((tag, author, Vec::new())).2.push(position)
@@ -109,6 +124,27 @@ impl Catalog {
 
     pub fn features(&self) -> Features {
         self.features
+    }
+
+    /// The rules that are in force at `snapshot`, oldest first.
+    pub fn rules(&self, snapshot: &Snapshot) -> Vec<Protection> {
+        self.rules.in_force(|at| snapshot.cut.contains(at)).into_iter().cloned().collect()
+    }
+
+    /// `None` while no path is protected.
+    pub fn guard(&self) -> Option<&Arc<Guard>> {
+        self.rules.guard()
+    }
+
+    /// A grant as it stands at the time `now`.
+    pub fn signatory(&self, grant: OpId, now: u64) -> Option<Signatory> {
+        let granted = self.grants.get(grant)?;
+        let (Grant { key, name, admin, .. }, limits) = (granted.grant.clone(), granted.limits.clone());
+        let is_in_force =
+            !self.grants.is_revoked(&granted) && (!limits.has_expired(now) || self.is_renewed(grant, now));
+        let sponsors =
+            self.grants.sponsors(&granted).map(|it| (it.grant.key, it.grant.name.clone())).collect();
+        Some(Signatory { grant, key, name, admin, limits, is_in_force, sponsors })
     }
 
     pub fn raises(&self) -> &BTreeSet<OpId> {

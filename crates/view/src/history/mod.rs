@@ -94,6 +94,11 @@ fn dated() -> Term {
     term(b'd', &[])
 }
 
+/// The operations on branches have terms of their own, so that main's log passes over none.
+fn on_branches(term: Term, is_on_branch: bool) -> Term {
+    if is_on_branch { hashed(b'b', &&term[..]) } else { term }
+}
+
 fn time() -> Term {
     term(b't', &[])
 }
@@ -193,8 +198,8 @@ impl History {
             .into_iter()
             .chain(vouched)
             .chain(labels);
-        terms.for_each(|term| self.add(term, about.stamp, at, rows.of(*id)));
-        if Timing::of(about.stamp, at.time) != Timing::OnTime {
+        terms.for_each(|term| self.add(on_branches(term, about.is_on_branch), about.stamp, at, rows.of(*id)));
+        if Timing::of(about.stamp, at.time) != Timing::OnTime && !about.is_on_branch {
             self.put(dated(), about.stamp, LogCursor { time: about.stamp, ..at }, &[]);
         }
     }
@@ -246,7 +251,9 @@ impl History {
         } else {
             vec![labels.pop().unwrap_or_else(time)]
         };
-        Ok((any, labels))
+        let place =
+            |terms: Vec<Term>| terms.into_iter().map(|it| on_branches(it, filter.on_branches)).collect();
+        Ok((place(any), place(labels)))
     }
 
     /// Finds about `limit` copies of operations. Files are in other shards than operations, so it goes by the file, or

@@ -8,6 +8,9 @@ use super::table::KeyBytes;
 /// A file's place in this view's table of files.
 pub type FileIx = u32;
 
+/// The start of the hash of a branch's name.
+pub type BranchKey = [u8; SET_ID];
+
 /// So much of a set's id tells it from all others.
 const SET_ID: usize = 20;
 /// So much of a spilled record's key is in its row. The page has more.
@@ -15,10 +18,16 @@ const SPILLED_KEY: usize = 5;
 
 #[derive(Clone, Copy)]
 pub enum Key<'a> {
+    /// An operation on a branch, by descending number.
+    Act(BranchKey, u64, OpId),
     /// The author that a number stands for.
     Author(u32),
     /// A page of what a stream's packs depend on.
     Bases(StreamId, u64),
+    /// Where a branch's open work begins.
+    Branch(BranchKey),
+    /// That a branch has had no open work from this tick on, at least for a time.
+    ClosedBranch(u64, BranchKey),
     /// That a file has claimed a path which clashes with this one.
     Clash(&'a RepoPath, FileIx),
     /// When a file was last contested, and whether it has open conflicts.
@@ -42,10 +51,14 @@ pub enum Key<'a> {
     /// That a grant is in the list of some kind for the name with this hash.
     Listed(u8, [u8; 16], OpId),
     Manifest,
+    /// What a change would merge of a branch.
+    Merge(OpId, BranchKey),
     /// That a note is, or has been, at this path.
     Note(&'a RepoPath, FileIx),
     /// The number of an author or a stream, by the kind of its other row.
     Number([u8; 1], &'a [u8]),
+    /// That a branch has open work now.
+    OpenBranch(&'a str),
     /// Where an operation of this view's shards is stored.
     Operation(OpId),
     /// That a file has claimed this path at some time.
@@ -60,6 +73,8 @@ pub enum Key<'a> {
     Spilled(FileIx, TrackKind, OpId, u64),
     /// The stream that a number stands for.
     Stream(u32),
+    /// What has become of some work on a branch.
+    Work(BranchKey, OpId),
 }
 
 impl Key<'_> {
@@ -70,6 +85,12 @@ impl Key<'_> {
             bytes
         };
         match self {
+            Key::Act(branch, number, op) => join(&[b"A", &branch, &(!number).to_be_bytes(), &op.0[..SET_ID]]),
+            Key::Branch(branch) => join(&[b"B", &branch]),
+            Key::ClosedBranch(tick, branch) => join(&[b"X", &tick.to_be_bytes(), &branch]),
+            Key::Merge(change, branch) => join(&[b"M", &change.0[..SET_ID], &branch]),
+            Key::OpenBranch(name) => join(&[b"O", name.as_bytes()]),
+            Key::Work(branch, op) => join(&[b"W", &op.0[..SET_ID], &branch]),
             Key::Author(number) => join(&[b"a", &number.to_be_bytes()]),
             Key::Bases(stream, page) => join(&[b"b", &stream.0.to_be_bytes(), &page.to_be_bytes()]),
             Key::Clash(path, ix) => join(&[b"c", &path.0, &[0], &ix.to_be_bytes()]),
@@ -120,7 +141,7 @@ impl Key<'_> {
 pub fn filtered(key: &[u8]) -> Option<&[u8]> {
     match key.first()? {
         b'g' | b'k' | b'o' => key.get(..33),
-        b'L' | b'S' => key.get(..1 + SET_ID),
+        b'A' | b'B' | b'L' | b'M' | b'S' | b'W' => key.get(..1 + SET_ID),
         b's' => key.get(..6 + SPILLED_KEY),
         b'b' => key.get(..17),
         b'l' => key.get(..5),

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use compress::Compressor;
 pub use compress::{expanded_size, for_sending, uncompressed};
-pub use keys::{FileIx, Key};
+pub use keys::{BranchKey, FileIx, Key};
 pub use log::Space;
 use log::{Ends, Logs};
 use numbers::Numbers;

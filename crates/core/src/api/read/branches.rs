@@ -27,6 +27,8 @@ pub struct BranchFacts {
     pub works: Page<Stored>,
     /// The published merges of any work whose file the state changes, or whose edit it settles. Oldest first.
     pub merges: Vec<Merged>,
+    /// The last work under the name, open or not.
+    pub last_work: Option<OpId>,
     /// The edits that the state settles, although a merge has applied them. Ascending.
     pub applied: Vec<EditId>,
 }
@@ -99,6 +101,14 @@ pub struct BranchFilter {
     pub author: Option<String>,
     /// Some key's last word on its state is an approval.
     pub approved: bool,
+}
+
+impl BranchFilter {
+    pub fn passes(&self, branch: &OpenBranch) -> bool {
+        branch.name.starts_with(&self.prefix)
+            && self.author.as_ref().is_none_or(|name| branch.authors.iter().any(|it| it.name == *name))
+            && (!self.approved || branch.verdicts().any(|it| it.what.approves))
+    }
 }
 
 /// A [`Protect`] that has paths, and that none replaces.

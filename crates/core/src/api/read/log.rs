@@ -26,6 +26,8 @@ pub struct LogFilter {
     pub up_to: Vec<Position>,
     /// Places an operation that is not [on time](ON_TIME) by its stamp.
     pub by_date: bool,
+    /// Finds the operations on branches, and no others. It does not go with a scope, a file or `by_date`.
+    pub on_branches: bool,
 }
 
 /// An operation is on time if its stamp is within so many milliseconds of its pack's time. Imported ones are not.

@@ -50,6 +50,15 @@ pub enum Query {
     /// The notes at or above these directories, and those that a file would meet which followed any of them.
     /// The root stands for every note.
     Notes(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<RepoPath>),
+    /// Some branches, by name. Past a size it answers for a prefix of them, of at least one.
+    Branch(
+        #[serde(deserialize_with = "codec::cut_short::<{ limits::MERGED_BRANCHES }, _, _, _>")]
+        Vec<BranchReading>,
+    ),
+    /// The open branches that pass `filter`, by ascending name.
+    Branches { filter: BranchFilter, after: Option<String>, limit: u32 },
+    /// The rules that protect paths, oldest first.
+    Rules,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +77,9 @@ pub enum Answer {
     Happened(Page<FileNotices>),
     Counts(Vec<bool>),
     Notes(NoteSet),
+    Branch(Vec<BranchFacts>),
+    Branches(Page<OpenBranch>),
+    Rules(Vec<Protection>),
 }
 
 impl Query {
@@ -84,7 +96,14 @@ impl Query {
             Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),
             Query::Conflicts { .. } | Query::Log { .. } | Query::Changes { .. } => (Aim::Any, Pace::Sweep),
             Query::Search { .. } | Query::Keys { .. } | Query::Happened { .. } => (Aim::Any, Pace::Sweep),
-            Query::Counts(_) | Query::Notes(_) | Query::Sites { .. } => (Aim::Any, Pace::Quick),
+            Query::Branch(readings) => match &readings[..] {
+                [only] => (Aim::Shard(Shard::of_branch(&only.name)), Pace::Quick),
+                _ => (Aim::Any, Pace::Sweep),
+            },
+            Query::Branches { .. } => (Aim::Any, Pace::Sweep),
+            Query::Counts(_) | Query::Notes(_) | Query::Sites { .. } | Query::Rules => {
+                (Aim::Any, Pace::Quick)
+            }
         }
     }
 
@@ -99,6 +118,7 @@ impl Query {
             }
             Query::Conflicts { filter, after, .. } => filter.ids.is_none() && after.is_none(),
             Query::Happened { after, .. } => after.is_none(),
+            Query::Branches { after, .. } => after.is_none(),
             Query::Log { .. } | Query::FileLog { .. } | Query::Changes { .. } | Query::Search { .. } => true,
             _ => false,
         }

@@ -22,8 +22,8 @@ A track that has had no entry splices as before. It pays three bytes for each ed
 - **Turns have 64 bits.** A stamp may be 2⁶⁴ − 1, and counting on from there must not saturate. Capping the stamp at 2⁶³ does what 128 bits would.
 - **A client names the maker of the gap above its own,** and not the edit with the latest turn. That is enough to stand below all that it saw there, and every view has it already.
 - **An entry numbers a gap that it does not make.** So all arithmetic on the numbers of gaps and lines is the same for every edit.
-- **The last newline.** A line that lacks one must stand last, so an entry cannot go below it. A claim of its own could add it first, but not for a change that is signed ahead or posted.
-  So the same sending has one more operation, which is quiet if another does that first. Giving the newline at each read was rejected, since every copy of such a line would need the same care.
+- **The last newline.** A line that lacks one should get it for good when an entry goes below it. A claim of its own could add it first, but not for a change that is signed ahead or posted.
+  So the same sending has one more operation, which is quiet if another does that first. Where that operation does not stand, [the newline is lent](a-lent-newline.md).
 - **A list is not made binary, or a link.** The client refuses. To delete it and create another in silence would change the file's id under a working copy.
 - **A blob holds an entry that races with it.** At first it only hid the entry's lines, which lost them in silence. A conflict like `deleted_and_edited` would have needed its own decisions.
   Taking the entry out after the contest makes it an ordinary held edit.

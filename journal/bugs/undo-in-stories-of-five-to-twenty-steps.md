@@ -29,7 +29,7 @@ It had passed over any newline that a list gained, and over the place of any las
 | An entry's own operation ended the last line | Just that file has just that newline after the undo. |
 | Two edits crossed, so that entries stand above an unfinished last line | Only those pairs of lines have no order yet. Once the line is ended it is above them, and no undo takes its newline away. |
 
-The second state was behind seeds 80133, 80225 and 81029. It arises when an undo brings back an unfinished line, or when a neighbour's edit displaces the one that ended it. Only a new rule of reduction could rule it out.
+The second state was behind seeds 80133, 80225 and 81029. It arises when an undo brings back an unfinished line, or when a neighbour's edit displaces the one that ended it. [A new rule of reduction](../a-lent-newline.md) has since ruled it out, and the account no longer allows it.
 
 With seed 81093 it called the refusal of a stale keep wrong. The kept delete had since been ended, by a restore that waited for its path, and the account compared only trees.
 
@@ -101,17 +101,15 @@ Seed 92162 then failed on a right refusal. A held change was kept from an old re
 
 Before the last two sections' fixes, seeds from 92000 passed 539,000 steps and three failed, and seeds from 94000 passed 91,000 and two failed. Those five are ended.
 
-About 290 more seeds of lists, from 95000 and from 96000, then passed 285,000 steps, and found these. Each fails without the fixes of gone lines too. Only 95105 was traced, and only by reading.
+About 290 more seeds of lists, from 95000 and from 96000, then passed 285,000 steps, and found these. Each fails without the fixes of gone lines too.
 
 | Seed | What happens | It looks like |
 |---|---|---|
-| 95105 | A hunk replaces an unfinished last line and an entry that had crossed it. Lines that were gone from below that line then return below the entry before it. | A wrong answer. They cannot pass the replaced line. To move them above it would put them in the wrong order with that line instead. |
 | 95094 | The undo of a merge by hand puts a line above entries that it had been below. | A wrong answer. |
 | 96076 | A redo puts an entry above lines that it had been below, after 24 steps. | A wrong answer. |
 | 95117 | An undo by author, from an old read, takes back a merge and the undo that had held its edit again. The edit's lines go, and it is not held. | A wrong answer. The result says only that a line stays out. |
-| 96131, 96136 | An undo, and the undo of a keep, each swap two lines. | Wrong answers. |
+| 96136 | The undo of a keep swaps two lines. | A wrong answer. |
 | 96117, 96121 | After `--all`, a line that the conflict showed is neither in the tree nor held. In 96117 the decision is from an old read. | Unknown. |
-| 95109 | A decision removes an unfinished last line that an entry had crossed. Its undo brings the line back ended, and above the entry. | That is its lasting place, but not the tree as it was. |
 
 The three lost lines have since been traced, and are the product's fault.
 

@@ -104,6 +104,10 @@ class File:
             if isinstance(line.value, Blob):
                 return line.value.hash
             hasher.update(line.value)
+            if not line.is_whole and line is not self.lines[-1]:
+                first = next((it.value for it in self.lines if it.is_whole), b"")
+                is_crlf = isinstance(first, bytes) and first.endswith(b"\r\n")
+                hasher.update(b"\r\n" if is_crlf and not line.value.endswith(b"\r") else b"\n")
         return hasher.digest()
 
     def stretches(self) -> bytes:

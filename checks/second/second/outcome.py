@@ -86,7 +86,7 @@ class Outcome:
 
     def lines(self) -> list[Line]:
         live = {self._after(gap) for gap in self.live}
-        return sorted((line for line in self._all_lines() if line in live), key=lambda it: not it.is_whole)
+        return [line for line in self._all_lines() if line in live]
 
     def _all_lines(self) -> Iterator[Line]:
         """Of every edit, applied or not, in their order."""

@@ -46,6 +46,10 @@ class Line:
     is_copy: bool = False
 
     @property
+    def is_text(self) -> bool:
+        return isinstance(self.value, bytes)
+
+    @property
     def is_whole(self) -> bool:
         return isinstance(self.value, bytes) and self.value.endswith(b"\n")
 
@@ -100,7 +104,9 @@ class Edit:
     def put(self, run: list[Gap], lines: list[Line]) -> None:
         """Adds a hunk that names this run of gaps."""
         row = [None if self.is_entry else run[0].before, *lines, run[-1].after]
-        require(all(may_follow(*pair) for pair in pairwise(row)), 7)
+        require(all(a.is_text and b.is_text for a, b in pairwise(row) if a and b), 7)
+        strict = row if self.format < 3 and len(run) == 1 and lines else row[1:]
+        require(all(a.is_whole for a, b in pairwise(strict) if a and b), 7)
         gaps = [Gap(*pair) for pair in pairwise(row[:-1] if self.is_entry else row)]
         self.gaps.update(enumerate(gaps, len(self.lines) + len(self.hangings)))
         self.lines += lines
@@ -125,12 +131,6 @@ def written(piece: bytes | Blob, edit: EditId, first: int, credits: tuple[Credit
 
     values: list[bytes | Blob] = [piece] if isinstance(piece, Blob) else [*split_lines(piece)]
     return [Line(value, origin(number)) for number, value in enumerate(values, first)]
-
-
-def may_follow(first: Line | None, second: Line | None) -> bool:
-    if first is None or second is None:
-        return True
-    return isinstance(first.value, bytes) and first.value.endswith(b"\n") and isinstance(second.value, bytes)
 
 
 class Track:
@@ -230,7 +230,7 @@ class Track:
         if first.after is None or first.after is second.before:
             return first.after is not None
         may_be_apart = edit.format >= 3 or any(self.edits[slot.edit].is_on_entry for slot in slots)
-        return may_be_apart and all(line.is_whole for line in (first.after, second.before) if line)
+        return may_be_apart and all(line.is_text for line in (first.after, second.before) if line)
 
     def _copy(self, span: Span) -> list[Line]:
         lines = self._sound(span.edit).lines[span.start : span.start + span.length]

@@ -217,6 +217,7 @@ mod tests {
             conflicts: Vec::new(),
             fates: vec![(id, Fate::Applied)],
             carried: Vec::new(),
+            lent: Default::default(),
             firm: false,
             trace: None,
         };

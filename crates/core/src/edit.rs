@@ -183,9 +183,19 @@ pub fn split_lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
+/// Whether some text ends in a line with no `\n`.
+pub fn lacks_newline(text: &[u8]) -> bool {
+    text.last().is_some_and(|&byte| byte != b'\n')
+}
+
+/// What such a line is lent while another follows it: the ending of the first line in `file` that has one.
+pub fn lent_newline<'a>(line: &[u8], file: impl IntoIterator<Item = &'a [u8]>) -> &'static [u8] {
+    let first = file.into_iter().flat_map(split_lines).find(|line| !lacks_newline(line));
+    if !line.ends_with(b"\r") && first.is_some_and(|it| it.ends_with(b"\r\n")) { b"\r\n" } else { b"\n" }
+}
+
 pub fn count_lines(text: &[u8]) -> u32 {
-    let unfinished = text.last().is_some_and(|&byte| byte != b'\n');
-    (memchr::memchr_iter(b'\n', text).count() + usize::from(unfinished)) as u32
+    (memchr::memchr_iter(b'\n', text).count() + usize::from(lacks_newline(text))) as u32
 }
 
 impl Edit {

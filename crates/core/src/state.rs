@@ -1,5 +1,6 @@
 //! What reduction says of a file: all that a client needs to show it, edit it and decide its conflicts.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -98,6 +99,9 @@ pub struct FileView {
     pub sources: Vec<Source>,
     /// By ascending writer.
     pub carried: Vec<Carried>,
+    /// The lines that were written with no newline, and are shown with one because another follows. A `Piece::Copy` of
+    /// one would lack it. Each is named as in such a piece.
+    pub lent: BTreeSet<(EditId, u32)>,
     /// `None` if the file is deleted, or its `Create` is not applied.
     pub entry: Option<Entry>,
     /// Its entry, or the last that it had.
@@ -311,6 +315,15 @@ impl FileView {
                 Span { edit: by, start: lines.start.wrapping_add(shift), ..lines }
             }
             Err(_) => lines,
+        }
+    }
+
+    /// Whether any of these origins has a [lent](Self::lent) newline.
+    pub fn is_lent(&self, lines: Span<SourceIx>) -> bool {
+        !self.lent.is_empty() && {
+            let Span { edit, start, count } = self.copyable(lines);
+            let edit = self.source(edit).edit;
+            self.lent.range((edit, start)..(edit, start + count)).next().is_some()
         }
     }
 

@@ -14,8 +14,6 @@ pub struct Trace {
     pub gone: Vec<Gone>,
     /// The names that the file has had, from the one before the first of those edits to the one that it has.
     pub names: Vec<Named>,
-    /// Whether the file has had any entry.
-    pub has_entries: bool,
 }
 
 impl Trace {

@@ -2,10 +2,11 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use bytes::Bytes;
-use ogv_core::{Edit, EditId, FileView, Piece, Result, Signed, Source, Span, fail};
+use ogv_core::{
+    Edit, EditId, FileView, Piece, Result, Signed, Source, Span, fail, lacks_newline, lent_newline,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::draft::has_lines;
@@ -47,22 +48,9 @@ pub fn apply_without<'a>(
     if edit.is_entry()
         && let Edit::Content { hunks, .. } = edit.to_mut()
     {
-        let is_unfinished = view.lines.text.last().is_some_and(|&byte| byte != b'\n');
-        let gaps = items(if is_unfinished { &view.gaps } else { &[] });
-        let gaps = Vec::from_iter(gaps.map(|(maker, start)| Span {
-            edit: view.source(maker).edit,
-            start,
-            count: 1,
-        }));
         for gap in hunks.iter_mut().flat_map(|hunk| &mut hunk.spends) {
             while let Some(earlier) = absent(gap.edit).and_then(|maker| replaced_by(maker, gap.start)) {
                 *gap = earlier;
-            }
-            // A line that lacks its newline stands last.
-            if let [.., above, end] = &gaps[..]
-                && gap == end
-            {
-                *gap = *above;
             }
         }
     }
@@ -87,10 +75,7 @@ fn replaced_by(maker: &Edit, mut gap: u32) -> Option<Span> {
 fn apply_from(view: &mut FileView, source: Source, edit: &Edit) -> Result<()> {
     let is_renamed =
         matches!(edit, Edit::Name { change: Some(it), .. } if it.spends != view.source(view.named_by).edit);
-    let is_unfinished = view.lines.text.last().is_some_and(|&byte| byte != b'\n');
-    let runs_on =
-        |at: &Range<usize>| edit.is_entry() && is_unfinished && at.start == view.total_lines as usize;
-    let Some(places) = places(view, edit.hunks()).filter(|it| !is_renamed && !it.iter().any(runs_on)) else {
+    let Some(places) = places(view, edit.hunks()).filter(|_| !is_renamed) else {
         fail!(Invalid, "the change was made against another version of {:?}", view.last_entry.path);
     };
     let old = if places.is_empty() { Vec::new() } else { lines_of(view, &view.lines) };
@@ -98,10 +83,14 @@ fn apply_from(view: &mut FileView, source: Source, edit: &Edit) -> Result<()> {
     let by_origin = FxHashMap::from_iter(
         copies.filter_map(|line| Some(((view.source(line.copy?.0).edit, line.copy?.1), line))),
     );
-    let (mut text, mut done) = (Vec::new(), 0);
+    let (mut text, mut done, mut lent) = (Vec::new(), 0, None);
     for (hunk, at) in edit.hunks().iter().zip(places) {
         text.extend(join(&old[done..at.start]));
         done = at.end;
+        if let Some(Piece::Text(new)) = hunk.lines.first().filter(|_| lacks_newline(&text)) {
+            text.extend_from_slice(lent_newline(&text, [&text[..], new]));
+            lent = old[at.start - 1].copy.map(|(edit, number)| (view.source(edit).edit, number));
+        }
         for piece in &hunk.lines {
             match piece {
                 Piece::Text(new) => text.extend_from_slice(new),
@@ -118,6 +107,7 @@ fn apply_from(view: &mut FileView, source: Source, edit: &Edit) -> Result<()> {
         }
     }
     text.extend(join(&old[done..]));
+    view.lent.extend(lent);
     apply_edit(view, source, edit, &text.into());
     Ok(())
 }

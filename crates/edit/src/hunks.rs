@@ -12,8 +12,9 @@ use rustc_hash::FxHashSet;
 
 use crate::copies::Copied;
 use crate::entries::Surroundings;
-use crate::line::LineId;
+use crate::line::{LineId, each_line};
 use crate::replacement::{Replacement, window};
+use crate::rewrite::replacement;
 use crate::undo::unseen_by_delete;
 
 #[derive(Clone, Debug, Default)]
@@ -93,7 +94,7 @@ impl FileDraft {
         replacements: Vec<Replacement>,
         settles: &[SourceIx],
     ) -> Result<BTreeSet<SourceIx>> {
-        let replacements = join_touching(replacements)?;
+        let replacements = self.keeping_newline(view, join_touching(replacements)?)?;
         let read = window(view);
         for Replacement { at, .. } in &replacements {
             require_within(view, &read, at)?;
@@ -134,6 +135,23 @@ impl FileDraft {
         self.edits.push(Edit::Content { file, hunks, settles, keeps: Vec::new(), terms });
         self.keep_name(view);
         Ok(makers)
+    }
+
+    /// If they remove all that follows a line whose newline is only lent, that line is written with it.
+    fn keeping_newline(&mut self, view: &FileView, mut all: Vec<Replacement>) -> Result<Vec<Replacement>> {
+        if let Some(Replacement { at, pieces, .. }) = all.last().filter(|_| !view.lent.is_empty())
+            && pieces.is_empty()
+            && at.end == view.total_lines
+            && let Some(index) = at.start.checked_sub(view.first_line + 1)
+            && let Some(last) =
+                each_line(view, &view.lines).nth(index as usize).filter(|it| it.copy.is_none())
+            && let at = (at.start - 1..at.start)
+            && !self.touches(&at)
+        {
+            all.insert(all.len() - 1, replacement(view, self, at, &[last]));
+            return join_touching(all);
+        }
+        Ok(all)
     }
 
     /// Changes the lines of a file that it deletes. The delete is signed last, so that it can have seen this edit.

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use ogv_core::{Blob, EditId, FileView, Lines, Side, Source, SourceIx, Span, split_lines};
+use ogv_core::{Blob, EditId, FileView, Lines, Side, Source, SourceIx, Span, lacks_newline, split_lines};
 
 use crate::is_binary;
 
@@ -120,10 +120,11 @@ pub(crate) fn lines_of<'a>(view: &'a FileView, lines: &'a Lines) -> Vec<Line<'a>
 pub(crate) fn each_line<'a>(view: &'a FileView, lines: &'a Lines) -> impl Iterator<Item = Line<'a>> {
     let mut texts = split_lines(&lines.text);
     let all = lines.origins.iter().flat_map(|&run| run_of(view, run));
-    all.map(move |line| Line {
-        text: texts.next().unwrap_or_default().into(),
-        blob: lines.blob.as_ref(),
-        ..line
+    all.map(move |line| {
+        let text = texts.next().unwrap_or_default();
+        let is_lent = |&(edit, number): &_| view.lent.contains(&(view.source(edit).edit, number));
+        let copy = line.copy.filter(|it| !is_lent(it) || lacks_newline(text));
+        Line { text: text.into(), blob: lines.blob.as_ref(), copy, ..line }
     })
 }
 

@@ -49,6 +49,7 @@ pub fn created(id: EditId, edit: &Edit) -> Option<FileView> {
         conflicts: Vec::new(),
         fates: Vec::new(),
         carried: Vec::new(),
+        lent: Default::default(),
         firm: false,
         trace: None,
     })

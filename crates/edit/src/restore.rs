@@ -221,15 +221,6 @@ pub(crate) fn restore(request: Request) -> Restored {
         for &other in line.id().iter().flat_map(|id| &ghosts_of[id]) {
             rewrite.spend(ghosts[other].1.home..ghosts[other].1.home);
         }
-        // In a list, entries may stand above an unfinished last line that they belong below. A line that hung on
-        // the one below it could end up on the wrong side of either, so it hangs on the line before instead.
-        if trace.has_entries
-            && rewrite.standing.last().is_some_and(Line::is_unfinished)
-            && gap > 0
-            && stays[gap as usize - 1..].starts_with(&[true, true])
-        {
-            rewrite.spend(gap - 1..gap);
-        }
         rewrite.put(gap..gap, vec![line.clone()]);
     }
     let left = left.into_iter().map(|(line, reason, by)| {

@@ -124,6 +124,7 @@ impl Whole {
             }
         }
         self.text.extend_from_slice(&piece.lines.text);
+        self.view.lent.extend(piece.lent);
         self.view.lines.blob = piece.lines.blob;
     }
 }

@@ -18,7 +18,7 @@ use crate::model::{
     BRACE, Model, Record, State, Verdict, Words, new_lines, removed_by, shown, struck, words,
 };
 use crate::require;
-use crate::undone::{Taking, listed_in};
+use crate::undone::{Taking, listed_in, pairs};
 use crate::world::{NAMES, World, create, run_at, write};
 
 const PATHS: [&str; 5] = ["f", "g", "h", "i", "h/x"];
@@ -61,6 +61,16 @@ fn the_open_stories_of_lists_still_fail() {
         let outcome =
             run_at(Level::SUPPORTED, async |world| Play::through(world, true, endings, &history).await);
         assert!(outcome.is_err(), "the story of seed {seed} passes now");
+    }
+}
+
+/// In each, with its seed, an entry crosses a last line that has no newline.
+#[test]
+fn so_is_every_line_beside_an_unfinished_one() {
+    for line in include_str!("unfinished-stories.jsonl").lines() {
+        let (seed, (endings, history)): (u32, (u8, Vec<Step>)) = serde_json::from_str(line).unwrap();
+        run_at(Level::SUPPORTED, async |world| Play::through(world, true, endings, &history).await)
+            .unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     }
 }
 
@@ -210,7 +220,7 @@ impl Play {
         self.world.clock.store(self.world.clock.load(Relaxed).saturating_add_signed(step.tick), Relaxed);
         let read = self.states[self.states.len().saturating_sub(1 + step.age)].clone();
         let (before, count) = (self.state(), self.model.records.len());
-        self.model.is_stale = read.token != before.token || matches!(step.action, Action::Repeat);
+
         self.act(step, read).await?;
         if let [own @ .., last] = &self.model.records[count..] {
             let is_fresh = own.is_empty() && step.age == 0 && !matches!(step.action, Action::Repeat);
@@ -255,16 +265,8 @@ impl Play {
                     return Ok(());
                 };
                 self.undo(step, &self.state(), of_op(first), |record| record.op == first).await?;
-                let (expected, none) = (self.model.uncrossed((*was).clone(), &self.state()), BTreeSet::new());
                 // The file that wanted a path takes it as soon as the first undo gives it up.
                 if was.conflicts.iter().any(|it| it.kind == ConflictKind::PathTaken) {
-                    return Ok(());
-                }
-                if expected.tree(&none) != was.tree(&none) {
-                    require!(
-                        expected.tree(&none) == self.state().tree(&none),
-                        "undoing an undo did not restore the tree"
-                    );
                     return Ok(());
                 }
                 let after = self.world.admin.digest().await.unwrap().0;
@@ -346,7 +348,7 @@ impl Play {
                     // Lines may have come between its author's read and the move.
                     let now = self.state();
                     let views = now.files.iter().filter(|it| it.file == view.file).chain([view]);
-                    let pairs = views.flat_map(|view| self.model.pairs(view));
+                    let pairs = views.flat_map(|view| pairs(view));
                     record.stood.extend(pairs.filter(|(a, b)| a.0 == *word || b.0 == *word));
                 }
                 Deed::Append(count) => {
@@ -762,8 +764,7 @@ impl Play {
         if let Some((op, earlier)) = earlier
             && earlier.conflicts.iter().all(|it| it.kind != ConflictKind::PathTaken)
         {
-            let expected = self.model.uncrossed((*earlier).clone(), &before);
-            let expected = expected.with_newlines(&self.ended_for(op).await, self.ending);
+            let expected = earlier.with_newlines(&self.ended_for(op).await, self.ending);
             require!(
                 expected.tree(&left) == after.tree(&left),
                 "undoing the last change did not restore the tree"

@@ -219,14 +219,14 @@ fn a_line_that_has_returned_above_an_entry_is_there_once_if_its_removal_is_displ
 }
 
 #[test]
-fn a_line_that_returns_above_entries_stays_above_a_last_line_that_they_have_crossed() {
+fn a_line_that_returns_above_entries_stays_above_a_line_whose_newline_is_lent() {
     run(async |world| {
         world.file(".ogvrules", "f=all\n").await;
         let f = world.file("f", "1\n2\n3\nend").await;
         let removal = world.land('A', [splice(&f, 2..3, "")]).await;
         world.land('B', [splice(&f, 4..4, "b")]).await;
         world.undo(removal.op).await;
-        assert_eq!(world.text("f").await, "1\n2\n3\nb\nend");
+        assert_eq!(world.text("f").await, lines("1 2 3 end b"));
         world.land('C', [splice(&world.read("f").await, 5..5, "c")]).await;
         assert_eq!(world.text("f").await, lines("1 2 3 end b c"));
     })
@@ -262,20 +262,40 @@ fn a_last_line_is_ended_like_those_written_with_it_if_the_list_shows_no_ending()
     })
 }
 
-/// B's entries cross A's edit, which keeps the last line from being ended. Later that line is ended, or removed.
+/// B's entries cross A's edit, which keeps the last line from being ended.
+async fn list_with_a_lent_newline(world: &World) -> Arc<FileView> {
+    world.file(".ogvrules", "f=all\n").await;
+    let f = world.file("f", "1\nend").await;
+    world.land('A', [splice(&f, 0..1, "a")]).await;
+    world.land('B', [splice(&f, 2..2, "b1 b2 b3")]).await;
+    assert_eq!(world.text("f").await, lines("a end b1 b2 b3"));
+    world.read("f").await
+}
+
 #[test]
-fn an_entry_that_was_removed_above_an_unfinished_last_line_returns_below_earlier_entries() {
-    for (at, words, expected) in [(4..4, "d", "a end b1 b2 b3 d"), (3..4, "", "a b1 b2 b3")] {
+fn an_entry_that_was_removed_below_an_unfinished_line_returns_below_earlier_entries() {
+    for (at, words, expected) in [(4..4, "d", "a end b1 b2 b3 d"), (1..2, "", "a b1 b2 b3")] {
         run(async |world| {
-            world.file(".ogvrules", "f=all\n").await;
-            let f = world.file("f", "1\nend").await;
-            world.land('A', [splice(&f, 0..1, "a")]).await;
-            world.land('B', [splice(&f, 2..2, "b1 b2 b3")]).await;
-            let removal = world.land('C', [splice(&world.read("f").await, 3..4, "")]).await;
-            assert_eq!(world.text("f").await, "a\nb1\nb2\nend");
+            let f = list_with_a_lent_newline(&world).await;
+            let removal = world.land('C', [splice(&f, 4..5, "")]).await;
             world.land('D', [splice(&world.read("f").await, at, words)]).await;
             world.undo(removal.op).await;
             assert_eq!(world.text("f").await, lines(expected));
+        })
+    }
+}
+
+#[test]
+fn a_lent_newline_is_like_any_other_to_an_edit_and_its_undo() {
+    for words in ["a end", "a b1 b2 b3", "a x b2 b3", "a b1 b2 b3 end", "a end b1 x", "a", "x end b1 b2 b3 y"]
+    {
+        run(async |world| {
+            let f = list_with_a_lent_newline(&world).await;
+            let change = world.land('C', [put(&f, words)]).await;
+            assert_eq!(world.text("f").await, lines(words));
+            world.undo(change.op).await;
+            assert_eq!(world.text("f").await, lines("a end b1 b2 b3"));
+            assert_eq!(world.blame("f").await, "a@A end b1@B b2@B b3@B");
         })
     }
 }

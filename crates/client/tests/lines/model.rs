@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use ogv_client::report::{Conflict, Contender, Side};
 use ogv_core::*;
 
-use crate::undone::{Line, Taking, lines_in};
+use crate::undone::{Line, Taking, lines_in, pairs};
 use crate::world::World;
 
 /// The one line that a file has many of, which a diff can mistake for each other.
@@ -90,11 +90,6 @@ pub struct Model {
     pub former_orders: BTreeSet<(Line, Line)>,
     /// `.ogvrules` names every file.
     pub are_lists: bool,
-    /// The author of the step that is being played has not seen the newest cut.
-    pub is_stale: bool,
-    /// The lines that met above a list's last line, which lacked its newline, because two edits crossed. The manual
-    /// has an entry stand there until that line is ended, and only then take its place.
-    pub crossed: BTreeSet<(Line, Line)>,
 }
 
 /// All that a reader can see at one cut.
@@ -241,15 +236,7 @@ impl Model {
     /// Notes where lines are, and which edits are held.
     pub fn observe(&mut self, state: &State) {
         for view in state.files.iter().map(|view| &**view).chain(&state.deleted) {
-            if let [above @ .., last] = &lines_in(view, &view.lines)[..]
-                && self.are_lists
-                && self.is_stale
-                && !view.lines.text.ends_with(b"\n")
-            {
-                let met = above.iter().map(|line| (line.clone(), last.clone()));
-                self.crossed.extend(met.filter(|pair| !self.orders.contains(pair)));
-            }
-            self.orders.extend(self.pairs(view));
+            self.orders.extend(pairs(view));
         }
         let mut note = |file, path: &RepoPath, lines: Vec<String>| {
             let (paths, words) = self.files.entry(file).or_default();
@@ -284,38 +271,6 @@ impl Model {
                 own.for_each(|record| record.was_held |= !record.reopened.contains(&held.edit));
             }
         }
-    }
-
-    /// Ends each [crossed](Model::crossed) last line that has been ended `since`, and gives it its place above the
-    /// entries. No edit can then take its newline away.
-    pub fn uncrossed(&self, mut state: State, since: &State) -> State {
-        for at in 0..state.files.len() {
-            let (view, file) = (state.files[at].clone(), state.files[at].file);
-            let lines = lines_in(&view, &view.lines);
-            let Some((last, above)) = lines.split_last().filter(|_| !view.lines.text.ends_with(b"\n")) else {
-                continue;
-            };
-            let Some(now) = since.files.iter().find(|it| it.file == file).map(|it| lines_in(it, &it.lines))
-            else {
-                continue;
-            };
-            let below = Vec::from_iter(now.iter().skip_while(|it| *it != last));
-            let is_passed =
-                |it: &&Line| below.contains(it) && self.crossed.contains(&((*it).clone(), last.clone()));
-            let passed = above.iter().rev().take_while(is_passed).count();
-            if passed > 0 {
-                state = state.with_newlines(&[file].into(), "\n");
-                let Lines { text, origins, .. } = &mut Arc::make_mut(&mut state.files[at]).lines;
-                let each = origins.iter().flat_map(|run| {
-                    (0..run.count).map(|it| Span { start: run.start + it, count: 1, ..*run })
-                });
-                let mut lines = Vec::from_iter(split_lines(text).zip(each));
-                lines[above.len() - passed..].rotate_right(1);
-                let (texts, spans): (Vec<_>, Vec<_>) = lines.into_iter().unzip();
-                (*text, *origins) = (texts.concat().into(), spans);
-            }
-        }
-        state
     }
 
     /// The rules that hold at every cut.

@@ -1354,7 +1354,7 @@ fn an_undo_counts_in_a_deleted_file_whose_lines_another_had_taken_back() {
 }
 
 #[test]
-fn an_entry_returns_below_the_others_above_a_last_line_that_has_lost_its_newline() {
+fn an_entry_returns_below_the_others_under_a_line_that_has_lost_its_newline() {
     run(async |world| {
         world.file(".ogvrules", "f=all\n").await;
         let f = world.file("f", "1\n2\nend").await;
@@ -1363,9 +1363,9 @@ fn an_entry_returns_below_the_others_above_a_last_line_that_has_lost_its_newline
         world.clock.fetch_add(1500, std::sync::atomic::Ordering::Relaxed);
         world.race(world.by('B'), world.plan('B', [splice(&f, 1..2, "two")]).await).await.unwrap();
         let entry = world.land('C', [splice(&ended, 4..4, "c")]).await;
-        assert_eq!(world.text("f").await, "1\ntwo\na\nc\nend");
+        assert_eq!(world.text("f").await, "1\ntwo\nend\na\nc\n");
         world.undo(world.undo(entry.op).await.op).await;
-        assert_eq!(world.text("f").await, "1\ntwo\na\nc\nend");
+        assert_eq!(world.text("f").await, "1\ntwo\nend\na\nc\n");
     })
 }
 

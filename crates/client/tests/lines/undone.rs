@@ -83,14 +83,6 @@ impl Model {
             && named.all(|it| it != *op && !decided.contains(&it))
     }
 
-    /// Each line of a file with each that is below it, but for those that are still [crossed](Model::crossed).
-    pub fn pairs(&self, view: &FileView) -> Vec<(Line, Line)> {
-        let (lines, is_finished) = (lines_in(view, &view.lines), view.lines.text.ends_with(b"\n"));
-        let below = |at: usize| lines[at + 1..].iter().map(move |b| (at, b));
-        let pairs = (0..lines.len()).flat_map(below).map(|(at, b)| (lines[at].clone(), b.clone()));
-        pairs.filter(|it| is_finished || lines.last() != Some(&it.1) || !self.crossed.contains(it)).collect()
-    }
-
     fn writer_of(&self, word: &String) -> Option<usize> {
         self.records.iter().position(|record| record.wrote.contains(word))
     }
@@ -184,7 +176,7 @@ impl Model {
             BTreeSet::from_iter(self.orders.iter().filter(|(a, b)| is_reversed(a, b)).map(|(a, _)| a));
         let is_fixed = |line: &Line| !moved.contains(line) && !placed.contains(&line.0);
         // Nor for one that returns from between two lines which a decision has since put the other way round.
-        let standing = before.files.iter().flat_map(|view| self.pairs(view));
+        let standing = before.files.iter().flat_map(|view| pairs(view));
         let swapped =
             Vec::from_iter(standing.map(|(a, b)| (b, a)).filter(|it| self.former_orders.contains(it)));
         let has_no_place = |line: &Line, beside: &Line| {
@@ -198,7 +190,7 @@ impl Model {
             self.former_orders.contains(&pair)
                 && undo.targets.iter().any(|&at| past[at].stood.contains(&pair))
         };
-        for (a, b) in after.files.iter().flat_map(|view| self.pairs(view)) {
+        for (a, b) in after.files.iter().flat_map(|view| pairs(view)) {
             require!(
                 !(is_fixed(&a) && is_fixed(&b) && is_reversed(&a, &b))
                     || is_moved_back(&a, &b)
@@ -221,6 +213,13 @@ pub fn lines_in(view: &FileView, lines: &Lines) -> Vec<Line> {
         lines.origins.iter().flat_map(|run| (run.start..run.start + run.count).map(|it| (run.edit, it)));
     let lines = words(&lines.text).into_iter().zip(origins);
     lines.map(|(word, (source, number))| (word, view.source(source).edit, number)).collect()
+}
+
+/// Each line of a file with each that is below it.
+pub fn pairs(view: &FileView) -> Vec<(Line, Line)> {
+    let lines = lines_in(view, &view.lines);
+    let below = |at: usize| lines[at + 1..].iter().map(move |b| (at, b));
+    (0..lines.len()).flat_map(below).map(|(at, b)| (lines[at].clone(), b.clone())).collect()
 }
 
 /// What a refusal lists as left.

@@ -100,7 +100,7 @@ impl Blame {
     fn of_origins<'a>(view: &FileView, origins: impl IntoIterator<Item = &'a Span<SourceIx>>) -> Self {
         let mut writers = FxHashMap::default();
         let runs = origins.into_iter().map(|run| {
-            let file = (view.copyable(*run) == *run).then_some(view.file);
+            let file = (view.copyable(*run) == *run && !view.is_lent(*run)).then_some(view.file);
             let writer = writers
                 .entry(run.edit)
                 .or_insert_with(|| Rc::new(Writer { source: view.source(run.edit).clone(), file }));

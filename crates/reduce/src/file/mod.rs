@@ -143,6 +143,7 @@ impl<'a> Reading<'a> {
                 _ => None,
             },
             carried: sources.carried,
+            lent: sources.lent,
             sources: sources.list,
         })
     }

@@ -1,8 +1,11 @@
 //! Reading one track without changing it.
 
-use alloc::{borrow::Cow, format, sync::Arc, vec::Vec};
+use alloc::{borrow::Cow, collections::BTreeSet, format, sync::Arc, vec::Vec};
 
-use ogv_core::{Carried, Excerpt, Lines, Result, Source, SourceIx, Span, TrackKind, fail, limits};
+use ogv_core::{
+    Carried, EditId, Excerpt, Lines, Result, Source, SourceIx, Span, TrackKind, fail, lacks_newline,
+    lent_newline, limits,
+};
 
 use crate::track::pool::Pool;
 use crate::track::record::{CREATE, Header, Record, Ref, extend_spans};
@@ -37,6 +40,7 @@ impl Lookup for Reader<'_> {
 pub struct Sources {
     pub list: Vec<Source>,
     pub carried: Vec<Carried>,
+    pub lent: BTreeSet<(EditId, u32)>,
     /// Each with whether it credits any of its lines to another.
     index: Map<(TrackKind, Ref), (SourceIx, bool)>,
     /// The credited writers, by the edit that has the credit and its first line there.
@@ -84,6 +88,12 @@ impl Sources {
         gaps: Span<Ref>,
     ) -> Result<()> {
         extend_spans(spans, Span { edit: self.of(reader, gaps.edit)?, ..gaps });
+        Ok(())
+    }
+
+    /// Notes that the last of these lines is lent its newline.
+    fn lend(&mut self, reader: &mut Reader, lines: Span<Ref>) -> Result<()> {
+        self.lent.insert((reader.header(lines.edit)?.source.edit, lines.start + lines.count - 1));
         Ok(())
     }
 
@@ -166,25 +176,42 @@ impl<'a> Reader<'a> {
         Ok(self.fetched.bytes(at, lines.count))
     }
 
-    pub fn lines(&mut self, spans: &[Span<Ref>], sources: &mut Sources) -> Result<Lines> {
-        let (mut lines, mut text) = (Lines::default(), Vec::new());
-        for &span in spans {
-            match self.text(span)? {
-                [] => lines.blob = self.record(span.edit)?.shape.blob.as_deref().cloned(),
-                bytes => text.extend_from_slice(bytes),
+    /// Some lines of any version of the file, after which that may have more.
+    pub fn lines(&mut self, spans: &[Span<Ref>], has_more: bool, sources: &mut Sources) -> Result<Lines> {
+        let (mut lines, mut text) = (self.origins(spans, has_more, sources)?, Vec::new());
+        let mut unfinished = Vec::new();
+        for (index, &span) in spans.iter().enumerate() {
+            let (bytes, is_followed) = (self.text(span)?, has_more || index + 1 < spans.len());
+            text.extend_from_slice(bytes);
+            unfinished.extend((is_followed && lacks_newline(bytes)).then_some(text.len()));
+            if bytes.is_empty() {
+                lines.blob = self.record(span.edit)?.shape.blob.as_deref().cloned();
             }
-            sources.extend_origins(self, &mut lines.origins, span)?;
+        }
+        for at in unfinished.into_iter().rev() {
+            let newline = lent_newline(&text[..at], self.track.written().chain([&text[..]]));
+            text.splice(at..at, newline.iter().copied());
         }
         Ok(Lines { text: text.into(), ..lines })
     }
 
     /// As [`Reader::lines`], with no text.
-    pub fn origins(&mut self, spans: &[Span<Ref>], sources: &mut Sources) -> Result<Lines> {
+    pub fn origins(&mut self, spans: &[Span<Ref>], has_more: bool, sources: &mut Sources) -> Result<Lines> {
         let mut lines = Lines::default();
-        if let [only @ Span { count: 1, .. }] = spans {
-            lines.blob = self.lines(&[*only], &mut Sources::default())?.blob;
+        if let [only @ Span { count: 1, .. }] = *spans
+            && self.text(only)?.is_empty()
+        {
+            lines.blob = self.record(only.edit)?.shape.blob.as_deref().cloned();
         }
-        spans.iter().try_for_each(|&span| sources.extend_origins(self, &mut lines.origins, span))?;
+        for (index, &span) in spans.iter().enumerate() {
+            sources.extend_origins(self, &mut lines.origins, span)?;
+            if self.track.is_woven()
+                && (has_more || index + 1 < spans.len())
+                && lacks_newline(self.text(span)?)
+            {
+                sources.lend(self, span)?;
+            }
+        }
         Ok(lines)
     }
 
@@ -214,11 +241,17 @@ impl<'a> Reader<'a> {
         let mut gaps = Vec::with_capacity(window.len());
         sources.list.reserve(window.len() / 2);
         sources.index.reserve(window.len() / 2);
+        let mut next = u64::from(first_line);
         for (index, run) in window.iter().enumerate() {
             sources.extend_gaps(self, &mut gaps, run.gaps())?;
             if index < runs.len() {
                 text.extend_from_slice(track.pool.bytes(run.at, run.count));
                 sources.extend_origins(self, &mut origins, run.lines())?;
+                next += u64::from(run.count);
+                if lacks_newline(&text) && next < track.runs.line_count() {
+                    text.extend_from_slice(lent_newline(&text, track.written()));
+                    sources.lend(self, run.lines())?;
+                }
             }
         }
         let blob = if size == 0 && !runs.is_empty() { track.blob() } else { None };

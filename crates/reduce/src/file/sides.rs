@@ -59,7 +59,8 @@ impl Reader<'_> {
         }
         let spell = if budget.has_text { Self::lines } else { Self::origins };
         let sides = stretches.into_iter().map(|Stretch { at, base, lines, own }| {
-            Ok(Side { at, base: spell(self, &base, sources)?, lines: spell(self, &lines, sources)?, own })
+            let mut spell = |spans| spell(self, spans, u64::from(at.end) < total, sources);
+            Ok(Side { base: spell(&base)?, lines: spell(&lines)?, at, own })
         });
         sides.collect::<Result<_>>().map(Proposal::Hunks)
     }

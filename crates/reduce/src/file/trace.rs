@@ -79,7 +79,6 @@ impl Reading<'_> {
                 }
             }
         }
-        trace.has_entries = self.content.track.is_woven();
         trace.gone = follower.finish(&mut self.content, sources)?;
         let mut at = self.named_by;
         loop {
@@ -445,29 +444,6 @@ impl Follower {
         Ok(())
     }
 
-    /// Entries may stand above an unfinished last line that they belong below. Once that line is ended or `removed`,
-    /// those that are gone from the gap above it go below it, as the standing ones do.
-    fn uncross(&mut self, reader: &mut Reader, removed: &[Line], spent: &[(Ref, u32)]) -> Result<()> {
-        let (&[.., last], &[.., above, below]) = (removed, spent) else { return Ok(()) };
-        if last.ending == Ending::Whole || !reader.track.is_woven() {
-            return Ok(());
-        }
-        let mut floor = 0;
-        for ghost in self.ghosts.remove(&above).into_iter().flatten() {
-            // Any other was gone before that line came, and the hunk that wrote the line has placed it.
-            let may_have_crossed = ghost.by > last.maker || reader.record(ghost.line.maker)?.shape.is_entry();
-            if may_have_crossed && !ghost.sticks && stands_before(reader, last, ghost.near)? {
-                let there = self.ghosts.entry(below).or_default();
-                let index = there.len() - reader.passes(&ghost, there[floor..].iter())?;
-                there.insert(index, ghost);
-                floor = index + 1;
-            } else {
-                self.ghosts.entry(above).or_default().push(ghost);
-            }
-        }
-        Ok(())
-    }
-
     /// Moves what was in the gaps that a hunk spends, and the lines that it removes, into the gaps that it makes.
     fn visit(&mut self, reader: &mut Reader, edit: Ref, index: u32) -> Result<()> {
         let record = reader.record(edit)?;
@@ -488,7 +464,6 @@ impl Follower {
         let spent =
             Vec::from_iter(spent.flat_map(|it| (it.start..it.start + it.count).map(|gap| (it.edit, gap))));
         self.gather_above_entries(reader, &removed, &spent)?;
-        self.uncross(reader, &removed, &spent)?;
         // How many of `moved` are above all that the hunk removes.
         let mut outside = 0;
         for (at, &gap) in spent.iter().enumerate() {

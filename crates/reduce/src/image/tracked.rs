@@ -3,7 +3,9 @@
 use alloc::{boxed::Box, vec, vec::Vec};
 
 use bytes::Bytes;
-use ogv_core::{Edit, EditId, FileId, Patch, Piece, Receipt, Result, Role, Span, Terms, count_lines};
+use ogv_core::{
+    Edit, EditId, FileId, Patch, Piece, Receipt, Result, Role, Span, Terms, count_lines, lacks_newline,
+};
 
 use super::list::{List, Listed};
 use super::step::{Known, Splice, Step};
@@ -43,7 +45,9 @@ impl Track {
                 None => list.pass(turn),
             }
         }
-        let splices = notes.splices.filter(|_| !image.base.is_empty() && image.ending != Ending::Blob);
+        let may_lend = self.is_woven() && image.ending == Ending::Unfinished;
+        let splices =
+            notes.splices.filter(|_| !image.base.is_empty() && image.ending != Ending::Blob && !may_lend);
         match splices
             .map(|splices| step_of(&mut reader, &splices, MOST_TEXT.saturating_sub(image.size)))
             .transpose()?
@@ -122,10 +126,11 @@ impl Image {
         }
     }
 
-    /// Starts again from the whole file, with versions that no reader knows.
+    /// Starts again from the whole file, with versions that no reader knows. Steps cannot take back a lent newline, so a
+    /// file that has one is read from its track.
     fn draw(&mut self, reader: &mut Reader) -> Result<()> {
         let track = reader.track;
-        if track.exists() && track.text_size() <= MOST_TEXT {
+        if track.exists() && track.text_size() <= MOST_TEXT && !track.lends_a_newline() {
             let (window, mut sources) = (reader.window(0, u32::MAX), Sources::default());
             let whole = reader.excerpt(0, &window, &mut sources)?;
             let splices = vec![Splice { at: 0, spent: 0, gaps: whole.gaps, origins: whole.lines.origins }];
@@ -210,8 +215,8 @@ fn step_of(reader: &mut Reader, spliced: &[Spliced], room: u64) -> Result<Option
                 sources.extend_origins(reader, &mut origins, lines)?;
             }
         }
-        // A line that lacks its newline would run into those of the next splice.
-        if splices.len() + 1 < spliced.len() && text.last().is_some_and(|&byte| byte != b'\n') {
+        // A line that lacks its newline would run into those of the next splice, or into an entry.
+        if (splices.len() + 1 < spliced.len() || reader.track.is_woven()) && lacks_newline(&text) {
             return Ok(None);
         }
         splices.push(Splice { at: *at, spent: *spent, gaps, origins });

@@ -392,7 +392,7 @@ impl Edits {
         match edit {
             Edit::Create { content, .. } => {
                 let pieces = if self.track == TrackKind::Content { content.as_slice() } else { &[] };
-                self.add_hunk(Vec::new(), pieces, false, &mut may_copy)?;
+                self.add_hunk(Vec::new(), pieces, false, format, &mut may_copy)?;
             }
             Edit::Content { hunks, .. } => {
                 for hunk in hunks {
@@ -400,13 +400,14 @@ impl Edits {
                         self.run_of_gaps(&hunk.spends, format)?,
                         &hunk.lines,
                         edit.is_entry(),
+                        format,
                         &mut may_copy,
                     )?;
                 }
             }
             Edit::Name { change: Some(change), .. } => {
                 let slot = self.run_of_gaps(&[Span { edit: change.spends, start: 0, count: 1 }], format)?;
-                self.add_hunk(slot, &[], false, &mut may_copy)?;
+                self.add_hunk(slot, &[], false, format, &mut may_copy)?;
             }
             Edit::Name { change: None, .. } => {}
         }
@@ -436,6 +437,10 @@ impl Edits {
         (!run.is_empty()).then_some(run)
     }
 
+    fn is_text(&self, line: LineIx) -> bool {
+        matches!(self.bytes(line), Bytes::Text(_))
+    }
+
     fn is_whole(&self, line: LineIx) -> bool {
         matches!(self.bytes(line), Bytes::Text([.., b'\n']))
     }
@@ -443,8 +448,8 @@ impl Edits {
     fn may_follow(&self, first: &Stretch, second: &Stretch, format: Format) -> bool {
         let may_be_apart =
             format >= Format::Three || [first, second].iter().any(|it| self.node(it.maker).is_on_entry);
-        let are_whole = || first.after.into_iter().chain(second.before).all(|line| self.is_whole(line));
-        first.after.is_some() && (first.after == second.before || may_be_apart && are_whole())
+        let are_text = || first.after.into_iter().chain(second.before).all(|line| self.is_text(line));
+        first.after.is_some() && (first.after == second.before || may_be_apart && are_text())
     }
 
     fn add_hunk(
@@ -452,6 +457,7 @@ impl Edits {
         mut spends: Vec<Range<GapIx>>,
         pieces: &[Piece],
         is_entry: bool,
+        format: Format,
         may_copy: &mut u64,
     ) -> Option<()> {
         let first = self.lines;
@@ -478,13 +484,16 @@ impl Edits {
             spends.clear();
             lines.clone().next_back().filter(|&last| self.is_whole(last))?;
         }
-        let row = || before.into_iter().chain(lines.clone()).chain(after).map(|line| self.bytes(line));
-        if row().zip(row().skip(1)).any(|pair| !matches!(pair, (Bytes::Text([.., b'\n']), Bytes::Text(_)))) {
+        let (spent, first_gap) = (spends.iter().map(|gaps| gaps.end - gaps.start).sum(), self.gap_count());
+        let row = || before.into_iter().chain(lines.clone()).chain(after);
+        let fits =
+            |(a, b)| self.is_text(b) && if lines.contains(&a) { self.is_whole(a) } else { self.is_text(a) };
+        let lends = !lines.is_empty() && before.is_some_and(|line| !self.is_whole(line));
+        if !row().zip(row().skip(1)).all(fits) || lends && spent == 1 && format < Format::Three {
             return None;
         }
-        let (spent, first_gap) = (spends.iter().map(|gaps| gaps.end - gaps.start).sum(), self.gap_count());
         self.is_woven |=
-            is_entry || !spends.is_sorted_by(|a, b| self.stretch(a).after == self.stretch(b).before);
+            is_entry || lends || !spends.is_sorted_by(|a, b| self.stretch(a).after == self.stretch(b).before);
         self.hunks.push(Row { maker, spent, first_gap, lines, before, after, hangs_on });
         self.spends.extend(spends);
         Some(())

@@ -137,14 +137,21 @@ impl History {
     }
 }
 
-fn hash_of_lines<'a>(lines: impl Iterator<Item = Bytes<'a>>) -> Hash {
+fn hash_of_lines<'a>(lines: impl Iterator<Item = Bytes<'a>> + Clone) -> Hash {
     // BLAKE3 is several times faster on large pieces than on single lines.
     let (mut hasher, mut piece) = (blake3::Hasher::new(), Vec::new());
-    for line in lines {
+    let mut above = &[][..];
+    for line in lines.clone() {
+        if ogv_core::lacks_newline(above) {
+            let texts =
+                lines.clone().filter_map(|it| if let Bytes::Text(text) = it { Some(text) } else { None });
+            piece.extend_from_slice(ogv_core::lent_newline(above, texts));
+        }
         match line {
             Bytes::Blob(_, hash) => return hash,
-            Bytes::Text(text) => piece.extend_from_slice(text),
+            Bytes::Text(text) => above = text,
         }
+        piece.extend_from_slice(above);
         if piece.len() >= 1 << 20 {
             hasher.update(&piece);
             piece.clear();

@@ -4,7 +4,7 @@ use alloc::collections::BTreeMap;
 use alloc::{vec, vec::Vec};
 use core::ops::Range;
 
-use super::edits::{Bytes, Edits, LineIx};
+use super::edits::{Edits, LineIx};
 
 /// The end of the file, as a line.
 const END: LineIx = 1 << 63;
@@ -15,16 +15,9 @@ enum Visit {
     Only(Range<LineIx>),
 }
 
-/// Puts some lines in that order, but for one that lacks `\n`, which comes last.
+/// Puts some lines in that order.
 pub fn in_order(edits: &Edits, lines: impl Iterator<Item = Range<LineIx>>) -> Vec<Range<LineIx>> {
-    let (mut wanted, mut last) = (BTreeMap::new(), None);
-    for mut lines in lines.filter(|lines| !lines.is_empty()) {
-        if !matches!(edits.bytes(lines.end - 1), Bytes::Text([.., b'\n'])) {
-            lines.end -= 1;
-            last = Some(lines.end..lines.end + 1);
-        }
-        wanted.extend((!lines.is_empty()).then_some((lines.end, lines.start)));
-    }
+    let wanted = BTreeMap::from_iter(lines.filter(|it| !it.is_empty()).map(|it| (it.end, it.start)));
     let mut hanging = BTreeMap::<LineIx, Vec<_>>::new();
     for (maker, lines, on, is_after) in edits.hangings() {
         let (node, side) = (edits.node(maker), if is_after { 1 } else { -1 });
@@ -53,6 +46,5 @@ pub fn in_order(edits: &Edits, lines: impl Iterator<Item = Range<LineIx>>) -> Ve
             },
         }
     }
-    found.extend(last);
     found
 }

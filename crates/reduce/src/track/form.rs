@@ -71,6 +71,10 @@ impl Forming<'_, '_> {
             Edit::Content { hunks, settles, keeps, terms, .. } => {
                 for hunk in hunks {
                     let (before, after) = self.spends(&hunk.spends)?;
+                    if before.is_some_and(|it| it.ending == Ending::Unfinished) && !hunk.lines.is_empty() {
+                        require(self.patch.format >= Format::Three || !hunk.has_one_gap())?;
+                        self.shape.weaves = true;
+                    }
                     match terms.manner {
                         Manner::Entry => self.entry(&hunk.lines, after)?,
                         _ => self.lines(&hunk.lines, before, after)?,
@@ -167,8 +171,8 @@ impl Forming<'_, '_> {
                 let before = maker.line_before(edit, start);
                 require(!maker.is_entry() || start + count <= hunk.last_gap())?;
                 if let Some((_, after)) = ends.filter(|(_, after)| after.is_none() || *after != before) {
-                    let is_whole = |line: Line| line.ending == Ending::Whole;
-                    require(after.is_some_and(is_whole) && before.is_none_or(is_whole))?;
+                    let is_text = |line: Line| line.ending != Ending::Blob;
+                    require(after.is_some_and(is_text) && before.is_none_or(is_text))?;
                     require(self.patch.format >= Format::Three || was_on_entry || is_on_entry)?;
                     self.shape.weaves = true;
                 }
@@ -190,9 +194,9 @@ impl Forming<'_, '_> {
     fn lines(&mut self, pieces: &[Piece], before: Option<Line>, after: Option<Line>) -> Result<(), Stop> {
         let first_gap = self.shape.gap_count();
         let first_line = first_gap - self.shape.hunks.len() as u32;
-        let (mut lines, mut ending) = (0, before.map_or(Ending::Whole, |line| line.ending));
+        let (mut lines, mut ending) = (0, Ending::Whole);
         for piece in pieces {
-            require(ending == Ending::Whole)?;
+            require(ending == Ending::Whole && before.is_none_or(|it| it.ending != Ending::Blob))?;
             let own = |count| Span { edit: self.own, start: first_line + lines, count };
             let written;
             (written, ending) = match piece {
@@ -207,8 +211,9 @@ impl Forming<'_, '_> {
             self.shape.pieces.push((first_line + lines, written));
             lines += written.count;
         }
+        let is_first = lines == 0 && before.is_none();
         require(
-            lines == 0 || after.is_none_or(|after| ending == Ending::Whole && after.ending != Ending::Blob),
+            is_first || after.is_none_or(|after| ending == Ending::Whole && after.ending != Ending::Blob),
         )?;
         let spends =
             self.shape.hunks.last().map_or(0, |last| last.spends.end)..self.shape.spends.len() as u32;

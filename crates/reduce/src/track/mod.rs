@@ -21,7 +21,10 @@ pub(crate) mod work;
 use alloc::{collections::BTreeMap, format, sync::Arc, vec::Vec};
 
 use ogv_core::api::Content;
-use ogv_core::{Age, Blob, FileId, OpId, Patch, Receipt, RepoPath, Result, Span, TrackKind, codec, fail};
+use ogv_core::{
+    Age, Blob, FileId, OpId, Patch, Receipt, RepoPath, Result, Span, TrackKind, codec, fail, lacks_newline,
+    lent_newline,
+};
 use serde::{Deserialize, Serialize};
 
 pub use changes::{ConflictChange, ConflictOutline};
@@ -38,7 +41,7 @@ use work::Work;
 use crate::{Archive, PathClaim, Set};
 
 /// The version of heads and spilled records. They are caches: discard those of any other version.
-pub const CHECKPOINT_FORMAT: u32 = 11;
+pub const CHECKPOINT_FORMAT: u32 = 12;
 
 /// A track as bytes. Store `spilled` in its archive before using the track again.
 #[derive(Clone, Debug)]
@@ -301,6 +304,21 @@ impl Track {
     }
 
     pub(crate) fn text(&self) -> impl Iterator<Item = &[u8]> {
+        let mut above = &[][..];
+        self.written().flat_map(move |text| {
+            let above = core::mem::replace(&mut above, text);
+            lacks_newline(above).then(|| lent_newline(above, self.written())).into_iter().chain([text])
+        })
+    }
+
+    /// Whether a line that lacks its newline has another after it.
+    pub(crate) fn lends_a_newline(&self) -> bool {
+        let mut runs = self.written();
+        self.is_woven() && runs.any(lacks_newline) && runs.next().is_some()
+    }
+
+    /// The text without the newlines that it lends.
+    pub(crate) fn written(&self) -> impl Iterator<Item = &[u8]> {
         self.line_runs().map(|run| self.pool.bytes(run.at, run.count))
     }
 

@@ -198,6 +198,7 @@ pub struct Shape {
     pub lead: u64,
     pub footing: Footing,
     /// It is an entry, or has a hunk whose gaps do not lead from each to the next. The file's then may not, either.
+    /// Or it writes below a line that lacks `\n`, as only an entry can otherwise.
     pub weaves: bool,
 }
 
@@ -264,7 +265,7 @@ pub struct Line {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {
     Whole,
-    /// It lacks `\n`, so nothing may follow it.
+    /// It lacks `\n`, so it ends its hunk. It is lent one while another line follows it.
     Unfinished,
     /// Nothing may follow it or come before it.
     Blob,

@@ -112,10 +112,11 @@ fn put_in(weave: &mut impl Weave, gaps: Span<Ref>) -> Result<()> {
 /// How many of the file's lines stand before one that is not in it.
 fn place_of(weave: &mut impl Woven, line: Line) -> Result<u64> {
     let mut whole = weave.runs().line_count();
-    if line.ending != Ending::Whole {
+    // A blob stands last, where it covers the rest.
+    if line.ending == Ending::Blob {
         return Ok(whole);
     }
-    while whole > 0 && line_at(weave, whole - 1)?.ending != Ending::Whole {
+    while whole > 0 && line_at(weave, whole - 1)?.ending == Ending::Blob {
         whole -= 1;
     }
     let own = hanging(weave, Some(line))?;

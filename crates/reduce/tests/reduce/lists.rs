@@ -61,6 +61,19 @@ fn an_entry_applies_without_its_neighbour_and_keeps_its_place_when_that_comes() 
 }
 
 #[test]
+fn a_line_with_no_newline_keeps_its_place_and_is_lent_one_while_another_follows() {
+    let base = Set::new();
+    let unfinished = base.and([&sign(10, splice(&base.read("f"), 0..4, vec![text("a\r\nend")]))]);
+    let crossed = unfinished.and([&sign(20, entry(&base, 4, "entry"))]);
+    let view = crossed.read("f");
+    assert_eq!((&view.lines.text[..], view.lent.len()), (&b"a\r\nend\r\nentry\n"[..], 1));
+    let with = |at, lines| crossed.and([&sign(30, splice(&view, at, lines))]).read("f").lines.text;
+    assert_eq!(with(3..3, vec![text("z")]), "a\r\nend\r\nentry\nz");
+    assert_eq!(with(1..2, vec![]), "a\r\nentry\n");
+    assert_eq!(with(2..3, vec![]), "a\r\nend");
+}
+
+#[test]
 fn an_entry_within_a_contested_stretch_is_in_every_version_of_it() {
     let base = Set::new();
     let [won, lost] = [(10, "won\n"), (20, "lost\n")]

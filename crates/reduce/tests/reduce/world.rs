@@ -391,6 +391,8 @@ impl World {
         let content = match self.rng.gen_range(0..12) {
             0 => None,
             1 => Some(self.ending()),
+            2 if self.entries > 0.0 => Some(Piece::Text("oak\r\nelm\r\nend".into())),
+            3 if self.entries > 0.0 => Some(Piece::Text("oak\r\nelm\nend\r".into())),
             _ => Some(self.text(12)),
         };
         Edit::Create { entry: self.entry(), content, terms: Default::default() }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use ogv_core::{
     Conflict, Contender, EditId, FileView, Lines, Piece, Proposal, Result, SourceIx, WantedConflicts,
-    split_lines,
+    lacks_newline, lent_newline, split_lines,
 };
 use ogv_edit::{Decision, chosen_by};
 
@@ -127,18 +127,26 @@ fn spelt_out(
     let Proposal::Hunks(mut sides) = contender.proposal.clone() else {
         return Ok(contender.proposal.clone());
     };
-    for lines in
-        sides.iter_mut().flat_map(|side| [&mut side.base, &mut side.lines]).filter(|it| it.blob.is_none())
-    {
-        let mut text = Vec::new();
-        for run in lines.origins.iter().map(|&run| view.copyable(run)) {
-            let all = &written[&view.source(run.edit).edit];
-            let from = all.partition_point(|(number, _)| *number < run.start);
-            let found = all.get(from..from + run.count as usize).ok_or_else(wrong_reply)?;
-            found.iter().for_each(|(_, line)| text.extend_from_slice(line));
+    for side in &mut sides {
+        let has_more = side.at.end < view.total_lines;
+        for lines in [&mut side.base, &mut side.lines].into_iter().filter(|it| it.blob.is_none()) {
+            let (mut each, mut text) = (Vec::new(), Vec::new());
+            for run in lines.origins.iter().map(|&run| view.copyable(run)) {
+                let all = &written[&view.source(run.edit).edit];
+                let from = all.partition_point(|(number, _)| *number < run.start);
+                let found = all.get(from..from + run.count as usize).ok_or_else(wrong_reply)?;
+                each.extend(found.iter().map(|(_, line)| &line[..]));
+            }
+            for (index, line) in each.iter().enumerate() {
+                text.extend_from_slice(line);
+                if lacks_newline(line) && (has_more || index + 1 < each.len()) {
+                    let file = [&view.lines.text[..]].into_iter().chain(each.iter().copied());
+                    text.extend_from_slice(lent_newline(line, file));
+                }
+            }
+            *bytes += text.len();
+            lines.text = text.into();
         }
-        *bytes += text.len();
-        lines.text = text.into();
     }
     Ok(Proposal::Hunks(sides))
 }

@@ -168,7 +168,12 @@ impl Client {
     async fn void_published(&self, claim: OpId) -> Result<OpId> {
         let about = About { after: vec![Ack { op: claim, receipt: Default::default() }], ..self.about("") };
         let void = self.signer().sign(Body::Step { claim, step: Step::Void }, &about)?;
-        let saving = Saving { ops: vec![void.submission()], if_stale: IfStale::Ignore, ..Saving::default() };
+        let saving = Saving {
+            ops: vec![void.submission()],
+            if_stale: IfStale::Ignore,
+            overrides_rules: true,
+            ..Saving::default()
+        };
         self.live().save(saving).await.into_iter().try_for_each(|saved| saved.map(drop))?;
         Ok(void.signed.id)
     }

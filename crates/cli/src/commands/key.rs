@@ -80,6 +80,9 @@ struct Rights {
     /// It may change nothing
     #[arg(long, conflicts_with_all = ["write", "admin"])]
     read_only: bool,
+    /// It may work on branches, but neither change main nor submit
+    #[arg(long, conflicts_with_all = ["read_only", "admin"])]
+    branches_only: bool,
     /// It stops working after this long, such as 8h
     #[arg(long, value_name = "TIME")]
     expires: Option<String>,
@@ -136,7 +139,7 @@ impl Rights {
             write,
             expires: self.expires.as_deref().map(end).transpose()?,
             can_grant: self.can_grant,
-            branches_only: false,
+            branches_only: self.branches_only,
         })
     }
 
@@ -182,7 +185,7 @@ async fn list(client: &Client, sponsor: Option<String>, cx: &Context) -> Result<
             "key": grant.key, "name": grant.name, "kind": grant.kind, "admin": grant.admin,
             "vouch": grant.vouch, "sponsor": sponsor, "revoked": revoked, "op": id,
             "write": paths(limits), "expires": limits.expires, "expired": limits.has_expired(now),
-            "can_grant": limits.can_grant,
+            "can_grant": limits.can_grant, "branches_only": limits.branches_only,
         })
     });
     cx.print(&json!({"keys": Vec::from_iter(described)}), |out| {
@@ -193,7 +196,12 @@ async fn list(client: &Client, sponsor: Option<String>, cx: &Context) -> Result<
                 None if grant.kind == Kind::Node => "node".into(),
                 None => "person".into(),
             }];
-            let marks = [(grant.admin, "admin"), (grant.vouch, "may vouch"), (limits.can_grant, "may grant")];
+            let marks = [
+                (grant.admin, "admin"),
+                (grant.vouch, "may vouch"),
+                (limits.can_grant, "may grant"),
+                (limits.branches_only, "branches only"),
+            ];
             words.extend(marks.into_iter().filter(|(on, _)| *on).map(|(_, mark)| mark.into()));
             words.extend(paths(limits).map(|all| match all.is_empty() {
                 true => "read-only".into(),

@@ -30,6 +30,8 @@ pub struct Saving {
     /// compares them.
     pub checked_ms_ago: Option<u32>,
     pub if_stale: IfStale,
+    /// With [`IfStale::Ignore`]: the history is taken even where it changes protected paths.
+    pub overrides_rules: bool,
     /// The places in `ops` after which a pack ends, so that the state after each has a token.
     pub pack_ends: Vec<u32>,
     /// Given if it ends in a claim, which the node sees to its end before it answers.

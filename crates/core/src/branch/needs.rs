@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Protect, Review, Test};
 use crate::api::{OpenBranch, Said, Signatory};
-use crate::{Code, Error, Hash, RepoPath};
+use crate::{Code, Error, Hash, OpId, RepoPath};
 
 /// Something that keeps a branch from being merged. `path` is a protected path that asks for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,7 +173,7 @@ impl OpenBranch {
         last.into_values()
     }
 
-    /// What it lacks, apart from fitting main and from [`Need::Right`]. `changed` has the old and new path of each
+    /// What it lacks, apart from fitting main and from [rights](Self::rights_needed). `changed` has the old and new path of each
     /// file that it changes. `has_passed` says whether a rule's test of some name [counts](Protect::passes).
     pub fn needs<'a>(
         &self,
@@ -201,6 +201,14 @@ impl OpenBranch {
             }
         }
         needs
+    }
+
+    /// One for each author who may not change one of the paths that go with their grant.
+    pub fn rights_needed(&self, changed: &BTreeMap<OpId, BTreeSet<RepoPath>>) -> impl Iterator<Item = Need> {
+        self.authors.iter().filter_map(|author| {
+            let path = changed.get(&author.grant)?.iter().find(|path| !author.limits.may_write(path))?;
+            Some(Need::Right { author: author.name.clone(), path: path.clone() })
+        })
     }
 
     /// The latest test of this name on the present state, among those that `rule` takes.

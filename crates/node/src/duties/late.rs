@@ -192,7 +192,7 @@ impl Duties {
     /// Puts back what `late` has displaced in a file. To hold one edit may let in another that is as late.
     /// Says whether it has held any.
     async fn restore(&self, live: &LiveView, file: FileId, late: &Late) -> Result<bool> {
-        let (client, mut done) = (self.client(live, OpId::default()), BTreeSet::new());
+        let (client, mut done) = (self.clients.under(live, OpId::default()), BTreeSet::new());
         if late.is_old {
             let last = live.watch(live.view.history(&Target::File(file), u64::MAX, 1, &live.view.now()?))?;
             if !last.iter().any(|&(.., pack)| late.has(pack)) {
@@ -237,7 +237,7 @@ impl Duties {
         held.retain(|(it, pack)| late.has(*pack) && (it.track == TrackKind::Name || it.edit != file.0));
         let stood = Token { cluster: late.without.cluster, packs: Cut::clone(&late.stood) };
         for (Held { track, edit, .. }, _) in held {
-            let (client, now) = (self.client(live, OpId::default()), live.view.now()?);
+            let (client, now) = (self.clients.under(live, OpId::default()), live.view.now()?);
             let fate_at = async |token: &Token| -> Result<_> {
                 let view = fates(&client.at(token.clone()), file, [edit.op]).await?;
                 Ok(view.and_then(|view| view.fates.into_iter().find(|it| it.0 == edit)).map(|it| it.1))

@@ -9,20 +9,16 @@ mod tuning;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ogv_core::api::{News, Request};
-use ogv_core::{OpId, Result};
+use ogv_core::OpId;
 use ogv_disk::Disk;
-use ogv_repo::Client;
-use ogv_transport::{Embedded, Options};
 use parking_lot::Mutex;
 
-use crate::cluster::{PeerCall, Peers};
-use crate::duties::tuning::TIMEOUT;
+use crate::cluster::Peers;
 use crate::feed::Feeds;
-use crate::ingest::{Claims, Signer};
+use crate::ingest::{Claims, OwnClients, Signer};
 use crate::query::Query;
 use crate::scheduler::Scheduler;
-use crate::views::{LiveView, Views};
+use crate::views::Views;
 
 pub struct Duties {
     signer: Arc<Signer>,
@@ -32,7 +28,7 @@ pub struct Duties {
     feeds: Arc<Feeds>,
     scheduler: Arc<Scheduler>,
     disk: Arc<dyn Disk>,
-    clients: Embedded,
+    clients: Arc<OwnClients>,
     claims: Arc<Claims>,
     /// The claims that someone has waited for since the pending claims were last looked at.
     awaited: Mutex<BTreeSet<OpId>>,
@@ -46,12 +42,9 @@ impl Duties {
         feeds: Arc<Feeds>,
         scheduler: Arc<Scheduler>,
         disk: Arc<dyn Disk>,
-        seed: u64,
-    ) -> Result<Arc<Self>> {
-        let (views, peers, clock) = (query.views.clone(), query.peers.clone(), signer.clock.clone());
-        let options =
-            Options { timeout: TIMEOUT, wait_for_node: false, clock: Arc::new(move || clock.now()), seed };
-        let clients = Embedded::with_options((*peers.topology().signed).clone(), peers.me, options)?;
+        clients: Arc<OwnClients>,
+    ) -> Arc<Self> {
+        let (views, peers) = (query.views.clone(), query.peers.clone());
         let duties = Arc::new(Self {
             signer,
             views,
@@ -69,18 +62,6 @@ impl Duties {
         tokio::spawn(duties.clone().keep_reviewing_doubts());
         tokio::spawn(duties.clone().keep_grants());
         tokio::spawn(duties.clone().keep_holding_late_edits());
-        Ok(duties)
-    }
-
-    /// A client that signs under `grant`. It can read without one.
-    fn client(&self, live: &LiveView, grant: OpId) -> Client {
-        let secret = self.signer.key_of(live, grant);
-        let (peers, key) = (self.peers.clone(), secret.public());
-        self.clients.hear(News { level: live.view.catalog().features().level().0.into(), ..News::default() });
-        let answer = move |request: Request| {
-            let peers = peers.clone();
-            async move { peers.call(peers.me, &PeerCall::Answer { key, request, hops: 2 }).await }
-        };
-        self.clients.client_as(secret, grant, answer).into()
+        duties
     }
 }

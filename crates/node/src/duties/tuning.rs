@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-/// How long the node's own calls are retried.
-pub const TIMEOUT: Duration = Duration::from_secs(20);
 /// An attempt's driver is asked about it once it has been pending for this long, and has as long to answer.
 pub const DRIVER_SILENT: Duration = Duration::from_secs(1);
 /// Any other claim is voided once it has been silent for this long.

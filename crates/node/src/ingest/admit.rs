@@ -23,6 +23,7 @@ use crate::ingest::earlier::{announce_refusals, may_be_refused, stalled_seats};
 use crate::ingest::keys::Keys;
 use crate::ingest::packer::{Packer, bad_signature, missing_parents};
 use crate::ingest::parents::{Finder, Parents, built_on_loss};
+use crate::ingest::paths::Bounds;
 use crate::ingest::rights::{Context, Rights, fetch};
 use crate::ingest::signer::Signer;
 use crate::ingest::staleness::{Checker, Finding};
@@ -66,6 +67,7 @@ struct Batch<'a> {
     ops: BTreeMap<OpId, Arc<Signed>>,
     token: &'a Token,
     if_stale: IfStale,
+    overrides_rules: bool,
     is_checked: bool,
     /// Until when its sender's own check holds.
     checked_until: Option<Instant>,
@@ -158,6 +160,7 @@ impl Admission {
             ops,
             token,
             if_stale: saving.if_stale,
+            overrides_rules: saving.overrides_rules,
             is_checked,
             checked_until: (saving.checked_ms_ago)
                 .map(|age| Instant::now() + Duration::from_millis(FRESH_CHECK_MS.saturating_sub(age).into())),
@@ -349,8 +352,17 @@ impl Admission {
         let ops = Vec::from_iter(candidates.iter().map(|it| &*it.signed).chain(others.iter().copied()));
         let mut findings = self.checker.check(&ops, batch.if_stale, batch.is_checked, context).await;
         for (candidate, finding) in candidates.iter().zip(&mut findings) {
-            if Rights::must_look(live, &candidate.signed)
-                && let Err(error) = Box::pin(self.rights.of_body(&candidate.signed, context)).await
+            let signed = &candidate.signed;
+            let bounds = match context.is_import {
+                true => Bounds::of_imported(&live.view.catalog(), signed, batch.overrides_rules),
+                false => Bounds::of(&live.view.catalog(), signed),
+            };
+            if Rights::must_look(signed)
+                && let Err(error) = Box::pin(self.rights.of_body(signed, context)).await
+            {
+                *finding = Err(error);
+            } else if !bounds.are_none()
+                && let Err(error) = Box::pin(bounds.check(signed, &self.query, context)).await
             {
                 *finding = Err(error);
             }

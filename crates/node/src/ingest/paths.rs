@@ -1,70 +1,170 @@
-//! A key that is limited to paths changes only files that are under them, at the time when its edits come to count.
+//! Which paths an operation may change, at the time when its edits come to count: those that its key is limited to, and
+//! none that is protected unless it is a merge.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use ogv_core::api::Target;
-use ogv_core::{Body, Edit, EditId, FileId, Limits, Listing, OpId, RepoPath, Result, Signed, fail};
-use ogv_view::Snapshot;
+use ogv_core::api::{Reading, Target};
+use ogv_core::branch::scope_in_words;
+use ogv_core::{
+    Body, Code, Edit, EditId, Fate, FileId, Limits, Listing, OpId, RepoPath, Result, Signed, Wanted, fail,
+};
+use ogv_view::{Catalog, Guard, Snapshot};
 
 use crate::ingest::rights::{Context, fetch};
 use crate::query::Query;
 
-pub struct PathCheck<'a> {
-    pub query: &'a Query,
-    pub context: Context<'a>,
-    pub name: &'a str,
-    pub limits: Limits,
-    pub now: Snapshot,
+/// What an operation's paths are held against.
+pub struct Bounds {
+    limits: Limits,
+    guard: Option<Arc<Guard>>,
+}
+
+struct PathCheck<'a> {
+    query: &'a Query,
+    context: Context<'a>,
+    author: OpId,
+    bounds: Bounds,
+    now: Snapshot,
+}
+
+impl Bounds {
+    /// For an operation that is new.
+    pub fn of(catalog: &Catalog, signed: &Signed) -> Self {
+        let writes_main = match &signed.op.body {
+            Body::Edits(_) | Body::Staged(_) | Body::Publish(_) => true,
+            Body::Claim(claim) => claim.driver.merging().is_none(),
+            _ => false,
+        };
+        Self {
+            limits: catalog.limits(signed.op.author),
+            guard: catalog.guard().filter(|_| writes_main).cloned(),
+        }
+    }
+
+    /// For history. No gate has seen its merges here, and no driver its steps.
+    pub fn of_imported(catalog: &Catalog, signed: &Signed, overrides_rules: bool) -> Self {
+        let is_free = overrides_rules || matches!(signed.op.body, Body::Part(_) | Body::Branch(_));
+        Self { limits: Limits::default(), guard: catalog.guard().filter(|_| !is_free).cloned() }
+    }
+
+    pub fn are_none(&self) -> bool {
+        self.limits.write.is_none() && self.guard.is_none()
+    }
+
+    pub async fn check(self, signed: &Signed, query: &Query, context: Context<'_>) -> Result<()> {
+        if self.are_none() {
+            return Ok(());
+        }
+        let now = context.live.snapshot(context.token, false).await?;
+        PathCheck { query, context, author: signed.op.author, bounds: self, now }.of(signed).await
+    }
 }
 
 impl PathCheck<'_> {
     /// Files may have moved since an edit was saved, so what lists or publishes it answers for it again.
-    pub async fn of(&self, signed: &Signed) -> Result<()> {
-        self.edits(signed, |_| true)?;
-
-        let mut parts = match &signed.op.body {
+    async fn of(&self, signed: &Signed) -> Result<()> {
+        self.edits(signed, |_| true).await?;
+        let mut others = match &signed.op.body {
             Body::Publish(parts) => parts.clone(),
             Body::Claim(claim) => claim.lists.iter().map(|Listing { op, .. }| *op).collect(),
-            _ => Vec::new(),
-        };
-        parts.dedup();
-        let of_part = |part: &Signed| {
-            if part.op.author != signed.op.author && signed.op.claim().is_none() {
-                fail!(Forbidden, "the key of {:?} may publish only its own parts", self.name);
+            Body::Step { claim, .. } if self.bounds.guard.is_some() => vec![*claim],
+            Body::Hold(held) => {
+                return held.iter().try_for_each(|it| self.path(&self.present_path(it.file)?));
             }
-            self.edits(part, |edit| signed.op.claim().is_none_or(|claim| claim.lists(edit)))
+            Body::Branch(_) => return self.work(signed),
+            _ => return Ok(()),
         };
+        others.dedup();
         let (beside, mut stored): (Vec<OpId>, Vec<OpId>) =
-            parts.into_iter().partition(|id| self.context.beside.contains_key(id));
-        beside.iter().try_for_each(|id| of_part(&self.context.beside[id]))?;
+            others.into_iter().partition(|id| self.context.beside.contains_key(id));
+        for id in beside {
+            self.named(signed, &self.context.beside[&id]).await?;
+        }
         while !stored.is_empty() {
-            let fetched = fetch(self.query, &stored, self.context).await?;
+            let fetched = Box::pin(fetch(self.query, &stored, self.context)).await?;
             stored.drain(..fetched.len());
-            fetched.iter().try_for_each(of_part)?;
+            for other in &fetched {
+                self.named(signed, other).await?;
+            }
         }
         Ok(())
     }
 
-    fn edits(&self, signed: &Signed, counts: impl Fn(EditId) -> bool) -> Result<()> {
-        for (id, edit) in (0..).map(|index| EditId { op: signed.id, index }).zip(signed.op.edits()) {
-            if !counts(id) {
-                continue;
+    async fn named(&self, by: &Signed, other: &Signed) -> Result<()> {
+        match &by.op.body {
+            Body::Step { .. } if other.op.claim().is_some() => Box::pin(self.of(other)).await,
+            Body::Publish(_) if other.op.author != self.author && self.bounds.limits.write.is_some() => {
+                fail!(Forbidden, "the key of {:?} may publish only its own parts", self.name())
             }
-            edit.entry().map_or(Ok(()), |entry| self.place(&entry.path))?;
-            // Others' new files will follow a note.
-            edit.leads_to().map_or(Ok(()), |to| self.path(&to))?;
-            if !matches!(edit, Edit::Create { .. }) {
-                self.place(&self.present_path(edit.file(id))?)?;
-            }
-            if let Edit::Name { settles, keeps, .. } = edit
-                && !(settles.is_empty() && keeps.is_empty())
+            _ => self.edits(other, |edit| by.op.claim().is_none_or(|claim| claim.lists(edit))).await,
+        }
+    }
+
+    /// Work that its key could never merge would hold up all others on its branch. Its new files have been checked.
+    fn work(&self, signed: &Signed) -> Result<()> {
+        let files = signed.op.body.written().iter().map(|edit| edit.file(EditId::default()));
+        files.filter_map(|file| self.present_path(file).ok()).try_for_each(|path| self.path(&path))
+    }
+
+    async fn edits(&self, signed: &Signed, counts: impl Fn(EditId) -> bool) -> Result<()> {
+        for (index, edit) in (0..).zip(signed.op.edits()) {
+            let id = EditId { op: signed.id, index };
+            if counts(id)
+                && let Err(refusal) = self.edit(edit.file(id), edit)
+                && !(refusal.code == Code::Forbidden
+                    && Box::pin(self.is_an_admins_drop(edit.file(id), edit)).await?)
             {
-                let names = self.context.live.watch(self.context.live.view.name_edits(edit.file(id)))?;
-                let restored = restored(&names, settles, keeps).filter_map(|it| names.get(&it)?.entry());
-                restored.into_iter().try_for_each(|entry| self.place(&entry.path))?;
+                return Err(refusal);
             }
         }
         Ok(())
+    }
+
+    fn edit(&self, file: FileId, edit: &Edit) -> Result<()> {
+        let live = self.context.live;
+        edit.entry().map_or(Ok(()), |entry| self.place(&entry.path))?;
+        // Others' new files will follow a note.
+        edit.leads_to().map_or(Ok(()), |to| self.path(&to))?;
+        if matches!(edit, Edit::Create { .. }) {
+            return Ok(());
+        }
+        if let (Some(guard), None) = (&self.bounds.guard, &self.bounds.limits.write)
+            && live.watch(live.view.is_clear_of(guard, file))?
+        {
+            return Ok(());
+        }
+        self.place(&self.present_path(file)?)?;
+        if let Edit::Name { settles, keeps, .. } = edit
+            && !(settles.is_empty() && keeps.is_empty())
+        {
+            let names = live.watch(live.view.name_edits(file))?;
+            let restored = restored(&names, settles, keeps).filter_map(|it| names.get(&it)?.entry());
+            restored.into_iter().try_for_each(|entry| self.place(&entry.path))?;
+        }
+        Ok(())
+    }
+
+    /// Conflicts from before a rule must be able to close. So an admin may give up what is not in the tree.
+    async fn is_an_admins_drop(&self, file: FileId, edit: &Edit) -> Result<bool> {
+        let live = self.context.live;
+        let is_admin = live.view.catalog().author(self.author).is_some_and(|it| it.grant.admin);
+        if !(is_admin && edit.hunks().is_empty() && edit.entry().is_none()) {
+            return Ok(false);
+        }
+        let fates = edit.settles().iter().chain(edit.keeps()).map(|it| it.op).collect();
+        let wanted = Wanted { lines: Some(0..0), fates, ..Wanted::default() };
+        let reading = Reading { target: Target::File(file), wanted, known: None };
+        let answer = self.query.some_files(live, self.context.token, &[reading]).await?.remove(0)?;
+        let view = answer.head();
+        let is_applied = |edit: &EditId| {
+            view.fates.contains(&(*edit, Fate::Applied))
+                || *edit == view.source(view.named_by).edit && view.entry.is_some()
+        };
+        Ok(match edit {
+            Edit::Name { change: Some(_), .. } => !view.in_tree && !view.last_entry.is_note(),
+            _ => edit.keeps().iter().all(is_applied) && !edit.settles().iter().any(is_applied),
+        })
     }
 
     fn present_path(&self, file: FileId) -> Result<RepoPath> {
@@ -84,12 +184,29 @@ impl PathCheck<'_> {
         let is_file =
             |it: &RepoPath| self.context.live.view.resolve(&Target::Path(it.clone()), &self.now).is_ok();
         self.path(path)?;
-        let above = path.directories().find(|it| !self.limits.may_write(it) && is_file(it));
+        let above = path.directories().find(|it| !self.bounds.limits.may_write(it) && is_file(it));
         above.map_or(Ok(()), |above| self.path(&above))
     }
 
     fn path(&self, path: &RepoPath) -> Result<()> {
-        if self.limits.may_write(path) { Ok(()) } else { Err(self.limits.refusal(self.name, path)) }
+        if !self.bounds.limits.may_write(path) {
+            return Err(self.bounds.limits.refusal(&self.name(), path));
+        }
+        let Some(protected) = self.bounds.guard.as_ref().and_then(|guard| guard.over(path)) else {
+            return Ok(());
+        };
+        let protected = scope_in_words(protected);
+        if self.context.is_import {
+            fail!(Forbidden, "it changes {path:?}, and {protected} is protected"; "to take it unreviewed, give --override-rules");
+        }
+        fail!(
+            Forbidden, "{path:?} changes only by a merge, as {protected} is protected";
+            "make the change on a branch, with `--branch NAME`, and then run `ogv submit NAME`"
+        )
+    }
+
+    fn name(&self) -> String {
+        self.context.live.view.catalog().name(self.author).unwrap_or_default()
     }
 }
 

@@ -13,7 +13,6 @@ use crate::cluster::{PeerCall, Peers};
 use crate::ingest::adoption::AdoptionCheck;
 use crate::ingest::copies::check_copies;
 use crate::ingest::keys::Keys;
-use crate::ingest::paths::PathCheck;
 use crate::ingest::tuning::SUPPORT_WAIT;
 use crate::query::Query;
 use crate::views::LiveView;
@@ -69,15 +68,13 @@ impl Rights {
     }
 
     /// Whether [`Rights::of_body`] has anything to do.
-    pub fn must_look(live: &LiveView, signed: &Signed) -> bool {
+    pub fn must_look(signed: &Signed) -> bool {
         let names_others = match &signed.op.body {
             Body::Level(_) | Body::Tag(_) | Body::Step { .. } => true,
             Body::Claim(claim) => claim.first.is_some() || !claim.lists.is_empty(),
             _ => false,
         };
-        names_others
-            || signed.op.edits().iter().any(|edit| !edit.terms().credits.is_empty())
-            || live.view.catalog().limits(signed.op.author).write.is_some()
+        names_others || signed.op.body.written().iter().any(|edit| !edit.terms().credits.is_empty())
     }
 
     /// What depends on other operations, or on other nodes. Its parents are saved.
@@ -124,7 +121,6 @@ impl Rights {
             }
             _ => {}
         }
-        self.check_paths(signed, &author.grant.name, context).await?;
         self.check_credits(signed, context).await
     }
 
@@ -205,15 +201,6 @@ impl Rights {
             fail!(Invalid, "the change {} has landed, so it takes no further attempt", age.first; "make a new change");
         }
         Ok(())
-    }
-
-    async fn check_paths(&self, signed: &Signed, name: &str, context: Context<'_>) -> Result<()> {
-        let limits = context.live.view.catalog().limits(signed.op.author);
-        if limits.write.is_none() || context.is_import {
-            return Ok(());
-        }
-        let now = context.live.snapshot(context.token, false).await?;
-        PathCheck { query: &self.query, context, name, limits, now }.of(signed).await
     }
 
     async fn check_credits(&self, signed: &Arc<Signed>, context: Context<'_>) -> Result<()> {

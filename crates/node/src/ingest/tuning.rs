@@ -23,3 +23,5 @@ pub const LAST_SEAL: Duration = Duration::from_secs(3);
 pub const FIRST_CALL: Duration = Duration::from_secs(1);
 /// How long another region is waited for that must have a write.
 pub const ABROAD_WAIT: Duration = Duration::from_millis(2500);
+/// How long the node's own calls are retried.
+pub const OWN_TIMEOUT: Duration = Duration::from_secs(20);

@@ -3,5 +3,6 @@
 mod claims;
 mod cluster;
 mod lists;
+mod protection;
 mod rights;
 mod stale;

@@ -23,12 +23,13 @@ use crate::output;
 /// The most that is held back while a tag's operations go ahead. Past it, that tag is given up.
 const WAITING_BYTES: usize = 256 << 20;
 
-pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()> {
+pub async fn run(client: &Client, files: &[PathBuf], overrides_rules: bool, cx: &Context) -> Result<()> {
     let (genesis, packs) = replay::open(files)?;
     if genesis.id != client.cluster().repository() {
         fail!(WrongRepository, "the bundle is of another repository; make a new one of it with --restore");
     }
-    let mut sender = Sender::new(client).await?;
+    // The rules that a bundle brings were kept where it was made.
+    let mut sender = Sender::new(client, overrides_rules || client.protections().await?.is_empty()).await?;
     let own_nodes = node_keys(client).await?;
     let (present, _) = client.cut().await?;
     let is_new =

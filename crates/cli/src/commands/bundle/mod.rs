@@ -36,6 +36,9 @@ enum Command {
     Import {
         #[arg(required = true, value_name = "FILE")]
         files: Vec<PathBuf>,
+        /// Take what they do to protected paths too, although nobody has reviewed that here
+        #[arg(long)]
+        override_rules: bool,
     },
 }
 
@@ -44,6 +47,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Command::Export { file, force, read } => {
             export::run(&cx.read_everything(&read).await?.snapshot().await?, &file, force, cx).await
         }
-        Command::Import { files } => import::run(&cx.connect_latest().await?, &files, cx).await,
+        Command::Import { files, override_rules } => {
+            import::run(&cx.connect_latest().await?, &files, override_rules, cx).await
+        }
     }
 }

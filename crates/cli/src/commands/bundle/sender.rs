@@ -17,6 +17,7 @@ const BATCH_PACKS: usize = 32;
 /// Takes operations parents first, and sends them in batches. They arrive as they were: no node holds an edit of them.
 pub struct Sender<'a> {
     client: &'a Client,
+    overrides_rules: bool,
     batch: Vec<Signed>,
     bytes: usize,
     /// The places in the batch after which a pack must end.
@@ -28,12 +29,13 @@ pub struct Sender<'a> {
 }
 
 impl<'a> Sender<'a> {
-    pub async fn new(client: &'a Client) -> Result<Self> {
+    /// With `overrides_rules`, what it sends may change protected paths.
+    pub async fn new(client: &'a Client, overrides_rules: bool) -> Result<Self> {
         if !client.welcome().await?.caller.grant.admin {
             fail!(Forbidden, "only an admin may bring in history"; "use an admin's key");
         }
         let (batch, bytes, pack_ends, refused, orphans) = Default::default();
-        Ok(Self { client, batch, bytes, pack_ends, refused, orphans })
+        Ok(Self { client, overrides_rules, batch, bytes, pack_ends, refused, orphans })
     }
 
     /// Whether `op` was added, and cannot be saved.
@@ -96,8 +98,16 @@ impl<'a> Sender<'a> {
     ) -> Vec<ogv_core::Result<()>> {
         let ops =
             operations.map(|signed| Submission { op: signed.bytes.clone(), receipts: Vec::new() }).collect();
-        let answers =
-            self.client.save(Saving { ops, if_stale: IfStale::Ignore, pack_ends, ..Saving::default() }).await;
+        let answers = self
+            .client
+            .save(Saving {
+                ops,
+                if_stale: IfStale::Ignore,
+                overrides_rules: self.overrides_rules,
+                pack_ends,
+                ..Saving::default()
+            })
+            .await;
         answers.into_iter().map(|answer| answer.map(drop)).collect()
     }
 }

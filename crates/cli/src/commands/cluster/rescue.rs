@@ -38,7 +38,7 @@ pub async fn run(live: &Client) -> Result<Rescue> {
     };
     // A node that has not heard of the vote would say that all is still there.
     let client = &live.at(token);
-    let ((cut, _), sender) = (client.cut().await?, Sender::new(live).await?);
+    let ((cut, _), sender) = (client.cut().await?, Sender::new(live, true).await?);
     if live.cluster().layout().layout.losses().any(|first| cut.contains(first)) {
         fail!(ForeignToken, "a node still has the work that is given up"; "run this again");
     }

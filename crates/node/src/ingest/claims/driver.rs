@@ -24,7 +24,7 @@ use super::witness::{Plea, Testimony};
 use super::{Claims, Stage, reach};
 use crate::cluster::PeerCall;
 use crate::feed::Entrant;
-use crate::ingest::paths::PathCheck;
+use crate::ingest::paths::Bounds;
 use crate::ingest::rights::Context;
 use crate::views::LiveView;
 
@@ -349,19 +349,18 @@ impl Driver {
         Ok(left)
     }
 
-    /// Whether the author's key may still make the change. It may have ended since that was saved, and files may have moved.
+    /// Whether the author's key may still make the change. Since that was saved, the key may have ended, files may have
+    /// moved, and paths may have been protected.
     async fn is_permitted(&self, token: &Token) -> Result<bool> {
         let (live, change) = (&*self.live, &self.request.change);
-        let limits = live.view.catalog().limits(change.op.author);
+        let bounds = Bounds::of(&live.view.catalog(), change);
         let mut checked = live.view.catalog().authorise(change).map(drop);
         checked =
             checked.and_then(|()| self.claims.keys.check_in_force(&live.view.catalog(), change.op.author));
-        if checked.is_ok() && limits.write.is_some() {
+        if checked.is_ok() && !bounds.are_none() {
             let context =
                 Context { live, beside: &[(change.id, change.clone())].into(), token, is_import: false };
-            let now = live.snapshot(token, true).await?;
-            checked =
-                PathCheck { query: &self.claims.query, context, name: "", limits, now }.of(change).await;
+            checked = Box::pin(bounds.check(change, &self.claims.query, context)).await;
         }
         checked.map(|()| true).or_else(|error| if error.retryable() { Err(error) } else { Ok(false) })
     }

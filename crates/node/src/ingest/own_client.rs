@@ -1,0 +1,45 @@
+//! A client inside the node, for work that reads the repository as any client would.
+
+use std::sync::Arc;
+
+use ogv_core::api::{News, Request};
+use ogv_core::{OpId, Result};
+use ogv_repo::Client;
+use ogv_transport::{Embedded, Options};
+
+use crate::cluster::{PeerCall, Peers};
+use crate::ingest::Signer;
+use crate::ingest::tuning::OWN_TIMEOUT;
+use crate::views::LiveView;
+
+pub struct OwnClients {
+    signer: Arc<Signer>,
+    peers: Arc<Peers>,
+    clients: Embedded,
+}
+
+impl OwnClients {
+    pub fn new(signer: Arc<Signer>, peers: Arc<Peers>, seed: u64) -> Result<Arc<Self>> {
+        let clock = signer.clock.clone();
+        let options = Options {
+            timeout: OWN_TIMEOUT,
+            wait_for_node: false,
+            clock: Arc::new(move || clock.now()),
+            seed,
+        };
+        let clients = Embedded::with_options((*peers.topology().signed).clone(), peers.me, options)?;
+        Ok(Arc::new(Self { signer, peers, clients }))
+    }
+
+    /// A client that signs under `grant`. It can read without one.
+    pub fn under(&self, live: &LiveView, grant: OpId) -> Client {
+        let secret = self.signer.key_of(live, grant);
+        let (peers, key) = (self.peers.clone(), secret.public());
+        self.clients.hear(News { level: live.view.catalog().features().level().0.into(), ..News::default() });
+        let answer = move |request: Request| {
+            let peers = peers.clone();
+            async move { peers.call(peers.me, &PeerCall::Answer { key, request, hops: 2 }).await }
+        };
+        self.clients.client_as(secret, grant, answer).into()
+    }
+}

@@ -11,6 +11,7 @@ mod allowance;
 mod anchors;
 mod beside;
 mod blend;
+pub mod branch;
 mod case;
 mod check;
 mod chunk;

@@ -407,7 +407,7 @@ impl Draft {
     }
 
     /// Signs the chunks of the blobs that were given as bytes, and names them in their edits.
-    fn cut_chunks(&mut self, signer: &Signer) -> Result<Vec<Outgoing>> {
+    pub(crate) fn cut_chunks(&mut self, signer: &Signer) -> Result<Vec<Outgoing>> {
         let (mut signed, mut blobs) = (BTreeMap::new(), BTreeMap::new());
         for (hash, bytes) in std::mem::take(&mut self.unchunked) {
             let mut chunks = signer.chunks(&bytes[..]);

@@ -1,6 +1,7 @@
 //! What users must see when edits meet, told as stories. `story::check` replays each in every order.
 
 mod alike;
+mod branches;
 mod bytes;
 mod decisions;
 mod delivery;

@@ -1,0 +1,192 @@
+//! Laying all of a branch: its files, those that its moves of directories take along, and the paths that clash.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{ConflictId, Edit, EditId, FileId, FileView, Hash, NoteSet, OpId, RepoPath, codec};
+
+use super::base::{Occupants, note_of, path_of};
+use super::fit::Moves;
+use super::{Base, Branch, LaidFile, Needs};
+use crate::line::line_ids;
+
+/// A branch over some tree. Any file that it lacks is as that tree has it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Laid {
+    pub files: BTreeMap<FileId, LaidFile>,
+    /// The notes that it leaves, and those of the base that it does not take away.
+    pub notes: NoteSet,
+}
+
+/// The id of a file's one conflict on a branch.
+pub fn conflict_id(branch: &str, file: FileId) -> ConflictId {
+    ConflictId(Hash::of(&codec::encode(&("ogv3 bc:", branch, file))).0)
+}
+
+impl Branch {
+    /// Puts its edits over the base's files. If that lacks something, add it and ask again.
+    pub fn lay(&self, base: &Base) -> Result<Laid, Needs> {
+        self.lay_some(base, |_| true)
+    }
+
+    /// The same, without the files that are not wanted and of which it changes only the lines.
+    pub fn lay_some(&self, base: &Base, is_wanted: impl Fn(FileId) -> bool) -> Result<Laid, Needs> {
+        self.lay_without(base, is_wanted, &BTreeSet::new())
+    }
+
+    /// Lays one of main's files, which none of its edits names. Its path is main's, though a move of its directory on the
+    /// branch would take it along.
+    pub fn lay_lines(&self, base: &FileView) -> LaidFile {
+        let moves = Moves { branch: self, base: &Base::default(), notes: NoteSet::default() };
+        moves.lay_file(Some(base), &Vec::from_iter(self.edits(base.file))).0
+    }
+
+    pub(super) fn lay_without(
+        &self,
+        base: &Base,
+        is_wanted: impl Fn(FileId) -> bool,
+        skipped: &BTreeSet<EditId>,
+    ) -> Result<Laid, Needs> {
+        let edits = |file| Vec::from_iter(self.edits(file).filter(|it| !skipped.contains(&it.id)));
+        let files = self.files().filter(|&file| is_wanted(file) || self.edits(file).any(|it| it.names()));
+        let (mut files, mut needs) = (BTreeMap::from_iter(files.map(|it| (it, edits(it)))), Needs::default());
+        for (&file, edits) in &files {
+            if !edits.iter().any(|it| matches!(it.edit, Edit::Create { .. })) {
+                base.need_file(file, &mut needs);
+            }
+            for entry in edits.iter().filter_map(|it| it.edit.entry()) {
+                match entry.is_note() {
+                    true => base.need_directory(&entry.path, &mut needs),
+                    false => base.need_notes(&entry.path, &mut needs),
+                }
+            }
+        }
+        needs.met()?;
+
+        // Notes come first, since other files follow them.
+        let (mut laid, mut moves) =
+            (Laid::default(), Moves { branch: self, base, notes: NoteSet::default() });
+        let notes = files.extract_if(.., |file, edits| match base.file(*file) {
+            Some(view) => view.last_entry.is_note(),
+            None => edits.iter().any(|it| it.edit.leads_to().is_some()),
+        });
+        laid.files.extend(notes.map(|(file, edits)| (file, moves.lay_file(base.file(file), &edits).0)));
+        let kept = base.notes.iter().filter(|note| !laid.files.contains_key(&note.file)).cloned();
+        moves.notes = kept.chain(laid.views().filter_map(note_of)).collect();
+        let mut needs = Needs::default();
+        for note in laid.views().filter_map(note_of) {
+            for file in base.occupants.beneath(&note.from) {
+                base.need_file(file, &mut needs);
+                files.entry(file).or_insert_with(|| edits(file));
+            }
+        }
+        needs.met()?;
+
+        let (mut moved, mut needs) = (Vec::new(), Needs::default());
+        for (id, edits) in files {
+            let (mut file, naming) = moves.lay_file(base.file(id), &edits);
+            if let Some(view) = &mut file.view {
+                if let Some((path, entry)) = moves.route(view, naming).pop().zip(view.entry.as_mut()) {
+                    (entry.path, view.last_entry.path) = (path.clone(), path);
+                }
+                if path_of(view) != base.file(id).and_then(path_of) {
+                    path_of(view).inspect(|path| base.need_room(path, &mut needs));
+                    moved.push((naming.map(|it| it.order()), id));
+                }
+            }
+            laid.files.insert(id, file);
+        }
+        needs.met()?;
+        moved.sort_unstable();
+        laid.award_paths(base, &Vec::from_iter(moved.into_iter().map(|(_, file)| file)));
+        laid.notes = moves.notes;
+        Ok(laid)
+    }
+}
+
+impl Laid {
+    /// Of the files that have moved, in this order, each gets its path unless another has that.
+    fn award_paths(&mut self, base: &Base, moved: &[FileId]) {
+        let (have_left, mut taken) = (BTreeSet::from_iter(moved), Occupants::default());
+        for &id in moved {
+            let Some(LaidFile { view: Some(view), is_pathless, .. }) = self.files.get_mut(&id) else {
+                continue;
+            };
+            let is_awaited = |path: &RepoPath| base.waiting.iter().any(|it| it.clashes_with(path));
+            if let Some(path) = path_of(view).cloned() {
+                view.in_tree = base.occupants.clashing(&path).all(|other| have_left.contains(&other))
+                    && taken.clashing(&path).next().is_none();
+                *is_pathless = !view.in_tree;
+                taken.0.extend(view.in_tree.then_some((path, id)));
+            }
+            *is_pathless |= base.file(id).and_then(path_of).is_some_and(is_awaited);
+            view.open_conflicts |= u32::from(*is_pathless);
+        }
+    }
+
+    pub fn view(&self, file: FileId) -> Option<&FileView> {
+        self.files.get(&file)?.view.as_ref()
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = &FileView> {
+        self.files.values().filter_map(|file| file.view.as_ref())
+    }
+
+    /// The files that have a conflict.
+    pub fn conflicts(&self) -> impl Iterator<Item = (FileId, &LaidFile)> {
+        self.files.iter().filter(|(_, file)| !file.is_clean()).map(|(id, file)| (*id, file))
+    }
+
+    pub fn is_clean(&self) -> bool {
+        self.conflicts().next().is_none()
+    }
+
+    /// The files that differ from the base's, each as it is there and here. Ask before the base has moved on.
+    pub fn changes<'a>(
+        &'a self,
+        base: &'a Base,
+    ) -> impl Iterator<Item = (Option<&'a FileView>, &'a FileView)> {
+        let differs = |(old, new): &(Option<&FileView>, &FileView)| {
+            old.and_then(|it| it.entry.as_ref()) != new.entry.as_ref()
+                || new.entry.is_some() && old.is_some_and(|old| !have_same_lines(old, new))
+        };
+        self.views().map(|view| (base.file(view.file), view)).filter(differs)
+    }
+
+    /// The old and the new path of each file that it changes, and each directory that it moves.
+    pub fn paths(&self, base: &Base) -> BTreeSet<RepoPath> {
+        let views = self.changes(base).flat_map(|(old, new)| old.into_iter().chain([new]));
+        views.filter_map(|view| Some(view.entry.as_ref()?.path.clone())).collect()
+    }
+
+    /// The same, by the grant of each author who has an edit of that file. A file that a move takes along is the mover's.
+    pub fn paths_by_author(&self, branch: &Branch, base: &Base) -> BTreeMap<OpId, BTreeSet<RepoPath>> {
+        let mut paths = BTreeMap::<OpId, BTreeSet<RepoPath>>::new();
+        for (old, new) in self.changes(base) {
+            let own = old.into_iter().chain([new]).filter_map(|view| Some(view.entry.as_ref()?.path.clone()));
+            let left = old.and_then(path_of).filter(|path| Some(*path) != path_of(new));
+            let notes = left.into_iter().flat_map(|path| self.notes.above(path)).map(|note| note.file);
+            for each in notes.chain([new.file]).flat_map(|file| branch.edits(file)) {
+                paths.entry(each.work.op.author).or_default().extend(own.clone());
+            }
+        }
+        paths
+    }
+
+    /// Each of the base's files that it gives another path: the one that it has or last had, and its new one.
+    pub fn moves(&self, base: &Base) -> Vec<(RepoPath, RepoPath)> {
+        let paths = self.changes(base).filter_map(|(old, new)| Some((&old?.last_entry.path, path_of(new)?)));
+        paths.filter(|(from, to)| from != to).map(|(from, to)| (from.clone(), to.clone())).collect()
+    }
+
+    /// The paths that it moves or deletes a file from. See [`Base::add_waiting`].
+    pub fn vacated(&self, base: &Base) -> Vec<RepoPath> {
+        let paths = self.changes(base).filter_map(|(old, new)| Some((path_of(old?)?, path_of(new))));
+        paths.filter(|(from, to)| Some(*from) != *to).map(|(from, _)| from.clone()).collect()
+    }
+}
+
+/// Whether two views have the same bytes, from the same writers.
+pub(super) fn have_same_lines(a: &FileView, b: &FileView) -> bool {
+    (&a.lines.text, &a.lines.blob) == (&b.lines.text, &b.lines.blob)
+        && line_ids(a, &a.lines).eq(line_ids(b, &b.lines))
+}

@@ -1,0 +1,29 @@
+//! Branches: edits that reduction never sees, and that are laid over main's files wherever they are read.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `state` | A branch's work, in order and by file |
+//! | `base` | What is known of main at one cut, and what is still needed |
+//! | `sheet` | Finding rows among a file's lines, and replacing them |
+//! | `fit` | Which edits of one file fit |
+//! | `lay` | All files, with the moves of directories and the paths that clash |
+//! | `work` | Signing a draft as work |
+//! | `net` | A laid branch as edits of main, and the check that they are just that |
+//! | `sides` | Three-way merges: deciding stuck edits, and taking a change from elsewhere |
+
+mod base;
+mod fit;
+mod lay;
+mod net;
+mod sheet;
+mod sides;
+mod state;
+mod work;
+
+pub use base::{Base, Needs};
+pub use fit::LaidFile;
+pub use lay::{Laid, conflict_id};
+pub use net::Netted;
+pub use sides::{OnClash, Sides};
+pub use state::{Branch, WorkEdit};
+pub use work::Onto;

@@ -1,0 +1,245 @@
+//! A laid branch as ordinary edits of main, which credit each line to its writer, and the check that some parts are that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{
+    Credit, Edit, EditId, Entry, FileId, FileView, Manner, OpId, Piece, RepoPath, Result, Signed, Terms,
+    error, fail,
+};
+
+use super::base::{note_of, path_of};
+use super::lay::have_same_lines;
+use super::{Base, Laid};
+use crate::hunks::FileDraft;
+use crate::line::{Line, join, lines_of};
+use crate::predict::{created_by, items};
+use crate::replacement::Replacement;
+use crate::rewrite::replacement;
+use crate::split::Size;
+use crate::{About, Change, Draft, Sealed, Signer, apply_signed, diff};
+
+/// One branch's share of a merge.
+#[derive(Clone, Debug)]
+pub struct Netted {
+    /// Nothing but parts. It has no stage if the branch changes nothing.
+    pub sealed: Sealed,
+    /// In order.
+    pub parts: Vec<OpId>,
+    /// Each file that the branch has created, and the one that a part creates for it. Ascending.
+    pub made: Vec<(FileId, FileId)>,
+}
+
+impl Laid {
+    /// Where a new note leads on main. All notes of a merge have one stamp, so none of them leads on to another.
+    /// There is none for a directory that has come back.
+    pub(super) fn target_of(&self, note: &FileView) -> Option<RepoPath> {
+        let note = note_of(note)?;
+        Some(self.notes.end_of(&note)).filter(|end| !end.is_within(&note.from))
+    }
+
+    /// Whether a merge creates a file for this one of the branch's own.
+    fn is_made(&self, view: &FileView) -> bool {
+        path_of(view).is_some() || self.target_of(view).is_some()
+    }
+
+    fn require_clean(&self) -> Result<()> {
+        match self.conflicts().next().map(|(_, file)| &file.view) {
+            None => Ok(()),
+            Some(None) => {
+                fail!(Invalid, "the branch changes a file that does not exist"; "decide that conflict first")
+            }
+            Some(Some(view)) => {
+                fail!(Invalid, "the branch has a conflict in {:?}", view.last_entry.path; "decide it first")
+            }
+        }
+    }
+}
+
+impl Base {
+    /// Signs the net change of a branch that was laid over this base, and puts it in.
+    pub fn sign_part(&mut self, laid: &Laid, signer: &Signer, about: &About) -> Result<Netted> {
+        laid.require_clean()?;
+        let (draft, created) = self.net(laid)?;
+        let sealed = match draft.is_empty() {
+            true => Sealed { op: OpId::default(), stages: Vec::new() },
+            false => draft.seal_parts(signer, about)?,
+        };
+        let creates = sealed.edits().filter(|(_, edit)| matches!(edit, Edit::Create { .. }));
+        let made = Vec::from_iter(created.into_iter().zip(creates.map(|(id, _)| FileId(id))));
+        self.check_part(laid, &Vec::from_iter(sealed.operations()), &made)?;
+        Ok(Netted { parts: sealed.operations().map(|part| part.id).collect(), sealed, made })
+    }
+
+    /// Also gives the branch's files that the draft creates, in order.
+    fn net(&self, laid: &Laid) -> Result<(Draft, Vec<FileId>)> {
+        let (mut draft, mut created) = (Draft::new(), Vec::new());
+        for (old, new) in laid.changes(self) {
+            let lines = || lines_of(new, &new.lines);
+            match old {
+                None if !laid.is_made(new) => {}
+                None => {
+                    created.push(new.file);
+                    match laid.target_of(new) {
+                        Some(to) => draft.leave_note(new.last_entry.path.clone(), to),
+                        None => draft.create_credited(new.last_entry.clone(), &lines()),
+                    }
+                }
+                Some(old) => {
+                    draft.set_entry(old, new.entry.clone())?;
+                    if new.entry.is_some() {
+                        let replacements = differences(old, draft.file(old), &lines());
+                        let places = Vec::from_iter(replacements.iter().map(|it| it.at.start));
+                        draft.replace(old, replacements, &[])?;
+                        if !laid.files[&new.file].is_rewritten {
+                            draft.file(old).make_entry(old, &places);
+                        }
+                    }
+                }
+            }
+        }
+        // A file that stays beneath a new note would wait behind that, unless this change names it.
+        let notes = BTreeSet::from_iter(draft.notes().cloned());
+        for new in laid.views().filter(|it| it.in_tree && !notes.is_empty()) {
+            if let Some(old) = self.file(new.file).filter(|old| old.entry == new.entry)
+                && new.last_entry.path.directories().any(|it| notes.contains(&it))
+            {
+                draft.leave_in_place(old)?;
+            }
+        }
+        draft.pass(&self.notes);
+        Ok((draft, created))
+    }
+
+    /// Refuses parts that do not give exactly the laid branch's lines, writers and names, or that do anything more.
+    /// Otherwise it puts them in.
+    pub fn check_part(&mut self, laid: &Laid, parts: &[&Signed], made: &[(FileId, FileId)]) -> Result<()> {
+        laid.require_clean()?;
+        let differs = |view: Option<&FileView>| {
+            let place = view.map_or(String::new(), |view| format!(" in {:?}", view.last_entry.path));
+            error!(Invalid, "the merge differs from its branch{place}"; "submit the branch again")
+        };
+        let mut after = BTreeMap::<FileId, FileView>::new();
+        for part in parts {
+            for (index, edit) in (0..).zip(part.op.edits()) {
+                let file = edit.file(EditId { op: part.id, index });
+                let view = after.remove(&file).or_else(|| self.file(file).cloned());
+                after.insert(file, applied(view, part, index).ok_or_else(|| differs(self.file(file)))?);
+            }
+        }
+        let is_new = |view: &&FileView| self.file(view.file).is_none();
+        let own = laid.views().filter(is_new).filter(|it| laid.is_made(it)).map(|view| view.file);
+        let mut expected = BTreeMap::from_iter(laid.views().filter(|it| !is_new(it)).map(|it| (it.file, it)));
+        let is_fresh = |(own, file): &(FileId, FileId)| {
+            self.file(*file).is_none()
+                && laid.view(*own).is_some_and(|it| expected.insert(*file, it).is_none())
+        };
+        if !own.eq(made.iter().map(|it| it.0)) || !made.iter().all(is_fresh) {
+            return Err(differs(None));
+        }
+        if let Some(other) = after.values().find(|view| !expected.contains_key(&view.file)) {
+            return Err(differs(Some(other)));
+        }
+        for (file, wanted) in expected {
+            let is_it = |got: &FileView| {
+                got.entry == wanted.entry
+                    && match self.file(file) {
+                        // Nobody has reviewed the lines of a deleted file, which may be restored.
+                        Some(old) if got.entry.is_none() => have_same_lines(got, old),
+                        None if got.last_entry.is_note() => {
+                            note_of(got).map(|it| it.to) == laid.target_of(wanted)
+                        }
+                        _ => have_same_lines(got, wanted),
+                    }
+            };
+            if !after.get(&file).or(self.file(file)).is_some_and(is_it) {
+                return Err(differs(Some(wanted)));
+            }
+        }
+        after.into_values().for_each(|view| self.put(view));
+        Ok(())
+    }
+}
+
+/// A file after one edit of a merge, unless that does not fit, or is of a kind that no merge has.
+fn applied(view: Option<FileView>, part: &Signed, index: u32) -> Option<FileView> {
+    let edit = &part.op.edits()[index as usize];
+    let mut view = match view {
+        _ if !matches!(edit.terms().manner, Manner::Plain | Manner::Entry) => return None,
+        None => created_by(part, index)?,
+        Some(mut view) => {
+            let id = |source| view.source(source).edit;
+            let is_idle = edit.hunks().is_empty() && !matches!(edit, Edit::Name { change: Some(_), .. });
+            let is_ordinary = match (edit.settles(), edit.keeps()) {
+                ([], []) => true,
+                ([], [kept]) => matches!(edit, Edit::Name { change: None, .. }) && *kept == id(view.named_by),
+                ([copy], [kept]) => {
+                    is_idle && view.quiet_copies.iter().any(|it| (id(it.0), id(it.1)) == (*kept, *copy))
+                }
+                _ => false,
+            };
+            apply_signed(&mut view, part, index).ok().filter(|()| is_ordinary)?;
+            view
+        }
+    };
+    if matches!(edit, Edit::Create { .. } | Edit::Name { change: Some(_), .. }) {
+        view.in_tree = path_of(&view).is_some();
+    }
+    view.firm = true;
+    Some(view)
+}
+
+/// What turns the view's lines into these. Each new line is written out, with a credit if it has a writer.
+pub(super) fn differences(view: &FileView, draft: &mut FileDraft, new: &[Line]) -> Vec<Replacement> {
+    let mut old = lines_of(view, &view.lines);
+    // A line whose newline is lent would lose that by being left last, so it is written again.
+    let last = new.last().and_then(Line::id);
+    old.iter_mut().filter(|it| it.copy.is_none() && it.id() == last).for_each(|it| it.origin = None);
+    let same = old.iter().zip(new).take_while(|(a, b)| a == b).count();
+    let (old, new) = (&old[same..], &new[same..]);
+    let tail = old.iter().rev().zip(new.iter().rev()).take_while(|(a, b)| a == b).count();
+    let written = |Change { before, after }| {
+        let lines = Vec::from_iter(new[after].iter().cloned().map(Line::carried));
+        replacement(view, draft, (same + before.start) as u32..(same + before.end) as u32, &lines)
+    };
+    diff(old[..old.len() - tail].iter(), new[..new.len() - tail].iter()).into_iter().map(written).collect()
+}
+
+impl Draft {
+    /// Adds a file whose lines keep their writers.
+    pub(super) fn create_credited(&mut self, entry: Entry, lines: &[Line]) {
+        let (mut credits, mut first) = (Vec::new(), 0);
+        for run in lines.chunk_by(|a, b| a.id().map(|(writer, number)| (writer, number + 1)) == b.id()) {
+            let count = run.len() as u32;
+            credits.extend(run[0].origin.map(|(writer, start)| Credit::new(first, writer, start, count)));
+            first += count;
+        }
+        let text = || Piece::Text(join(lines).into());
+        let content = lines.first().map(|line| line.blob.cloned().map_or_else(text, Piece::Blob));
+        self.created.push(Edit::Create { entry, content, terms: Terms { credits, ..Terms::default() } });
+    }
+
+    /// Moves a file by deleting it and creating another, whose lines keep their writers. Others' edits then do not
+    /// follow it, as they must not into a protected path. Needs a view of the whole file.
+    pub fn move_as_new(&mut self, view: &FileView, entry: Entry) -> Result<()> {
+        entry.path.check().and_then(|()| self.delete(view))?;
+        self.create_credited(entry, &lines_of(view, &view.lines));
+        Ok(())
+    }
+}
+
+impl FileDraft {
+    /// Makes an entry of its edit, whose hunks are at these lines, if that can be one. Merges that add to one list then
+    /// do not contend.
+    fn make_entry(&mut self, view: &FileView, places: &[u32]) {
+        let parents = self.receipts.len() + places.len();
+        let can_be = |edit: &Edit| edit.can_be_entry() && Size::of(edit, &|_| 0).fits(parents);
+        let Some(index) = self.edits.iter().position(can_be) else { return };
+        // An entry that names the maker of the gap above it goes below that, whatever their stamps.
+        let above = (1..).zip(items(&view.gaps)).filter(|(below, _)| places.binary_search(below).is_ok());
+        let above = BTreeSet::from_iter(above.map(|(_, (maker, _))| self.refer(view, maker)));
+        let terms = self.edits[index].terms_mut();
+        let deepest = terms.after.clone();
+        terms.after.extend(above.into_iter().filter(|maker| !deepest.contains(maker)));
+        terms.manner = Manner::Entry;
+    }
+}

@@ -1,0 +1,254 @@
+//! Three-way merges on a branch: a change from one version of a file to another is made again in the file as it is now.
+//! That decides stuck edits, picks a change from elsewhere and takes one back. Each line keeps its writer.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use ogv_core::{EditId, Entry, Error, FileView, Hash, Mode, Result, error, split_lines};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::lay::have_same_lines;
+use super::net::differences;
+use super::{Base, Branch, Needs, WorkEdit};
+use crate::line::{Line, LineId, ending, finished, ids, is_opaque, is_same_text, lines_of};
+use crate::merge::{Equal, merge_by, merge_identified};
+use crate::{Change, Draft, Grain, diff, is_binary, is_blob};
+
+/// A change to one file, as two whole versions of it. `None` is a file that was never created.
+#[derive(Clone, Debug, Default)]
+pub struct Sides {
+    pub base: Option<FileView>,
+    pub ours: Option<FileView>,
+}
+
+/// What to do where a change meets another that the file has had.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OnClash {
+    Refuse(Grain),
+    /// The change wins there.
+    Ours,
+    /// The lines of both are kept, and the change's come second.
+    Both,
+    /// These bytes are the whole merged file. The change's name wins.
+    Given(Bytes),
+}
+
+impl Branch {
+    /// The file without some `stuck` edits and with them, and which of those that covers. This is the branch as the author
+    /// of `edit` left it. `None` if that edit does not fit even here.
+    pub fn sides(
+        &self,
+        base: &Base,
+        edit: WorkEdit,
+        stuck: &[EditId],
+    ) -> Result<Option<(Sides, Vec<EditId>)>, Needs> {
+        let file = self.on_main(edit.edit.file(edit.id));
+        let lay = |skipped: &BTreeSet<EditId>| {
+            let laid = self.lay_without(base, |it| it == file, skipped);
+            laid.map(|mut laid| laid.files.remove(&file).unwrap_or_default())
+        };
+        let ours = lay(&BTreeSet::new())?;
+        let (mut skipped, stuck) = (BTreeSet::from_iter(ours.stuck), BTreeSet::from_iter(stuck));
+        let fitted = self.edits(file).map(|it| it.id).filter(|it| !skipped.contains(it));
+        let covers = Vec::from_iter(fitted.filter(|it| stuck.contains(it)));
+        skipped.extend(&covers);
+        let sides = Sides { base: lay(&skipped)?.view, ours: ours.view };
+        Ok(covers.contains(&edit.id).then_some((sides, covers)))
+    }
+}
+
+fn entry(view: Option<&FileView>) -> Option<&Entry> {
+    view?.entry.as_ref()
+}
+
+fn lines(view: Option<&FileView>) -> Vec<Line<'_>> {
+    view.map_or(Vec::new(), |view| lines_of(view, &view.lines))
+}
+
+fn are_same(a: Option<&FileView>, b: Option<&FileView>) -> bool {
+    match (a, b) {
+        (Some(a), Some(b)) => have_same_lines(a, b),
+        _ => a.or(b).is_none_or(|only| only.total_lines == 0),
+    }
+}
+
+/// The side that has changed, unless they have in different ways.
+fn either<T: PartialEq>([base, ours, theirs]: [T; 3]) -> Option<T> {
+    if base == ours { Some(theirs) } else { (base == theirs || ours == theirs).then_some(ours) }
+}
+
+impl Sides {
+    /// The change that takes this one back.
+    pub fn reversed(self) -> Self {
+        Self { base: self.ours, ours: self.base }
+    }
+
+    pub fn changes_lines(&self) -> bool {
+        entry(self.ours.as_ref()).is_some() && !are_same(self.base.as_ref(), self.ours.as_ref())
+    }
+
+    pub fn changes_name(&self) -> bool {
+        entry(self.base.as_ref()) != entry(self.ours.as_ref())
+    }
+
+    /// Each stretch that the change is in, with all that the file has had there or beside it since: its lines in the base,
+    /// in ours and in the file `now`.
+    pub fn stretches(&self, now: Option<&FileView>) -> Vec<[std::ops::Range<usize>; 3]> {
+        let [base, ours, theirs] = [self.base.as_ref(), self.ours.as_ref(), now].map(lines);
+        let changes = [&ours, &theirs].map(|side| diff(base.iter(), side.iter()));
+        let mut all = Vec::from_iter(changes.iter().flatten().map(|it| it.before.clone()));
+        all.sort_by_key(|at| at.start);
+        all.dedup_by(|next, last| {
+            let touches = next.start <= last.end;
+            last.end = if touches { last.end.max(next.end) } else { last.end };
+            touches
+        });
+        let stretch = |at: std::ops::Range<usize>| {
+            let [ours, theirs] = changes.each_ref().map(|side| {
+                let from = side.partition_point(|it| it.before.end < at.start);
+                let to = side.partition_point(|it| it.before.start <= at.end);
+                let place = |count: usize, line| {
+                    side[..count].last().map_or(line, |it| it.after.end + line - it.before.end)
+                };
+                (place(from, at.start)..place(to, at.end), from < to)
+            });
+            ours.1.then_some([at, ours.0, theirs.0])
+        };
+        all.into_iter().filter_map(stretch).collect()
+    }
+
+    /// The merged name, unless the two sides' clash. So do a delete and a change to the lines.
+    fn name(&self, now: Option<&FileView>) -> Option<Option<Entry>> {
+        let all = [self.base.as_ref(), self.ours.as_ref(), now].map(entry);
+        if let [Some(base), Some(ours), Some(theirs)] = all {
+            let all = [base, ours, theirs];
+            let (path, mode) = either(all.map(|it| &it.path)).zip(either(all.map(|it| it.mode)))?;
+            return Some(Some(Entry { path: path.clone(), mode }));
+        }
+        let is_edited = self.changes_lines() || all[2].is_some() && !are_same(self.base.as_ref(), now);
+        either(all).filter(|name| name.is_some() || !is_edited).map(|name| name.cloned())
+    }
+}
+
+impl Draft {
+    /// Makes a change again in a file as it is `now`, which is a view of the whole. With no such file, it creates one.
+    pub fn take_change(&mut self, sides: &Sides, now: Option<&FileView>, on_clash: &OnClash) -> Result<()> {
+        let all @ [base, ours, _] = [sides.base.as_ref(), sides.ours.as_ref(), now];
+        let Some(last) = now.or(ours).or(base).map(|view| &view.last_entry) else { return Ok(()) };
+        let clash = |what: &str| -> Error { error!(Ambiguous, "{:?} cannot be merged: {what}", last.path) };
+        let own_name = || if sides.changes_name() { entry(ours).cloned() } else { Some(last.clone()) };
+        let name = match (sides.name(now), on_clash) {
+            (name, OnClash::Given(_)) => name.unwrap_or_else(own_name).or(Some(last.clone())),
+            (Some(name), _) => name,
+            (None, OnClash::Ours) => own_name(),
+            _ if entry(ours).and(entry(now)).is_some() => {
+                return Err(clash("the two sides give it different names or modes"));
+            }
+            _ => return Err(clash("one side changes it, and the other does not have it")),
+        };
+        let Some(name) = name else { return now.map_or(Ok(()), |now| self.delete(now)) };
+        let has_bytes = |view: &&FileView, bytes: &Bytes| {
+            view.lines
+                .blob
+                .as_ref()
+                .map_or_else(|| view.lines.text == bytes, |blob| blob.hash == Hash::of(bytes))
+        };
+        let has_lines =
+            !all.iter().flatten().any(|it| is_opaque(&it.lines) || it.last_entry.mode == Mode::Symlink);
+        let merged = match on_clash {
+            OnClash::Given(bytes) => {
+                match [now, ours].into_iter().flatten().find(|it| has_bytes(it, bytes)) {
+                    None if is_binary(bytes) || is_blob(bytes, bytes.len() as u64) && !has_lines => {
+                        let Some(now) = now else { return self.create(name, bytes.clone()) };
+                        return self.set_entry(now, Some(name)).and_then(|()| self.write(now, bytes.clone()));
+                    }
+                    None => attributed(bytes, [now, ours]),
+                    same => lines(same),
+                }
+            }
+            _ if are_same(base, ours) || are_same(ours, now) => lines(now),
+            _ if are_same(base, now) || now.is_none() => lines(ours),
+            OnClash::Ours if !has_lines => lines(ours),
+            _ => Some(all)
+                .filter(|_| has_lines)
+                .and_then(|all| merged(all.map(lines), on_clash))
+                .ok_or_else(|| clash("the two sides change the same lines"))?,
+        };
+        if name.mode == Mode::Symlink
+            && !matches!(&merged[..], [only] if only.is_unfinished() && only.blob.is_none())
+        {
+            return Err(clash("one side makes it a link, and the other changes its lines"));
+        }
+        let Some(now) = now else {
+            self.create_credited(name, &merged);
+            return Ok(());
+        };
+        self.set_entry(now, Some(name))?;
+        let replacements = differences(now, self.file(now), &merged);
+        self.replace(now, replacements, &[])
+    }
+}
+
+fn counts(lines: &[Line]) -> FxHashMap<LineId, u32> {
+    let mut counts = FxHashMap::default();
+    ids(lines).for_each(|id| *counts.entry(id).or_default() += 1);
+    counts
+}
+
+fn merged<'a>([base, ours, theirs]: [Vec<Line<'a>>; 3], on_clash: &OnClash) -> Option<Vec<Line<'a>>> {
+    let settle = |[base, ours, theirs]: [&[Line<'a>]; 3]| {
+        if ours.len() == theirs.len() && ours.iter().zip(theirs).all(|(a, b)| is_same_text(&a.text, &b.text))
+        {
+            return Some(theirs.to_vec());
+        }
+        let [old, mine, yours] = [base, ours, theirs].map(|lines| FxHashSet::from_iter(ids(lines)));
+        let is_removed = |id: LineId| old.contains(&id) && !(mine.contains(&id) && yours.contains(&id));
+        let both = theirs.iter().chain(ours).filter(|line| !line.id().is_some_and(is_removed));
+        Some(if *on_clash == OnClash::Both { both.cloned().collect() } else { ours.to_vec() })
+    };
+    let mut merged = match on_clash {
+        OnClash::Refuse(grain) => merge_identified(&base, &ours, &theirs, *grain)?,
+        _ => merge_by(
+            [&base[..], &ours, &theirs],
+            |line| line,
+            |line| &line.text,
+            (false, Equal::Once),
+            settle,
+        )?,
+    };
+    // Each side may have put one line in another place.
+    let (had, mut has, count) = (counts(&theirs), FxHashMap::<LineId, u32>::default(), merged.len());
+    merged.retain(|line| {
+        line.id().is_none_or(|id| {
+            *has.entry(id).or_default() += 1;
+            has[&id] <= had.get(&id).copied().unwrap_or(1)
+        })
+    });
+    if merged.len() < count && matches!(on_clash, OnClash::Refuse(_)) {
+        return None;
+    }
+    let usual = merged.iter().find_map(|line| ending(&line.text)).unwrap_or(b"\n");
+    for line in merged.iter_mut().rev().skip(1).filter(|line| line.is_unfinished()) {
+        *line = line.with_text(finished(&line.text, usual));
+    }
+    Some(merged)
+}
+
+/// The lines of a text that somebody has merged. One that is as either side has it keeps its writer.
+fn attributed<'a>(text: &'a [u8], sides: [Option<&'a FileView>; 2]) -> Vec<Line<'a>> {
+    let mut merged = Vec::from_iter(split_lines(text).map(Line::new));
+    for mut side in sides.map(lines) {
+        let placed = FxHashSet::from_iter(ids(&merged));
+        side.retain(|line| line.blob.is_none() && line.id().is_some_and(|id| !placed.contains(&id)));
+        let mut unknown = Vec::from_iter(merged.iter_mut().filter(|line| line.origin.is_none()));
+        let changes = diff(side.iter().map(Line::bare), unknown.iter().map(|line| line.bare()));
+        let (mut from, mut to) = (0, 0);
+        for change in changes.into_iter().chain([Change { before: side.len()..0, after: unknown.len()..0 }]) {
+            for (new, old) in unknown[to..change.after.start].iter_mut().zip(&side[from..]) {
+                **new = old.with_text(new.text.clone());
+            }
+            (from, to) = (change.before.end, change.after.end);
+        }
+    }
+    merged
+}

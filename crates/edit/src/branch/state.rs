@@ -1,0 +1,139 @@
+//! A branch's work, in the order of laying and by file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ogv_core::api::Merged;
+use ogv_core::branch::Anchor;
+use ogv_core::{Edit, EditId, FileId, OpId, Signed, Source};
+
+use crate::predict::source_of;
+
+/// A branch's state, and what its earlier merges mean for that.
+#[derive(Clone, Debug, Default)]
+pub struct Branch {
+    works: Vec<Arc<Signed>>,
+    made: BTreeMap<FileId, FileId>,
+    /// The edits that it settles, although a merge has applied them.
+    applied: BTreeSet<EditId>,
+    settled: BTreeSet<EditId>,
+    /// Each file's edits in order: the place of the work, and the edit's index there.
+    by_file: BTreeMap<FileId, Vec<(u32, u32)>>,
+}
+
+/// One edit on a branch.
+#[derive(Clone, Copy, Debug)]
+pub struct WorkEdit<'a> {
+    pub id: EditId,
+    pub work: &'a Signed,
+    pub edit: &'a Edit,
+    pub anchor: &'a Anchor,
+}
+
+fn order(work: &Signed) -> (u64, OpId) {
+    (work.op.branch().map_or(0, |it| it.number), work.id)
+}
+
+impl<'a> WorkEdit<'a> {
+    /// `None` unless the operation is work that has such an edit.
+    pub fn of(signed: &'a Signed, index: u32) -> Option<Self> {
+        let (work, id) = (signed.op.work()?, EditId { op: signed.id, index });
+        let (edit, anchor) = work.edits.get(index as usize).zip(work.anchors.get(index as usize))?;
+        Some(Self { id, work: signed, edit, anchor })
+    }
+
+    pub fn source(&self) -> Source {
+        source_of(self.work, self.id.index)
+    }
+
+    /// Whether it creates, moves, deletes or restores its file, or sets its mode.
+    pub fn names(&self) -> bool {
+        matches!(self.edit, Edit::Create { .. } | Edit::Name { change: Some(_), .. })
+    }
+
+    pub(super) fn order(&self) -> (u64, EditId) {
+        (order(self.work).0, self.id)
+    }
+}
+
+impl Branch {
+    /// `works` may come in any order. The others are as in [`BranchFacts`](ogv_core::api::BranchFacts).
+    pub fn new(works: Vec<Arc<Signed>>, merges: &[Merged], applied: &[EditId]) -> Self {
+        let made = merges.iter().flat_map(|it| it.merge.made.iter().copied()).collect();
+        Self { made, applied: applied.iter().copied().collect(), ..Self::default() }.with_only(works)
+    }
+
+    fn with_only(&self, mut works: Vec<Arc<Signed>>) -> Self {
+        works.sort_by_key(|work| order(work));
+        works.dedup_by_key(|work| work.id);
+        let mut branch = Self { made: self.made.clone(), applied: self.applied.clone(), ..Self::default() };
+        works.into_iter().for_each(|work| branch.add(work));
+        branch
+    }
+
+    /// Adds one work, unless it has that. This is quick for one that comes last.
+    pub fn add(&mut self, work: Arc<Signed>) {
+        if self.works.last().is_some_and(|last| order(last) >= order(&work)) {
+            *self = self.with_only(self.works.iter().cloned().chain([work]).collect());
+            return;
+        }
+        for WorkEdit { id, edit, .. } in (0..).map_while(|index| WorkEdit::of(&work, index)) {
+            let file = self.on_main(edit.file(id));
+            self.settled.extend(edit.settles());
+            self.by_file.entry(file).or_default().push((self.works.len() as u32, id.index));
+        }
+        self.works.push(work);
+    }
+
+    /// The branch with just these works, or `None` unless it has them all.
+    pub fn only(&self, works: &[OpId]) -> Option<Self> {
+        let wanted = BTreeSet::from_iter(works);
+        let works = Vec::from_iter(self.works.iter().filter(|it| wanted.contains(&it.id)).cloned());
+        (works.len() == wanted.len()).then(|| self.with_only(works))
+    }
+
+    /// In the order of laying.
+    pub fn works(&self) -> &[Arc<Signed>] {
+        &self.works
+    }
+
+    /// The tag that it starts from, if it is a release line.
+    pub fn tag(&self) -> Option<OpId> {
+        self.works.first()?.op.work()?.tag
+    }
+
+    /// Each file that merged work has created, and main's file that stands for it.
+    pub fn made(&self) -> &BTreeMap<FileId, FileId> {
+        &self.made
+    }
+
+    /// The id that a file has now, which is another once its creation is merged.
+    pub fn on_main(&self, file: FileId) -> FileId {
+        self.made.get(&file).copied().unwrap_or(file)
+    }
+
+    /// The files that it has edits of, ascending.
+    pub fn files(&self) -> impl Iterator<Item = FileId> {
+        self.by_file.keys().copied()
+    }
+
+    pub fn has_file(&self, file: FileId) -> bool {
+        self.by_file.contains_key(&file)
+    }
+
+    /// A file's edits that none settles, in order.
+    pub fn edits(&self, file: FileId) -> impl Iterator<Item = WorkEdit<'_>> {
+        let places = self.by_file.get(&file).into_iter().flatten();
+        let all = places.filter_map(|&(work, index)| WorkEdit::of(&self.works[work as usize], index));
+        all.filter(|it| !self.is_settled(it.id))
+    }
+
+    pub fn is_settled(&self, edit: EditId) -> bool {
+        self.settled.contains(&edit)
+    }
+
+    /// Whether it gives up an edit that a merge has put in main already.
+    pub(super) fn comes_too_late(&self, edit: &Edit) -> bool {
+        edit.settles().iter().any(|it| self.applied.contains(it))
+    }
+}

@@ -1,0 +1,310 @@
+//! Signs a draft as work on a branch. Its edits name gaps, which no merge keeps, so they are given rows in their place.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use ogv_core::api::Ack;
+use ogv_core::branch::{self, Act, Anchor, Row, Work, hash_of_origins};
+use ogv_core::{
+    Body, Credit, Cut, Edit, EditId, FileId, FileView, Hunk, Manner, OpId, Piece, Rename, Result, Span,
+    Terms, error, fail, limits,
+};
+use rustc_hash::FxHashMap;
+
+use super::sheet::Sheet;
+use crate::draft::blob_of;
+use crate::hunks::{FileDraft, require_whole};
+use crate::line::{Line, each_line, line_ids, lines_of};
+use crate::predict::places;
+use crate::replacement::{Replacement, window};
+use crate::rewrite::replacement;
+use crate::split::Size;
+use crate::{About, Draft, Sealed, Signer};
+
+/// Where work goes.
+#[derive(Clone, Debug)]
+pub struct Onto {
+    pub name: String,
+    /// More than that of every act which its author has seen under the name.
+    pub number: u64,
+    /// The tag that the branch starts from, if it is a release line.
+    pub tag: Option<OpId>,
+}
+
+impl Draft {
+    /// Whether [`Draft::seal_work`] can take this view for the one that the file's edits were made on.
+    pub fn stands_on(&self, view: &FileView) -> bool {
+        self.changed
+            .get(&view.file)
+            .is_none_or(|file| file.replacements(view).is_some() && file.has_seen(view))
+    }
+
+    /// Gives up some edits on a branch. Whatever else the draft does to their file takes their place.
+    pub fn settle_work(&mut self, file: FileId, edits: impl IntoIterator<Item = EditId>) {
+        let (settles, (hunks, keeps, terms)) = (Vec::from_iter(edits), Default::default());
+        if !settles.is_empty() {
+            let edit = Edit::Content { file: file.0, hunks, settles, keeps, terms };
+            self.changed.entry(file).or_default().edits.push(edit);
+        }
+    }
+
+    /// Signs the draft as one work, or as several if it is too large for that. With no edit, it only opens the branch.
+    ///
+    /// `views` gives each file that it changes as its author read it, and the cut of that read. `seen` is the cut for the rest.
+    pub fn seal_work<'a>(
+        mut self,
+        onto: &Onto,
+        views: impl Fn(FileId) -> Option<(&'a FileView, &'a Cut)>,
+        seen: &Cut,
+        signer: &Signer,
+        about: &About,
+    ) -> Result<Sealed> {
+        // Only the parts of a claim can hold more text than one operation.
+        for edit in self.created.iter_mut().filter(|it| !size_of(it, None).fits(0)) {
+            if let Edit::Create { content: Some(piece), terms, .. } = edit
+                && let (Piece::Text(text), []) = (&*piece, &terms.credits[..])
+            {
+                *piece = blob_of(&mut self.unchunked, text.clone())?;
+            }
+        }
+        let chunks = self.cut_chunks(signer)?;
+        let mut stages = Vec::from_iter((!chunks.is_empty()).then_some(chunks));
+        let mut files = Vec::new();
+        for (id, file) in self.changed.into_iter().filter(|(_, file)| !file.edits.is_empty()) {
+            let (view, cut) = views(id).unzip();
+            files.push(file.anchored(id, view, cut.unwrap_or(seen))?);
+            self.receipts.extend(file.receipts.into_iter().filter(|it| it.1 != Default::default()));
+        }
+        for mut edit in self.created {
+            edit.terms_mut().manner = Manner::Plain;
+            files.push(vec![(edit, Anchor { seen: seen.clone(), ..Anchor::default() })]);
+        }
+        let (mut after, mut op) = (about.after.clone(), OpId::default());
+        for (number, edits) in (onto.number..).zip(packed(files)?) {
+            let (edits, anchors) = edits.into_iter().unzip();
+            let act = Act::Work(Work { tag: onto.tag, edits, anchors });
+            let body = Body::Branch(branch::Branch { name: onto.name.clone(), number, act }.into());
+            let work = signer.sign_with(body, about, &after, &self.receipts)?;
+            op = work.signed.id;
+            after.push(Ack { op, receipt: Default::default() });
+            stages.push(vec![work]);
+        }
+        Ok(Sealed { op, stages })
+    }
+}
+
+type Anchored = Vec<(Edit, Anchor)>;
+
+fn size_of(edit: &Edit, anchor: Option<&Anchor>) -> Size {
+    let mut size = Size::of(edit, &|_| 0);
+    size.bytes += 40 * (1 + edit.terms().after.len()) + anchor.map_or(0, ogv_core::codec::size);
+    size
+}
+
+/// The edits of each work. Those of one file stay together.
+fn packed(files: Vec<Anchored>) -> Result<Vec<Anchored>> {
+    let (mut works, mut last, mut size) = (Vec::new(), Anchored::new(), Size::default());
+    for edits in files {
+        let own =
+            edits.iter().map(|(edit, anchor)| size_of(edit, Some(anchor))).fold(Size::default(), Size::plus);
+        if !own.fits(0) {
+            fail!(TooLarge, "a change to one file is too large to land on a branch at once"; "make it in several steps");
+        }
+        if !size.plus(own).fits(0) || last.len() + edits.len() > limits::EDITS / 2 {
+            works.push(std::mem::take(&mut last));
+            size = Size::default();
+        }
+        size = size.plus(own);
+        last.extend(edits);
+    }
+    works.push(last);
+    Ok(works)
+}
+
+impl FileDraft {
+    fn rename(&self) -> Option<(&Rename, &Terms)> {
+        self.edits.iter().find_map(|edit| match edit {
+            Edit::Name { change: Some(rename), terms, .. } => Some((rename, terms)),
+            _ => None,
+        })
+    }
+
+    /// Whether the view has the name that it changes, and just the lines that it deletes or restores.
+    fn has_seen(&self, view: &FileView) -> bool {
+        self.rename().is_none_or(|(Rename { spends, entry, seen, .. }, _)| {
+            let was_seen = |run: &Span<_>| seen.binary_search(&view.source(run.edit).edit).is_ok();
+            *spends == view.source(view.named_by).edit
+                && (entry.is_some() && view.entry.is_some() || require_whole(view).is_ok())
+                && (entry.is_some() || view.gaps.iter().all(was_seen))
+        })
+    }
+
+    /// All its hunks in order, by the numbers of their lines, unless the view lacks one's gaps or neighbours.
+    fn replacements(&self, view: &FileView) -> Option<Vec<Replacement>> {
+        let (read, mut all) = (window(view), Vec::new());
+        for edit in self.edits.iter().filter(|edit| !edit.hunks().is_empty()) {
+            let mut first = 0;
+            for (hunk, at) in edit.hunks().iter().zip(places(view, edit.hunks())?) {
+                let at = read.start + at.start as u32..read.start + at.end as u32;
+                if at.start.saturating_sub(1) < read.start || (at.end + 1).min(view.total_lines) > read.end {
+                    return None;
+                }
+                let lines = first..first + hunk.lines.iter().map(Piece::line_count).sum::<u32>();
+                first = lines.end;
+                all.push(Replacement {
+                    at,
+                    pieces: hunk.lines.clone(),
+                    credits: credits_within(edit, lines),
+                });
+            }
+        }
+        all.sort_by_key(|it| it.at.start);
+        Some(all)
+    }
+
+    /// At most one edit of the lines and one of the name, in the order in which they fit.
+    fn anchored(&self, FileId(file): FileId, view: Option<&FileView>, seen: &Cut) -> Result<Anchored> {
+        // A drop that keeps something is of a quiet copy, which is main's affair.
+        let drops = self.edits.iter().filter(|edit| edit.keeps().is_empty());
+        let mut settles = Vec::from_iter(BTreeSet::from_iter(drops.flat_map(Edit::settles).copied()));
+        let anchor = Anchor { seen: seen.clone(), ..Anchor::default() };
+        if self.rename().is_none() && self.edits.iter().all(|edit| edit.hunks().is_empty()) {
+            let (hunks, keeps, terms) = Default::default();
+            return Ok(vec![(Edit::Content { file, hunks, settles, keeps, terms }, anchor)]);
+        }
+        let view = view.filter(|view| self.has_seen(view));
+        let Some((view, replacements)) = view.and_then(|view| Some((view, self.replacements(view)?))) else {
+            fail!(Invalid, "a file has changed since the draft was made of it"; "read it whole, and make the change again");
+        };
+        // They lead to each of its author's edits that `seen` lacks.
+        let after = BTreeSet::from([view.deepest_content, view.deepest_name].map(|it| view.source(it).edit));
+        let (terms, mut edits) = (Terms { after: Vec::from_iter(after), ..Terms::default() }, Vec::new());
+        if !replacements.is_empty() {
+            let is_entry =
+                settles.is_empty() && self.edits.iter().all(|it| it.hunks().is_empty() || it.is_entry());
+            let mut written = written_out(view, replacements)?;
+            let mut rows = rows_of(view, &written);
+            let is_clear = require_whole(view).is_err() || Sheet::of(view).places(&rows, false).is_some();
+            if !is_clear {
+                written = vec![as_one(view, written)];
+                rows = rows_of(view, &written);
+            }
+            let (hunks, credits) = hunks_of(written);
+            let manner = if is_entry && is_clear { Manner::Entry } else { Manner::Plain };
+            let (terms, settles) = (Terms { manner, credits, ..terms.clone() }, std::mem::take(&mut settles));
+            let edit = Edit::Content { file, hunks, settles, keeps: Vec::new(), terms };
+            edits.push((edit, Anchor { rows, ..anchor.clone() }));
+        }
+        if let Some((Rename { entry, .. }, Terms { passes, .. })) = self.rename() {
+            let pins_lines = entry.is_none() || view.entry.is_none();
+            let holds = pins_lines.then(|| hash_of_origins(line_ids(view, &view.lines)));
+            let change =
+                Rename { spends: file, entry: entry.clone(), seen: Vec::new(), seen_short: Vec::new() };
+            let terms = Terms { passes: passes.clone(), ..terms };
+            let edit = Edit::Name { file, change: Some(change), settles, keeps: Vec::new(), terms };
+            let place = if view.entry.is_none() { 0 } else { edits.len() };
+            edits.insert(place, (edit, Anchor { was: view.entry.clone(), holds, ..anchor }));
+        }
+        Ok(edits)
+    }
+}
+
+/// The credits of some of an edit's lines, counted from the first of those.
+fn credits_within(edit: &Edit, lines: Range<u32>) -> Vec<Credit> {
+    let all = &edit.terms().credits;
+    let from = &all[all.partition_point(|it| it.first + it.lines.count <= lines.start)..];
+    let part = |credit: &Credit| {
+        let (from, to) = (credit.first.max(lines.start), (credit.first + credit.lines.count).min(lines.end));
+        let span =
+            Span { start: credit.lines.start + (from - credit.first), count: to - from, ..credit.lines };
+        Credit { first: from - lines.start, lines: span, ..credit.clone() }
+    };
+    from.iter().take_while(|it| it.first < lines.end && !lines.is_empty()).map(part).collect()
+}
+
+impl Replacement {
+    /// `count` is how many lines it has so far.
+    fn append(&mut self, count: &mut u32, next: Replacement) {
+        self.credits.extend(next.credits.into_iter().map(|it| Credit { first: it.first + *count, ..it }));
+        *count += next.pieces.iter().map(Piece::line_count).sum::<u32>();
+        self.pieces.extend(next.pieces);
+    }
+
+    fn credited<'a>(view: &FileView, lines: impl Iterator<Item = Line<'a>>) -> Self {
+        replacement(view, &mut FileDraft::default(), 0..0, &Vec::from_iter(lines.map(Line::carried)))
+    }
+}
+
+/// Puts the text and a credit in place of each copy.
+fn written_out(view: &FileView, mut all: Vec<Replacement>) -> Result<Vec<Replacement>> {
+    let copies = |it: &Replacement| it.pieces.iter().any(|piece| matches!(piece, Piece::Copy(_)));
+    if !all.iter().any(copies) {
+        return Ok(all);
+    }
+    let lines = each_line(view, &view.lines);
+    let by_copy =
+        FxHashMap::from_iter(lines.filter_map(|it| Some(((view.source(it.copy?.0).edit, it.copy?.1), it))));
+    for each in all.iter_mut().filter(|it| copies(it)) {
+        let mut count = 0;
+        for piece in std::mem::take(&mut each.pieces) {
+            let Piece::Copy(span) = piece else {
+                each.append(&mut count, Replacement::new(0..0, vec![piece]));
+                continue;
+            };
+            let lines: Option<Vec<_>> = (span.start..span.start + span.count)
+                .map(|it| by_copy.get(&(span.edit, it)).cloned())
+                .collect();
+            let lines = lines.ok_or_else(
+                || error!(Invalid, "a change on a branch cannot copy lines that its file lacks"; "give their text"),
+            )?;
+            each.append(&mut count, Replacement::credited(view, lines.into_iter()));
+        }
+        each.credits.sort_by_key(|it| it.first);
+    }
+    Ok(all)
+}
+
+/// One hunk for the whole file. Where main has doubled some lines, no shorter row may tell the copies apart.
+fn as_one(view: &FileView, all: Vec<Replacement>) -> Replacement {
+    let (lines, end) = (lines_of(view, &view.lines), view.total_lines);
+    let (mut whole, mut count, mut done) = (Replacement::new(0..end, Vec::new()), 0, 0);
+    for next in all.into_iter().chain([Replacement::new(end..end, Vec::new())]) {
+        let kept = &lines[std::mem::replace(&mut done, next.at.end as usize)..next.at.start as usize];
+        whole.append(&mut count, Replacement::credited(view, kept.iter().cloned()));
+        whole.append(&mut count, next);
+    }
+    whole
+}
+
+fn hunks_of(all: Vec<Replacement>) -> (Vec<Hunk>, Vec<Credit>) {
+    let (mut whole, mut count) = (Replacement::new(0..0, Vec::new()), 0);
+    let hunk = |next| {
+        whole.append(&mut count, next);
+        Hunk { spends: Vec::new(), lines: std::mem::take(&mut whole.pieces) }
+    };
+    (all.into_iter().map(hunk).collect(), whole.credits)
+}
+
+fn rows_of(view: &FileView, all: &[Replacement]) -> Vec<Row> {
+    let runs = &view.lines.origins;
+    let ends = runs.iter().scan(view.first_line, |end, run| {
+        *end += run.count;
+        Some(*end)
+    });
+    let ends = Vec::from_iter(ends);
+    let origins = |at: Range<u32>| {
+        let from = ends.partition_point(|end| *end <= at.start);
+        runs[from..].iter().zip(&ends[from..]).map_while(move |(run, end)| {
+            let (first, last) = (at.start.max(end - run.count), at.end.min(*end));
+            let (edit, start) = (view.source(run.edit).edit, run.start + (first - (end - run.count)));
+            (first < last).then(|| Span { edit, start, count: last - first })
+        })
+    };
+    let line = |number: u32| origins(number..number + 1).next().map(|it| (it.edit, it.start));
+    let row = |Replacement { at, .. }: &Replacement| Row {
+        above: at.start.checked_sub(1).and_then(line),
+        removes: origins(at.clone()).collect(),
+        below: line(at.end),
+    };
+    all.iter().map(row).collect()
+}

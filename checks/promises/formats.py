@@ -26,7 +26,10 @@ BODIES = [
     "step",
     "grant",
     "refuse",
+    "branch",
+    "protect",
 ]
+ACTS = ["work", "close", "review", "test"]
 STEPS = ["publish", "void", "withdraw", "renew"]
 
 
@@ -214,11 +217,53 @@ class Operation(Reader):
         _, _, _, op, _ = self.blob(), self.number(), self.number(), self.name(), self.number()
         return op
 
+    def anchor(self) -> None:
+        def origin() -> object:
+            return self.edit_id(), self.number()
+
+        self.many(
+            lambda: (self.many(origin), self.many(lambda: (origin(), self.number())), self.many(origin))
+        )
+        _ = self.many(self.entry), self.many(self.blob), self.many(self.position)
+
+    def branch(self) -> Event:
+        facts: Event = {"branch": self.blob().decode(), "number": self.number(), "act": ACTS[self.number()]}
+        match facts["act"]:
+            case "work":
+                _ = self.many(self.name), self.edits(), self.many(self.anchor)
+            case "close":
+                facts["works"] = self.many(self.name)
+            case "review":
+                facts |= {"state": self.name(), "approves": bool(self.number())}
+            case _:
+                facts |= {"test": self.blob().decode(), "states": self.many(self.name)}
+                facts |= {"cut": self.many(self.position), "passed": bool(self.number())}
+        return facts
+
+    def merge(self) -> Event:
+        facts: Event = {
+            "branch": self.blob().decode(),
+            "works": self.many(self.name),
+            "parts": self.many(self.name),
+        }
+        self.many(lambda: (self.edit_id(), self.edit_id()))
+        return facts
+
+    def rule(self) -> Event:
+        facts: Event = {
+            "paths": [path.decode(errors="replace") for path in self.many(self.blob)],
+            "approvals": self.number(),
+        }
+        _ = self.many(self.blob), self.many(self.blob), self.many(self.blob)
+        return facts | {"replaces": self.many(self.name)}
+
     def driver(self) -> Event:
         """A node's attempt names the `change` that a client signed."""
         match self.number():
+            case 2 if self.number() == 2:
+                return {"merges": self.many(self.merge), "tests": self.many(self.name)}
             case 2:
-                _ = self.number(), self.many(self.edit_id)
+                self.many(self.edit_id)
                 self.many(lambda: (self.edit_id(), self.short_ids()))
             case 3:
                 change, _, _, _ = self.name(), self.name(), self.number(), self.take(8)
@@ -263,6 +308,10 @@ class Operation(Reader):
         elif kind == 14:
             facts["about"] = [self.name()]
             self.number()
+        elif kind == 15:
+            facts = self.branch()
+        elif kind == 16:
+            facts = self.rule()
         else:
             raise ValueError(f"operations of kind {kind} are not understood")
         return facts

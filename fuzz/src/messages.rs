@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ogv_core::api::{Call, Filter, Frame, Request, Submission, Target};
+use ogv_core::api::{BranchReading, Call, Filter, Frame, Query, Request, Submission, Target};
 use ogv_core::{Purpose, RepoPath, Token, Wanted, WantedConflicts, codec};
 use ogv_net::{Network, Rpc};
 use tokio::time::sleep;
@@ -41,6 +41,13 @@ pub fn calls(token: &Token) -> Vec<Call> {
         Call::Authors { grants: vec![ids[7]] },
         Call::Grants { after: Some(ids[7]) },
         Call::Tags { name: Some("v1".into()), after: Some((1, ids[7])) },
+        Call::Query(Query::Branch(vec![BranchReading {
+            name: "fix".into(),
+            known: vec![ids[2]],
+            all_merges: true,
+        }])),
+        Call::Query(Query::Branches { filter: Default::default(), after: Some("f".into()), limit }),
+        Call::Query(Query::Rules),
         Call::Digest,
         Call::Status,
         Call::SetLayout(Box::new(layout(1).sign(&ADMIN))),

@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use ogv_core::branch::*;
 use ogv_core::*;
 
 use crate::cluster::{ADMIN, GENESIS, sign};
@@ -59,7 +60,7 @@ pub fn of_later_formats() -> Vec<Signed> {
     let at = |level, body| Operation::new(GENESIS.id, GENESIS.id, 1, body, &[]).at_level(level).sign(&ADMIN);
     let history = || OPS.iter().map(|signed| signed.op.body.clone());
     let two = history().chain(new_in_format_2()).map(|body| at(Level::READ_CLAIMS, body));
-    let three = history().chain(new_in_format_3()).map(|body| at(Level::FORMAT_3, body));
+    let three = history().chain(new_in_format_3()).chain(of_branches()).map(|body| at(Level::FORMAT_3, body));
     two.chain(three).collect::<Result<_>>().unwrap()
 }
 
@@ -125,4 +126,55 @@ fn new_in_format_3() -> Vec<Body> {
         })),
         Body::Refuse { attempt: change, seat: driver },
     ]
+}
+
+fn of_branches() -> Vec<Body> {
+    let (ops, file, state) = (vec![OPS[2].id], file(), Hash::default());
+    let hunks = vec![Hunk { spends: Vec::new(), lines: vec![Piece::Text("fir\n".into())] }];
+    let edits = vec![Edit::Content {
+        file: file.0,
+        hunks,
+        settles: Vec::new(),
+        keeps: Vec::new(),
+        terms: Terms::default(),
+    }];
+    let rows = vec![Row {
+        above: Some((file.0, 0)),
+        removes: vec![Span { edit: file.0, start: 1, count: 2 }],
+        below: None,
+    }];
+    let acts = [
+        Act::Work(Work { tag: Some(OPS[9].id), edits, anchors: vec![Anchor { rows, ..Anchor::default() }] }),
+        Act::Close(ops.clone()),
+        Act::Review(Review { state, approves: true }),
+        Act::Test(Test { name: "unit".into(), states: vec![state], cut: Cut::default(), passed: true }),
+    ];
+    let merges = vec![Merge {
+        name: "fix".into(),
+        works: ops.clone(),
+        parts: vec![OPS[3].id],
+        made: vec![(file, file)],
+    }];
+    let read = Basis { cut: Cut::default(), paths: vec!["d".into()] };
+    let (keys, tests) = (vec![ADMIN.public()], vec!["unit".into()]);
+    let rule = Protect {
+        paths: read.paths.clone(),
+        approvals: 1,
+        reviewers: keys.clone(),
+        tests,
+        testers: keys,
+        replaces: ops.clone(),
+    };
+    let others = [
+        Body::Claim(Box::new(Claim::merge(Merging { merges, tests: ops }, [&OPS[3]], read))),
+        Body::Protect(Box::new(rule)),
+        Body::LimitedGrant(
+            OPS[7].op.grant().unwrap().clone(),
+            Limits { branches_only: true, ..Limits::default() },
+        ),
+    ];
+    acts.map(|act| Body::Branch(Box::new(Branch { name: "fix".into(), number: 1, act })))
+        .into_iter()
+        .chain(others)
+        .collect()
 }

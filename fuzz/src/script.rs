@@ -3,6 +3,8 @@
 //! acknowledged, and those at
 //! earlier tokens what they were then.
 
+mod branches;
+
 use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
@@ -201,7 +203,7 @@ impl Script<'_> {
         let edits = self
             .saved
             .iter()
-            .flat_map(|it| (0..).map(|index| EditId { op: it.id, index }).zip(it.op.edits()));
+            .flat_map(|it| (0..).map(|index| EditId { op: it.id, index }).zip(it.op.body.written()));
         let fitting = edits.filter(|(id, edit)| edit.file(*id).0 == file.unwrap_or(*id));
         match Vec::from_iter(fitting.map(|(id, _)| id)) {
             fitting if !fitting.is_empty() && self.below(16)? > 0 => self.input.choose(&fitting).copied(),
@@ -311,7 +313,7 @@ impl Script<'_> {
     fn body(&mut self) -> Result<Body> {
         let key = SecretKey::from_seed([2 + self.below(2)? as u8; 32]).public();
         let grant = Grant { key, name: "other".into(), kind: Kind::Agent, admin: false, vouch: false };
-        Ok(match self.below(40)? {
+        Ok(match self.below(48)? {
             0 => Body::Genesis { policy: 1, nonce: 0, admin: grant, level: Level::FORMAT_1 },
             1 => self.either(Body::Grant(grant), Body::Revoke(key))?,
             2 => Body::Tag(Tag {
@@ -337,6 +339,7 @@ impl Script<'_> {
                     [Step::Publish, Step::Publish, Step::Publish, Step::Void, Step::Withdraw, Step::Renew];
                 Body::Step { claim: self.claimed()?.id, step: *self.input.choose(&steps)? }
             }
+            40.. => self.of_branches()?,
             _ => Body::Edits(self.some(Self::edit)?),
         })
     }
@@ -363,7 +366,8 @@ impl Script<'_> {
             if self.input.arbitrary()? { Target::Path(self.path()?) } else { Target::File(self.file()?) };
         let (scope, limit, ids) = (self.path()?, self.short()?, self.some(Self::op)?);
         let (stream, packs) = (self.position()?.stream, self.number()?..self.number()?);
-        Ok(match self.below(24)? {
+        Ok(match self.below(26)? {
+            24.. => Call::Query(self.about_branches()?),
             0 => Call::List {
                 scope,
                 recursive: self.input.arbitrary()?,

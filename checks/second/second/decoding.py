@@ -188,11 +188,47 @@ class _OperationReader(Reader):
     def skip_grant(self) -> None:
         _key, _name, _kind_admin_and_vouch = self.id(), self.string(), self.take(3)
 
+    def skip_merge(self) -> None:
+        _name, _works, _parts = self.string(), self.each(self.id), self.each(self.id)
+        _made = self.each(lambda: (self.edit_id(), self.edit_id()))
+
+    def skip_anchor(self) -> None:
+        def origin() -> tuple[EditId, int]:
+            return self.edit_id(), self.number()
+
+        for _row in range(self.number()):
+            _above, _removes = self.option(origin), self.each(lambda: (origin(), self.number()))
+            _below = self.option(origin)
+        _was, _holds, _seen = self.option(self.entry), self.option(self.id), self.cut()
+
+    def skip_branch(self) -> None:
+        """Its edits enter the id, and no file."""
+        _name, _number = self.string(), self.number()
+        match self.choice(4):
+            case 0:
+                _tag, _edits, _anchors = (
+                    self.option(self.id),
+                    self.each(self.edit),
+                    self.each(self.skip_anchor),
+                )
+            case 1:
+                _works = self.each(self.id)
+            case 2:
+                _state, _approves = self.id(), self.take(1)
+            case _:
+                _test, _states, _cut, _passed = self.string(), self.each(self.id), self.cut(), self.take(1)
+
+    def skip_rule(self) -> None:
+        _paths, _approvals, _reviewers = self.each(self.string), self.number(), self.each(self.id)
+        _tests, _testers, _replaces = self.each(self.string), self.each(self.id), self.each(self.id)
+
     def is_change(self) -> bool:
         """Reads a claim's driver."""
         driver = self.choice(2 if self.format == 2 else 4)
-        if driver == 2:
-            _withdraws, _pathless = self.take(1), self.each(self.edit_id)
+        if driver == 2 and self.choice(3) == 2:
+            _merges, _tests = self.each(self.skip_merge), self.each(self.id)
+        elif driver == 2:
+            _pathless = self.each(self.edit_id)
             _deletes = self.each(lambda: (self.edit_id(), self.each(lambda: self.take(8))))
         if driver == 3:
             _change, _author, _withdraws_and_cluster = self.id(), self.id(), self.take(9)
@@ -208,7 +244,7 @@ class _OperationReader(Reader):
         _read = self.option(lambda: (self.cut(), self.each(self.string)))
 
     def body(self, op: Operation) -> None:
-        match body := self.choice({1: 8, 2: 14, 3: 15}[self.format]):
+        match body := self.choice({1: 8, 2: 14, 3: 17}[self.format]):
             case 0:
                 policy, _nonce = self.number(), self.number()
                 if policy != 1:
@@ -237,6 +273,10 @@ class _OperationReader(Reader):
                 op.step = self.id(), self.choice(4)
             case 14:
                 op.refuses, _seat = self.id(), self.number()
+            case 15:
+                self.skip_branch()
+            case 16:
+                self.skip_rule()
             case _:
                 self.skip_grant()
                 _limits = self.option(lambda: self.each(self.string)), self.option(self.number), self.take(1)

@@ -1,5 +1,6 @@
 //! The formats as `docs/formats.md` gives them. A change to a golden value here breaks stored data.
 
+mod branches;
 mod canonical;
 mod format_2;
 mod format_3;

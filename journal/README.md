@@ -26,6 +26,7 @@ These replace what the pages below say on the same subjects.
 | [A held edit has no turn of its own](holds.md) | Why a stale edit needs no announcing |
 | [Notes for directory moves](notes-for-directory-moves.md) | How a late file learns of a move |
 | [A list's entry is an edit that cannot conflict](entries.md) | Insertions that cannot conflict |
+| [A list is replayed to place its gone lines](gone-lines-in-lists.md) | Where an undo puts a line back among entries |
 | [A line with no newline keeps its place](a-lent-newline.md) | Why no two lines of a list change their order |
 | [Git has one held edit in each file](one-held-edit-of-gits.md) | Imports beside people's work |
 | [A decision judges each moved line](moved-lines-in-a-decision.md) | Keeping a side without losing a moved line |

@@ -105,10 +105,7 @@ About 290 more seeds of lists, from 95000 and from 96000, then passed 285,000 st
 
 | Seed | What happens | It looks like |
 |---|---|---|
-| 95094 | The undo of a merge by hand puts a line above entries that it had been below. | A wrong answer. |
-| 96076 | A redo puts an entry above lines that it had been below, after 24 steps. | A wrong answer. |
 | 95117 | An undo by author, from an old read, takes back a merge and the undo that had held its edit again. The edit's lines go, and it is not held. | A wrong answer. The result says only that a line stays out. |
-| 96136 | The undo of a keep swaps two lines. | A wrong answer. |
 | 96117, 96121 | After `--all`, a line that the conflict showed is neither in the tree nor held. In 96117 the decision is from an old read. | Unknown. |
 
 The three lost lines have since been traced, and are the product's fault.
@@ -116,12 +113,10 @@ The three lost lines have since been traced, and are the product's fault.
 - **96117 and 96121.** A decision put a held line beside an entry, and was undone. `woven_base` takes back the undo and not the decision, so `--all` takes the line for one that somebody has removed.
 - **95117** needs no list. Two undos of one decision share one held copy, which goes when its undo is undone, while the other undo keeps the lines out.
 
-`1dd27a34` ends those three stories, and is reverted: only the tests of `lines`, `cases` and `reduce` have run on it. With it, a held change to several files is still lost in the second way, and seed 97212 swaps two lines, as it does without.
-Each repair of order has exposed more seeds. Two rules of reduction, not yet tried, may end most: a returning line takes its own old place in the lasting order, and an unfinished last line keeps its place there.
+`1dd27a34` ends those three stories, and is reverted: only the tests of `lines`, `cases` and `reduce` have run on it. With it, a held change to several files is still lost in the second way.
+Each repair of order had exposed more seeds. [A replay of the list](../gone-lines-in-lists.md) has replaced those repairs, and ended seeds 95094, 96076, 96136 and 97212.
 
 With seed 95134 the account did not know a refusal: a change cannot be kept while its file has lost its path. It now decides that conflict first, as advised.
 
 A struck held line comes in only if the decision put in some line of the striking edit, or of the hunk that it struck from. Otherwise nothing shows whether the two were taken or dropped, and the result names the line.
 That is so in the lists of seed 71010. A merge by hand closed both an edit and its held undo, and left the lines as it would have by dropping both. To bring the line in could overrule that decision. History has it.
-
-A gone line is gathered only while the line that the entries named is still the one below its gap, and through at most eight entries that hang on each other.

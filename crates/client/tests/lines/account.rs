@@ -64,10 +64,9 @@ fn the_open_stories_of_lists_still_fail() {
     }
 }
 
-/// In each, with its seed, an entry crosses a last line that has no newline.
 #[test]
-fn so_is_every_line_beside_an_unfinished_one() {
-    for line in include_str!("unfinished-stories.jsonl").lines() {
+fn the_ended_stories_of_lists_pass() {
+    for line in include_str!("ended-stories.jsonl").lines() {
         let (seed, (endings, history)): (u32, (u8, Vec<Step>)) = serde_json::from_str(line).unwrap();
         run_at(Level::SUPPORTED, async |world| Play::through(world, true, endings, &history).await)
             .unwrap_or_else(|why| panic!("seed {seed}: {why}"));

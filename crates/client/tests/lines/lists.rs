@@ -312,3 +312,36 @@ fn a_line_returns_above_an_entry_though_the_next_entry_has_been_replaced() {
         assert_eq!(world.text("log").await, lines("1 2 a1 3 b"));
     })
 }
+
+#[test]
+fn an_undo_that_races_with_an_entry_moves_no_line_past_it() {
+    run(async |world| {
+        let [log, _] = world.start_with([("log", "1 2 3 4 5"), (".ogvrules", "log=all")]).await;
+        let edit = world.land('A', [put(&log, "1 a 3 5")]).await;
+        let (read, undo) =
+            (world.read("log").await, Undo { op: Some(edit.op.to_string()), ..Undo::default() });
+        let early = world.by('D').plan_undo(&undo).await.unwrap();
+        world.land('B', [splice(&read, 2..2, "b")]).await;
+        world.race(world.by('D'), early).await.unwrap();
+        assert_eq!(world.text("log").await, lines("1 2 b 3 4 5"));
+    })
+}
+
+/// The first undo has not seen the entry, and its line lands below that. The other line must follow it there.
+#[test]
+fn lines_return_in_their_order_though_a_race_has_put_one_below_an_entry() {
+    run(async |world| {
+        let [log, _] = world.start_with([("log", "0 1 2"), (".ogvrules", "log=all")]).await;
+        let first = world.land('A', [put(&log, "0 2")]).await;
+        let second = world.land('A', [put(&world.read("log").await, "0")]).await;
+        let read = world.read("log").await;
+        let undo = Undo { op: Some(first.op.to_string()), ..Undo::default() };
+        let early = world.by('D').plan_undo(&undo).await.unwrap();
+        world.land('B', [splice(&read, 1..1, "b")]).await;
+        world.clock.fetch_add(1500, Relaxed);
+        world.race(world.by('D'), early).await.unwrap();
+        assert_eq!(world.text("log").await, lines("0 b 1"));
+        world.undo(second.op).await;
+        assert_eq!(world.text("log").await, lines("0 b 1 2"));
+    })
+}

@@ -6,6 +6,7 @@ mod claims;
 mod conflicts;
 mod contenders;
 mod fates;
+mod gone;
 mod imaged;
 mod leaves;
 mod listing;
@@ -14,6 +15,7 @@ pub(crate) mod reader;
 mod seen;
 mod settling;
 mod sides;
+mod spliced;
 mod trace;
 mod woven;
 

@@ -7,6 +7,7 @@ mod form;
 pub(crate) mod ledger;
 pub(crate) mod marks;
 mod place;
+pub(crate) mod places;
 pub(crate) mod pool;
 pub(crate) mod record;
 mod records;

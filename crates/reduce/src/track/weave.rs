@@ -21,12 +21,12 @@ type Key = (i8, i128, EditId, u32);
 
 /// A line, and how it hangs. `None` is the end of the file.
 #[derive(Clone, Copy)]
-struct Hanging {
+pub(super) struct Hanging {
     line: Option<LineId>,
     /// `None` for the end, which is earlier than any line.
     turn: Option<u64>,
-    on: Option<Line>,
-    key: Key,
+    pub on: Option<Line>,
+    pub key: Key,
 }
 
 /// Some runs that are in that order.
@@ -148,23 +148,6 @@ fn place_of(weave: &mut impl Woven, line: Line) -> Result<u64> {
     Ok(if is_above { anchor - between } else { anchor + 1 + between })
 }
 
-/// Of the lines that a hunk has removed, how many stood in a row from the first, with none of the file's between them.
-pub(crate) fn in_a_row(weave: &mut impl Woven, removed: &[Line]) -> Result<usize> {
-    let [first, _, ..] = *removed else { return Ok(removed.len()) };
-    let top = hanging(weave, Some(first))?;
-    let count = first_not(1..removed.len() as u64, |index| {
-        let Some(at) = place_of(weave, removed[index as usize])?.checked_sub(1) else { return Ok(true) };
-        // What has taken their place hangs on the first.
-        let above = line_at(weave, at)?;
-        let mut holder = hanging(weave, Some(above))?;
-        while holder.turn > top.turn {
-            holder = hanging(weave, holder.on)?;
-        }
-        Ok(holder.line == top.line || stands_before(weave, above, first)?)
-    })?;
-    Ok(count as usize)
-}
-
 /// The first number for which `holds` does not, or the end. It holds for all before that one, and none after.
 fn first_not(mut among: Range<u64>, mut holds: impl FnMut(u64) -> Result<bool>) -> Result<u64> {
     while !among.is_empty() {
@@ -179,7 +162,7 @@ fn line_at(weave: &mut impl Woven, at: u64) -> Result<Line> {
     Ok(weave.record(maker)?.shape.line_after(maker, gap).expect("the file has that line"))
 }
 
-fn hanging(records: &mut impl Lookup, line: Option<Line>) -> Result<Hanging> {
+pub(super) fn hanging(records: &mut impl Lookup, line: Option<Line>) -> Result<Hanging> {
     let Some(Line { maker, number, .. }) = line else {
         return Ok(Hanging { line: None, turn: None, on: None, key: Key::default() });
     };
@@ -200,8 +183,18 @@ fn hanging(records: &mut impl Lookup, line: Option<Line>) -> Result<Hanging> {
     })
 }
 
+/// The first line of an applied edit among a line, the one that it hangs on, and so on.
+pub(crate) fn applied_holder(records: &mut impl Lookup, mut line: Option<Line>) -> Result<Option<Line>> {
+    while let Some(Line { maker, .. }) = line
+        && !records.record(maker)?.applied()
+    {
+        line = hanging(records, line)?.on;
+    }
+    Ok(line)
+}
+
 /// Whether `a` stands before `b`, whatever their endings. It climbs from the one with the later turn until they meet.
-pub(crate) fn stands_before(records: &mut impl Lookup, a: Line, b: Line) -> Result<bool> {
+fn stands_before(records: &mut impl Lookup, a: Line, b: Line) -> Result<bool> {
     let (mut lines, mut keys) =
         ([hanging(records, Some(a))?, hanging(records, Some(b))?], [Key::default(); 2]);
     while lines[0].line != lines[1].line {

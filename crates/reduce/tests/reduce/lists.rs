@@ -136,7 +136,7 @@ fn every_entry_applies_as_it_was_meant_and_no_two_lines_ever_change_places() {
         let (file, mut order) = (Target::File(FileId(nth(&first, 0))), BTreeSet::new());
         let mut replicas = [(); 3].map(|()| Repository::default());
         replicas.iter_mut().for_each(|replica| replica.add(&first).unwrap());
-        let mut log = vec![first];
+        let (mut log, mut states) = (vec![first], Vec::new());
         let mut read = |replica: &Repository, fates| {
             let view = replica.read(&file, &Wanted { fates, ..Wanted::default() }).unwrap();
             let lines = Vec::from_iter(String::from_utf8_lossy(&view.lines.text).lines().map(String::from));
@@ -171,6 +171,36 @@ fn every_entry_applies_as_it_was_meant_and_no_two_lines_ever_change_places() {
             meant.splice(at, new);
             assert_eq!(read(&replicas[here], Vec::new()).1, meant, "seed {seed}");
             log.push(signed);
+            states.push(read(&replicas[here], log.iter().map(|it| it.id).collect()));
+        }
+        // Gone lines are traced to the order that they had on any replica. A state in which an edit that stays was
+        // displaced cannot count: an entry above that edit's lines then stood below those that it replaces.
+        for replica in &mut replicas {
+            log.iter().for_each(|signed| replica.add(signed).unwrap());
+            let lines = with_gone_lines(replica, &file, &log);
+            let (last, _) = read(replica, log.iter().map(|it| it.id).collect());
+            let is_displaced = |(edit, fate): &(EditId, Fate)| {
+                *fate != Fate::Applied && last.fates.contains(&(*edit, Fate::Applied))
+            };
+            for (_, then) in states.iter().filter(|(view, _)| !view.fates.iter().any(is_displaced)) {
+                let places = then.iter().filter_map(|line| lines.iter().position(|it| it == line));
+                assert!(places.is_sorted(), "seed {seed}: {then:?} in {lines:?}");
+            }
         }
     }
+}
+
+/// The lines of that test's file, with all those that are gone in their places.
+fn with_gone_lines(replica: &Repository, file: &Target, log: &[Signed]) -> Vec<String> {
+    let conflicts = WantedConflicts::Undoing(log.iter().map(|it| it.id).collect());
+    let view = replica.read(file, &Wanted { conflicts, ..Wanted::default() }).unwrap();
+    let mut lines = singly(&view, &view.lines.origins);
+    for gone in view.trace.as_ref().unwrap().gone.iter().rev() {
+        lines.splice(gone.at as usize..gone.at as usize, singly(&view, &[gone.lines]));
+    }
+    let text = |line: &Span| match log.iter().position(|it| it.id == line.edit.op).unwrap() {
+        0 => ["a", "b", "c"][line.start as usize].into(),
+        index => format!("{}.{}", index - 1, line.start),
+    };
+    lines.iter().map(text).collect()
 }

@@ -13,7 +13,17 @@ the way.
 
 **Test.** `checks/bugs/tests/decisions/keep-all-does-not-double-a-file.py`.
 
-**Cost.** A fetch of that change, when a decision restores a file. The held edit is not moved to the other file.
+**Cost.** A fetch of that change, when a decision restores a file.
 
-**Still open.** So [such an edit cannot be kept](../../checks/bugs/tests/decisions/edit-of-a-joined-file-can-be-kept.py). It could be merged into the other file by the identity of its lines, but that was not tried.
-It is an applied edit of the deleted file, and an undo reads one file's trace. So undoing it would leave its lines in the joined file, which is a wrong answer in place of a refusal.
+**Keeping such an edit.** It is [made again in the other file](../../checks/bugs/tests/decisions/edit-of-a-joined-file-can-be-kept.py), by the identity of its lines. Seed 12 of the account of lines, with 150 histories, showed two needless refusals of that.
+
+| It was refused if | Cause | Fix |
+|---|---|---|
+| The edit had a rival in the deleted file. | It was compared with its own base, so the rival's lines counted as a change since the join. | The decision is worked out in the deleted file, as any other is, and what it replaces there is replaced in the other file. |
+| The change edited both files. | A file of the change could not also be where another's lines had gone. | It can, unless the change also moves or deletes it. |
+
+The second one's test then lost a line. The undo of the change had planned the other file before it learned of the decision, so it removed the new line and left the old one out. It now plans that file again.
+A redo of the keep also left the change held, as it took the copy for an edit that the file's deleter might have seen. The tests are in `crates/client/tests/lines/paths.rs`.
+
+**Still refused.** If the lines have changed in the other file, no side shows that, so the refusal is right. The account does not know it, and would report it.
+A change to both files cannot be kept a second time after its keep is undone, if its two parts are near each other. A line that comes back spends 64 gaps on each side, and the two parts are separate edits. One edit for both would end that.

@@ -220,8 +220,13 @@ impl Draft {
             };
             let taken = Vec::from_iter(with_text(view, &held, false).into_iter().filter(is_taken));
             if !taken.is_empty() {
+                let settled = contest.carried(&taken);
+                let treatment = match decision {
+                    Decision::All => Treatment::Combine { grain: None, revives: false },
+                    _ => Treatment::Take(taken),
+                };
                 return self.apart(|draft| {
-                    draft.take_into_joined(heir, view, &taken, &contest.carried(&taken))?;
+                    draft.take_into_joined(heir, (view, conflict), &treatment, &settled)?;
                     draft.drop_all(view, &held, &[]);
                     Ok(())
                 });
@@ -530,7 +535,7 @@ impl Draft {
 
 /// Those of `edits` whose lines are to be combined. An attempt adds only what no open subject has, and a later
 /// attempt at a change takes the place of an earlier one.
-fn with_text<'a>(view: &FileView, edits: &[&'a Contender], revives: bool) -> Vec<&'a Contender> {
+pub(crate) fn with_text<'a>(view: &FileView, edits: &[&'a Contender], revives: bool) -> Vec<&'a Contender> {
     let remade = edits.iter().filter(|each| !is_decision(view, each)).flat_map(|each| &each.settles);
     let remade = BTreeSet::from_iter(remade.map(|(subject, _)| *subject));
     let adds = |each: &Contender| {

@@ -226,7 +226,10 @@ impl Draft {
             }
             _ => true,
         };
-        for (view, conflict) in case.files() {
+        // A joined file's edits must fit beside those that the change makes in its heir.
+        let mut files = Vec::from_iter(case.files());
+        files.sort_by_key(|(view, _)| !view.gaps.is_empty() && case.heir(view).is_some());
+        for (view, conflict) in files {
             let contest = Contest::new(view, &FileDraft::default());
             let held = Case { covered: None, ..*case }.held(&contest, conflict);
             // A change is decided whole, so it cannot leave open an edit that has come to wait with it.
@@ -294,8 +297,26 @@ impl Draft {
         if is_new && conflict.behind.iter().any(|each| each.source == 0) {
             fail!(Ambiguous, "another held change creates {:?}", view.last_entry.path; "decide that one first");
         }
+        let taking = || match decision {
+            // What a lost decision removed, it chose against, and that is not to keep all.
+            Decision::All if has_rivals(view, conflict) || current.iter().any(|it| is_decision(view, it)) => {
+                Treatment::Combine { grain: None, revives: true }
+            }
+            Decision::Merge(grain) if has_rivals(view, conflict) => {
+                Treatment::Combine { grain: Some(*grain), revives: false }
+            }
+            // A list keeps every entry, so one takes no other's place.
+            Decision::Keep(_)
+                if has_rivals(view, conflict)
+                    && current.iter().any(|it| case.is_loose(view, it))
+                    && current.iter().all(|it| !it.claimed && only_adds(view, it)) =>
+            {
+                Treatment::Combine { grain: None, revives: false }
+            }
+            _ => Treatment::Take(ends(&current)),
+        };
         if let Some(heir) = case.heir(view).filter(|_| !is_new && merged.is_none()) {
-            return self.take_into_joined(heir, view, &current, &contest.carried(&content));
+            return self.take_into_joined(heir, (view, conflict), &taking(), &contest.carried(&content));
         }
         if let Some(heir) = case.heir(view).filter(|_| is_new) {
             if heir.entry.is_none() && !matches!(name, Some((_, None))) {
@@ -393,27 +414,10 @@ impl Draft {
             }
             (None, _) => {}
         }
-        let treatment = match (merged, decision) {
-            (Some(treatment), _) => treatment,
-            _ if current.is_empty() => return if name.is_some() { self.fit_link(view) } else { Ok(()) },
-            // What a lost decision removed, it chose against, and that is not to keep all.
-            (_, Decision::All)
-                if has_rivals(view, conflict) || current.iter().any(|it| is_decision(view, it)) =>
-            {
-                Treatment::Combine { grain: None, revives: true }
-            }
-            (_, Decision::Merge(grain)) if has_rivals(view, conflict) => {
-                Treatment::Combine { grain: Some(*grain), revives: false }
-            }
-            // A list keeps every entry, so one takes no other's place.
-            (_, Decision::Keep(_))
-                if has_rivals(view, conflict)
-                    && current.iter().any(|it| case.is_loose(view, it))
-                    && current.iter().all(|it| !it.claimed && only_adds(view, it)) =>
-            {
-                Treatment::Combine { grain: None, revives: false }
-            }
-            _ => Treatment::Take(ends(&current)),
+        let treatment = match merged {
+            Some(treatment) => treatment,
+            None if current.is_empty() => return if name.is_some() { self.fit_link(view) } else { Ok(()) },
+            None => taking(),
         };
         self.treat(contest, conflict, &content, treatment)?;
         self.revive(view)

@@ -8,15 +8,16 @@
 
 use std::collections::BTreeSet;
 
-use ogv_core::{Contender, FileView, Result, fail};
+use ogv_core::{Conflict, Contender, FileView, Result, TrackKind, fail};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::contest::{ends, require_sides, sides};
+use crate::blend::Blend;
+use crate::contest::{in_tree, require_sides, sides};
+use crate::decide::{Treatment, with_text};
 use crate::hunks::require_whole;
 use crate::line::{Line, ids, lines_of};
 use crate::rewrite::Rewrite;
-use crate::version::versions_of;
-use crate::{Case, Draft, Left, diff};
+use crate::{Case, Draft, Left};
 
 impl Draft {
     /// Carries out a held `delete` of `view`. If the heir has lines that the deleter had not seen, as when the file was
@@ -44,43 +45,58 @@ impl Draft {
         self.replace(heir, replacements, &[])
     }
 
-    /// Makes in `heir` the changes of some content edits of `view`, which was joined to it. `settled` has them, and
-    /// the open edits under them.
-    pub(crate) fn take_into_joined(
+    /// Makes in `heir` what a `treatment` would change in `view`, which was joined to it. `settled` has the edits that it
+    /// takes, and the open ones under them. No side shows the heir, so it replaces nothing that was written there.
+    pub(crate) fn take_into_joined<'a>(
         &mut self,
         heir: &FileView,
-        view: &FileView,
-        edits: &[&Contender],
-        settled: &[&Contender],
+        (view, conflict): (&'a FileView, &'a Conflict),
+        treatment: &Treatment<'a>,
+        settled: &[&'a Contender],
     ) -> Result<()> {
-        let (mut rewrite, old) = (Rewrite::new(heir), Rewrite::new(view));
-        let places = FxHashMap::from_iter(ids(&rewrite.standing).zip(0u32..));
-        let place = |at: usize| places.get(&old.standing.get(at)?.id()?).copied();
-        for version in versions_of(view, &ends(edits), |_| true)? {
-            let is_intact = ids(old.now(&version.at)?).eq(ids(&version.base));
-            let own = FxHashSet::from_iter(ids(&version.base));
-            for change in diff(ids(&version.base), ids(&version.lines)) {
-                let (first, count) =
-                    (version.at.start as usize + change.before.start, change.before.len() as u32);
-                let below_the_last = || Some(place(first.checked_sub(1).filter(|_| count == 0)?)? + 1);
-                let is_whole =
-                    |start: &u32| (0..count).all(|it| place(first + it as usize) == Some(start + it));
-                let new = &version.lines[change.after];
-                let is_new = ids(new).all(|id| own.contains(&id) || !places.contains_key(&id));
-                let Some(start) =
-                    below_the_last().or(place(first)).filter(|it| is_intact && is_new && is_whole(it))
-                else {
-                    fail!(
-                        Ambiguous, "the lines of the deleted {:?} are in {:?} now, and have changed", view.last_entry.path, heir.last_entry.path;
-                        "drop what is held, and make it again there"
-                    );
-                };
-                rewrite.put(start..start + count, new.iter().cloned().map(Line::carried).collect());
+        let rivals = Vec::from_iter(in_tree(conflict).filter(|each| each.track == TrackKind::Content));
+        let mut blend = Blend::new(view, settled);
+        match treatment {
+            Treatment::Take(taken) => {
+                blend.take(taken, settled, &rivals, self)?;
+                self.keep_moved_lines_once(&mut blend.rewrite, taken, &rivals);
             }
+            Treatment::Combine { grain, revives } => {
+                blend.combine(&with_text(view, settled, *revives), &rivals, *grain, self)?
+            }
+            Treatment::Revert | Treatment::Write { .. } => unreachable!("these take no edit"),
+        }
+        self.name_doubled_lines(&blend.rewrite, settled);
+        let (mut rewrite, old) = (Rewrite::new(heir), blend.rewrite);
+        let places = FxHashMap::from_iter(ids(&rewrite.standing).zip(0u32..));
+        let place = |at: u32| {
+            places.get(&old.standing.get(at.checked_sub(view.first_line)? as usize)?.id()?).copied()
+        };
+        let going = old.balance().filter(|(_, count)| *count < 0).filter_map(|(line, _)| line.id());
+        let (going, placed) = (FxHashSet::from_iter(going), &self.file(heir).placed);
+        for (at, new) in old.changes() {
+            let (first, count) = (at.start, at.end - at.start);
+            let below_the_last = || Some(place(first.checked_sub(1).filter(|_| count == 0)?)? + 1);
+            let is_whole = |start: &u32| (0..count).all(|it| place(first + it) == Some(start + it));
+            let is_new =
+                ids(new).all(|id| going.contains(&id) || !places.contains_key(&id) && !placed.contains(&id));
+            let Some(start) = below_the_last().or(place(first)).filter(|it| is_new && is_whole(it)) else {
+                fail!(
+                    Ambiguous, "the lines of the deleted {:?} are in {:?} now, and have changed", view.last_entry.path, heir.last_entry.path;
+                    "drop what is held, and make it again there"
+                );
+            };
+            rewrite.put(start..start + count, new.iter().cloned().map(Line::carried).collect());
         }
         self.account.remove(heir, &Vec::from_iter(rewrite.removed()?.into_iter().cloned()));
         self.file(heir).leaves_a_target = Some(rewrite.leaves_a_target());
         let replacements = rewrite.replacements(self.file(heir))?;
+        if replacements.iter().any(|it| self.file(heir).touches(&it.at)) {
+            fail!(
+                Ambiguous, "the lines of the deleted {:?} are in {:?} now, and the change edits both in one place", view.last_entry.path, heir.last_entry.path;
+                "drop what is held, and make it again there"
+            );
+        }
         self.replace(heir, replacements, &[])?;
         for each in settled {
             self.file(view).is_claimed |= each.claimed;

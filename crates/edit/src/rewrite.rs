@@ -92,6 +92,11 @@ impl<'a> Rewrite<'a> {
         self.spent.len() > before
     }
 
+    /// Each stretch that it replaces, with its new lines.
+    pub fn changes(&self) -> &[(Range<u32>, Vec<Line<'a>>)] {
+        &self.changes
+    }
+
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty()
     }

@@ -273,7 +273,10 @@ impl Draft {
         let held = Vec::from_iter(held.into_iter().chain(copies));
         // It may have been in the tree when the file was deleted, and then the deleter never saw the lines it removed.
         let stays_deleted = view.entry.is_none() && !view.gaps.is_empty() && !undo.is_undone(view.named_by);
-        if is_whole && stays_deleted && held.iter().any(|each| undo.removes_lines(each.source)) {
+        // A claim that an undo holds never was.
+        let mut earlier =
+            held.iter().filter(|it| !it.claimed || !is_of_an_undo(&view.source(it.source).edit.op));
+        if is_whole && stays_deleted && earlier.any(|each| undo.removes_lines(each.source)) {
             let deleter = view.source(view.named_by).clone();
             self.account.left.push((undo.left(None, "the file has been deleted".into()), Some(deleter)));
         }

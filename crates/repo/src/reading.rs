@@ -154,10 +154,15 @@ impl Snapshot {
         }
         reading.retyped = retyped;
         for (file, heir) in joined {
-            if [&reading.view].into_iter().chain(&reading.others).all(|view| view.file != heir.file) {
-                reading.heirs.insert(file, heir.file);
-                reading.others.push(heir);
+            let known = [&reading.view].into_iter().chain(&reading.others).filter(|it| it.file == heir.file);
+            let (into, is_shared) = (heir.file, reading.heirs.values().any(|it| *it == heir.file));
+            match Vec::from_iter(known)[..] {
+                [] => reading.others.push(heir),
+                [own] if is_shared || own.conflict(id).is_some() && held_name(own, id).is_none() => {}
+                // The decision may delete one that the change names, or whose path it wants.
+                _ => continue,
             }
+            reading.heirs.insert(file, into);
         }
         Ok(reading)
     }

@@ -348,6 +348,7 @@ impl Client {
                 over_paths.note(view, &chosen.ops, &chosen.deleters);
                 in_place.extend(view.entry.is_some().then_some(view.file));
             }
+            let mut is_outdated = false;
             for view in &views {
                 for (file, decision, is_alone) in client.taken_elsewhere(view, &chosen.ops).await? {
                     todo.extend((!chosen.files.contains_key(&file)).then_some(file));
@@ -362,7 +363,8 @@ impl Client {
                         continue;
                     }
                     chosen.add_file(file, decision, false);
-                    copies.entry(file).or_insert_with(|| chosen.ops.clone()).insert(decision, decision);
+                    let undone = copies.entry(file).or_insert_with(|| chosen.ops.clone());
+                    is_outdated |= undone.insert(decision, decision).is_none() && planned.contains_key(&file);
                 }
             }
             // An undo holds a dropped new file again as another file, with its lines credited to their writer.
@@ -388,7 +390,6 @@ impl Client {
             let takers = BTreeSet::from_iter(
                 takers.filter(|&it| !chosen.ops.contains_key(&it) && decisions.insert(it)),
             );
-            let mut is_outdated = false;
             for signed in client.by_id(takers).await?.values() {
                 let credited = |edit: &Edit, chosen: &Chosen| {
                     let writers = edit.terms().credits.iter().map(|it| it.lines.edit.op);
@@ -529,11 +530,16 @@ impl Client {
             let taking = decision.op.edits().iter().filter(|edit| edit.keeps() == [view.file.0; 2]);
             let taken = Vec::from_iter(taking.flat_map(Edit::settles));
             let own = taken.iter().filter(|edit| chosen.contains_key(&edit.op)).count();
+            // The change may have edited the other file too, and others' edits may have waited with it there.
+            let is_alone_in = |file: FileId| {
+                let there = files_of(&decision).zip(decision.op.edits()).filter(|(it, _)| *it == file);
+                there.flat_map(|(_, edit)| edit.settles()).all(|edit| chosen.contains_key(&edit.op))
+            };
             if own > 0 {
                 found.extend(
                     (&self.carriers(view).await? & &decision.op.files(id))
                         .into_iter()
-                        .map(|file| (file, id, own == taken.len())),
+                        .map(|file| (file, id, own == taken.len() && is_alone_in(file))),
                 );
             }
         }

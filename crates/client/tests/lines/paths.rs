@@ -1,6 +1,6 @@
 //! New files go where their directories have gone, and no decision costs a file its path.
 
-use ogv_client::{Change, Wish};
+use ogv_client::{Change, Choice, Wish};
 use ogv_core::*;
 
 use crate::story::*;
@@ -318,6 +318,67 @@ fn an_id_that_two_contenders_share_keeps_neither_and_each_is_shown_with_its_own(
             }
             world.decide('E', keep(&id)).await;
             assert_eq!((&*world.tree().await, world.open().await.len()), (tree, 0));
+        })
+    }
+}
+
+#[test]
+fn a_change_to_two_files_that_have_been_joined_is_kept_in_the_one_that_is_left() {
+    for (into, undoes_the_keep) in [("a", false), ("a", true), ("z", false), ("z", true)] {
+        run(async |world| {
+            let [f] = world.start_with([("f", "1 2 3")]).await;
+            let moving = world.plan('C', [to(&f, Wish::Move(into.into()))]).await;
+            let heir = world.file(into, lines("7 8 9")).await;
+            assert!(world.by('C').land(moving, "").await.unwrap().held);
+            world.decide('D', Choice::All).await;
+            let joined = world.tree().await;
+
+            // These two edits now meet, and nothing says which line comes first.
+            assert!(
+                world
+                    .land('B', [put(&f, "b 1 2 3"), put(&world.read(into).await, "7 8 9 y 1 2 3")])
+                    .await
+                    .held
+            );
+            let refusal = world.by('D').choose(&world.only_conflict().await.seen, keep("B"), "").await;
+            assert_eq!(refusal.err().map(|it| it.code), Some(Code::Ambiguous));
+            world.decide('D', Choice::Drop).await;
+
+            let change = world.land('A', [put(&f, "1 a 3"), put(&heir, "x 8 9")]).await.op;
+            let kept = world.decide('D', keep("A")).await.op;
+            let both = format!("{into}: x@A 8 9 1 a@A 3");
+            assert_eq!((&world.tree().await, world.open().await.len()), (&both, 0));
+            let undo = world.undo(if undoes_the_keep { kept } else { change }).await.op;
+            assert_eq!(
+                (world.tree().await, world.open().await.len()),
+                (joined, usize::from(undoes_the_keep))
+            );
+            world.undo(undo).await;
+            assert_eq!((world.tree().await, world.open().await.len()), (both, 0));
+        })
+    }
+}
+
+#[test]
+fn a_conflict_in_a_file_that_has_been_joined_to_another_is_decided_there() {
+    for (choice, decided) in [(keep("B"), "g: 9 1 b@B 3"), (Choice::All, "g: 9 1 a@A b@B 3")] {
+        run(async |world| {
+            let [f] = world.start_with([("f", "1 2 3")]).await;
+            let moving = world.plan('C', [to(&f, Wish::Move("g".into()))]).await;
+            world.file("g", lines("9")).await;
+            world.land('A', [put(&f, "1 a 3")]).await;
+            world.by('C').land(moving, "").await.unwrap();
+            world.decide('D', Choice::All).await;
+            world.land('B', [put(&f, "1 b 3")]).await;
+            let decision = world.decide('D', choice).await.op;
+            assert_eq!((&*world.tree().await, world.open().await.len()), (decided, 0));
+            world.undo(decision).await;
+            assert_eq!(world.tree().await, "g: 9 1 a@A 3");
+
+            // No side shows this line.
+            world.land('C', [put(&world.read("g").await, "9 1 c 3")]).await;
+            let refusal = world.by('D').choose(&world.only_conflict().await.seen, keep("B"), "").await;
+            assert_eq!(refusal.err().map(|it| it.code), Some(Code::Ambiguous));
         })
     }
 }

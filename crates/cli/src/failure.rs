@@ -99,13 +99,10 @@ fn in_our_words(usage: &clap::Error) -> Option<clap::Error> {
         _ if is_nested => return None,
         "init" => "`ogv serve DIR` starts a repository, and `ogv import DIR` fills it",
         "add" | "commit" | "push" => "`ogv land -m MESSAGE` saves your changes for everyone, new files too",
-        "pull" | "fetch" | "merge" | "rebase" | "stash" => {
-            "`ogv sync` brings in others' work, and keeps yours"
-        }
+        "pull" | "fetch" | "rebase" | "stash" => "`ogv sync` brings in others' work, and keeps yours",
+        "merge" => "`ogv submit` puts a branch into main, and `ogv sync` brings in others' work",
         "restore" | "reset" => "`ogv sync --discard PATH` throws away your changes",
-        "checkout" | "switch" | "branch" => {
-            "there are no branches; `ogv clone URL DIR --at TAG` gives an older tree"
-        }
+        "checkout" => "`ogv clone URL DIR --at TAG` gives an older tree",
         "revert" => "`ogv undo OP` takes an operation back",
         "rm" => "remove the file, and then run `ogv land`",
         _ => return None,

@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use ogv_client::Client;
 use ogv_core::{Code, Token};
 
+use crate::context::Context;
 use crate::describe::parse_time;
 
 /// Names the newest cut, unless a tag has that name.
@@ -39,6 +40,33 @@ impl ReadArgs {
             None => client,
         })
     }
+}
+
+/// The branch that a command works on.
+#[derive(clap::Args, Default)]
+pub struct BranchArgs {
+    /// Use this branch, or `main` [default: the working copy's, or else main]
+    #[arg(long, value_name = "NAME")]
+    pub branch: Option<String>,
+}
+
+impl BranchArgs {
+    pub fn aim(&self, client: Client, cx: &Context) -> Result<Client> {
+        Ok(match (&self.branch, cx.own_branch()) {
+            (Some(name), _) => client.on_branch(name)?,
+            (None, Some(own)) => client.following(own)?,
+            (None, None) => client,
+        })
+    }
+}
+
+/// The tree to read.
+#[derive(clap::Args, Default)]
+pub struct TreeArgs {
+    #[command(flatten)]
+    pub on: BranchArgs,
+    #[command(flatten)]
+    pub cut: ReadArgs,
 }
 
 /// As `Client::at_named`, which also takes a time in the user's zone, an age, or `now`.

@@ -9,7 +9,7 @@ use ogv_workdir::WorkingCopy;
 
 use crate::context::Context;
 use crate::describe::tell_of_earlier;
-use crate::options::{NOW, ReadArgs, at_cut};
+use crate::options::{NOW, ReadArgs, TreeArgs, at_cut};
 use crate::output::hint;
 
 /// For an empty answer, which a misspelt path would give too.
@@ -216,8 +216,18 @@ impl Context {
     }
 
     /// As [`Context::read`], for a command that shows the tree or its history.
-    pub async fn read_tree(&self, cut: &ReadArgs) -> Result<Client> {
-        let client = self.connect().await?;
+    pub async fn read_tree(&self, TreeArgs { on, cut }: &TreeArgs) -> Result<Client> {
+        let client = on.aim(self.connect().await?, self)?;
+        if on.branch.is_some() { cut.aim(client).await } else { self.at_pin(client, cut).await }
+    }
+
+    /// The branch that the working copy is on, unless that is main.
+    pub fn own_branch(&self) -> Option<&str> {
+        None
+    }
+
+    /// Aims at `cut`, or else at the one that was chosen for the working copy.
+    pub async fn at_pin(&self, client: Client, cut: &ReadArgs) -> Result<Client> {
         match self.pin(cut)?.filter(|pin| pin.cluster == client.cluster().layout().layout.cluster) {
             Some(pin) => {
                 if !self.json {
@@ -231,7 +241,11 @@ impl Context {
 
     /// As [`Context::read_everything`], but in a copy that is at a chosen cut, that one.
     pub async fn read_whole_tree(&self, cut: &ReadArgs) -> Result<Client> {
-        if self.pin(cut)?.is_some() { self.read_tree(cut).await } else { self.read_everything(cut).await }
+        if self.pin(cut)?.is_some() {
+            self.at_pin(self.connect().await?, cut).await
+        } else {
+            self.read_everything(cut).await
+        }
     }
 
     /// The cut that was chosen for the working copy, unless the command names one.

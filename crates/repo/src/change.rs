@@ -146,6 +146,9 @@ impl Client {
                 vacated.extend(matches!(wish, Wish::Move(_) | Wish::Delete).then_some(view.file));
             }
         }
+        if self.branch_name().is_some() {
+            plan.views.extend(files.iter().map(|(file, (view, _))| (*file, view.clone())));
+        }
         plan.draft.pass(&passed);
         if !gives_paths {
             return self.know_rules(&plan).await.map(|()| plan);

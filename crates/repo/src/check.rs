@@ -20,6 +20,9 @@ impl Client {
 
     /// The same, with the plan that this is true of, as what is stale is made again. A decision that comes too late has none.
     pub async fn foresee(&self, mut plan: Plan) -> Result<(Landed, Option<Plan>)> {
+        if self.branch_name().is_some() {
+            return Box::pin(self.foresee_work(plan)).await;
+        }
         plan.claim_if_lone();
         if let Some(basis) = &plan.draft.claiming.read
             && let changed @ [_, ..] = &self.changed_within(basis).await?[..]

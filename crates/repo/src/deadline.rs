@@ -30,6 +30,7 @@ impl Snapshot {
 
     /// The same, but with no news it gives an empty update, whose token is of the last look.
     pub async fn news_within(&self, since: Token, watching: &Watching, wait: Duration) -> Result<Update> {
+        self.require_main("watching")?;
         let live = self.live();
         let first = async {
             let (patient, mut from) = (live.with_timeout(Duration::MAX), since.clone());

@@ -1,6 +1,5 @@
 //! The files that differ between two cuts.
 
-use futures::TryStreamExt;
 use ogv_core::api::{Changed, Content};
 use ogv_core::{Entry, RepoPath, Result, Token};
 
@@ -15,12 +14,46 @@ pub struct Difference {
     pub after: Option<(Entry, Content)>,
 }
 
+/// The lines of a diff between two texts, with three that are the same around each change. Each is a sign, and a place
+/// from 0 in the old text and in the new. `-` is a line of the old, `+` of the new, a space of both, and `@` starts a stretch.
+#[doc(hidden)]
+pub fn in_context(old: &[u8], new: &[u8]) -> Vec<(char, [usize; 2])> {
+    const CONTEXT: usize = 3;
+    let (mut rows, total) = (Vec::new(), ogv_core::count_lines(old) as usize);
+    for group in ogv_edit::diff_lines(old, new).chunk_by(|a, b| b.before.start - a.before.end <= 2 * CONTEXT)
+    {
+        let above = group[0].before.start.min(CONTEXT);
+        let [mut was, mut is] = [group[0].before.start - above, group[0].after.start - above];
+        rows.push(('@', [was, is]));
+        for ogv_edit::Change { before, after } in group {
+            rows.extend((was..before.start).zip(is..).map(|places| (' ', places.into())));
+            rows.extend(before.clone().map(|line| ('-', [line, after.start])));
+            rows.extend(after.clone().map(|line| ('+', [before.end, line])));
+            [was, is] = [before.end, after.end];
+        }
+        rows.extend((was..total.min(was + CONTEXT)).zip(is..).map(|places| (' ', places.into())));
+    }
+    rows
+}
+
 impl Snapshot {
     /// The files within `scope` whose path, mode or bytes differ between `since` and this client's cut, by path.
     pub async fn differences(&self, since: Token, scope: RepoPath) -> Result<Vec<Difference>> {
-        self.observe(&since)?;
-        let (from, to) = (self.at(since.clone()), self.snapshot().await?);
-        let changed: Vec<Changed> = to.changed(since, scope).try_collect().await?;
+        self.differences_from(&self.at(since), scope).await
+    }
+
+    /// What this branch changes in its base.
+    pub async fn branch_differences(&self, scope: RepoPath) -> Result<Vec<Difference>> {
+        let at = self.branch_at().await?;
+        self.at(at.token().clone()).differences_from(&at.base, scope).await
+    }
+
+    /// As [`Snapshot::differences`], from any other tree, which may be another branch's.
+    pub async fn differences_from(&self, old: &Snapshot, scope: RepoPath) -> Result<Vec<Difference>> {
+        let from = old.snapshot().await?;
+        self.observe(&from.token())?;
+        let to = self.snapshot().await?;
+        let changed = to.changed_from(&from, scope).await?;
         let old = Vec::from_iter(changed.iter().filter(|each| each.before.is_some()).map(|each| each.file));
         let new = Vec::from_iter(changed.iter().filter(|each| each.after.is_some()).map(|each| each.file));
         let (old, new) = futures::try_join!(from.contents(&old), to.contents(&new))?;

@@ -78,6 +78,9 @@ impl Client {
         let mut tries = 0;
         plan.claim_if_lone();
         self.heed_notes(&mut plan).await?;
+        if self.branch_name().is_some() {
+            return Box::pin(self.land_work(plan, message, request)).await;
+        }
         loop {
             self.know_rules(&plan).await?;
             self.enter_lists(&mut plan)?;
@@ -141,6 +144,9 @@ impl Client {
             crate::secrets::refuse_keys_in(&plan.draft)?;
         }
         self.enter_lists(&mut plan)?;
+        if self.branch_name().is_some() || plan.onto.is_some() {
+            return self.sign_work(plan, message);
+        }
         let Plan {
             mut draft,
             summary,
@@ -197,6 +203,7 @@ impl Client {
     /// Saves a part of a change outside the tree. It counts once a plan that lists it in `staged` lands.
     /// If that will not be claimed, set `claiming.each_file` here too.
     pub async fn stage(&self, draft: Draft) -> Result<Vec<Staged>> {
+        self.require_main("a change in staged parts")?;
         crate::secrets::refuse_keys_in(&draft)?;
         let mut plan = Plan::from(draft);
         self.heed_notes(&mut plan).await?;
@@ -238,6 +245,9 @@ impl Client {
     }
 
     async fn send_change(&self, sealed: &Sealed, notes: &Notes, manner: Manner<'_>) -> Result<Sent> {
+        if let Some(branch) = sealed.operations().last().and_then(|last| last.op.branch()) {
+            return Ok(Sent::Landed(Box::new(Box::pin(self.send_work(&branch.name, sealed, notes)).await?)));
+        }
         let client = self.live();
         let (last, earlier) = sealed.stages.split_last().ok_or_else(wrong_reply)?;
         let receipts = if earlier.is_empty() {

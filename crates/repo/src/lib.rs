@@ -8,6 +8,7 @@
 
 mod attempt;
 mod blame;
+mod branch;
 mod change;
 mod check;
 mod claim;
@@ -34,6 +35,8 @@ mod notes;
 mod outbox;
 mod outcome;
 mod own;
+#[doc(hidden)]
+pub mod pattern;
 mod plan;
 mod presenting;
 #[doc(hidden)]
@@ -67,11 +70,15 @@ mod watch;
 mod whole;
 
 pub use blame::{Blame, BlameLine};
+pub use branch::{
+    Acted, BRANCH_LABEL, BranchAt, BranchFile, BranchReport, BranchStatus, BranchSummary, Deed, Lack, MAIN,
+    ProtectionRule, TestRun, Verdict,
+};
 pub use change::{Change, Wish, rewritten};
 pub use client::{Client, Cluster, Embedded};
 pub use conflicts::{ConflictPage, Conflicts, Listing};
 pub use decide::Choice;
-pub use differences::Difference;
+pub use differences::{Difference, in_context};
 pub use home::{Home, create_key, read_key, write_private};
 pub use imported::Published;
 pub use landed::{Conclusion, Landed, Lost, Outcome, Standing};

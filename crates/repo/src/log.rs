@@ -56,18 +56,18 @@ impl Snapshot {
     }
 
     async fn log_exactly(self, filter: Filter) -> Result<Stream<Summary>> {
-        if let Some(file) = self.file_at(filter.scope.as_ref()).await? {
+        let file = self.file_at(filter.scope.as_ref()).await?;
+        if let Some(file) = file.filter(|_| self.branch_name().is_none()) {
             return Ok(self.passing(self.file_log(Target::File(file)), filter));
         }
         let Filter { author, labels, stamps, scope } = filter;
         let by = future::OptionFuture::from(author.map(|name| self.by_name(name))).await.transpose()?;
-        Ok(self.indexed(LogFilter {
-            by,
-            labels,
-            stamps,
-            scope: scope.unwrap_or_default(),
-            ..LogFilter::default()
-        }))
+        let filter =
+            LogFilter { by, labels, stamps, scope: scope.unwrap_or_default(), file, ..LogFilter::default() };
+        match self.branch_name() {
+            Some(_) => Box::pin(self.branch_log(filter, None)).await,
+            None => Ok(self.indexed(filter)),
+        }
     }
 
     pub(crate) async fn by_name(&self, name: String) -> Result<By> {

@@ -113,10 +113,9 @@ impl Snapshot {
             up_to,
             by_date: false,
         };
-        let log = self.indexed_by_ancestry(filter.clone()).await?;
-        let log = match after {
-            Some(op) => going_on(log, op, &filter.up_to).await?,
-            None => log,
+        let log = match self.branch_name() {
+            Some(_) => Box::pin(self.branch_log(filter, after)).await?,
+            None => self.log_after(filter, after).await?,
         };
         let is_wanted = move |op: &Summary| with_carriers || op.kind != carrier && !is_scaffold(op);
         let credited = log.try_filter(move |op| future::ready(is_wanted(op))).map_ok(move |op| {
@@ -134,6 +133,14 @@ impl Snapshot {
             }
         });
         Ok(credited.try_buffered(AHEAD).boxed())
+    }
+
+    pub(crate) async fn log_after(&self, filter: LogFilter, after: Option<OpId>) -> Result<Stream<Summary>> {
+        let log = self.indexed_by_ancestry(filter.clone()).await?;
+        match after {
+            Some(op) => going_on(log, op, &filter.up_to).await,
+            None => Ok(log),
+        }
     }
 
     /// Whether `op` is a claim or a part of a change, and every attempt at that change has been withdrawn.

@@ -116,7 +116,8 @@ impl Client {
         message: &str,
         plan: impl Future<Output = Result<Plan>>,
     ) -> Result<Landed> {
-        let request = name_of(request);
+        let request =
+            self.branch_name().map_or_else(|| name_of(request), |branch| name_of(&(request, branch)));
         self.unless_sent(Some(request), async { self.land_plan(plan.await?, message, Some(request)).await })
             .await
     }
@@ -232,7 +233,10 @@ impl Client {
     }
 
     pub(crate) async fn send_kept(&self, change: Unconfirmed) -> Result<Landed> {
-        self.in_flight(change.clone()).answered(self.deliver(&change.parcel).await, false)
+        // It goes where it was signed for, whichever branch the session has come to since.
+        let is_work = change.parcel.sealed.operations().any(|it| it.op.branch().is_some());
+        let client = if is_work { self.clone() } else { self.on_main() };
+        self.in_flight(change.clone()).answered(client.deliver(&change.parcel).await, false)
     }
 
     /// Whether a change has left this session. Until then, a land of a client that is [apart](Client::apart) can be

@@ -139,19 +139,26 @@ impl Snapshot {
     /// The same at this client's cut, if it reads exactly at one.
     pub async fn outcome_then(&self, op: OpId) -> Result<Landed> {
         let (change, notes) = (self.change_of(op).await?, Notes::default());
+        if let Some((name, work)) = change.work() {
+            return Box::pin(self.outcome_of_work(name, work)).await;
+        }
+        let main = self.on_main();
         let mut read_back = ReadBack::new(change.id, &change.operations, &notes);
-        read_back.obstacles = Box::pin(self.missed_moves(&change.operations)).await?;
-        let mut landed = self.outcome_now(read_back).await?;
+        read_back.obstacles = Box::pin(main.missed_moves(&change.operations)).await?;
+        let mut landed = main.outcome_now(read_back).await?;
         if landed.met.iter().any(|it| it.kind == ConflictKind::HeldChange) && !self.is_exact() {
-            landed.left.extend(Box::pin(self.left_behind(&change.operations)).await?);
+            landed.left.extend(Box::pin(main.left_behind(&change.operations)).await?);
         }
         Ok(landed)
     }
 
     /// Waits until no open conflict names a saved change, and gives its outcome then.
     pub async fn wait_for(&self, op: OpId) -> Result<Landed> {
-        let (client, notes) = (self.live(), &Notes::default());
+        let (client, notes) = (self.live().on_main(), &Notes::default());
         let change = client.change_of(op).await?;
+        if let Some((name, work)) = change.work() {
+            return Box::pin(client.wait_for_work(name, work)).await;
+        }
         let read_back = ReadBack::new(change.id, &change.operations, notes);
         let (mut news, mut pause) = (None, SECOND_LOOK);
         loop {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ogv_core::api::Submission;
-use ogv_core::{Edit, FileId, FileView, OpId, Result, Token, codec, fail};
+use ogv_core::{Cut, Edit, FileId, FileView, OpId, Result, Token, codec, fail};
 use ogv_edit::{Account, Draft, Sealed};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,12 @@ pub struct Plan {
     pub reads_lines: bool,
     /// Parts of the same change that are saved already.
     pub staged: Vec<Staged>,
+    /// On a branch: the whole of each file as it was drafted on, and the cut of that. Landing finds any that is missing.
+    #[doc(hidden)]
+    pub bases: BTreeMap<FileId, (Arc<FileView>, Cut)>,
+    /// On a branch: the views that its changes came with, and where it goes.
+    pub(crate) views: BTreeMap<FileId, Arc<FileView>>,
+    pub(crate) onto: Option<Box<ogv_edit::branch::Onto>>,
     /// Its edits pass all the notes that they are to.
     pub(crate) knows_notes: bool,
     pub(crate) decides: Vec<crate::decide::Deciding>,

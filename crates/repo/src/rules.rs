@@ -103,7 +103,7 @@ impl Snapshot {
     pub async fn rules(&self) -> Result<Arc<Rules>> {
         match self.known.rules.within(FRESH) {
             Some(rules) => Ok(rules),
-            None => Ok(self.known.rules.set(Box::pin(self.live().read_rules()).await?.0)),
+            None => Ok(self.known.rules.set(Box::pin(self.live().on_main().read_rules()).await?.0)),
         }
     }
 

@@ -15,7 +15,10 @@ impl Client {
     pub async fn sign_under_rules(&self, mut plan: Plan, message: &str) -> Result<Parcel> {
         plan.claim_if_lone();
         Box::pin(self.heed_notes(&mut plan)).await?;
-        Box::pin(self.keep_paths(&mut plan.draft)).await?;
+        match self.branch_name() {
+            Some(_) => Box::pin(self.anchor(&mut plan)).await?,
+            None => Box::pin(self.keep_paths(&mut plan.draft)).await?,
+        }
         self.know_fresh_rules(&plan).await?;
         self.sign(plan, message)
     }

@@ -1,5 +1,6 @@
 //! Names for exact sets of operations: tags, operations and times.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -10,7 +11,7 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use crate::whole::id_of;
-use crate::{Client, Snapshot, reply, wrong_reply};
+use crate::{BRANCH_LABEL, Client, MAIN, Snapshot, reply, wrong_reply};
 
 /// A shorter start of an id is more likely a misspelt tag.
 const OP_DIGITS: usize = 6;
@@ -28,8 +29,11 @@ impl Client {
             if self.has_tag(name).await? {
                 fail!(Invalid, "the tag {name:?} exists, and a tag never moves"; "choose another name");
             }
+            if self.branch_name().is_some() {
+                Box::pin(self.branch_at().await?.require_clean("tagged")).await?;
+            }
             let (cut, token) = self.cut().await?;
-            let frontier = self.at(token).digest().await?.0.frontier;
+            let frontier = self.at(token).on_main().digest().await?.0.frontier;
             Ok(Body::Tag(Tag { name: name.into(), cut, frontier }))
         };
         let request = ("tag", name, self.is_exact().then(|| self.token()));
@@ -90,7 +94,10 @@ impl Client {
             self.sent_for(request)?.iter().flat_map(|it| it.parcel.sealed.operations().cloned()),
         );
         let sealed = async {
-            let outgoing = self.signer().sign(body.await?, &self.about_keys(""))?;
+            let (body, mut about) = (body.await?, self.about_keys(""));
+            let branch = self.branch_name().filter(|_| matches!(body, Body::Tag(_)));
+            about.labels.extend(branch.map(|name| (BRANCH_LABEL.into(), name.into())));
+            let outgoing = self.signer().sign(body, &about)?;
             signed.push(outgoing.signed.clone());
             Ok(Sealed { op: outgoing.signed.id, stages: vec![vec![outgoing]] })
         };
@@ -125,18 +132,51 @@ impl Snapshot {
             return Ok(self.at(token));
         }
         let named = self.live().tags_named(Some(token_or_tag.into())).await?;
-        let Some(first) = named.first() else {
-            return self.live().at_moment(token_or_tag).await;
+        if named.is_empty() {
+            return Ok(self.at(self.live().on_main().at_moment(token_or_tag).await?.token()));
+        }
+        self.tree_of_tag(token_or_tag, &named).await
+    }
+
+    /// The tag that a release line can start from.
+    pub(crate) async fn tag_of_main(&self, name: &str) -> Result<OpId> {
+        let named = self.tags_named(Some(name.into())).await?;
+        if named.is_empty() {
+            fail!(NotFound, "there is no tag {name:?}"; "make it with `ogv tag`, or check its spelling");
+        }
+        match self.tree_of_tag(name, &named).await?.branch_name() {
+            Some(branch) => {
+                fail!(Invalid, "{name:?} is a tag of the branch {branch}, and no branch starts from another"; "go on in that one, with `ogv switch {branch}`")
+            }
+            None => Ok(named[0].op),
+        }
+    }
+
+    /// The cut that the tag with this operation names.
+    pub(crate) async fn cut_of_tag(&self, op: OpId) -> Result<Token> {
+        let Body::Tag(tag) = self.operation(op).await?.op.body else {
+            fail!(Invalid, "the branch starts from {}, which is no tag", op.short(); "use another name");
         };
+        let named = self.tags_named(Some(tag.name)).await?;
+        Ok(self.at_tag(named.iter().find(|it| it.op == op).ok_or_else(wrong_reply)?).await?.token())
+    }
+
+    /// A tag names one tree, main's or a branch's, whichever this snapshot is on. `named` has one or more.
+    async fn tree_of_tag(&self, name: &str, named: &[Tagged]) -> Result<Snapshot> {
+        let (main, first) = (self.live().on_main(), &named[0]);
+        let signed = main.operations(&Vec::from_iter(named.iter().map(|it| it.op))).await?;
+        let branches = BTreeSet::from_iter(
+            signed.iter().map(|(it, _)| it.op.labels.get(BRANCH_LABEL).map_or(MAIN, String::as_str)),
+        );
         // Two regions can each take a name before hearing of the other. Choosing one would move the tag.
-        if named.iter().any(|other| other.tag.frontier != first.tag.frontier) {
+        if branches.len() > 1 || named.iter().any(|other| other.tag.frontier != first.tag.frontier) {
             fail!(
                 Ambiguous,
-                "tags named {token_or_tag:?} were made at once, of different operations";
+                "tags named {name:?} were made at once, of different operations";
             "list the tags, and give the token of the one you mean"
             );
         }
-        self.live().at_tag(first).await
+        main.at_tag(first).await?.following(branches.first().unwrap_or(&MAIN))
     }
 
     async fn at_moment(&self, text: &str) -> Result<Snapshot> {

@@ -106,16 +106,19 @@ impl Snapshot {
         let mut total = all.len();
         let (mut tracer, mut edits) = (Tracer::new(self), Vec::new());
         for batch in all[telling.edits.start.min(total)..telling.edits.end.min(total)].chunks(BATCH) {
-            let (mut told, notes) = self.fates(batch).await?;
+            let (mut told, notes) = self.on_main().fates(batch).await?;
             if telling.with_lines {
                 for (told, (_, edit)) in told.iter_mut().zip(batch) {
                     told.hunks = tracer.hunks(edit).await?;
                 }
-                self.place(batch, &mut told, receipt.position).await?;
+                self.on_main().place(batch, &mut told, receipt.position).await?;
             }
             told.retain(|it| !notes.contains(&it.file));
             total -= batch.len() - told.len();
             edits.extend(told);
+        }
+        if signed.op.work().is_some() {
+            (edits, total) = Box::pin(self.tell_work(&signed, receipt.position, &telling)).await?;
         }
         let (id, op) = (signed.id, &signed.op);
         let grant = if matches!(op.body, Body::Genesis { .. }) { id } else { op.author };
@@ -232,7 +235,7 @@ fn numbered(op: OpId, edits: &[Edit]) -> impl Iterator<Item = (EditId, &Edit)> {
     (0..).zip(edits).map(move |(index, edit)| (EditId { op, index }, edit))
 }
 
-fn what(edit: &Edit) -> String {
+pub(crate) fn what(edit: &Edit) -> String {
     let mode = |mode| match mode {
         Mode::File => "file",
         Mode::Executable => "executable",

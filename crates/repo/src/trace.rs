@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ogv_core::branch::Anchor;
 use ogv_core::{Edit, EditId, OpId, Piece, Result, Span, split_lines};
 use ogv_edit::is_binary;
 
@@ -93,6 +94,22 @@ impl<'a> Tracer<'a> {
         Ok(hunks)
     }
 
+    /// The same for an edit on a branch, whose rows name the lines that it removes.
+    pub(crate) async fn anchored_hunks(&mut self, edit: &Edit, anchor: &Anchor) -> Result<Vec<TracedHunk>> {
+        let mut hunks = self.hunks(edit).await?;
+        for (hunk, row) in hunks.iter_mut().zip(&anchor.rows) {
+            for line in Vec::from_iter(row.removes.iter().flat_map(slots).take(LONGEST)) {
+                hunk.removed.push(match self.text(Line::Copy(line)).await {
+                    // A row may name any operation, saved or not.
+                    Err(error) if error.code == ogv_core::Code::NotFound => UNKNOWN,
+                    text => text?,
+                });
+            }
+            hunk.is_cut_short |= hunk.removed.len() == LONGEST;
+        }
+        Ok(hunks)
+    }
+
     /// Follows both gaps back in turn, until one has the line that they share beside it.
     async fn between(&mut self, above: Slot, below: Slot) -> Result<Bytes> {
         let mut gaps = [Some(below), Some(above)];
@@ -117,7 +134,7 @@ impl<'a> Tracer<'a> {
 
     async fn made(&mut self, id: EditId) -> Result<Arc<Made>> {
         if !self.operations.contains_key(&id.op) {
-            self.operations.insert(id.op, self.client.operation(id.op).await?.op.edits().to_vec());
+            self.operations.insert(id.op, self.client.operation(id.op).await?.op.body.written().to_vec());
         }
         let edit = self.operations[&id.op].get(id.index as usize);
         Ok(self.made.entry(id).or_insert_with(|| Arc::new(edit.map(Made::by).unwrap_or_default())).clone())

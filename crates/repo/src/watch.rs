@@ -111,6 +111,7 @@ impl Snapshot {
 
     /// Waits for something after `since`, and gives all that has happened by then. It may turn out to be nothing.
     pub async fn next_update(&self, since: Token, watching: impl Into<Watching>) -> Result<Update> {
+        self.require_main("watching")?;
         let watching = watching.into();
         let Some(author) = watching.author else {
             return self.at(self.wait_past(since.clone()).await?).update_since(since, &watching).await;
@@ -123,6 +124,7 @@ impl Snapshot {
 
     /// What has happened after `since`, up to this client's cut. It does not wait.
     pub async fn update_since(&self, since: Token, watching: &Watching) -> Result<Update> {
+        self.require_main("watching")?;
         let exact = self.snapshot().await?;
         let mut update = Update { since, token: exact.token(), ..Update::default() };
         match watching.author {

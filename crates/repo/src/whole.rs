@@ -13,6 +13,14 @@ pub(crate) struct Whole {
     pub operations: Vec<Signed>,
 }
 
+impl Whole {
+    /// Its branch's name and its operation, if it is work on one.
+    pub fn work(&self) -> Option<(&str, &Signed)> {
+        let work = self.operations.first().filter(|it| it.op.work().is_some())?;
+        Some((&work.op.branch()?.name, work))
+    }
+}
+
 /// The operations whose edits this one lists or publishes. A decision lists the new files that it adopts, too.
 pub(crate) fn parts_of(signed: &Signed) -> Vec<OpId> {
     match &signed.op.body {

@@ -26,6 +26,7 @@ pub struct Client {
     pub(crate) node: Option<NodeId>,
     pub(crate) exact: Option<Token>,
     pub(crate) answerer: Option<Answerer>,
+    pub(crate) lens: Option<Arc<dyn crate::Lens>>,
 }
 
 pub(crate) struct Session {
@@ -46,7 +47,17 @@ impl Client {
         let session =
             Arc::new(Session { bearer, grant, token, first_token, last_node, missed_a_group, pictures });
         let timeout = cluster.0.options.timeout;
-        Self { cluster, session, turn, timeout, retries: true, node: None, exact: None, answerer: None }
+        Self {
+            cluster,
+            session,
+            turn,
+            timeout,
+            retries: true,
+            node: None,
+            exact: None,
+            answerer: None,
+            lens: None,
+        }
     }
 
     /// The connections that this client uses.

@@ -13,6 +13,7 @@ mod embedded;
 mod files;
 mod health;
 mod large;
+mod lens;
 mod locate;
 mod news;
 mod overdue;
@@ -33,6 +34,7 @@ pub use cluster::{Cluster, Options};
 pub use dossier::Enclosures;
 pub use embedded::Embedded;
 pub use files::CheckedOut;
+pub use lens::Lens;
 pub use queries::FileReads;
 
 use futures::FutureExt;

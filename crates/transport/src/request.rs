@@ -79,10 +79,13 @@ impl Client {
 
     /// Boxed, or every caller would have its own copy of the code, and a large future.
     fn send<'a>(&'a self, chain: &'a Chain, retry: &'a mut Retry) -> BoxFuture<'a, Result<Answers>> {
-        Box::pin(self.keep_sending(chain, retry))
+        match &self.lens {
+            None => Box::pin(self.keep_sending(chain, retry)),
+            Some(lens) => Box::pin(self.send_through(lens, chain, retry)),
+        }
     }
 
-    async fn keep_sending(&self, chain: &Chain, retry: &mut Retry) -> Result<Answers> {
+    pub(crate) async fn keep_sending(&self, chain: &Chain, retry: &mut Retry) -> Result<Answers> {
         loop {
             if retry.rounds > 0 && !retry.has_met_overload() {
                 self.refresh_layout();

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::context::Context;
 use crate::describe::{self, Who};
-use crate::options::ReadArgs;
+use crate::options::TreeArgs;
 use crate::output::style;
 
 /// Show who wrote each line of a file, and in which operation
@@ -27,7 +27,7 @@ pub struct Args {
     #[arg(long)]
     labels: bool,
     #[command(flatten)]
-    cut: ReadArgs,
+    tree: TreeArgs,
 }
 
 fn line_range(text: &str) -> Result<Range<u32>> {
@@ -58,7 +58,7 @@ struct Lines<'a> {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let path = cx.path(&args.path)?;
-    let client = cx.read_tree(&args.cut).await?;
+    let client = cx.read_tree(&args.tree).await?;
     let blame = client.blame(Target::Path(path), args.lines.clone()).await?;
     let total = blame.view.total_lines;
     if args.lines.is_some_and(|lines| lines.start >= total) {

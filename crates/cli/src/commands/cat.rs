@@ -8,7 +8,7 @@ use ogv_core::split_lines;
 use serde_json::json;
 
 use crate::context::Context;
-use crate::options::ReadArgs;
+use crate::options::TreeArgs;
 
 /// Print a file as the repository has it
 #[derive(clap::Args)]
@@ -16,12 +16,12 @@ use crate::options::ReadArgs;
 pub struct Args {
     path: PathBuf,
     #[command(flatten)]
-    cut: ReadArgs,
+    tree: TreeArgs,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let path = cx.path(&args.path)?;
-    let client = cx.read_tree(&args.cut).await?;
+    let client = cx.read_tree(&args.tree).await?;
     let view = client.read_path(path.clone()).await?;
     let mut out = cx.out();
     if cx.json {

@@ -34,6 +34,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scopes = args.only.iter().map(|path| ogv_workdir::from_root(path)).collect::<Result<_, _>>()?;
     let key = cx.key_file()?.map(std::path::absolute).transpose()?;
     let client = args.cut.aim(cx.connect_to(&args.source).await?).await?;
+    client.require_main("a working copy")?;
     let home = Home { root: std::path::absolute(&args.dir)?, settings: Settings { url: args.source, key } };
     let is_pinned = args.cut.at.is_some();
     let cloned = ogv_workdir::clone(

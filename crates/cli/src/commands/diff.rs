@@ -3,8 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::TryStreamExt;
-use ogv_client::Client;
+use ogv_client::Snapshot;
 use ogv_core::api::{Changed, Content};
 use ogv_core::{FileId, RepoPath};
 use ogv_workdir::Change;
@@ -12,15 +11,21 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe::joined;
+use crate::options::BranchArgs;
 use crate::patch::{self, FileDiff};
 
-/// Show the working copy's changes line by line, or those between two cuts
+/// Show the working copy's changes line by line, or a branch's, or those between two cuts
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  ogv diff\n  ogv diff --from v1.0 --to v1.1 src")]
+#[command(
+    after_help = "Examples:\n  ogv diff\n  ogv diff --branch retries\n  ogv diff --from v1.0 --to v1.1 src"
+)]
 pub struct Args {
     /// Look only here
     #[arg(value_name = "PATH")]
     paths: Vec<PathBuf>,
+    /// Show what this branch changes; with --from, compare its cuts
+    #[arg(long, value_name = "NAME")]
+    branch: Option<String>,
     /// Compare this cut with another, and not the working copy
     #[arg(long, value_name = "TOKEN|TAG")]
     from: Option<String>,
@@ -34,12 +39,19 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scopes = cx.paths(&args.paths)?;
+    let (on, mut state) = (BranchArgs { branch: args.branch.clone() }, None);
     let files = match &args.from {
         Some(from) => {
-            let client = cx.connect_latest().await?;
+            let client = on.aim(cx.connect_latest().await?, cx)?;
             let to =
                 if let Some(to) = &args.to { client.at_named(to).await? } else { client.at(client.token()) };
-            between(&client.at_named(from).await?, &to, scopes).await?
+            between(&*client.at_named(from).await?, &to, scopes).await?
+        }
+        None if on.branch.is_some() => {
+            let client = on.aim(cx.connect_latest().await?, cx)?;
+            let at = client.branch_at().await?;
+            super::branch::note_shown(&client, at.name(), *state.insert(at.open().await?.state));
+            between(&at.base, &client.at(at.token().clone()), scopes).await?
         }
         None => local(cx, &scopes).await?,
     };
@@ -52,7 +64,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             };
             joined(file.names().json(), details)
         };
-        out.json(&json!({"files": Vec::from_iter(files.iter().map(each))}))?;
+        let state = state.map(|state| json!({"state": state})).unwrap_or_default();
+        out.json(&joined(json!({"files": Vec::from_iter(files.iter().map(each))}), state))?;
     } else if args.stat {
         patch::write_counts(&mut out, &files)?;
     } else {
@@ -90,13 +103,11 @@ async fn local(cx: &Context, scopes: &[RepoPath]) -> Result<Vec<FileDiff>> {
     changes.files.into_iter().map(diff).collect()
 }
 
-async fn between(from: &Client, to: &Client, mut scopes: Vec<RepoPath>) -> Result<Vec<FileDiff>> {
+async fn between(from: &Snapshot, to: &Snapshot, mut scopes: Vec<RepoPath>) -> Result<Vec<FileDiff>> {
     scopes.extend(scopes.is_empty().then(RepoPath::default));
     let mut changed: BTreeMap<FileId, Changed> = BTreeMap::new();
     for scope in scopes {
-        changed.append(
-            &mut to.changed(from.token(), scope).map_ok(|each| (each.file, each)).try_collect().await?,
-        );
+        changed.extend(to.changed_from(from, scope).await?.into_iter().map(|each| (each.file, each)));
     }
     let old = Vec::from_iter(changed.values().filter(|each| each.before.is_some()).map(|each| each.file));
     let new = Vec::from_iter(changed.values().filter(|each| each.after.is_some()).map(|each| each.file));

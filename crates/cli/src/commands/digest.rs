@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let (digests, token) = cx.read_tree(&args.read).await?.digest().await?;
+    let (digests, token) = cx.at_pin(cx.connect().await?, &args.read).await?.digest().await?;
     print(&digests, Some(&token), cx)
 }
 

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use crate::context::Context;
-use crate::options::ReadArgs;
+use crate::options::TreeArgs;
 
 /// Find the repository's files by name
 ///
@@ -19,7 +19,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     limit: Option<std::num::NonZero<usize>>,
     #[command(flatten)]
-    cut: ReadArgs,
+    tree: TreeArgs,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -28,7 +28,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         &searching,
         args.limit.map_or(usize::MAX, Into::into),
         Default::default(),
-        &args.cut,
+        &args.tree,
         cx,
     )
     .await

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::context::Context;
 use crate::describe::Who;
 use crate::failure::NothingFound;
-use crate::options::ReadArgs;
+use crate::options::TreeArgs;
 use crate::output::{self, Out, Safe, style};
 
 /// What has been found is printed at least this often.
@@ -73,7 +73,7 @@ pub struct Args {
     #[arg(short = 'E', long, hide = true)]
     extended_regexp: bool,
     #[command(flatten)]
-    cut: ReadArgs,
+    tree: TreeArgs,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -89,7 +89,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         context: context[0].max(context[1]),
     };
     let lines = Lines { blame: args.blame, context, ..Lines::default() };
-    print_all(&searching, args.limit.map_or(usize::MAX, Into::into), lines, &args.cut, cx).await
+    print_all(&searching, args.limit.map_or(usize::MAX, Into::into), lines, &args.tree, cx).await
 }
 
 /// Prints a search's results as they come.
@@ -97,10 +97,10 @@ pub async fn print_all(
     searching: &Searching,
     mut limit: usize,
     mut lines: Lines,
-    cut: &ReadArgs,
+    tree: &TreeArgs,
     cx: &Context,
 ) -> Result<()> {
-    let (mut client, mut out) = (cx.read_tree(cut).await?, cx.paged());
+    let (mut client, mut out) = (cx.read_tree(tree).await?, cx.paged());
     let (mut from, mut skipped, mut is_empty) = (Some(SearchCursor::default()), Vec::new(), true);
     let has_lines = searching.pattern.is_some() && !searching.files_only;
     let mut items = Vec::new();

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use super::show;
 use crate::context::Context;
 use crate::describe::{self, Who, parse_time};
-use crate::options::{ReadArgs, agents_of, at_cut, label};
+use crate::options::{TreeArgs, agents_of, at_cut, label};
 use crate::output::{Out, Safe, hint, style};
 use crate::session::hint_if_absent;
 
@@ -66,13 +66,14 @@ pub struct Args {
     #[arg(long)]
     oneline: bool,
     #[command(flatten)]
-    cut: ReadArgs,
+    tree: TreeArgs,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scope = cx.scope(args.path.as_deref())?;
-    let cut = ReadArgs { at: args.to.or(args.cut.at), ..args.cut };
-    let client = &cx.read_tree(&cut).await?.snapshot().await?;
+    let mut tree = args.tree;
+    tree.cut.at = args.to.or(tree.cut.at);
+    let client = &cx.read_tree(&tree).await?.snapshot().await?;
     let search = Search {
         scope: scope.clone(),
         author: agents_of(client, args.sponsor).await?.or(args.author),

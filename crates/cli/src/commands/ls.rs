@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe;
-use crate::options::ReadArgs;
+use crate::options::TreeArgs;
 use crate::output::Safe;
 
 /// List the repository's files, by their paths from its root
@@ -25,12 +25,12 @@ pub struct Args {
     #[arg(short)]
     zero: bool,
     #[command(flatten)]
-    cut: ReadArgs,
+    tree: TreeArgs,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scope = cx.scope(args.path.as_deref())?;
-    let client = cx.read_tree(&args.cut).await?.snapshot().await?;
+    let client = cx.read_tree(&args.tree).await?.snapshot().await?;
     let (mut listing, mut out) = (client.list(scope.clone(), !args.shallow), cx.paged());
     let (mut files, mut found) = (Vec::new(), scope.0.is_empty());
     while let Some(Listed { path, file }) = listing.try_next().await? {

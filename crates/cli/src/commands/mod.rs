@@ -3,11 +3,14 @@
 
 use crate::context::Context;
 
+mod approve;
 mod bench;
 mod blame;
+mod branch;
 mod bundle;
 mod cat;
 mod clone;
+mod close;
 mod cluster;
 mod completions;
 mod conflicts;
@@ -27,12 +30,15 @@ mod man;
 mod mcp;
 mod mv;
 mod node;
+mod protect;
+mod reject;
 mod replay;
 mod resolve;
 mod serve;
 mod show;
 mod sim;
 mod status;
+mod submit;
 mod sync;
 mod tag;
 mod ui;
@@ -79,6 +85,14 @@ commands! {
     Tag => tag,
     Watch => watch,
 
+    // Branches.
+    Branch => branch,
+    Approve => approve,
+    Reject => reject,
+    Submit => submit,
+    Close => close,
+    Protect => protect,
+
     // Changing its history, and other ways in.
     Undo => undo,
     Resolve => resolve,
@@ -110,7 +124,9 @@ impl Command {
         use Command::*;
         match self {
             Status(_) | Diff(_) | Mv(_) | Cat(_) | Ls(_) | Log(_) | Show(_) | Blame(_) => Some(1),
-            Grep(_) | Find(_) => Some(1),
+            Grep(_) | Find(_) | Branch(_) | Approve(_) | Reject(_) | Submit(_) | Close(_) | Protect(_) => {
+                Some(1)
+            }
             Conflicts(_) | Decide(_) | Tag(_) | Watch(_) | Completions(_) | Man(_) => Some(1),
             Land(_) | Sync(_) => Some(2),
             Clone(_) => Some(4),

@@ -105,7 +105,9 @@ async fn reach(cx: &Context) -> Result<Result<Client, ogv_core::Error>> {
 async fn cut(client: &Client, name: Option<&str>) -> Result<Option<Token>> {
     let Some(name) = name else { return Ok(None) };
     client.latest().await?;
-    Ok(Some(client.at_named(name).await?.token()))
+    let there = client.at_named(name).await?;
+    there.require_main("a working copy")?;
+    Ok(Some(there.token()))
 }
 
 fn merging(args: &Args) -> Merging {

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe::{self, Who};
-use crate::options::ReadArgs;
+use crate::options::{BranchArgs, ReadArgs};
 use crate::output::{Safe, style};
 
 /// Name an exact set of operations, for good; or list the tags
@@ -20,12 +20,14 @@ use crate::output::{Safe, style};
 pub struct Args {
     name: Option<String>,
     #[command(flatten)]
+    on: BranchArgs,
+    #[command(flatten)]
     cut: ReadArgs,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let Some(name) = args.name else { return list(&cx.read(&args.cut).await?, cx).await };
-    let client = cut_to_name(&name, &args.cut, cx).await?;
+    let client = cut_to_name(&name, &args.on, &args.cut, cx).await?;
     let (ack, token) = cx
         .repeatable(&client, &("tag", &name, client.is_exact().then(|| client.token())), async |client| {
             client.tag(&name).await
@@ -38,8 +40,20 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 
 /// In a working copy, that is the copy's own cut unless another is given. A tag never moves, so this refuses if that
 /// cut is not what the files have, or if the user may have meant the newest and that differs.
-async fn cut_to_name(name: &str, cut: &ReadArgs, cx: &Context) -> Result<Client> {
-    let client = cx.read_whole_tree(cut).await?;
+async fn cut_to_name(name: &str, on: &BranchArgs, cut: &ReadArgs, cx: &Context) -> Result<Client> {
+    let client =
+        if on.branch.is_some() { cx.read_everything(cut).await? } else { cx.read_whole_tree(cut).await? };
+    // Another tag says itself whose tree it is.
+    if let Some(at) = &cut.at
+        && at.parse::<Token>().is_err()
+        && client.has_tag(at).await?
+    {
+        return Ok(client);
+    }
+    let client = on.aim(client, cx)?;
+    if on.branch.is_some() {
+        return Ok(client);
+    }
     let given = cut.at.as_ref().and_then(|at| at.parse::<Token>().ok());
     if cx.session.client.get().is_none() || cut.is_given() && given.is_none() {
         return Ok(client);

@@ -12,6 +12,7 @@ mod model;
 mod moved;
 mod notes;
 mod notices;
+mod on_branch;
 mod paths;
 mod search;
 mod shapes;

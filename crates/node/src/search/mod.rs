@@ -1,21 +1,19 @@
 //! One view's part of a search. It gives way to requests, and runs in turns with other searches, and for a bounded time.
 
-mod pattern;
+mod needs;
 mod tuning;
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ogv_core::api::{FileHits, Hit, SearchCursor, SearchPage, Target, Unsearched};
 use ogv_core::{Result, Wanted};
+use ogv_repo::pattern::{self, PAGE_TIME, Pattern, Reached};
 use ogv_view::{Candidate, Effort, Hunt, Needs, Searchable, Snapshot, View};
 use tokio::time::Instant;
 
 use crate::cluster::SearchPart;
 use crate::scheduler::Work;
-use crate::search::pattern::{Match, Pattern, Reached};
 use crate::search::tuning::*;
 use crate::views::LiveView;
 
@@ -88,7 +86,7 @@ impl Job {
             shards: part.shards,
             scopes: searching.paths.clone(),
             names: pattern::names(searching)?,
-            needs: pattern.as_ref().map_or(Needs::NOTHING, |pattern| pattern.needs.clone()),
+            needs: pattern.as_ref().map_or(Needs::NOTHING, |pattern| needs::needs(&pattern.parsed)),
         };
         Ok(Job { part, pattern, hunt, due })
     }
@@ -148,14 +146,13 @@ impl Job {
             view.read(&Target::File(candidate.file), &wanted, Some(&self.hunt.snapshot), Effort::Sweep)?;
         let (_, read) = read.expect("only a quick look gives up");
         let (mut writers, mut hits, mut bytes) = (read.authors(&read.lines).zip(top.number..), Vec::new(), 0);
-        for Match { number, line, at } in &matches {
+        for each in &matches {
             if bytes >= PAGE_BYTES {
-                return Ok((found(hits, None), Some(*number)));
+                return Ok((found(hits, None), Some(each.number)));
             }
-            let (writer, _) = writers.find(|(_, line)| line == number).expect("every line has a writer");
-            let [above, below] = around(&text, line, searching.context as usize).map(Bytes::copy_from_slice);
-            let (text, at) = (Bytes::copy_from_slice(&text[line.clone()]), at.start as u32..at.end as u32);
-            let hit = Hit { line: *number, text, at, above, below, source: writer.clone() };
+            let (writer, _) =
+                writers.find(|(_, line)| *line == each.number).expect("every line has a writer");
+            let hit = each.hit(&text, searching.context, writer);
             bytes += hit.bytes();
             hits.push(hit);
         }
@@ -167,12 +164,4 @@ impl Job {
         };
         Ok((found(hits, None), next))
     }
-}
-
-/// The `count` lines above a line, and those below it.
-fn around<'a>(text: &'a [u8], line: &Range<usize>, count: usize) -> [&'a [u8]; 2] {
-    let (above, below) = (&text[..line.start], &text[line.end..]);
-    let start = memchr::memrchr_iter(b'\n', above).nth(count).map_or(0, |end| end + 1);
-    let mut ends = [0].into_iter().chain(memchr::memchr_iter(b'\n', below).map(|end| end + 1));
-    [&above[start..], &below[..ends.nth(count).unwrap_or(below.len())]]
 }

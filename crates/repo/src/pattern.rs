@@ -1,25 +1,36 @@
 //! A search's pattern and globs, compiled, and the lines of one text that match.
 
 use std::ops::Range;
+use std::time::Duration;
 
+use bytes::Bytes;
 use globset::{Glob, GlobBuilder};
 use memchr::{memchr, memchr_iter, memrchr};
-use ogv_core::api::Searching;
-use ogv_core::{Result, error, fail};
-use ogv_view::{FOLDED_INTO_ASCII, Names, Needs};
+use ogv_core::api::{Hit, Searching};
+use ogv_core::{Result, Source, error, fail};
 use regex_automata::meta::Regex;
 use regex_automata::nfa::thompson::WhichCaptures;
 use regex_syntax::hir::{
     Class, ClassBytes, ClassBytesRange, ClassUnicode, ClassUnicodeRange, Hir, HirKind, Look, Repetition,
 };
 
-use crate::search::tuning::{AUTOMATON_BYTES, CACHE_BYTES, LINE_STEPS, SLICE_STEPS};
-
+/// A search stops after this long, and says how far it came. That is well before its caller would ask another.
+pub const PAGE_TIME: Duration = Duration::from_millis(750);
+/// The largest compiled pattern, and what each thread may learn about one.
+const AUTOMATON_BYTES: usize = 10 << 20;
+const CACHE_BYTES: usize = 2 << 20;
+/// The clock is looked at after at most about this many steps of matching, each of some nanoseconds.
+const SLICE_STEPS: usize = 1 << 22;
+/// A line cannot be left halfway, so one that may take more steps than this is not begun.
+const LINE_STEPS: usize = 1 << 27;
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
+/// Whether a search is for the file at a path.
+pub type Names = Box<dyn Fn(&[u8]) -> bool + Send + Sync>;
 
 pub struct Pattern {
     regex: Regex,
-    pub needs: Needs,
+    pub parsed: Hir,
     /// The most steps that a byte of text can take: how many places in the pattern a match may have reached at once.
     width: usize,
 }
@@ -38,6 +49,24 @@ pub enum Reached {
     Line(u32),
     /// A line that might take too long.
     LongLine,
+}
+
+impl Match {
+    /// With so many lines of `context` from the text that it was found in.
+    pub fn hit(&self, text: &[u8], context: u32, writer: &Source) -> Hit {
+        let [above, below] = around(text, &self.line, context as usize).map(Bytes::copy_from_slice);
+        let (text, at) =
+            (Bytes::copy_from_slice(&text[self.line.clone()]), self.at.start as u32..self.at.end as u32);
+        Hit { line: self.number, text, at, above, below, source: writer.clone() }
+    }
+}
+
+/// The `count` lines above a line, and those below it.
+fn around<'a>(text: &'a [u8], line: &Range<usize>, count: usize) -> [&'a [u8]; 2] {
+    let (above, below) = (&text[..line.start], &text[line.end..]);
+    let start = memchr::memrchr_iter(b'\n', above).nth(count).map_or(0, |end| end + 1);
+    let mut ends = [0].into_iter().chain(memchr::memchr_iter(b'\n', below).map(|end| end + 1));
+    [&above[start..], &below[..ends.nth(count).unwrap_or(below.len())]]
 }
 
 impl Pattern {
@@ -64,7 +93,7 @@ impl Pattern {
         let regex = regex.map_err(|_| refusal(&"it is too large"))?;
         // Plain text is found in one pass, however long it is.
         let width = if whole.properties().is_literal() { 1 } else { width(&parsed).max(1) };
-        Ok(Self { regex, needs: needs(&parsed), width })
+        Ok(Self { regex, parsed, width })
     }
 
     /// Up to `most` matches from line `first` on. Now and then, but not before its first line, it asks whether to stop.
@@ -148,36 +177,6 @@ fn width(pattern: &Hir) -> usize {
             parts.iter().map(width).fold(0, usize::saturating_add)
         }
     }
-}
-
-fn needs(pattern: &Hir) -> Needs {
-    match pattern.kind() {
-        HirKind::Literal(text) => Needs::text(&text.0),
-        HirKind::Repetition(it) if it.min > 0 => needs(&it.sub),
-        HirKind::Alternation(parts) => Needs::Any(parts.iter().map(needs).collect()),
-        HirKind::Concat(parts) => {
-            // The plain parts are spelled out, with a space for each other part.
-            let (mut spelled, mut all) = (Vec::new(), Vec::new());
-            for part in parts {
-                match part.kind() {
-                    HirKind::Literal(text) => spelled.extend_from_slice(&text.0),
-                    HirKind::Class(class) => spelled.push(one_letter(class).unwrap_or(b' ')),
-                    _ => (spelled.push(b' '), all.push(needs(part))).1,
-                }
-            }
-            Needs::All([Needs::text(&spelled)].into_iter().chain(all).collect())
-        }
-        _ => Needs::NOTHING,
-    }
-}
-
-/// The letter of ASCII that a class has, if it has only that, in any cases.
-fn one_letter(class: &Class) -> Option<u8> {
-    let Class::Unicode(class) = class else { return None };
-    let letters = class.iter().flat_map(|range| range.start()..=range.end());
-    let mut letters = letters.filter(|it| !FOLDED_INTO_ASCII.contains(it)).map(|it| it.to_ascii_lowercase());
-    let first = letters.next().filter(char::is_ascii)?;
-    letters.all(|other| other == first).then_some(first as u8)
 }
 
 /// Which paths a search's globs let through.

@@ -1,0 +1,193 @@
+//! Starting, reviewing, testing and closing a branch.
+
+use ogv_core::api::{Ack, OpenBranch};
+use ogv_core::branch::{Act, Branch, Review, Test, Work};
+use ogv_core::{Body, Hash, OpId, PublicKey, Result, Token, fail};
+use ogv_edit::Outgoing;
+
+use super::BranchAt;
+use crate::Client;
+
+/// A shorter start of a state could be made to fit another.
+const STATE_DIGITS: usize = 12;
+
+/// Something to do to a branch, besides landing on it and merging it. A `state` is the one that its author has seen.
+#[derive(Clone, Debug)]
+pub enum Deed {
+    /// Opens it, with no edits.
+    Start {
+        /// The tag of a release line.
+        from: Option<String>,
+    },
+    /// Approves or rejects it.
+    Review {
+        /// Which of the two.
+        approves: bool,
+        /// Any other is refused.
+        state: Option<String>,
+    },
+    /// Records the outcome of a test.
+    Test {
+        /// What rules call the test.
+        name: String,
+        /// The cut at which the branch's tree was read for it.
+        tested: Token,
+        /// Or else it failed.
+        passed: bool,
+    },
+    /// Gives up its work.
+    Close {
+        /// Any other is refused.
+        state: Option<String>,
+    },
+}
+
+/// Something that has been done to a branch.
+#[derive(Clone, Debug)]
+pub struct Acted {
+    /// Its operation.
+    pub op: OpId,
+    /// The state that it was done to.
+    pub state: Hash,
+    /// A cut that has it.
+    pub token: Token,
+}
+
+/// Refuses to go on unless the branch has the state that its user has seen, if one is given.
+pub(super) fn require_state(open: &OpenBranch, seen: Option<&str>) -> Result<()> {
+    let (name, now) = (&open.name, open.state);
+    match seen {
+        Some(seen) if seen.len() < STATE_DIGITS || !seen.bytes().all(|byte| byte.is_ascii_hexdigit()) => {
+            fail!(Malformed, "{seen:?} is no state of a branch"; "give at least {STATE_DIGITS} digits of the one that `ogv branch {name}` shows")
+        }
+        Some(seen) if !now.to_string().starts_with(&seen.to_ascii_lowercase()) => {
+            fail!(Invalid, "nothing is done, as the branch {name} has changed since you saw it"; "look at it again, with `ogv diff --branch {name}`")
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Client {
+    /// Signs and saves anything that is done under a branch's name.
+    pub async fn act(&self, name: &str, number: u64, act: Act, message: &str) -> Result<Ack> {
+        self.on_main().say(Body::Branch(Box::new(Branch { name: name.into(), number, act })), message).await
+    }
+
+    pub(super) async fn say(&self, body: Body, message: &str) -> Result<Ack> {
+        loop {
+            let outgoing = self.signer().sign(body.clone(), &self.about(message))?;
+            match self.calls.submit(vec![outgoing.submission()]).await {
+                Err(refusal) if self.is_renewed(outgoing.signed.op.author, &refusal).await => {}
+                acks => return Ok(acks?[0]),
+            }
+        }
+    }
+
+    /// The operation for a deed, for a caller that sends it itself.
+    pub async fn sign_deed(&self, name: &str, deed: Deed, message: &str) -> Result<Outgoing> {
+        let (branch, _) = self.work_out(name, deed, message).await?;
+        self.signer().sign(Body::Branch(Box::new(branch)), &self.about(message))
+    }
+
+    async fn carry_out(&self, name: &str, deed: Deed, message: &str) -> Result<Acted> {
+        let (Branch { number, act, .. }, state) = Box::pin(self.work_out(name, deed, message)).await?;
+        let ack = self.act(name, number, act, message).await?;
+        Ok(Acted { op: ack.op, state, token: self.live().token() })
+    }
+
+    /// A branch with all that has been acknowledged.
+    pub(super) async fn latest_of(&self, name: &str) -> Result<BranchAt> {
+        self.live().latest().await?;
+        self.live().branch_named(name).await
+    }
+
+    /// Checks a deed against the branch as it is. Also gives the state that it is done to, if there is one.
+    async fn work_out(&self, name: &str, deed: Deed, message: &str) -> Result<(Branch, Hash)> {
+        let (at, key) = (self.latest_of(name).await?, self.signing_key().await?);
+        let act = match deed {
+            Deed::Start { from } => {
+                let tag = match from {
+                    Some(tag) => Some(self.live().tag_of_main(&tag).await?),
+                    None => None,
+                };
+                // A start that was not confirmed can be repeated.
+                let is_repeat = |open: &OpenBranch| {
+                    open.tag == tag
+                        && at.state.works.touched.is_empty()
+                        && open.authors.iter().all(|it| it.key == key)
+                };
+                if !at.facts().open.as_ref().is_none_or(is_repeat) {
+                    fail!(Invalid, "the branch {name} is open already"; "join it with `ogv switch {name}`, or choose another name");
+                }
+                Act::Work(Work { tag, edits: Vec::new(), anchors: Vec::new() })
+            }
+            Deed::Review { approves, state } => {
+                let open = at.open().await?;
+                require_state(open, state.as_deref())?;
+                if approves && open.authors.iter().any(|it| it.key == key) {
+                    fail!(Forbidden, "you are an author of the branch {name}, so your approval would not count"; "ask someone else to run `ogv approve {name}`");
+                } else if approves {
+                    at.require_clean("approved").await?;
+                } else if message.trim().is_empty() {
+                    fail!(Invalid, "a rejection says why"; "give a message");
+                }
+                Act::Review(Review { state: open.state, approves })
+            }
+            Deed::Test { name: test, tested, passed } => {
+                self.observe(&tested)?;
+                let state =
+                    self.at(tested.clone()).branch_named(name).await?.require_clean("tested").await?.state;
+                if at.open().await?.state != state {
+                    fail!(Invalid, "nothing is recorded, as the branch {name} has changed since it was tested"; "test it again");
+                }
+                Act::Test(Test { name: test, states: vec![state], cut: tested.packs, passed })
+            }
+            Deed::Close { state } => {
+                require_state(at.open().await?, state.as_deref())?;
+                Act::Close(at.state.works.signed.keys().copied().collect())
+            }
+        };
+        let state = at.facts().open.as_ref().map(|open| open.state).unwrap_or_default();
+        Ok((Branch { name: name.into(), number: at.facts().next_number, act }, state))
+    }
+
+    /// The key of its grant, which it does not hold if it only drafts.
+    async fn signing_key(&self) -> Result<PublicKey> {
+        let grant = self.signer().author;
+        Ok(self.authors([grant]).await?.get(grant).grant.key)
+    }
+
+    /// Opens a branch with no edits: one that follows main, or a release line `from` a tag. Its name may have been used
+    /// before, but must not be in use.
+    pub async fn start_branch(&self, name: &str, from: Option<&str>, message: &str) -> Result<()> {
+        self.carry_out(name, Deed::Start { from: from.map(Into::into) }, message).await.map(drop)
+    }
+
+    /// Approves or rejects a branch. Give the `state` that was read, so that nothing unseen is approved.
+    pub async fn review(
+        &self,
+        name: &str,
+        approves: bool,
+        state: Option<&str>,
+        message: &str,
+    ) -> Result<Acted> {
+        self.carry_out(name, Deed::Review { approves, state: state.map(Into::into) }, message).await
+    }
+
+    /// Records that the test `test` has passed or failed, on a branch's tree as it is at the cut `tested`.
+    pub async fn record_test(
+        &self,
+        name: &str,
+        tested: Token,
+        test: &str,
+        passed: bool,
+        message: &str,
+    ) -> Result<Acted> {
+        self.carry_out(name, Deed::Test { name: test.into(), tested, passed }, message).await
+    }
+
+    /// Gives up a branch's work. That stays in history, and can be read at any earlier cut.
+    pub async fn close_branch(&self, name: &str, state: Option<&str>, message: &str) -> Result<Acted> {
+        self.carry_out(name, Deed::Close { state: state.map(Into::into) }, message).await
+    }
+}

@@ -1,0 +1,323 @@
+//! A branch at one cut, and the reads of its base that laying it takes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use ogv_core::api::{BranchFacts, BranchReading, Call, Listed, OpenBranch, Query, Response, Target};
+use ogv_core::branch::check_name;
+use ogv_core::{Code, Edit, EditId, Error, FileId, OpId, Receipt, Result, Signed, Token, Wanted, error};
+use ogv_edit::branch::{Base, Branch, Laid, LaidFile, Needs};
+use ogv_transport::answer;
+use tokio::sync::OnceCell;
+
+use crate::{Snapshot, wrong_reply};
+
+/// A branch's name at one cut. If it is not open there, it has no work, and so is the same as main.
+#[derive(Clone)]
+pub struct BranchAt {
+    /// What it is laid over, exactly: main at that cut, or its tag.
+    pub base: Snapshot,
+    pub(super) state: Arc<State>,
+}
+
+/// All of a [`BranchAt`] that does not depend on who reads it.
+pub(super) struct State {
+    name: String,
+    pub token: Token,
+    base: Token,
+    pub facts: BranchFacts,
+    pub works: Arc<Works>,
+    all: OnceCell<(Base, Laid)>,
+    names: OnceCell<Laid>,
+}
+
+/// Stays the same from cut to cut, until something is done to the branch.
+pub(super) struct Works {
+    pub signed: BTreeMap<OpId, (Arc<Signed>, Receipt)>,
+    branch: Branch,
+    /// The files that it changes.
+    pub touched: BTreeSet<FileId>,
+    /// Those of them that it creates, moves, deletes or gives a mode.
+    pub named: BTreeSet<FileId>,
+    pub moves_directories: bool,
+}
+
+impl Works {
+    fn new(signed: BTreeMap<OpId, (Arc<Signed>, Receipt)>, facts: &BranchFacts) -> Self {
+        let branch =
+            Branch::new(signed.values().map(|it| it.0.clone()).collect(), &facts.merges, &facts.applied);
+        let (mut touched, mut named, mut moves_directories) = (BTreeSet::new(), BTreeSet::new(), false);
+        for (file, edit) in signed.values().flat_map(|(work, _)| edits_of(work, &branch)) {
+            touched.insert(file);
+            moves_directories |= edit.leads_to().is_some();
+            named.extend((!matches!(edit, Edit::Content { .. })).then_some(file));
+        }
+        Self { signed, branch, touched, named, moves_directories }
+    }
+}
+
+/// The edits of a work, each with the id that its file has now.
+pub(super) fn edits_of<'a>(work: &'a Signed, branch: &Branch) -> impl Iterator<Item = (FileId, &'a Edit)> {
+    (0..).zip(work.op.body.written()).map(|(index, edit)| {
+        let file = edit.file(EditId { op: work.id, index });
+        (branch.made().get(&file).copied().unwrap_or(file), edit)
+    })
+}
+
+/// `None` for what is not there.
+pub(super) fn if_found<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(error) if error.code == Code::NotFound => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+impl State {
+    /// `main` has no lens.
+    pub fn read_by(self: Arc<Self>, main: &Snapshot) -> BranchAt {
+        BranchAt { base: main.at(self.base.clone()), state: self }
+    }
+}
+
+/// Asks for what is new since `earlier`.
+pub(super) fn asking_for(name: &str, earlier: Option<&State>) -> Call {
+    let known = earlier.iter().flat_map(|it| it.works.signed.keys().copied()).collect();
+    Call::Query(Query::Branch(vec![BranchReading { name: name.into(), known, all_merges: false }]))
+}
+
+impl BranchAt {
+    /// Its name.
+    pub fn name(&self) -> &str {
+        &self.state.name
+    }
+
+    /// The cut.
+    pub fn token(&self) -> &Token {
+        &self.state.token
+    }
+
+    /// What the nodes say of it, without the works.
+    pub fn facts(&self) -> &BranchFacts {
+        &self.state.facts
+    }
+
+    /// Its work.
+    pub fn branch(&self) -> &Branch {
+        &self.state.works.branch
+    }
+
+    /// Main at its cut.
+    pub fn main(&self) -> Snapshot {
+        self.base.at(self.token().clone())
+    }
+
+    /// Fails unless it is open, saying what has become of it.
+    pub async fn open(&self) -> Result<&OpenBranch> {
+        match &self.facts().open {
+            Some(open) => Ok(open),
+            None => Err(Box::pin(self.why_not_open()).await?),
+        }
+    }
+
+    async fn why_not_open(&self) -> Result<Error> {
+        let name = self.name();
+        if self.facts().next_number == 0 {
+            return Ok(
+                error!(NotFound, "there is no branch {name}"; "check its spelling, or start it with `ogv branch {name}`"),
+            );
+        }
+        let end = self.merged_as().await?.map_or("closed".into(), |op| format!("merged, as {}", op.short()));
+        Ok(
+            error!(NotFound, "the branch {name} has been {end}"; "start it again with `ogv branch {name} --new`, or use another"),
+        )
+    }
+
+    /// The merge that has ended it, unless it is open or was closed.
+    pub async fn merged_as(&self) -> Result<Option<OpId>> {
+        match self.facts() {
+            BranchFacts { open: None, last_work: Some(work), .. } => self.merge_of(*work).await,
+            _ => Ok(None),
+        }
+    }
+
+    pub(super) async fn merge_of(&self, work: OpId) -> Result<Option<OpId>> {
+        let known = self.state.works.signed.keys().copied().collect();
+        let reading = BranchReading { name: self.name().into(), known, all_merges: true };
+        let merges = self.main().facts_of(reading).await?.merges;
+        Ok(merges.iter().find(|it| it.merge.works.contains(&work)).map(|it| it.change))
+    }
+
+    /// All the files that it changes, and what was read of its base for that.
+    pub async fn laid(&self) -> Result<&(Base, Laid)> {
+        let lay = async || {
+            let mut base = Base::default();
+            self.base.lay(self.branch(), &mut base).await.map(|laid| (base, laid))
+        };
+        self.state.all.get_or_try_init(lay).await
+    }
+
+    /// The files that it creates or renames. Their paths depend on each other, and not on the rest.
+    pub(super) async fn names(&self) -> Result<&Laid> {
+        let lay = async || self.base.lay_some(self.branch(), &mut Base::default(), |_| false).await;
+        self.state.names.get_or_try_init(lay).await
+    }
+
+    /// One whole file, whether the branch changes it or not.
+    pub async fn file(&self, file: FileId) -> Result<LaidFile> {
+        Ok(self.files(&[file]).await?.remove(0))
+    }
+
+    /// Several, in the order asked.
+    pub async fn files(&self, files: &[FileId]) -> Result<Vec<LaidFile>> {
+        let laid = match self.state.all.get() {
+            Some((_, laid)) => Some(laid),
+            None if self.state.works.moves_directories
+                || files.iter().any(|file| self.state.works.named.contains(file)) =>
+            {
+                Some(self.names().await?)
+            }
+            None => None,
+        };
+        let known = |file: &FileId| laid.and_then(|laid| laid.files.get(file));
+        let reads = files
+            .iter()
+            .filter(|file| known(file).is_none())
+            .map(|&file| (Target::File(file), Wanted::default()));
+        let reads = Vec::from_iter(reads);
+        let mut bases = self.base.read_each(reads).await?.into_iter();
+        let each = |file: &FileId| match known(file) {
+            Some(known) => Ok(known.clone()),
+            None => Ok(match if_found(bases.next().ok_or_else(wrong_reply)?)? {
+                Some(view) => self.branch().lay_lines(&view),
+                None => {
+                    let mut absent = LaidFile::default();
+                    absent.stuck.extend(self.branch().edits(*file).map(|edit| edit.id));
+                    absent
+                }
+            }),
+        };
+        files.iter().map(each).collect()
+    }
+}
+
+impl Snapshot {
+    /// The branch that this reads, at its cut or else now.
+    pub async fn branch_at(&self) -> Result<BranchAt> {
+        match self.overlay() {
+            Some(overlay) => overlay.checked(&self.on_main()).await,
+            None => Err(error!(Invalid, "that is only for a branch, and this is main"; "name one")),
+        }
+    }
+
+    /// Some branches in the order asked, open or not, all at one cut.
+    pub async fn branches_at(&self, names: &[String]) -> Result<Vec<BranchAt>> {
+        names.iter().try_for_each(|name| check_name(name))?;
+        let (mut main, mut found) = (self.on_main(), Vec::new());
+        while let rest @ [_, ..] = &names[found.len()..] {
+            let reading = |name: &String| BranchReading { name: name.clone(), ..BranchReading::default() };
+            let readings = Vec::from_iter(rest.iter().map(reading));
+            let Response { token, reply } = main.call(Call::Query(Query::Branch(readings))).await?;
+            main = main.at(token);
+            let answers = Some(answer!(reply, Branch)).filter(|it| !it.is_empty()).ok_or_else(wrong_reply)?;
+            for (name, facts) in rest.iter().zip(answers) {
+                found.push(main.state_of(name, facts, None).await?.read_by(&main));
+            }
+        }
+        Ok(found)
+    }
+
+    pub(super) async fn branch_named(&self, name: &str) -> Result<BranchAt> {
+        Ok(self.branches_at(&[name.into()]).await?.remove(0))
+    }
+
+    async fn facts_of(&self, reading: BranchReading) -> Result<BranchFacts> {
+        let response = self.call(Call::Query(Query::Branch(vec![reading]))).await?;
+        answer!(response.reply, Branch).pop().ok_or_else(wrong_reply)
+    }
+
+    /// This is main, exactly at the cut of `facts`, which leave out the works of `earlier`.
+    pub(super) async fn state_of(
+        &self,
+        name: &str,
+        mut facts: BranchFacts,
+        earlier: Option<&State>,
+    ) -> Result<Arc<State>> {
+        let mut page = std::mem::take(&mut facts.works);
+        let gist = |it: &BranchFacts| it.open.as_ref().map(|open| (open.state, open.tag));
+        let is_same = |it: &&State| {
+            (gist(&it.facts), &it.facts.merges, &it.facts.applied)
+                == (gist(&facts), &facts.merges, &facts.applied)
+        };
+        let works = match earlier.filter(is_same) {
+            Some(earlier) => earlier.works.clone(),
+            None => {
+                let kept = |op: &OpId| Some((*op, earlier?.works.signed.get(op)?.clone()));
+                let mut signed =
+                    BTreeMap::from_iter(facts.open.iter().flat_map(|it| &it.works).filter_map(kept));
+                loop {
+                    if page.more && page.items.is_empty() {
+                        return Err(wrong_reply());
+                    }
+                    for stored in page.items {
+                        let work = Signed::decode(stored.op)?;
+                        signed.insert(work.id, (Arc::new(work), stored.receipt));
+                    }
+                    if !page.more {
+                        break Arc::new(Works::new(signed, &facts));
+                    }
+                    let known = signed.keys().copied().collect();
+                    page = self
+                        .facts_of(BranchReading { name: name.into(), known, all_merges: false })
+                        .await?
+                        .works;
+                }
+            }
+        };
+        let tag_of = |it: &BranchFacts| it.open.as_ref().and_then(|open| open.tag);
+        let base = match (tag_of(&facts), earlier) {
+            (None, _) => self.token(),
+            (tag, Some(earlier)) if tag_of(&earlier.facts) == tag => earlier.base.clone(),
+            (Some(tag), _) => Box::pin(self.live().cut_of_tag(tag)).await?,
+        };
+        let (all, names) = Default::default();
+        Ok(Arc::new(State { name: name.into(), token: self.token(), base, facts, works, all, names }))
+    }
+
+    /// Lays a branch over this snapshot, which is exact. `base` has what was read of it so far, and gains the rest.
+    pub async fn lay(&self, branch: &Branch, base: &mut Base) -> Result<Laid> {
+        self.lay_some(branch, base, |_| true).await
+    }
+
+    async fn lay_some(
+        &self,
+        branch: &Branch,
+        base: &mut Base,
+        is_wanted: fn(FileId) -> bool,
+    ) -> Result<Laid> {
+        loop {
+            match branch.lay_some(base, is_wanted) {
+                Ok(laid) => return Ok(laid),
+                Err(needs) => self.supply(needs, base).await?,
+            }
+        }
+    }
+
+    /// Reads what `base` needs of this snapshot, which is exact.
+    pub async fn supply(&self, needs: Needs, base: &mut Base) -> Result<()> {
+        let reads = Vec::from_iter(needs.files.iter().map(|&file| (Target::File(file), Wanted::default())));
+        let (views, sites) = futures::try_join!(self.read_each(reads), self.sites(needs.paths, 1))?;
+        for (file, view) in needs.files.into_iter().zip(views) {
+            base.add_file(file, if_found(view)?);
+        }
+        base.add_sites(sites);
+        for directory in needs.directories {
+            let listed: Vec<Listed> = self.list(directory.clone(), true).try_collect().await?;
+            base.add_directory(
+                directory,
+                listed.into_iter().filter_map(|it| Some((it.file?.0, it.path))).collect(),
+            );
+        }
+        Ok(())
+    }
+}

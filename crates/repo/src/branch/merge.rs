@@ -1,0 +1,122 @@
+//! Putting branches' work into main, as one change that the nodes check against the rules.
+
+use std::time::Duration;
+
+use ogv_core::branch::{Merge, Merging, Need};
+use ogv_core::{Basis, Body, Claim, OpId, Result, fail};
+use ogv_edit::branch::Base;
+use ogv_edit::{About, Sealed};
+use tokio::time::{Instant, sleep};
+
+use super::BranchAt;
+use super::acts::require_state;
+use crate::{Client, Landed, Parcel};
+
+/// After losing a race it waits for a random part of this, and twice as long each time, up to the second.
+const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)];
+
+impl Client {
+    /// Signs one change that merges some branches, which are all at one cut, in their order. `tests` say that just these
+    /// states have passed, and `read` has the paths that must stay as they were tested.
+    pub async fn sign_merge(
+        &self,
+        branches: &[BranchAt],
+        mut tests: Vec<OpId>,
+        read: Basis,
+        message: &str,
+    ) -> Result<Parcel> {
+        let about = About { nonce: Some(self.cluster().nonce()), ..self.about(message) };
+        let mut base = match branches {
+            [only] => only.laid().await?.0.clone(),
+            _ => Base::default(),
+        };
+        let (mut merges, mut stages) = (Vec::new(), Vec::<Vec<_>>::new());
+        for at in branches {
+            let (name, open) = (at.name(), at.open().await?);
+            Need::refusal(&Vec::from_iter(open.tag.map(|_| Need::ReleaseLine)), name).map_or(Ok(()), Err)?;
+            let laid = at.base.lay(at.branch(), &mut base).await?;
+            if !laid.is_clean() {
+                fail!(Invalid, "the branch {name} cannot be merged: it has a conflict"; "see `ogv conflicts --branch {name}`");
+            }
+            let own = About { message: title_of(at), ..about.clone() };
+            let netted = base.sign_part(&laid, self.signer(), &own)?;
+            stages.resize_with(stages.len().max(netted.sealed.stages.len()), Vec::new);
+            stages.iter_mut().zip(netted.sealed.stages).for_each(|(stage, more)| stage.extend(more));
+            let works = at.state.works.signed.keys().copied().collect();
+            merges.push(Merge { name: name.into(), works, parts: netted.parts, made: netted.made });
+        }
+        tests.sort_unstable();
+        tests.dedup();
+        let parts = Vec::from_iter(stages.iter().flatten().map(|it: &ogv_edit::Outgoing| &it.signed));
+        let claim = Claim::merge(Merging { merges, tests }, parts, read);
+        let last = self.signer().sign(Body::Claim(Box::new(claim)), &about)?;
+        let op = last.signed.id;
+        stages.push(vec![last]);
+        Ok(Sealed { op, stages }.into())
+    }
+
+    /// Merges a branch into main, whole or not at all, or says what it lacks. With `state`, only that is merged.
+    /// After `NotConfirmed`, call it again.
+    pub async fn submit_branch(&self, name: &str, state: Option<&str>, message: &str) -> Result<Landed> {
+        let (main, began, mut pause) = (self.live().on_main(), Instant::now(), PAUSES[0]);
+        // Every attempt is at the state that the first one found.
+        let mut first: Option<BranchAt> = None;
+        loop {
+            let mut is_signed = false;
+            let signing = async {
+                let at = main.latest_of(name).await?;
+                let meant = first.get_or_insert(at.clone()).open().await?.state.to_string();
+                require_state(at.open().await?, state.or(Some(&meant)))?;
+                main.sign_submission(&at, message).await.inspect(|_| is_signed = true)
+            };
+            let sent = Box::pin(main.once_signed(&("submit", name), signing)).await;
+            if sent.as_ref().map_or_else(|error| error.retryable(), |landed| landed.saved) {
+                return sent;
+            }
+            // Someone else may have merged it meanwhile, which is what was asked for.
+            if let Some(&work) = first.as_ref().and_then(|at| at.facts().open.as_ref()?.works.last())
+                && let Some(merge) = main.branch_named(name).await?.merge_of(work).await?
+            {
+                return Box::pin(main.outcome(merge)).await;
+            }
+            let is_late = began.elapsed() >= self.timeout();
+            match sent {
+                // The nodes may have heard of something newer, which one more look puts into words.
+                Err(refusal) if !is_signed || pause > PAUSES[0] => return Err(refusal),
+                _ if is_late => {
+                    fail!(Unavailable, "the branch {name} is not merged, as its files kept changing on main"; "submit it again")
+                }
+                _ => sleep(pause.mul_f64(self.chance())).await,
+            }
+            pause = PAUSES[1].min(2 * pause);
+        }
+    }
+
+    /// The change that [`Client::submit_branch`] would send, for a caller that sends it itself.
+    pub async fn sign_submit(&self, name: &str, state: Option<&str>, message: &str) -> Result<Sealed> {
+        let at = self.latest_of(name).await?;
+        require_state(at.open().await?, state)?;
+        self.sign_submission(&at, message).await
+    }
+
+    async fn sign_submission(&self, at: &BranchAt, message: &str) -> Result<Sealed> {
+        let (name, main) = (at.name(), at.main());
+        let (open, rules) = futures::try_join!(at.require_clean("merged"), main.protections())?;
+        let judged = at.judge(if open.tag.is_some() { &[] } else { &rules }).await?;
+        Need::refusal(&judged.needs, name).map_or(Ok(()), Err)?;
+        if at.state.works.touched.is_empty() {
+            fail!(Invalid, "the branch {name} has no edits"; "land some with `ogv land --branch {name}`, or run `ogv close {name}`");
+        }
+        let read = Basis { cut: at.token().packs.clone(), paths: judged.tested.into_iter().collect() };
+        let (tests, title) = (judged.tests.into_iter().collect(), title_of(at));
+        let message = if message.is_empty() { &title } else { message };
+        Ok(self.sign_merge(std::slice::from_ref(at), tests, read, message).await?.sealed)
+    }
+}
+
+fn title_of(at: &BranchAt) -> String {
+    match at.facts().open.as_ref().map_or("", |open| &open.title) {
+        "" => format!("Merge {}", at.name()),
+        title => format!("Merge {}: {title}", at.name()),
+    }
+}

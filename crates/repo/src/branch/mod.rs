@@ -1,0 +1,93 @@
+//! Branches. One is a kind of [`Snapshot`], whose lens answers the reads of files from main's and the branch's work.
+//!
+//! `at` has a branch at one cut. `lens`, `tree`, `changed`, `search` and `log` read it, `work` lands on it, `report`
+//! describes it, and `acts`, `merge` and `protect` see to the way from there to main.
+
+mod acts;
+mod at;
+mod changed;
+mod lens;
+mod log;
+mod merge;
+mod protect;
+mod report;
+mod search;
+mod tree;
+mod work;
+
+use std::sync::Arc;
+
+pub use acts::{Acted, Deed};
+pub use at::BranchAt;
+use lens::Overlay;
+use ogv_core::branch::check_name;
+use ogv_core::{Result, fail};
+pub use protect::ProtectionRule;
+pub use report::{BranchFile, BranchReport, BranchStatus, BranchSummary, Lack, TestRun, Verdict};
+
+use crate::{Client, Snapshot};
+
+/// What every interface calls the tree itself, where a branch could be named.
+pub const MAIN: &str = "main";
+/// The label by which a tag names the tree of a branch.
+pub const BRANCH_LABEL: &str = "ogv.branch";
+
+impl Snapshot {
+    /// Reads a branch, or with [`MAIN`] the tree itself. Its reads fail unless the branch is open.
+    pub fn on_branch(&self, name: &str) -> Result<Snapshot> {
+        self.overlaid(name, true)
+    }
+
+    /// As [`Snapshot::on_branch`], but while the branch is not open it reads as main does.
+    pub fn following(&self, name: &str) -> Result<Snapshot> {
+        self.overlaid(name, false)
+    }
+
+    /// Reads the tree itself again.
+    pub fn on_main(&self) -> Snapshot {
+        self.through(self.with_lens(None))
+    }
+
+    /// The branch that it reads, unless that is main.
+    pub fn branch_name(&self) -> Option<&str> {
+        self.overlay().map(|overlay| overlay.name.as_str())
+    }
+
+    /// Refuses `what` on a branch.
+    pub fn require_main(&self, what: &str) -> Result<()> {
+        self.branch_name().map_or(Ok(()), |name| refuse_on_branch(what, name))
+    }
+
+    fn overlaid(&self, name: &str, must_be_open: bool) -> Result<Snapshot> {
+        if name == MAIN {
+            return Ok(self.on_main());
+        }
+        check_name(name)?;
+        Ok(self.through(self.with_lens(Some(Arc::new(Overlay::new(name, must_be_open, self.known.clone()))))))
+    }
+
+    fn overlay(&self) -> Option<&Overlay> {
+        self.lens()
+    }
+}
+
+impl Client {
+    /// Reads a branch and lands on it, or with [`MAIN`] the tree itself. Both fail unless the branch is open.
+    pub fn on_branch(&self, name: &str) -> Result<Client> {
+        Ok(self.through(Snapshot::on_branch(self, name)?.calls))
+    }
+
+    /// As [`Client::on_branch`], but while the branch is not open it reads as main does.
+    pub fn following(&self, name: &str) -> Result<Client> {
+        Ok(self.through(Snapshot::following(self, name)?.calls))
+    }
+
+    /// Reads and changes the tree itself again.
+    pub fn on_main(&self) -> Client {
+        self.through(self.with_lens(None))
+    }
+}
+
+fn refuse_on_branch<T>(what: &str, name: &str) -> Result<T> {
+    fail!(Invalid, "{what} is only for main, and this is the branch {name}"; "do that on main")
+}

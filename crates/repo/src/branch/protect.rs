@@ -1,0 +1,98 @@
+//! The rules by which paths change only through a branch.
+
+use std::collections::BTreeSet;
+
+use ogv_core::api::{Protection, Whose};
+use ogv_core::branch::{Protect, scope_in_words};
+use ogv_core::{Body, OpId, PublicKey, RepoPath, Result, fail};
+
+use crate::{Client, Snapshot};
+
+/// A rule, with the names of its keys.
+#[derive(Clone, Debug)]
+pub struct ProtectionRule {
+    /// The operation that made it.
+    pub op: OpId,
+    /// Files and directories. The empty path is the whole tree.
+    pub paths: Vec<RepoPath>,
+    /// How many reviewers must approve.
+    pub approvals: u32,
+    /// With none, any key that may write the paths can review.
+    pub reviewers: Vec<String>,
+    /// The tests that must pass.
+    pub tests: Vec<String>,
+    /// Whose tests count, besides those of admins.
+    pub testers: Vec<String>,
+}
+
+impl Snapshot {
+    /// The rules in force, by path.
+    pub async fn protection_rules(&self) -> Result<Vec<ProtectionRule>> {
+        let mut rules = Vec::new();
+        for Protection { op, rule, .. } in self.protections().await? {
+            let (reviewers, testers) =
+                (self.names_of(rule.reviewers).await?, self.names_of(rule.testers).await?);
+            let Protect { paths, approvals, tests, .. } = rule;
+            rules.push(ProtectionRule { op, paths, approvals, reviewers, tests, testers });
+        }
+        rules.sort_by(|a, b| a.paths.cmp(&b.paths));
+        Ok(rules)
+    }
+
+    async fn names_of(&self, keys: Vec<PublicKey>) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        for key in keys {
+            let known = self.keys(Whose::KeyStart(key.to_string())).await?.pop();
+            names.push(known.map_or(key.to_string(), |it| it.author.grant.name));
+        }
+        names.sort();
+        Ok(names)
+    }
+}
+
+fn sorted<T: Ord>(items: Vec<T>) -> Vec<T> {
+    BTreeSet::from_iter(items).into_iter().collect()
+}
+
+impl Client {
+    /// Makes `rule` the one for its paths, in place of any that names just those. For admins.
+    pub async fn protect(&self, rule: Protect, message: &str) -> Result<()> {
+        let Protect { paths, approvals, reviewers, tests, testers, .. } = rule;
+        let (paths, reviewers, tests, testers) =
+            (sorted(paths), sorted(reviewers), sorted(tests), sorted(testers));
+        if paths.is_empty() {
+            fail!(Invalid, "a rule needs a path"; "give the root for the whole tree");
+        }
+        if !reviewers.is_empty() && reviewers.len() < approvals as usize {
+            fail!(Invalid, "no branch could get {approvals} approvals from so few reviewers"; "name more, or ask for fewer");
+        }
+        let replaces = self.set_apart(&paths, message).await?;
+        let rule = Protect { paths, approvals, reviewers, tests, testers, replaces };
+        self.say(Body::Protect(Box::new(rule)), message).await.map(drop)
+    }
+
+    /// Ends the rules for these paths. For admins.
+    pub async fn unprotect(&self, paths: &[RepoPath], message: &str) -> Result<()> {
+        let rules = self.live().protections().await?;
+        if let Some(path) = paths.iter().find(|path| rules.iter().all(|it| !it.rule.paths.contains(path))) {
+            fail!(NotFound, "no rule names {}", scope_in_words(path); "`ogv protect` lists the rules");
+        }
+        let rule = Protect { replaces: self.set_apart(paths, message).await?, ..Protect::default() };
+        self.say(Body::Protect(Box::new(rule)), message).await.map(drop)
+    }
+
+    /// The rules that name any of `paths`. Their other paths first get rules of their own, so those are never open.
+    async fn set_apart(&self, paths: &[RepoPath], message: &str) -> Result<Vec<OpId>> {
+        let mut named = Vec::new();
+        for Protection { op, mut rule, .. } in self.live().protections().await? {
+            if rule.paths.extract_if(.., |path| paths.contains(path)).count() > 0 {
+                named.push(op);
+                if !rule.paths.is_empty() {
+                    self.say(Body::Protect(Box::new(Protect { replaces: Vec::new(), ..rule })), message)
+                        .await?;
+                }
+            }
+        }
+        Ok(sorted(named))
+    }
+}

@@ -1,0 +1,357 @@
+//! Branches as plain data, the same for every interface.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ogv_core::api::{BranchFilter, Call, OpenBranch, Protection, Query};
+use ogv_core::branch::{Need, Protect};
+use ogv_core::{
+    Body, ConflictId, Entry, Error, FileId, FileView, Hash, OpId, RepoPath, Result, Token, error,
+};
+use ogv_edit::branch::conflict_id;
+use ogv_transport::answer;
+use serde::Serialize;
+
+use super::tree::place_of;
+use super::{BranchAt, MAIN};
+use crate::{Snapshot, Stream, wrong_reply};
+
+const PAGE: u32 = 1000;
+
+/// An open branch, in a list.
+#[derive(Clone, Debug, Serialize)]
+pub struct BranchSummary {
+    /// Its name.
+    pub name: String,
+    /// The first line of its first message.
+    pub title: String,
+    /// Names exactly the work that it has. A review or a test is of one state.
+    pub state: Hash,
+    /// Whether it starts from a tag, and so is never merged.
+    pub release_line: bool,
+    /// The names of those who have landed on it.
+    pub authors: Vec<String>,
+    /// Those whose last word on this state is an approval. A rule may not count them all.
+    pub approved_by: Vec<String>,
+    /// And those whose last word is a rejection.
+    pub rejected_by: Vec<String>,
+    /// The time of its last work, in milliseconds since 1970.
+    pub stamp: u64,
+}
+
+/// What has become of a branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BranchStatus {
+    /// It has work that main lacks.
+    Open,
+    /// Main has its last work.
+    Merged,
+    /// Its last work was given up.
+    Closed,
+}
+
+/// A branch at one cut. Unless it is open, its lists are empty.
+#[derive(Clone, Debug)]
+pub struct BranchReport {
+    /// Its name.
+    pub name: String,
+    /// Whether it is open.
+    pub status: BranchStatus,
+    /// The change that has merged it.
+    pub merged_as: Option<OpId>,
+    /// The first line of its first message.
+    pub title: String,
+    /// [`MAIN`], or the tag that a release line starts from.
+    pub base: String,
+    /// Names exactly the work that it has, while it is open.
+    pub state: Option<Hash>,
+    /// The names of those who have landed on it.
+    pub authors: Vec<String>,
+    /// The files that differ from its base or have a conflict, by path.
+    pub files: Vec<BranchFile>,
+    /// Oldest first.
+    pub reviews: Vec<Verdict>,
+    /// Those of this state, oldest first.
+    pub tests: Vec<TestRun>,
+    /// What keeps it from being submitted.
+    pub needs: Vec<Lack>,
+    /// The cut.
+    pub token: Token,
+}
+
+/// A file that a branch changes.
+#[derive(Clone, Debug)]
+pub struct BranchFile {
+    /// Its id.
+    pub file: FileId,
+    /// Its path on the branch, or the last that it had.
+    pub path: RepoPath,
+    /// Its place in the base's tree, if it has one.
+    pub before: Option<Entry>,
+    /// And in the branch's.
+    pub after: Option<Entry>,
+    /// Set if an edit of the branch does not fit it.
+    pub conflict: Option<ConflictId>,
+}
+
+/// A review.
+#[derive(Clone, Debug, Serialize)]
+pub struct Verdict {
+    /// Its operation.
+    pub op: OpId,
+    /// Who signed that.
+    pub author: String,
+    /// Their clock, in milliseconds since 1970.
+    pub stamp: u64,
+    /// The start of what they wrote.
+    pub message: String,
+    /// Or else it rejects.
+    pub approves: bool,
+    /// False if the branch has changed since, or its author has reviewed again.
+    pub current: bool,
+}
+
+/// The outcome of a test.
+#[derive(Clone, Debug, Serialize)]
+pub struct TestRun {
+    /// Its operation.
+    pub op: OpId,
+    /// Who signed that.
+    pub author: String,
+    /// Their clock, in milliseconds since 1970.
+    pub stamp: u64,
+    /// The start of what they wrote.
+    pub message: String,
+    /// What rules call the test.
+    pub name: String,
+    /// Or else it failed.
+    pub passed: bool,
+}
+
+/// Something that keeps a branch from being submitted.
+#[derive(Clone, Debug, Serialize)]
+pub struct Lack {
+    /// For programs: `conflict`, `approval`, `rejected`, `test`, `failed_test`, `right` or `release_line`.
+    pub kind: &'static str,
+    /// What is missing.
+    pub message: String,
+    /// What supplies it.
+    pub hint: String,
+}
+
+impl BranchFile {
+    /// `added`, `deleted`, `renamed` or `modified`.
+    pub fn change(&self) -> &'static str {
+        match (&self.before, &self.after) {
+            (None, None) => "modified",
+            (None, _) => "added",
+            (_, None) if self.conflict.is_none() => "deleted",
+            (Some(old), _) if old.path != self.path => "renamed",
+            _ => "modified",
+        }
+    }
+
+    /// The path that a renamed file has in the base.
+    pub fn from(&self) -> Option<&RepoPath> {
+        self.before.as_ref().map(|old| &old.path).filter(|old| **old != self.path)
+    }
+}
+
+impl Lack {
+    fn of(need: &Need, branch: &str) -> Self {
+        let kind = match need {
+            Need::ReleaseLine => "release_line",
+            Need::KeyInForce { .. } | Need::Right { .. } => "right",
+            Need::Approvals { .. } => "approval",
+            Need::Rejected { .. } => "rejected",
+            Need::Test { .. } => "test",
+            Need::FailedTest { .. } => "failed_test",
+        };
+        Self { kind, message: need.to_string(), hint: need.hint(branch) }
+    }
+}
+
+impl From<&OpenBranch> for BranchSummary {
+    fn from(open: &OpenBranch) -> Self {
+        let by = |approves| {
+            open.verdicts().filter(|it| it.what.approves == approves).map(|it| it.by.name.clone()).collect()
+        };
+        Self {
+            name: open.name.clone(),
+            title: open.title.clone(),
+            state: open.state,
+            release_line: open.tag.is_some(),
+            authors: BTreeSet::from_iter(open.authors.iter().map(|it| it.name.clone())).into_iter().collect(),
+            approved_by: by(true),
+            rejected_by: by(false),
+            stamp: open.changed,
+        }
+    }
+}
+
+/// How a branch stands with the rules.
+pub(super) struct Judged {
+    pub needs: Vec<Need>,
+    /// The tests that count, and the paths that must stay as they are for that.
+    pub tests: BTreeSet<OpId>,
+    pub tested: BTreeSet<RepoPath>,
+}
+
+impl BranchAt {
+    /// The files that differ from its base or have a conflict, by path.
+    pub async fn changes(&self) -> Result<Vec<BranchFile>> {
+        let (base, laid) = self.laid().await?;
+        let mut files = Vec::new();
+        for (&file, own) in &laid.files {
+            let (old, new) = (base.file(file), own.view.as_ref());
+            let Some(last) = new.or(old).filter(|view| !view.last_entry.is_note()) else { continue };
+            let (before, after) = (place_of(old).cloned(), place_of(new).cloned());
+            let bytes = |it: &FileView| (it.lines.text.clone(), it.lines.blob.as_ref().map(|blob| blob.hash));
+            let conflict = (!own.is_clean()).then(|| conflict_id(self.name(), file));
+            if conflict.is_some() || before != after || after.is_some() && old.map(bytes) != new.map(bytes) {
+                files.push(BranchFile { file, path: last.last_entry.path.clone(), before, after, conflict });
+            }
+        }
+        files.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(files)
+    }
+
+    /// Fails unless it is open and has no conflict. `done` is what could not be, such as "merged".
+    pub async fn require_clean(&self, done: &str) -> Result<&OpenBranch> {
+        let open = self.open().await?;
+        match self.changes().await?.iter().find_map(|file| self.conflict_in(file)) {
+            Some(Lack { message, hint, .. }) => {
+                Err(error!(Invalid, "the branch {} cannot be {done}: {message}", self.name()).with_hint(hint))
+            }
+            None => Ok(open),
+        }
+    }
+
+    fn conflict_in(&self, file: &BranchFile) -> Option<Lack> {
+        let (name, id) = (self.name(), file.conflict?.short());
+        Some(Lack {
+            kind: "conflict",
+            message: format!("it has a conflict in {:?}", file.path),
+            hint: format!(
+                "see it with `ogv conflicts --branch {name}`, and run `ogv decide {id} --branch {name}`"
+            ),
+        })
+    }
+
+    pub(super) async fn judge(&self, rules: &[Protection]) -> Result<Judged> {
+        let (open, (base, laid)) = (self.open().await?, self.laid().await?);
+        let changed = laid.paths(base);
+        let (mut passed, mut tests, mut tested) =
+            (Vec::<(&Protect, &str)>::new(), BTreeSet::new(), BTreeSet::new());
+        let met =
+            Vec::from_iter(rules.iter().map(|it| &it.rule).filter(|rule| rule.met_by(&changed).is_some()));
+        for &rule in &met {
+            for name in &rule.tests {
+                for test in Vec::from_iter(rule.passes(name, &[open.state], &open.tests)).into_iter().rev() {
+                    let since = Token { cluster: self.token().cluster, packs: test.what.cut.clone() };
+                    if self.is_unchanged(since, &rule.paths).await? {
+                        passed.push((rule, name));
+                        tests.insert(test.op);
+                        tested.extend(rule.paths.iter().cloned());
+                        break;
+                    }
+                }
+            }
+        }
+        let mut needs = open.needs(met, &changed, |rule, name| passed.contains(&(rule, name)));
+        let written = laid.paths_by_author(self.branch(), base);
+        for author in &open.authors {
+            let path =
+                written.get(&author.grant).into_iter().flatten().find(|path| !author.limits.may_write(path));
+            needs.extend(path.map(|path| Need::Right { author: author.name.clone(), path: path.clone() }));
+        }
+        Ok(Judged { needs, tests, tested })
+    }
+
+    async fn is_unchanged(&self, since: Token, paths: &[RepoPath]) -> Result<bool> {
+        // A test from before a restore names packs of another cluster.
+        if !self.base.cut().await?.0.covers(&since.packs) {
+            return Ok(false);
+        }
+        for path in paths {
+            if self.base.changed(since.clone(), path.clone()).try_next().await?.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// It fails for a name that has never been used.
+    pub async fn report(&self) -> Result<BranchReport> {
+        let merged_as = self.merged_as().await?;
+        let ended = BranchReport {
+            name: self.name().into(),
+            status: if merged_as.is_some() { BranchStatus::Merged } else { BranchStatus::Closed },
+            merged_as,
+            title: String::new(),
+            base: MAIN.into(),
+            state: None,
+            authors: Vec::new(),
+            files: Vec::new(),
+            reviews: Vec::new(),
+            tests: Vec::new(),
+            needs: Vec::new(),
+            token: self.token().clone(),
+        };
+        if self.facts().open.is_none() && self.facts().next_number > 0 {
+            return Ok(ended);
+        }
+        let (open, files) = (self.open().await?, self.changes().await?);
+        let mut needs = Vec::from_iter(files.iter().filter_map(|file| self.conflict_in(file)));
+        let (base, more) = match open.tag {
+            Some(tag) => match self.main().operation(tag).await?.op.body {
+                Body::Tag(tag) => (tag.name, vec![Need::ReleaseLine]),
+                _ => return Err(wrong_reply()),
+            },
+            None => (MAIN.into(), self.judge(&self.main().protections().await?).await?.needs),
+        };
+        needs.extend(more.iter().map(|need| Lack::of(need, self.name())));
+        let current = BTreeSet::from_iter(open.verdicts().map(|it| it.op));
+        let reviews = open.reviews.iter().map(|it| Verdict {
+            op: it.op,
+            author: it.by.name.clone(),
+            stamp: it.stamp,
+            message: it.message.clone(),
+            approves: it.what.approves,
+            current: current.contains(&it.op),
+        });
+        let tests = open.tests.iter().map(|it| TestRun {
+            op: it.op,
+            author: it.by.name.clone(),
+            stamp: it.stamp,
+            message: it.message.clone(),
+            name: it.what.name.clone(),
+            passed: it.what.passed,
+        });
+        let BranchSummary { title, authors, state, .. } = open.into();
+        let (status, state, reviews, tests) =
+            (BranchStatus::Open, Some(state), reviews.collect(), tests.collect());
+        Ok(BranchReport { status, title, base, state, authors, files, reviews, tests, needs, ..ended })
+    }
+}
+
+impl Snapshot {
+    /// One branch: its files, reviews and tests, and what it needs in order to be submitted.
+    pub async fn branch(&self, name: &str) -> Result<BranchReport> {
+        Box::pin(self.branch_named(name).await?.report()).await
+    }
+
+    /// The open branches that pass `filter`, by name, from after `after` on.
+    pub fn branches(&self, filter: BranchFilter, after: Option<String>) -> Stream<BranchSummary> {
+        let call = move |last: Option<&OpenBranch>, _| {
+            let after = last.map(|it| it.name.clone()).or(after.clone());
+            Call::Query(Query::Branches { filter: filter.clone(), after, limit: PAGE })
+        };
+        let pages = self.pages(call, |reply| Ok(answer!(reply, Branches)));
+        pages
+            .map_ok(|page| stream::iter(page).map(|open| Ok::<_, Error>((&open).into())))
+            .try_flatten()
+            .boxed()
+    }
+}

@@ -1,0 +1,236 @@
+//! Landing on a branch. Saving always works there, and an edit that does not fit waits in its file's conflict.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ogv_core::api::{Response, Saving, Target};
+use ogv_core::{Cut, EditId, FileId, FileView, OpId, Result, Signed, Wanted, fail};
+use ogv_edit::branch::{Onto, conflict_id};
+use ogv_edit::{About, Sealed, Why, predict};
+
+use super::BranchAt;
+use super::at::edits_of;
+use super::lens::Overlay;
+use super::tree::{as_wanted, is_whole};
+use crate::land::with_receipts;
+use crate::outbox::Unconfirmed;
+use crate::plan::Notes;
+use crate::{Client, Landed, Outcome, Parcel, Plan, Snapshot, Standing, wrong_reply};
+
+impl Client {
+    /// On a branch, finds what each of a plan's files was drafted on, which [`Client::sign`] needs there.
+    pub async fn anchor(&self, plan: &mut Plan) -> Result<()> {
+        let Some(overlay) = self.overlay() else { return Ok(()) };
+        self.refuse_what_only_main_has(plan)?;
+        let at = overlay.present(&self.on_main()).await?;
+        let tag = at.open().await?.tag;
+        plan.onto = Some(Box::new(Onto { name: at.name().into(), number: at.facts().next_number, tag }));
+        let is_known =
+            |file: &FileId| plan.bases.get(file).is_some_and(|(view, _)| plan.draft.stands_on(view));
+        let (mut rest, files) =
+            (Vec::new(), Vec::from_iter(plan.draft.files().filter(|file| !is_known(file))));
+        for file in files {
+            match self.as_read(overlay, plan, file).await? {
+                Some(base) => drop(plan.bases.insert(file, base)),
+                None => rest.push(file),
+            }
+        }
+        for (file, now) in rest.iter().zip(at.files(&rest).await?) {
+            let given = plan.views.get(file).filter(|view| is_whole(view) && plan.draft.stands_on(view));
+            let base = match (now.view, given) {
+                (Some(now), _) if plan.draft.stands_on(&now) => (Arc::new(now), at.token().packs.clone()),
+                // Another session has read it, at a cut that had at least the edits which it shows.
+                (_, Some(view)) => {
+                    let saved = view.sources.iter().map(|source| source.receipt.position);
+                    (view.clone(), saved.filter(|position| position.number > 0).collect())
+                }
+                (now, None) => {
+                    let path = now.map_or(file.to_string(), |view| format!("{:?}", view.last_entry.path));
+                    fail!(
+                        Invalid, "nothing is saved, as the branch {} does not have {path} as it was read", at.name();
+                        "read it on the branch, and make the change again"
+                    )
+                }
+            };
+            plan.bases.insert(*file, base);
+        }
+        Ok(())
+    }
+
+    /// The whole of a file, from a read of this session that the plan's edits fit.
+    async fn as_read(
+        &self,
+        overlay: &Overlay,
+        plan: &Plan,
+        file: FileId,
+    ) -> Result<Option<(Arc<FileView>, Cut)>> {
+        for (mut view, token) in overlay.reads_of(file) {
+            if !is_whole(&view) {
+                view = Arc::new(self.at(token.clone()).read(Target::File(file), Wanted::default()).await?);
+            }
+            if plan.draft.stands_on(&view) {
+                return Ok(Some((view, token.packs)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn refuse_what_only_main_has(&self, plan: &Plan) -> Result<()> {
+        if plan.draft.claiming.read.is_some() {
+            self.require_main("a change with a condition")?;
+        }
+        if plan.staged.is_empty() { Ok(()) } else { self.require_main("a change in staged parts") }
+    }
+
+    /// [`Client::sign`], on a branch.
+    pub(crate) fn sign_work(&self, mut plan: Plan, message: &str) -> Result<Parcel> {
+        self.refuse_what_only_main_has(&plan)?;
+        let Some(onto) = plan.onto.as_ref().filter(|onto| Some(onto.name.as_str()) == self.branch_name())
+        else {
+            fail!(Invalid, "the plan is not anchored where it is signed"; "call `anchor` on the same branch first");
+        };
+        let about = self.about(if message.is_empty() { &plan.summary } else { message });
+        let about = About { nonce: Some(self.cluster().nonce()), ..about };
+        let (account, reads_lines) = (std::mem::take(&mut plan.draft.account), plan.reads_lines);
+        let base_of = |file| plan.bases.get(&file).map(|(view, seen)| (&**view, seen));
+        let sealed = plan.draft.seal_work(onto, base_of, &self.token().packs, self.signer(), &about)?;
+        Ok(Parcel {
+            sealed,
+            notes: Notes { account, reads_lines, windows: plan.windows, ..Notes::default() },
+        })
+    }
+
+    /// [`Client::land`], on a branch.
+    pub(crate) async fn land_work(
+        &self,
+        mut plan: Plan,
+        message: &str,
+        request: Option<ogv_core::Hash>,
+    ) -> Result<Landed> {
+        if plan.remake.is_some() {
+            self.bring_up_to_date(&mut plan).await?;
+            if plan.is_empty() {
+                return Ok(Landed { token: self.live().token(), read_back: true, ..Landed::default() });
+            }
+        }
+        self.know_fresh_rules(&plan).await?;
+        self.anchor(&mut plan).await?;
+        loop {
+            let (grant, parcel) = (self.signer().author, Arc::new(self.sign(plan.clone(), message)?));
+            match self.send_kept(Unconfirmed { parcel: parcel.clone(), request }).await {
+                Err(refusal)
+                    if self.is_renewed(grant, &refusal).await && self.is_nowhere(parcel.op()).await => {}
+                landed => return landed,
+            }
+        }
+    }
+
+    /// Makes a plan's stale files again, if it can. Gives each of its files as it is now.
+    async fn bring_up_to_date(&self, plan: &mut Plan) -> Result<Vec<FileView>> {
+        let reads = Vec::from_iter(plan.draft.files().map(|file| (Target::File(file), Wanted::default())));
+        let views = self.live().read_all(reads.clone()).await?;
+        let stale =
+            Vec::from_iter(views.iter().filter(|view| !plan.draft.stands_on(view)).map(|view| view.file));
+        if stale.is_empty() || plan.remake.is_none() {
+            return Ok(views);
+        }
+        self.remake(plan, &stale).await?;
+        self.live().read_all(reads).await
+    }
+
+    /// [`Client::foresee`], on a branch.
+    pub(crate) async fn foresee_work(&self, mut plan: Plan) -> Result<(Landed, Option<Plan>)> {
+        self.refuse_what_only_main_has(&plan)?;
+        let views = self.bring_up_to_date(&mut plan).await?;
+        let changed = views.into_iter().map(|view| {
+            let why = (!plan.draft.stands_on(&view)).then(|| why_stuck(&view));
+            Outcome::foreseen(view, why)
+        });
+        let created = plan.draft.edits().filter_map(|edit| predict::created(EditId::default(), edit));
+        let created =
+            created.filter(|view| !view.last_entry.is_note()).map(|view| Outcome::foreseen(view, None));
+        let files = Vec::from_iter(changed.chain(created));
+        let held = files.iter().any(Outcome::is_held);
+        Ok((Landed { held, files, ..self.accounted(&plan.draft.account).await? }, Some(plan)))
+    }
+
+    /// Saves what was signed for the branch `name`, and reads back its outcome.
+    pub(crate) async fn send_work(&self, name: &str, sealed: &Sealed, notes: &Notes) -> Result<Landed> {
+        let client =
+            if self.branch_name() == Some(name) { self.live() } else { self.live().following(name)? };
+        let (overlay, (last, earlier)) =
+            client.overlay().zip(sealed.stages.split_last()).ok_or_else(wrong_reply)?;
+        let receipts = client.save_stages(earlier).await?;
+        let saving = Saving::from(Vec::from_iter(last.iter().map(|it| with_receipts(it, &receipts))));
+        let (main, (call, known)) = (client.on_main(), overlay.next_call());
+        let (results, response) = main.save_then(saving, Some(call)).await;
+        results.into_iter().try_for_each(|saved| saved?.acked().map(drop))?;
+        let read_back = async {
+            let response: Response = response.ok_or_else(wrong_reply)??;
+            let (at, works) =
+                (overlay.hear(&main, response, known).await?, Vec::from_iter(sealed.operations()));
+            client.outcome_at(&at, sealed.op, &works, notes).await
+        };
+        let unread =
+            |_| Landed { op: sealed.op, token: client.token(), saved: true, held: true, ..Landed::default() };
+        Ok(read_back.await.unwrap_or_else(unread))
+    }
+}
+
+fn why_stuck(view: &FileView) -> Why {
+    if view.entry.is_some() { Why::Contested } else { Why::Deleted }
+}
+
+impl Snapshot {
+    /// [`Snapshot::outcome_then`], for a work on the branch `name`.
+    pub(crate) async fn outcome_of_work(&self, name: &str, work: &Signed) -> Result<Landed> {
+        let branch = self.following(name)?;
+        branch.outcome_at(&branch.branch_at().await?, work.id, &[work], &Notes::default()).await
+    }
+
+    /// [`Snapshot::wait_for`], likewise. No node knows of a branch's conflicts, so it looks again and again.
+    pub(crate) async fn wait_for_work(&self, name: &str, work: &Signed) -> Result<Landed> {
+        loop {
+            let landed = self.outcome_of_work(name, work).await?;
+            if landed.conflicts.is_empty() {
+                return Ok(landed);
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+            self.wait_past(landed.token).await?;
+        }
+    }
+
+    /// This is on the branch of `at`.
+    async fn outcome_at(&self, at: &BranchAt, op: OpId, works: &[&Signed], notes: &Notes) -> Result<Landed> {
+        let mut landed = Landed { op, saved: true, ..self.accounted(&notes.account).await? };
+        let is_dropped = !at.state.works.signed.contains_key(&op) && at.merge_of(op).await?.is_none();
+        let edits = works.iter().flat_map(|work| edits_of(work, at.branch()));
+        let files =
+            BTreeSet::from_iter(edits.filter(|(_, edit)| edit.leads_to().is_none()).map(|(file, _)| file));
+        let files = Vec::from_iter(files);
+        for (&file, laid) in files.iter().zip(at.files(&files).await?) {
+            let is_stuck = laid.stuck.iter().any(|edit| works.iter().any(|work| work.id == edit.op));
+            let is_pathless = laid.is_pathless;
+            landed.conflicts.extend((is_stuck || is_pathless).then(|| conflict_id(at.name(), file)));
+            // Once its work has left the branch, a file that it has created is known only from that.
+            let created = || {
+                let work = works.iter().find(|work| work.id == file.0.op)?;
+                predict::created(file.0, work.op.body.written().get(file.0.index as usize)?)
+            };
+            let Some(view) = laid.view.or_else(created) else { continue };
+            let (fate, why) = match () {
+                () if is_dropped => (Standing::Settled, Some(Why::Dropped)),
+                () if is_stuck => (Standing::Held, Some(why_stuck(&view))),
+                () if is_pathless => (Standing::Held, Some(Why::PathTaken)),
+                () => (Standing::Applied, None),
+            };
+            self.overlay().iter().for_each(|overlay| overlay.note_read(&view, at.token()));
+            let lines = if notes.reads_lines { notes.windows.get(&file).cloned() } else { Some(0..0) };
+            let view = as_wanted(view, &Wanted { lines, ..Wanted::default() });
+            landed.files.push(Outcome { path: view.last_entry.path.clone(), fate, why, view });
+        }
+        landed.conflicts.sort();
+        landed.held = is_dropped || !landed.conflicts.is_empty();
+        Ok(landed)
+    }
+}

@@ -35,6 +35,20 @@ fn so_is_every_line_of_lists() {
     play(true, |steps| steps);
 }
 
+/// If a file starts with no final newline, its first entry's ending of that line loses to an edit of the line above.
+#[test]
+fn so_is_every_line_of_crossed_lists() {
+    play(true, |history| {
+        let edits = vec![(0, Deed::Edit(vec![(6, 1, 1)])), (1, Deed::Edit(vec![(1, 1, 1)]))];
+        let entries = vec![(0, Deed::Append(2)), (1, Deed::Append(1))];
+        let step = |(age, parts)| {
+            let action = Action::Change { parts, each_file: true };
+            Step { who: age, age, races: false, tick: 1, action }
+        };
+        [edits, entries].into_iter().enumerate().map(step).chain(history).collect()
+    });
+}
+
 #[test]
 fn so_is_every_line_when_some_are_moved() {
     play(false, with_moved_lines);

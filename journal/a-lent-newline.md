@@ -33,4 +33,7 @@ Two rules of malformed edits gave way. Gaps may be apart beside an unfinished li
 - A file has no image while it lends a newline, so it is read and edited through its track. That lasts until the line is rewritten or removed, or is left last. It was not measured.
 - A splice that removes the last lines, from a view that lacks the line above them, leaves that line as it was written: with no newline.
 
+Few random histories reach this state, so `so_is_every_line_of_crossed_lists` starts in it. Seed 98068 then showed that an undo took the removal of any unfinished line for a change to how the file ends.
+It now asks that the line was last.
+
 Reading the two reducers side by side also showed one difference. A hunk with no lines that left a line before a blob was malformed only in the plain one. It now is in both.

@@ -53,6 +53,8 @@ pub struct Traced {
 /// Runs of origins, as in [`Lines`](crate::Lines).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TracedHunk {
+    /// No line followed it, as its author saw the file.
+    pub is_at_end: bool,
     pub removed: Vec<Span<SourceIx>>,
     pub added: Vec<Span<SourceIx>>,
 }

@@ -353,12 +353,13 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
             (edit, start + count)
         };
         let unfinished = BTreeSet::from_iter(ends.map(end_of));
-        let has_one = |runs: &[Span<SourceIx>]| runs.iter().any(|run| unfinished.contains(&end_of(run)));
+        let has_one =
+            |runs: &[Span<SourceIx>]| runs.last().is_some_and(|run| unfinished.contains(&end_of(run)));
         let turned = BTreeSet::from_iter(turned);
         let hunks =
             trace.edits.iter().filter(|edit| turned.contains(&edit.source)).flat_map(|edit| &edit.hunks);
         if line.is_unfinished() == now.is_unfinished()
-            || hunks.into_iter().any(|hunk| has_one(&hunk.removed) != has_one(&hunk.added))
+            || hunks.into_iter().any(|hunk| hunk.is_at_end && has_one(&hunk.removed) != has_one(&hunk.added))
         {
             return None;
         }

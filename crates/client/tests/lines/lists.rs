@@ -286,6 +286,17 @@ fn an_entry_that_was_removed_below_an_unfinished_line_returns_below_earlier_entr
 }
 
 #[test]
+fn to_remove_a_line_with_a_lent_newline_is_no_change_to_how_the_file_ends() {
+    run(async |world| {
+        let f = list_with_a_lent_newline(&world).await;
+        let removal = world.land('C', [splice(&f, 1..2, "")]).await;
+        world.land('D', [put(&world.read("f").await, "a")]).await;
+        world.undo(removal.op).await;
+        assert_eq!(world.text("f").await, lines("a end"));
+    })
+}
+
+#[test]
 fn a_lent_newline_is_like_any_other_to_an_edit_and_its_undo() {
     for words in ["a end", "a b1 b2 b3", "a x b2 b3", "a b1 b2 b3 end", "a end b1 x", "a", "x end b1 b2 b3 y"]
     {

@@ -142,7 +142,8 @@ impl Reader<'_> {
             .filter(|_| self.kind() == TrackKind::Content)
             .collect::<Vec<_>>()
         {
-            let (mut old, mut traced) = (Vec::new(), TracedHunk { removed: Vec::new(), added: Vec::new() });
+            let (mut old, is_at_end) = (Vec::new(), hunk.after.is_none());
+            let mut traced = TracedHunk { is_at_end, removed: Vec::new(), added: Vec::new() };
             for Line { origin: (edit, start), .. } in self.removed_by(&record, hunk)? {
                 extend_spans(&mut old, Span { edit, start, count: 1 });
             }

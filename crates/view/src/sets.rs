@@ -26,6 +26,8 @@ pub const FEW_TRACKS: usize = 256;
 /// So many of the claims that ended last are remembered.
 const RECENT_ENDINGS: usize = 1 << 14;
 
+type Start = (Kind, Option<u16>, Option<OpId>);
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Set {
     kind: Kind,
@@ -381,7 +383,16 @@ impl Sets {
 
     /// Whether an operation that has edits on this view's tracks is known to be a change, and no part or attempt of one.
     pub fn is_whole(&self, op: OpId) -> Result<bool> {
-        Ok(self.get(op)?.is_none_or(|set| set.author.is_some() && set.change.is_none()))
+        Ok(self.start(op)?.is_none_or(|(_, author, change)| author.is_some() && change.is_none()))
+    }
+
+    pub fn is_attempt(&self, op: OpId) -> Result<bool> {
+        Ok(self.start(op)?.is_some_and(|(.., change)| change.is_some()))
+    }
+
+    /// The first fields of a [`Set`], without the cost of its members.
+    fn start(&self, op: OpId) -> Result<Option<Start>> {
+        self.storage.rows.get_start(Key::Set(op))
     }
 
     /// Whether a step of this claim would take long to apply.

@@ -78,7 +78,7 @@ impl View {
         // Any other claim lands only by an attempt, and so is nobody's rival.
         let mut rivals = Vec::new();
         for rival in trial.rivals {
-            rivals.extend(self.sets.get(rival.1)?.and_then(|set| set.change).map(|_| rival));
+            rivals.extend(self.sets.is_attempt(rival.1)?.then_some(rival));
         }
         Ok(Some(Verdict { steps, rivals, obstacles: trial.obstacles.into_iter().collect() }))
     }

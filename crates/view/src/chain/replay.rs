@@ -164,7 +164,7 @@ impl Chains {
 
     /// Adds links, and brings along an image that has had just what the track has. `first` is the first link's patch,
     /// if that is at hand.
-    pub(super) fn add(
+    pub fn add(
         &self,
         reduced: &mut Reduced,
         links: &[Link],

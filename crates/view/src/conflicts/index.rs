@@ -14,8 +14,8 @@ use crate::storage::keys::path_and_file;
 use crate::storage::{FileIx, Key, Rows};
 use crate::timeline::{Snapshot, Tick};
 
-/// The files of so many closed conflicts are remembered, as late deciders ask for those by id.
-const CLOSED: usize = 4096;
+/// So many files of closed conflicts are remembered, as late deciders ask for those by id.
+const CLOSED: usize = 1 << 15;
 
 /// An edit that waits on a track, or else in its file's clash.
 pub type Seat = (Option<TrackKind>, EditId);
@@ -66,9 +66,9 @@ pub struct Index {
     open: FxHashMap<FileIx, OpenFile>,
     /// With whether it is known to be in no other file.
     by_id: BTreeMap<(ConflictId, FileIx), bool>,
-    /// The last of those that have closed and were known to be in no other file. Then their ids, oldest first.
-    closed: FxHashMap<ConflictId, FileIx>,
-    closings: VecDeque<ConflictId>,
+    /// The last of those that have closed. Then the same, oldest first.
+    closed: BTreeMap<(ConflictId, FileIx), bool>,
+    closings: VecDeque<(ConflictId, FileIx)>,
     by_path: BTreeSet<(RepoPath, FileIx)>,
     /// With how many times a party names the author.
     by_author: BTreeMap<(OpId, ConflictId, FileIx), u32>,
@@ -144,15 +144,20 @@ impl Index {
     /// The only file in which a conflict can ever pass `filter`, if that is known. Only a change's is in several.
     pub fn only_file_for(&self, filter: &ConflictFilter) -> Option<FileIx> {
         let id = one_id(filter)?;
-        match self.by_id.range((id, 0)..=(id, FileIx::MAX)).next() {
-            Some((&(_, ix), &is_alone)) => is_alone.then_some(ix),
-            None => self.closed.get(&id).copied(),
-        }
+        let mut known = [&self.by_id, &self.closed].into_iter().flat_map(|it| it.range((id, 0)..=(id, FileIx::MAX)));
+        known.next().and_then(|(&(_, ix), &is_alone)| is_alone.then_some(ix))
+    }
+
+    /// The files in which a conflict has closed of late.
+    pub fn closed_in(&self, id: ConflictId) -> impl Iterator<Item = FileIx> {
+        self.closed.range((id, 0)..=(id, FileIx::MAX)).map(|(&(_, ix), _)| ix)
     }
 
     fn close(&mut self, id: ConflictId, ix: FileIx) {
-        if self.by_id.remove(&(id, ix)) == Some(true) && self.closed.insert(id, ix).is_none() {
-            self.closings.push_back(id);
+        if let Some(is_alone) = self.by_id.remove(&(id, ix))
+            && self.closed.insert((id, ix), is_alone).is_none()
+        {
+            self.closings.push_back((id, ix));
         }
         if let Some(oldest) = (self.closings.len() >= CLOSED).then(|| self.closings.pop_front()).flatten() {
             self.closed.remove(&oldest);

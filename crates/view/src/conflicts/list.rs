@@ -228,12 +228,14 @@ impl Conflicts {
         let only = index.only_file_for(filter);
         let is_asked =
             |ix: FileIx| only.is_none_or(|it| it == ix) && shards.contains(Shard::of_file(table.get(ix).id));
-        let unsure = match pending {
+        let mut unsure = match pending {
             _ if is_exact => index.unsure_at(snapshot),
             Pending::Files(_) => index.queue.behind(snapshot.upper).collect(),
             // A claim that has been voided since the cut is pending no more, and not yet in the index.
             Pending::Claims(_) => index.queue.files().collect(),
         };
+        // Or whoever has come too late would have to search every file that has been contested since their cut.
+        unsure.extend(one_id(filter).filter(|_| !is_live).into_iter().flat_map(|id| index.closed_in(id)));
         let (pending, claims) = match pending {
             Pending::Files(files) => (&files[..], &[][..]),
             Pending::Claims(claims) => (&[][..], &claims[..]),

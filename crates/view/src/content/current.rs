@@ -5,7 +5,8 @@ use std::sync::Arc;
 use ogv_core::{Result, TrackKind};
 
 use super::cache::{Cached, Loaded, Tracked};
-use super::{Contents, Effort, HEAVY_TRACK};
+use super::versions::PATCHES_PER_VERSION;
+use super::{Contents, Effort, HEAVY_TRACK, VERSIONS_SHARE};
 use crate::chain::{Chain, Link, Progress, Reduced, Refused};
 use crate::files::File;
 use crate::storage::FileIx;
@@ -52,7 +53,7 @@ impl Contents {
     /// Also gives the links that its content lacks, and how many links the stash would have saved.
     fn read_in(&self, ix: FileIx, file: &File) -> Result<(Loaded, Vec<Link>, usize)> {
         let (names, content) = (file.track(ix, TrackKind::Name), file.track(ix, TrackKind::Content));
-        let new = |names, content| Loaded { names: Arc::new(names), content, changes: None };
+        let new = |names, content| Loaded { names: Arc::new(names), earlier_names: None, content, changes: None };
         if let Some((names, content)) = self.chains.unstash((names, &file.names), (content, &file.content)) {
             let loaded = new(names, content);
             let links = self.links_after(&loaded, file)?;
@@ -70,10 +71,25 @@ impl Contents {
         Ok((new(names, content), links, replayed))
     }
 
-    fn move_on(&self, loaded: &mut Loaded, file: &File, links: &[Link], effort: Effort) -> Result<bool> {
-        if loaded.names.progress.through != file.names.tail {
-            self.chains.advance(Arc::make_mut(&mut loaded.names), file.names.tail, &mut loaded.changes)?;
+    /// After an error, `loaded` must be thrown away.
+    pub(super) fn move_names_on(&self, loaded: &mut Loaded, file: &File) -> Result<()> {
+        let Loaded { names, earlier_names, changes, .. } = loaded;
+        let Progress { id, through, .. } = names.progress;
+        let links = self.chains.links_between(id, through, file.names.tail, None)?;
+        for links in links.chunks(PATCHES_PER_VERSION as usize) {
+            if names.progress.patches >= PATCHES_PER_VERSION {
+                let earlier = earlier_names.get_or_insert_default();
+                if earlier.is_due(names) {
+                    earlier.keep(names.clone(), (self.images.shard_capacity() / VERSIONS_SHARE) as usize);
+                }
+            }
+            self.chains.add(Arc::make_mut(names), links, None, None, changes)?;
         }
+        Ok(())
+    }
+
+    fn move_on(&self, loaded: &mut Loaded, file: &File, links: &[Link], effort: Effort) -> Result<bool> {
+        self.move_names_on(loaded, file)?;
         if links.is_empty() || effort == Effort::Quick && links.len() > QUICK_LINKS {
             return Ok(links.is_empty());
         }

@@ -226,8 +226,7 @@ impl Contents {
         let (file, now) = self.now(ix);
         let (snapshot, chains) = (snapshot.cloned().unwrap_or(now), &self.chains);
         let is_whole = |kind| chains.is_whole_at(file.track(ix, kind), file.chain(kind), &snapshot);
-        let has_all_names = is_whole(TrackKind::Name)?;
-        if has_all_names && is_whole(TrackKind::Content)? {
+        if is_whole(TrackKind::Name)? && is_whole(TrackKind::Content)? {
             let Some(current) = self.catch_up(&mut loaded, ix, &file, effort)? else { return Ok(None) };
             self.reweigh(ix, &cached, current);
             let rival = self.namespace.rival(ix, &snapshot)?;
@@ -243,9 +242,11 @@ impl Contents {
         if effort == Effort::Quick {
             return Ok(None);
         }
-        // A name seldom changes, and that of a file in many changes has a long track.
-        let names = loaded.as_ref().map(|it| it.names.clone());
-        let names = names.filter(|it| has_all_names && it.progress.through == file.names.tail);
+        // The name of a file in many changes has a long track.
+        if let Some(behind) = loaded.as_mut().filter(|it| it.names.progress.tick <= snapshot.upper) {
+            self.move_names_on(behind, &file).inspect_err(|_| *loaded = None)?;
+        }
+        let names = loaded.as_ref().and_then(|it| it.names_past(&file.names, snapshot.upper));
         let (then, mut later) = match self.tracks.peek(&ix) {
             Some(tracked) => (tracked.earlier.at(&snapshot), tracked.version_past(snapshot.upper)),
             None => (None, None),
@@ -294,14 +295,15 @@ impl Contents {
         Ok(Looked::Track(self.seen(names, content.expect("it has been reduced"), rival, snapshot)))
     }
 
-    /// `known` is the name track at `snapshot`, if that is at hand.
+    /// `later` is the name track with at least the links of `snapshot`, if one is at hand.
     fn names_at(
         &self,
         ix: FileIx,
         file: &File,
-        known: Option<Arc<Reduced>>,
+        later: Option<Arc<Reduced>>,
         snapshot: &Snapshot,
     ) -> Result<(Arc<Reduced>, Option<PathClaim>)> {
+        let known = later.map(|later| self.chains.rewind(&later, snapshot)).transpose()?.flatten();
         let reduce = || self.chains.reduce_at(file.track(ix, TrackKind::Name), &file.names, snapshot);
         Ok((known.map_or_else(|| reduce().map(Arc::new), Ok)?, self.namespace.rival(ix, snapshot)?))
     }
@@ -379,7 +381,7 @@ impl Contents {
         let current =
             self.catch_up(&mut loaded, ix, &file, Effort::Full)?.expect("only a quick look gives up");
         self.reweigh(ix, &cached, current);
-        let Loaded { names, content, changes } = current;
+        let Loaded { names, content, changes, .. } = current;
         let (changes, rival) = (changes.replace(Default::default()), self.namespace.rival(ix, &now)?);
         let is_quiet = match is_open {
             _ if self.contested.lock().remove(&ix) => false,

@@ -11,7 +11,7 @@ use crate::chain::{Progress, Reduced};
 use crate::timeline::{Snapshot, Tick};
 
 /// One is kept after each so many patches, for so many milliseconds by their stamps.
-const PATCHES_PER_VERSION: u32 = 32;
+pub const PATCHES_PER_VERSION: u32 = 32;
 const SPACED_MS: u64 = 30_000;
 /// Past so many, every other one of the older half goes.
 const MOST_SPACED: usize = 96;

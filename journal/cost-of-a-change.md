@@ -68,6 +68,19 @@ the driver and the witness 3%, and the rows of sets and of the log 3%. The rest 
 The lock file's full rate was not reached: 160 changes a second filled the three cores, a third of them with the generator. There the largest costs are reads of conflicts at past cuts, which rewind its
 track, and sending its text: 600 kB a change.
 
+## When the lock file overloads a cluster
+
+`fleet` with `--lock-share 1` once fell to 2,404 of 3,000 a second, on a busy host. Offered 2,200 a second on eight shared cores, it shows what grows with the delay, and so feeds it:
+
+| Cost | Cure | Share of the nodes' samples |
+|---|---|---|
+| A read at a past cut replayed the lock file's name track, which has a link for every change that read it before it was firm | The track in memory is rewound, from one of its earlier versions, as content is | 2.9% to 0.5% |
+| A late decider sought a change's closed conflict in every file that had been contested since | The index remembers the files of closed changes too | All lists and searches, with their part of the first row: 6.2% to 2.7% |
+| Each notice decoded its change's whole row, which is quadratic for a wide change | It reads the row's first fields | 1.8% to 0.2% |
+
+One loop is the load's own. The later a change, the likelier it is held, and each held change costs its client a decision over all 30,000 lines: 29% of the generator's samples in that run.
+The search for twins was a sixth of that, and hashed every line. It now passes most by their length and one byte. The rest still follows the size of the file.
+
 ## Where the disk goes
 
 Counted as they were written, with `peak` at 1,200 on three nodes, in bytes an operation. A region's disk grew by about 1,700.

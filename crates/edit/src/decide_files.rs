@@ -340,7 +340,8 @@ impl Draft {
             }
             versions_of(view, &ends(&current), |_| true)?.into_iter().flat_map(|it| it.lines).collect()
         } else {
-            lines_of(view, &view.lines)
+            // Only what is done to its name needs them.
+            name.map(|_| lines_of(view, &view.lines)).unwrap_or_default()
         };
         if is_merged
             && name.is_some_and(|(name, _)| !case.is_named_by_its_undo(view, name))

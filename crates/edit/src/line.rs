@@ -53,8 +53,13 @@ impl<'a> Line<'a> {
 
     /// Its text, without the newline.
     pub fn bare(&self) -> &[u8] {
-        self.text.strip_suffix(b"\r\n").or(self.text.strip_suffix(b"\n")).unwrap_or(&self.text)
+        bare(&self.text)
     }
+}
+
+/// A line's text without its ending.
+pub(crate) fn bare(text: &[u8]) -> &[u8] {
+    text.strip_suffix(b"\r\n").or(text.strip_suffix(b"\n")).unwrap_or(text)
 }
 
 impl PartialEq for Line<'_> {

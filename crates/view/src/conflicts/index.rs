@@ -144,7 +144,8 @@ impl Index {
     /// The only file in which a conflict can ever pass `filter`, if that is known. Only a change's is in several.
     pub fn only_file_for(&self, filter: &ConflictFilter) -> Option<FileIx> {
         let id = one_id(filter)?;
-        let mut known = [&self.by_id, &self.closed].into_iter().flat_map(|it| it.range((id, 0)..=(id, FileIx::MAX)));
+        let mut known =
+            [&self.by_id, &self.closed].into_iter().flat_map(|it| it.range((id, 0)..=(id, FileIx::MAX)));
         known.next().and_then(|(&(_, ix), &is_alone)| is_alone.then_some(ix))
     }
 

@@ -53,7 +53,8 @@ impl Contents {
     /// Also gives the links that its content lacks, and how many links the stash would have saved.
     fn read_in(&self, ix: FileIx, file: &File) -> Result<(Loaded, Vec<Link>, usize)> {
         let (names, content) = (file.track(ix, TrackKind::Name), file.track(ix, TrackKind::Content));
-        let new = |names, content| Loaded { names: Arc::new(names), earlier_names: None, content, changes: None };
+        let new =
+            |names, content| Loaded { names: Arc::new(names), earlier_names: None, content, changes: None };
         if let Some((names, content)) = self.chains.unstash((names, &file.names), (content, &file.content)) {
             let loaded = new(names, content);
             let links = self.links_after(&loaded, file)?;

@@ -40,7 +40,8 @@ impl Rows {
 
     /// The first fields of a row, however long the rest is.
     pub fn get_start<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>> {
-        self.0.get(&key.bytes(), |value| ogv_core::codec::take(value).map(|it| it.0).or_else(|_| decode(value)))
+        self.0
+            .get(&key.bytes(), |value| ogv_core::codec::take(value).map(|it| it.0).or_else(|_| decode(value)))
     }
 
     /// Visits the rows whose keys start with `prefix`, from `first` on, until `visit` breaks with a value.

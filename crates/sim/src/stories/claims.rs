@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use ogv_client::{Plan, Wish};
-use ogv_core::{Basis, Code, ConflictKind, OpId, Step};
+use ogv_core::api::Target;
+use ogv_core::{Basis, Code, ConflictKind, OpId, Step, Wanted, WantedConflicts};
 
 use super::late::{start, writing};
 use super::*;
@@ -154,6 +155,34 @@ fn a_dead_drivers_change_blocks_no_rival_in_a_cluster_of_two_regions() {
         held += world.conflicts(1, &clients[1]).len();
     }
     assert!(held > 0);
+}
+
+/// All have read `f` before it was firm, so each keeps its name. The first lands, and the others are held.
+#[test]
+fn a_file_that_many_changes_meet_in_is_read_at_each_past_cut_without_a_replay() {
+    const CHANGES: usize = 100;
+    let (mut world, clients) = start(1, 1, Placement::Global);
+    let changes = Vec::from_iter((0..CHANGES).map(|number| {
+        let client = clients[0].clone();
+        world.wait(0, async move {
+            Ok(client.sign(writing(&client, &["f", "g"], &number.to_string()).await?, "")?)
+        })
+    }));
+    let read = |world: &mut World, token: &Token| {
+        let then = clients[0].at(token.clone());
+        let wanted = Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() };
+        world.wait(0, async move { Ok(then.read(Target::Path("f".into()), wanted).await?.conflicts) })
+    };
+    let mut seen = Vec::new();
+    for change in &changes {
+        world.deliver(0, &clients[0], change);
+        seen.push((clients[0].token(), read(&mut world, &clients[0].token())));
+    }
+    let before = world.metric(0, "view_reduced_patches_total");
+    for (number, (token, conflicts)) in seen.iter().enumerate().skip(CHANGES / 2) {
+        assert_eq!((&read(&mut world, token), conflicts.len()), (conflicts, number));
+    }
+    assert_eq!(world.metric(0, "view_reduced_patches_total"), before);
 }
 
 /// As an import from Git, or a program that signs operations itself, makes it.

@@ -97,23 +97,36 @@ The account followed a lost decision to the edits that it settled, but not throu
 
 Seed 92162 then failed on a right refusal. A held change was kept from an old read, and a file had since come to a path where it needs a directory. The account now accepts that, if the file was not there at the read.
 
+## A contested line that is neither in the tree nor held
+
+In seeds 96117 and 96121, a decision put a held line beside an entry, and was undone. `woven_base` took back the undo and not the decision, so `--all` took the line for one that somebody had removed. It now takes back both.
+
+Seed 95117 needs no list. Only the first undo of a decision copies what that settled, and a second undo relies on the copy. The copy went when its own undo was undone, while the other kept the lines out.
+
+`crates/client/tests/lines/owed.rs` tells nine stories of that kind, each with four shapes of change and three decisions.
+
+| Option | Result |
+|---|---|
+| Each file spares a copy whose decision stays undone (`1dd27a34`) | It ends the seed, but 32 of the 108 cases fail. It knows no copy of a change to several files, and makes none if only the second undo counts again. It also holds an edit twice if an older copy returns. |
+| Make a new copy whenever the decision stays undone | Not built. By reading, it opens again what somebody has decided since, and doubles a copy that stays. |
+| Look at every copy, once all files are planned | Chosen. All 108 pass, with the three fixes below. |
+
+An edit needs nothing if one of its copies stays held, is held anew, or has a decision that stands. Otherwise the undo is planned again and spares a copy, or makes one if none is left.
+This is in `crates/repo/src/owed.rs`. Only the undo of an undo pays for the reads, and only if a decision in its files stays undone.
+
+| The stories also showed | Cause | Fix |
+|---|---|---|
+| When only the second undo counted again, a kept new file stayed, or the file that it had displaced stayed out. | Lines go by all undos that stand, but names only by the targets. | A name edit that becomes undone in this way counts as a target. |
+| When both undos were undone, the copy stayed held, and a new file stayed out. | Both were the first undo's work, which had had to stay. | The undo of the last undo takes back such an earlier one again. |
+| Undoing a decider who had undone the decision held the edit twice. | An old copy stayed whenever anything was left in its file. | It goes if the undo makes a new one. |
+
+**Wrong guess.** The lists of targets alone do not say what stands undone. A restore also lists the targets that it finishes for others.
+
 ## Still open
 
-Before the last two sections' fixes, seeds from 92000 passed 539,000 steps and three failed, and seeds from 94000 passed 91,000 and two failed. Those five are ended.
+Before the fixes of gone lines and of restores, seeds from 92000 passed 539,000 steps and three failed, and seeds from 94000 passed 91,000 and two failed. Those five are ended.
 
-About 290 more seeds of lists, from 95000 and from 96000, then passed 285,000 steps, and found these. Each fails without the fixes of gone lines too.
-
-| Seed | What happens | It looks like |
-|---|---|---|
-| 95117 | An undo by author, from an old read, takes back a merge and the undo that had held its edit again. The edit's lines go, and it is not held. | A wrong answer. The result says only that a line stays out. |
-| 96117, 96121 | After `--all`, a line that the conflict showed is neither in the tree nor held. In 96117 the decision is from an old read. | Unknown. |
-
-The three lost lines have since been traced, and are the product's fault.
-
-- **96117 and 96121.** A decision put a held line beside an entry, and was undone. `woven_base` takes back the undo and not the decision, so `--all` takes the line for one that somebody has removed.
-- **95117** needs no list. Two undos of one decision share one held copy, which goes when its undo is undone, while the other undo keeps the lines out.
-
-`1dd27a34` ends those three stories, and is reverted: only the tests of `lines`, `cases` and `reduce` have run on it. With it, a held change to several files is still lost in the second way.
+About 290 more seeds of lists, from 95000 and from 96000, then passed 285,000 steps, and ten failed. Those are ended too, and `ended-stories.jsonl` replays all but 95088.
 Each repair of order had exposed more seeds. [A replay of the list](../gone-lines-in-lists.md) has replaced those repairs, and ended seeds 95094, 96076, 96136 and 97212.
 
 With seed 95134 the account did not know a refusal: a change cannot be kept while its file has lost its path. It now decides that conflict first, as advised.

@@ -40,6 +40,8 @@ pub struct Draft {
     pub outdone: BTreeSet<FileId>,
     /// Of an undo, the conflicts that it opens again, by the ids that they had.
     pub reopens: BTreeSet<ConflictId>,
+    /// Of an undo, the held copies that outlive the undos which made them, as nothing else has their lines.
+    pub spared: BTreeSet<ogv_core::EditId>,
     /// Files that may end up in a conflict over their path, because the draft means them to.
     pub tolerant: BTreeSet<FileId>,
     /// Of a decision, the key of each grant that has written in its files.

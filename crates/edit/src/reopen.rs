@@ -39,6 +39,7 @@ impl Draft {
         view: &FileView,
         undone: &Undone,
         due: &Undone,
+        is_wanted: impl Fn(&EditId) -> bool,
         operations: &BTreeMap<OpId, Signed>,
     ) -> Result<()> {
         let mut found: BTreeMap<EditId, (&Dropped, &Signed, &Edit)> = BTreeMap::new();
@@ -55,7 +56,9 @@ impl Draft {
         let claimed = found.values().filter(|(_, signed, _)| signed.op.is_claimed());
         let remade = BTreeSet::from_iter(claimed.flat_map(|(.., edit)| edit.settles()));
         let mut named = FileDraft::default();
-        for (_, &(dropped, signed, edit)) in found.iter().filter(|(id, _)| !remade.contains(id)) {
+        for (_, &(dropped, signed, edit)) in
+            found.iter().filter(|(id, _)| !remade.contains(id) && is_wanted(id))
+        {
             let dropper = undone.get(&view.source(dropped.by).edit.op).copied();
             let change = dropper
                 .filter(|_| signed.op.is_claimed())

@@ -12,8 +12,9 @@ use ogv_core::{
 use crate::adopt::{adopter, as_never_created};
 use crate::contest::Contest;
 use crate::hunks::require_whole;
-use crate::reopen::{first_original, is_copy, reopened};
+use crate::reopen::{self, first_original, is_copy, reopened};
 use crate::restore::{Request, Restored, restore};
+use crate::unsettled::undone_anew;
 use crate::voids::{Voids, with_finished};
 use crate::witnesses::disturbed;
 use crate::{Draft, Earlier, Left, UNDO_LABEL};
@@ -118,6 +119,13 @@ fn settled<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = (
     chosen.filter_map(|(edit, fate)| if let Fate::Settled(by) = fate { Some((*edit, *by)) } else { None })
 }
 
+/// The traced operations that restored the file.
+pub(crate) fn restorers(view: &FileView) -> BTreeSet<OpId> {
+    let pairs = view.trace.iter().flat_map(|trace| trace.names.windows(2));
+    let returns = pairs.filter(|pair| pair[0].deletes && !pair[1].deletes);
+    returns.map(|pair| view.source(pair[1].source).edit.op).collect()
+}
+
 /// The traced edit that last restored the file.
 fn last_return(view: &FileView) -> Option<SourceIx> {
     let mut pairs = view.trace.as_ref()?.names.windows(2);
@@ -189,12 +197,14 @@ impl Draft {
             undone.to_mut().insert(view.file.0.op, chosen[&adopter]);
             self.targets.entry(view.file).and_modify(|(ops, _)| _ = ops.insert(view.file.0.op));
         }
+        // The ledger counts an undo that stands again, but names go only by the targets.
+        let mut anew = undone_anew(view, earlier, chosen);
+        anew.retain(|op| trace.names.iter().any(|it| view.source(it.source).edit.op == *op));
+        anew.iter().for_each(|&op| _ = undone.to_mut().entry(op).or_insert(op));
         let undone = &*undone;
-        let returns = trace.names.windows(2).filter(|pair| pair[0].deletes && !pair[1].deletes);
-        let restorers = returns.map(|pair| view.source(pair[1].source).edit.op).collect();
         let known = view.sources.iter().map(|it| &it.edit.op).chain(earlier.iter().flat_map(|it| &it.ops));
         let targets = BTreeSet::from_iter(known.filter(|op| undone.contains_key(op)).copied());
-        let (earlier, lapsing) = with_finished(earlier, &restorers, &targets);
+        let (earlier, lapsing) = with_finished(earlier, &restorers(view), &targets);
         let earlier = &earlier[..];
         let originals =
             taken_unwritten(view).filter_map(|it| Some((it.source, original(view, it, operations)?.op)));
@@ -236,6 +246,7 @@ impl Draft {
             drops && undos.any(|it| !it.ops.is_disjoint(&undo.targets))
         });
         let standing = undo.targets.iter().filter(|op| before.undone_at(**op).is_none() || is_dropped(op));
+        let standing = standing.filter(|op| !anew.contains(op));
         // An undo that was dropped for an equal edit counts already, so it is not held again. What it only held again is.
         let is_its_own = |id: &EditId| {
             let edit = undo.edit(*id).filter(|it| it.terms().manner != Manner::Waits);
@@ -248,9 +259,9 @@ impl Draft {
         let mut due = Undone::from_iter(standing.map(|op| (*op, undone[op])));
         if let Some(whole) = adopter.and_then(|op| due.get(&op).copied()) {
             let adoption = due.extract_if(.., |_, it| *it == whole).collect();
-            self.open_again(&as_never_created(view), &closed, &adoption, operations)?;
+            self.open_again(&as_never_created(view), &closed, &adoption, |_| true, operations)?;
         }
-        self.open_again(view, &closed, &due, operations)?;
+        self.open_again(view, &closed, &due, |_| true, operations)?;
         // The copies of others are not dropped: they made the same change, and have not taken it back.
         for &(applied, copy) in view.quiet_copies.iter().filter(|(_, copy)| undo.is_undone(*copy)) {
             let track = if applied == view.named_by { TrackKind::Name } else { TrackKind::Content };
@@ -264,13 +275,20 @@ impl Draft {
         let is_of_an_undo = |op| {
             applied.contains(op) || operations.get(op).is_some_and(|it| it.op.labels.contains_key(UNDO_LABEL))
         };
-        let held =
-            Vec::from_iter(held.filter(|each| is_whole || !is_of_an_undo(&view.source(each.source).edit.op)));
+        let is_replaced = |source| {
+            let copied =
+                undo.signed(source).filter(|it| it.terms().after.len() > 1).and_then(reopen::original);
+            copied.is_some_and(|copied| self.held_again().any(|it| it == copied))
+        };
+        let held = Vec::from_iter(held.filter(|each| {
+            is_whole || !is_of_an_undo(&view.source(each.source).edit.op) || is_replaced(each.source)
+        }));
         let copies = contest
             .all()
             .map(|(each, _)| each)
             .filter(|each| !each.claimed && undo.is_held_again(each.source));
-        let held = Vec::from_iter(held.into_iter().chain(copies));
+        let held = held.into_iter().filter(|each| !self.spared.contains(&view.source(each.source).edit));
+        let held = Vec::from_iter(held.chain(copies));
         // It may have been in the tree when the file was deleted, and then the deleter never saw the lines it removed.
         let stays_deleted = view.entry.is_none() && !view.gaps.is_empty() && !undo.is_undone(view.named_by);
         // A claim that an undo holds never was.
@@ -433,8 +451,7 @@ impl Draft {
                     took_lines = true;
                 }
                 // What came with the file's return may go with it again.
-                let returns = undo.trace.names.windows(2).filter(|pair| pair[0].deletes && !pair[1].deletes);
-                let returned = BTreeSet::from_iter(returns.map(|pair| view.source(pair[1].source).edit.op));
+                let returned = restorers(view);
                 let mut edits =
                     trace.edits.iter().filter(|it| !it.hunks.is_empty() && undo.is_undone(it.source));
                 let is_more = edits.any(|edit| !returned.contains(&view.source(edit.source).edit.op))

@@ -34,6 +34,7 @@ mod moment;
 mod notes;
 mod outbox;
 mod outcome;
+mod owed;
 mod own;
 #[doc(hidden)]
 pub mod pattern;

@@ -6,9 +6,10 @@ use futures::TryStreamExt;
 use ogv_core::api::{Filter, OpKind, Summary, Whose};
 use ogv_core::filing::{Tag, conflict_id};
 use ogv_core::{
-    Body, Code, Edit, Fate, FileId, FileView, Format, Kind, Level, OpId, RepoPath, Result, Signed, fail,
+    Body, Code, Edit, EditId, Fate, FileId, FileView, Format, Kind, Level, OpId, RepoPath, Result, Signed,
+    fail,
 };
-use ogv_edit::{Draft, Left, UNDO_LABEL, adopter, first_writers, needs_operations};
+use ogv_edit::{Draft, Left, UNDO_LABEL, Unsettled, adopter, first_writers, needs_operations, outlived};
 use serde::Serialize;
 
 use crate::outcome::files_of;
@@ -57,8 +58,8 @@ struct Chosen {
     named: BTreeMap<RepoPath, BTreeSet<FileId>>,
     /// Those that delete a file.
     deleters: BTreeSet<OpId>,
-    /// The new files that the undos among them hold again, each with the operation that first wrote it.
-    held_again: BTreeMap<FileId, OpId>,
+    /// The new files that the undos among them hold again, each with the edit that first wrote it.
+    held_again: BTreeMap<FileId, EditId>,
     /// The earliest of their stamps.
     since: Option<u64>,
 }
@@ -78,7 +79,7 @@ impl Chosen {
                 matches!(edit, Edit::Name { .. }) && edit.entry().is_some() && edit.adopts().is_none(),
             );
             self.deleters.extend(deletes(edit).then_some(signed.id));
-            self.held_again.extend(edit.held_again().map(|first| (file, first.lines.edit.op)));
+            self.held_again.extend(edit.held_again().map(|first| (file, first.lines.edit)));
             if let Some(entry) = edit.entry().filter(|_| is_decision) {
                 self.named.entry(entry.path.clone()).or_default().insert(file);
             }
@@ -88,7 +89,8 @@ impl Chosen {
     /// Whether they only held a file again, and another's decision has kept it since. It then stays with its change.
     fn only_held(&self, view: &FileView) -> bool {
         let stays = |op: &OpId| !self.ops.contains_key(op);
-        self.held_again.get(&view.file).is_some_and(stays) && adopter(view).as_ref().is_some_and(stays)
+        self.held_again.get(&view.file).is_some_and(|it| stays(&it.op))
+            && adopter(view).as_ref().is_some_and(stays)
     }
 
     fn add_stamp(&mut self, stamp: u64) {
@@ -303,6 +305,8 @@ impl Client {
         let (mut dropped_in, mut made_of) = (BTreeMap::new(), BTreeMap::new());
         // The files in which something is left, and those that have never been in the tree.
         let (mut partial, mut waiting) = (BTreeSet::new(), Vec::new());
+        // Where an undo is undone, the edits whose decisions stand undone after that.
+        let mut unsettled = BTreeMap::new();
         while !todo.is_empty() {
             let files = todo.split_off(todo.len().saturating_sub(BATCH));
             let reads = files
@@ -317,6 +321,7 @@ impl Client {
             let fuller = client.with_histories(&views, &chosen.ops, &undos).await?;
             let needed = fuller.iter().flat_map(|(view, _)| needs_operations(view, &chosen.ops));
             let operations = client.with_claims(client.by_id(needed.collect()).await?).await?;
+            let mut leftovers = BTreeSet::new();
             for (view, earlier) in &fuller {
                 client.refuse_old_redos(view, &chosen.files[&view.file], &undos).await?;
                 let made_room = displaced
@@ -332,6 +337,12 @@ impl Client {
                 draft.targets.insert(view.file, (targets.collect(), false));
                 let left = draft.account.left.len();
                 draft.undo_after(view, undone, earlier, &operations)?;
+                if earlier.iter().flat_map(|it| &it.ops).any(|op| undone.contains_key(op)) {
+                    unsettled.insert(view.file, Unsettled::of(view, earlier, undone));
+                    let is_of = |copy, undo| undos.ops_with(undo).any(|it| it == copy);
+                    let outlived = outlived(view, earlier, &chosen.ops, is_of);
+                    leftovers.extend(outlived.into_iter().flat_map(|op| undos.ops_with(op)));
+                }
                 partial.extend((draft.account.left.len() > left).then_some(view.file));
                 waiting.extend(view.gaps.is_empty().then_some(view.file));
                 let credited = view.carried.iter().map(|it| view.source(it.writer).edit.op);
@@ -390,6 +401,9 @@ impl Client {
             let takers = BTreeSet::from_iter(
                 takers.filter(|&it| !chosen.ops.contains_key(&it) && decisions.insert(it)),
             );
+            // With the last undo of a decision goes what an earlier one has had to leave in place for it.
+            is_outdated |= !leftovers.is_empty();
+            client.by_id(leftovers).await?.values().for_each(|signed| chosen.add(signed, id_of(signed)));
             for signed in client.by_id(takers).await?.values() {
                 let credited = |edit: &Edit, chosen: &Chosen| {
                     let writers = edit.terms().credits.iter().map(|it| it.lines.edit.op);
@@ -444,9 +458,17 @@ impl Client {
                     todo.push(file);
                 }
             }
-            // A file was planned without the decision that deleted it, or that carried lines into it.
+            if todo.is_empty() && !is_outdated {
+                unsettled.retain(|_, edits| !edits.is_empty());
+                for copy in client.hold_the_owed(&mut draft, &unsettled, &chosen.ops, &undos).await? {
+                    is_outdated |= draft.spared.insert(copy);
+                }
+            }
+            // A file was planned without the decision that deleted it, or that carried lines into it, or a copy
+            // was dropped that has to stay.
             if is_outdated {
-                (draft, todo) = (Draft::new(), Vec::from_iter(chosen.files.keys().copied()));
+                draft.spared = std::mem::take(&mut draft).spared;
+                todo = Vec::from_iter(chosen.files.keys().copied());
                 planned.clear();
             }
         }
@@ -472,12 +494,14 @@ impl Client {
         // Like any copy that an undo holds, a new file stays unless its lines are all back where they were.
         let unreturned =
             BTreeSet::from_iter(partial.union(&draft.outdone).flat_map(|it| made_of.get(it)).flatten());
+        let held_anew = BTreeSet::from_iter(draft.held_again());
+        let is_unreturned = |first: &EditId| {
+            unreturned.contains(&first.op)
+                && !chosen.ops.contains_key(&first.op)
+                && !held_anew.contains(first)
+        };
         for file in waiting {
-            if chosen
-                .held_again
-                .get(&file)
-                .is_some_and(|op| unreturned.contains(op) && !chosen.ops.contains_key(op))
-            {
+            if draft.spared.contains(&file.0) || chosen.held_again.get(&file).is_some_and(is_unreturned) {
                 draft.forget(file);
                 draft.targets.remove(&file);
                 dropped_in.remove(&file);
@@ -599,7 +623,10 @@ impl Client {
     }
 
     /// Some operations, and for each part among them a claim that lists it.
-    async fn with_claims(&self, mut operations: BTreeMap<OpId, Signed>) -> Result<BTreeMap<OpId, Signed>> {
+    pub(crate) async fn with_claims(
+        &self,
+        mut operations: BTreeMap<OpId, Signed>,
+    ) -> Result<BTreeMap<OpId, Signed>> {
         let is_part = |it: &&Signed| matches!(it.op.body, Body::Part(_));
         let mut parts = BTreeSet::from_iter(operations.values().filter(is_part).map(|it| it.id));
         while let Some(part) = parts.pop_first() {

@@ -79,6 +79,23 @@ impl Undos {
         self.with(op).next().is_some()
     }
 
+    /// Whether `by` is a part of an undo of the one that `op` is a part of. One that takes back only a copy, with its
+    /// original, lists that in none of the earlier undo's files.
+    pub fn takes_back(&self, by: OpId, op: OpId) -> bool {
+        let lists = |later: &Saved, undo: &Saved| {
+            undo.targets
+                .keys()
+                .filter_map(|file| later.targets.get(file))
+                .any(|it| !it.is_disjoint(&undo.ops))
+        };
+        self.with(by).any(|later| self.with(op).any(|undo| lists(later, undo)))
+    }
+
+    /// All the operations of the one that `op` is a part of.
+    pub fn ops_with(&self, op: OpId) -> impl Iterator<Item = OpId> {
+        self.with(op).flat_map(|undo| undo.ops.iter().copied())
+    }
+
     /// The one that an operation is a part of.
     fn with(&self, op: OpId) -> impl Iterator<Item = &Saved> {
         let named = self.by_op.get(&op).into_iter().flatten().map(|&index| &self.all[index]);
@@ -370,7 +387,7 @@ impl Snapshot {
 }
 
 /// The edit that one of a change held again stands for. It is named last, after any deepest edit of the file.
-fn copied_by(copy: &Edit) -> Option<EditId> {
+pub(crate) fn copied_by(copy: &Edit) -> Option<EditId> {
     let after = &copy.terms().after;
     after.last().copied().filter(|_| after.len() > 1 || matches!(copy, Edit::Create { .. }))
 }

@@ -67,17 +67,6 @@ fn so_is_every_line_of_held_new_files() {
     });
 }
 
-/// The README's known issues of lists, each with its seed. When one is fixed, take it out, and give it a test of its own.
-#[test]
-fn the_open_stories_of_lists_still_fail() {
-    for line in include_str!("open-stories.jsonl").lines() {
-        let (seed, (endings, history)): (u32, (u8, Vec<Step>)) = serde_json::from_str(line).unwrap();
-        let outcome =
-            run_at(Level::SUPPORTED, async |world| Play::through(world, true, endings, &history).await);
-        assert!(outcome.is_err(), "the story of seed {seed} passes now");
-    }
-}
-
 #[test]
 fn the_ended_stories_of_lists_pass() {
     for line in include_str!("ended-stories.jsonl").lines() {

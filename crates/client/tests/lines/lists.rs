@@ -356,3 +356,20 @@ fn lines_return_in_their_order_though_a_race_has_put_one_below_an_entry() {
         assert_eq!(world.text("log").await, lines("0 b 1 2"));
     })
 }
+
+/// The first decision puts B's line above C's entry, and so spends none of the gaps that B's edit does.
+#[test]
+fn a_line_that_an_undone_decision_had_put_beside_an_entry_is_kept_again() {
+    run(async |world| {
+        let [log, _] = world.start_with([("log", "0 1 2"), (".ogvrules", "log=all")]).await;
+        world.land('A', [splice(&log, 0..1, "a1 a2")]).await;
+        world.land('C', [splice(&world.read("log").await, 1..1, "c")]).await;
+        assert!(world.land('B', [splice(&log, 0..2, "b")]).await.held);
+        world.decide('A', Choice::All).await;
+        world.undo_author("A").await.unwrap();
+        assert_eq!(world.blame("log").await, "0 c@C 1 2");
+        let shown = held_text(&world.only_conflict().await);
+        world.decide('D', Choice::All).await;
+        assert_eq!((&*world.blame("log").await, &*shown), ("b@B c@C 2", "b\nc\n"));
+    })
+}

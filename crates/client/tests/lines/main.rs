@@ -13,6 +13,7 @@ mod moved;
 mod notes;
 mod notices;
 mod on_branch;
+mod owed;
 mod paths;
 mod search;
 mod shapes;

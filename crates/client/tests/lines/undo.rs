@@ -1450,3 +1450,30 @@ fn a_new_file_stays_held_if_a_redo_cannot_give_it_its_path() {
         assert_eq!(all.matches("held").count(), 1, "{all}");
     })
 }
+
+/// E's undo takes back the decision too, and finds C's edit held again already. B may have decided that since.
+#[test]
+fn an_edit_stays_held_while_any_undo_of_its_decision_stands() {
+    for (case, choice) in [("all", Some(Choice::All)), ("drop", Some(Choice::Drop)), ("open", None)] {
+        run(async |world| {
+            let [f, g] = world.start_with([("f", "top old end"), ("g", "1")]).await;
+            world.land('D', [splice(&f, 1..2, "d")]).await;
+            assert!(world.land('C', [splice(&f, 1..2, "c")]).await.held);
+            let decision = world.decide('A', Choice::All).await.op;
+            world.land('A', [splice(&world.read("f").await, 0..0, "a"), put(&g, "2")]).await;
+            let undo = Undo { op: Some(decision.to_string()), ..Undo::default() };
+            world.now().await;
+            world.by('B').land(world.by('B').plan_undo(&undo).await.unwrap(), "").await.unwrap();
+            world.undo_author("A").await.unwrap();
+            world.land('B', [put(&world.read("g").await, "b")]).await;
+            if let Some(choice) = choice.clone() {
+                world.decide('B', choice).await;
+            }
+            world.undo_author("B").await.unwrap();
+            assert_eq!(world.blame("f").await, "top d@D end", "{case}");
+            assert_eq!(held_text(&world.only_conflict().await).matches("c\n").count(), 1, "{case}");
+            world.decide('D', Choice::All).await;
+            assert_eq!(world.blame("f").await, "top d@D c@C end", "{case}");
+        })
+    }
+}

@@ -86,26 +86,77 @@ impl Reader<'_> {
         for &gaps in roots {
             todo.extend(self.record(gaps.edit)?.spent_among(gaps).map(|spent| (spent.by, spent.hunk)));
         }
-        while let Some((edit, index)) = todo.pop() {
-            if going.insert((edit, index)) {
-                if !budget.spend(STEPS_FOR_A_HUNK, 0) {
-                    return Ok(None);
+        loop {
+            while let Some((edit, index)) = todo.pop() {
+                if going.insert((edit, index)) {
+                    if !budget.spend(STEPS_FOR_A_HUNK, 0) {
+                        return Ok(None);
+                    }
+                    let record = self.record(edit)?;
+                    let gaps = record.shape.hunks[index as usize].gaps(edit);
+                    todo.extend(record.spent_among(gaps).map(|spent| (spent.by, spent.hunk)));
                 }
-                let record = self.record(edit)?;
-                let gaps = record.shape.hunks[index as usize].gaps(edit);
-                todo.extend(record.spent_among(gaps).map(|spent| (spent.by, spent.hunk)));
+            }
+            let (mut runs, count) = self.numbered();
+            if !budget.spend(count / RUNS_FOR_A_STEP, 0) {
+                return Ok(None);
+            }
+            for &(edit, index) in going.iter().rev() {
+                let fits =
+                    Version { reader: self, runs: &mut runs, budget }.weave(edit, index as usize, false)?;
+                assert!(fits, "all that was built on it has been taken back");
+            }
+            todo = self.earlier_placings(&runs, hunks, roots, budget)?;
+            todo.retain(|hunk| !going.contains(hunk));
+            if todo.is_empty() {
+                return Ok(budget.spend(0, 0).then_some(runs));
             }
         }
-        let (mut runs, count) = self.numbered();
-        if !budget.spend(count / RUNS_FOR_A_STEP, 0) {
-            return Ok(None);
+    }
+
+    /// The hunks by which `base` has a line that is gone, and that a held one among `hunks` offers again.
+    ///
+    /// A decision may put a held line beside an entry, and so spend none of the held edit's gaps. If only the undo of
+    /// that were taken back, the line would be in the base, and would pass for one that somebody has removed since.
+    fn earlier_placings(
+        &mut self,
+        base: &Runs,
+        hunks: &[(Ref, u32)],
+        roots: &[Span<Ref>],
+        budget: &mut Budget,
+    ) -> Result<Vec<(Ref, u32)>> {
+        let (mut copies, mut found) = (Vec::new(), Vec::new());
+        for edit in BTreeSet::from_iter(hunks.iter().map(|&(edit, _)| edit)) {
+            let record = self.record(edit)?;
+            if !record.applied() && record.settled_by.is_none() && record.shape.settles.is_empty() {
+                copies.extend(record.shape.pieces.iter().map(|(_, it)| *it).filter(|it| it.edit != edit));
+            }
         }
-        for &(edit, index) in going.iter().rev() {
-            let fits =
-                Version { reader: self, runs: &mut runs, budget }.weave(edit, index as usize, false)?;
-            assert!(fits, "all that was built on it has been taken back");
+        let has = |spans: &[Span<Ref>], edit, number: u32| {
+            spans.iter().any(|it| it.edit == edit && number.wrapping_sub(it.start) < it.count)
+        };
+        let is_copied = |run: &&Run| run.at == NONE && copies.iter().any(|it| it.edit == run.origin);
+        for run in base.iter().take_while(|_| !copies.is_empty()).filter(is_copied) {
+            if !budget.spend(run.count as usize * (copies.len() + roots.len()) / RUNS_FOR_A_STEP, 0) {
+                break;
+            }
+            // One whose gap it spends, it only moves.
+            let offered = (0..run.count)
+                .filter(|it| has(&copies, run.origin, run.line + it) && !has(roots, run.maker, run.gap + it));
+            for offset in offered {
+                let line = self.record(run.maker)?.shape.line_after(run.maker, run.gap + offset);
+                let Some(line) = line.filter(|it| it.maker != it.origin.0) else { continue };
+                let placer = self.record(line.maker)?;
+                let (maker, gap) = placer.front_of(line.maker, line.number);
+                if self.track.runs.position(maker, gap).is_none() {
+                    found.push((
+                        line.maker,
+                        placer.shape.hunk_of(placer.shape.gap_before(line.number)) as u32,
+                    ));
+                }
+            }
         }
-        Ok(budget.spend(0, 0).then_some(runs))
+        Ok(found)
     }
 
     /// If the file is a blob, the hunk that took the place of its last text. No entry can stand without that text.

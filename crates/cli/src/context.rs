@@ -46,6 +46,8 @@ pub struct Context {
 #[derive(Default)]
 pub struct Session {
     pub home: OnceLock<ogv_core::Result<Option<ogv_workdir::Home>>>,
+    /// The working copy's, unless that is main.
+    pub branch: OnceLock<Option<String>>,
     /// A client of the working copy's cluster, and the token that it began with.
     pub client: OnceLock<(Client, Token)>,
     /// The first client that it made, of any cluster.

@@ -223,7 +223,12 @@ impl Context {
 
     /// The branch that the working copy is on, unless that is main.
     pub fn own_branch(&self) -> Option<&str> {
-        None
+        // Another cluster's branch of that name is not the copy's.
+        let is_own = |home: &&ogv_workdir::Home| {
+            self.connected().is_none_or(|it| it.cluster().layout().layout.cluster == home.token().cluster)
+        };
+        let home = self.home().ok().flatten()?;
+        self.session.branch.get_or_init(|| ogv_workdir::branch_of(home)).as_deref().filter(|_| is_own(&home))
     }
 
     /// Aims at `cut`, or else at the one that was chosen for the working copy.

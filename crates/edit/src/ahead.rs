@@ -19,6 +19,15 @@ use crate::{Draft, Sealed, outgrows_an_edit};
 /// The view of a whole file once the edits of `sealed`, which were drafted on it, have applied.
 pub fn view_after(view: &FileView, sealed: &Sealed) -> Result<FileView> {
     require_whole(view)?;
+    let works =
+        Vec::from_iter(sealed.operations().filter(|it| it.op.work().is_some()).cloned().map(Into::into));
+    if !works.is_empty() {
+        let laid = crate::branch::Branch::new(works, &[], &[]).lay_lines(view);
+        let (true, Some(next)) = (laid.is_clean(), laid.view) else {
+            fail!(Invalid, "the change was made against another version of {:?}", view.last_entry.path);
+        };
+        return Ok(next);
+    }
     let mut next = FileView { conflicts: Vec::new(), fates: Vec::new(), ..view.clone() };
     for signed in sealed.operations() {
         let edits = (0..).zip(signed.op.edits());

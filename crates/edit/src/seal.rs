@@ -91,7 +91,7 @@ impl Sealed {
     /// Every edit, with its id. In a large change, these belong to the parts and not to `op`.
     pub fn edits(&self) -> impl Iterator<Item = (EditId, &Edit)> {
         self.operations().flat_map(|signed| {
-            (0..).zip(signed.op.edits()).map(|(index, edit)| (EditId { op: signed.id, index }, edit))
+            (0..).zip(signed.op.body.written()).map(|(index, edit)| (EditId { op: signed.id, index }, edit))
         })
     }
 

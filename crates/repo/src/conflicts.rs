@@ -103,6 +103,9 @@ impl Snapshot {
         limit: u32,
         skips_closed: bool,
     ) -> Result<ConflictPage> {
+        if self.branch_name().is_some() {
+            return Box::pin(self.branch_conflicts(listing, after, limit)).await;
+        }
         // An exact answer must not depend on when it is asked for.
         let is_exact = self.is_exact() && !skips_closed;
         let pending_before = if is_exact { u64::MAX } else { self.cluster().now().saturating_sub(LANDING) };
@@ -263,6 +266,9 @@ impl Snapshot {
 
     /// The one open conflict whose id starts with these hexadecimal digits, with its sides.
     pub async fn conflict(&self, prefix: &str) -> Result<Conflict> {
+        if self.branch_name().is_some() {
+            return self.sides(&Box::pin(self.find_on_branch(prefix)).await?).await;
+        }
         let (reading, token) = self.seek_conflict(prefix, self, true).await?;
         let id = reading.id;
         self.sides(&Seen {
@@ -292,6 +298,9 @@ impl Snapshot {
 
     /// A conflict with its sides, as it was when it was listed.
     pub async fn sides(&self, seen: &Seen) -> Result<Conflict> {
+        if self.branch_name().is_some() {
+            return Box::pin(self.sides_on_branch(seen)).await;
+        }
         let reading = self.read_as_seen(seen, true).await?;
         self.report(&reading, Seen { reading: Some(reading.clone()), ..seen.with_sight(Sight::File) }, true)
             .await
@@ -358,6 +367,10 @@ impl Snapshot {
     pub async fn find_conflict(&self, prefix: &str) -> Result<(FileId, ConflictId)> {
         if prefix.is_empty() {
             fail!(Invalid, "the conflict's id is empty"; "give the start of one");
+        }
+        if self.branch_name().is_some() {
+            let seen = Box::pin(self.find_on_branch(prefix)).await?;
+            return Ok((seen.file.unwrap_or_default(), seen.conflict));
         }
         let bound = |digit: char| {
             format!("{prefix}{}", String::from(digit).repeat(64usize.saturating_sub(prefix.len())))

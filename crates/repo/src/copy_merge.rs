@@ -18,6 +18,9 @@ impl Snapshot {
         paths: &BTreeSet<RepoPath>,
         version: impl Fn(FileId) -> Option<Token>,
     ) -> Result<Seen> {
+        if self.branch_name().is_some() {
+            return Box::pin(self.merged_on_branch(seen, paths, version)).await;
+        }
         let reading = self.as_seen(seen).await?;
         let own = reading.case().files().filter(|(view, _)| paths.contains(&view.last_entry.path));
         let starts = own.map(|(view, _)| (view.file, version(view.file).unwrap_or_default().packs)).collect();

@@ -86,6 +86,9 @@ impl Client {
 
     /// Adds a decision to a plan that does not change its files yet.
     pub async fn add_decision(&self, plan: &mut Plan, seen: &Seen, choice: Choice) -> Result<()> {
+        if self.branch_name().is_some() {
+            return Box::pin(self.decide_on_branch(plan, seen, choice)).await;
+        }
         let mut reading = self.as_seen(seen).await?;
         let then = self.at(seen.token.clone());
         if let Choice::Tool(_) = choice {

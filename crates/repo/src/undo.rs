@@ -119,7 +119,7 @@ impl Client {
                 let with = labels.iter().map(|(key, value)| format!(" with {key}={value}"));
                 let filter = Filter { author: author.clone(), labels: labels.clone(), ..Filter::default() };
                 let what = format!("the operations{}", String::from_iter(by.chain(with)));
-                self.undoing(self.choose_passing(filter).await?, paths, &what).await
+                self.undoing_passing(filter, paths, &what).await
             }
             _ => fail!(Invalid, "an undo takes either an operation, or an author or labels"),
         }
@@ -129,9 +129,7 @@ impl Client {
     pub async fn undo(&self, undone: Undone, message: &str) -> Result<Landed> {
         let plan = match undone {
             Undone::Operation(op) => self.undoing_change(op, &[]).await?,
-            Undone::Passing(filter) => {
-                self.undoing(self.choose_passing(filter).await?, &[], "some operations").await?
-            }
+            Undone::Passing(filter) => self.undoing_passing(filter, &[], "some operations").await?,
         };
         self.land(plan, message).await
     }
@@ -139,7 +137,16 @@ impl Client {
     /// If the change is an undo that held others' changes again, those go too, but only if all else is as it was.
     /// It splits a change to several files only if `paths` ask for a part.
     async fn undoing_change(&self, op: OpId, paths: &[RepoPath]) -> Result<Plan> {
-        let change = self.change_of(op).await?;
+        if self.branch_name().is_some() {
+            return Box::pin(self.undoing_on_branch(op, paths)).await;
+        }
+        let mut change = self.change_of(op).await?.share_of(op);
+        if let Some(work) = change.operations.first().filter(|it| it.op.work().is_some()) {
+            change = match Box::pin(self.undoing_merged(work, paths)).await? {
+                Ok(part) => self.change_of(part).await?.share_of(part),
+                Err(plan) => return Ok(plan),
+            };
+        }
         let with = async |mut chosen: Chosen| {
             change.operations.iter().for_each(|signed| chosen.add(signed, change.id));
             self.undoing(chosen, paths, &change.id.short()).await
@@ -155,7 +162,7 @@ impl Client {
             let is_own = |id| change.operations.iter().any(|it| it.id == id);
             let wide = marked.iter().filter(|it| it.files.len() > 1 && !is_own(it.id));
             let copies = BTreeSet::from_iter(wide.map(|it| it.id));
-            let whole = with(self.choose_logged(marked).await?).await?;
+            let whole = with(self.choose_logged(marked, true).await?).await?;
             if whole.draft.account.left.is_empty() {
                 return Ok(whole);
             }
@@ -196,20 +203,37 @@ impl Client {
         Ok(())
     }
 
-    async fn choose_passing(&self, filter: Filter) -> Result<Chosen> {
+    async fn undoing_passing(&self, filter: Filter, paths: &[RepoPath], what: &str) -> Result<Plan> {
         if !self.is_exact() {
             self.everything().await?;
         }
-        self.choose_logged(self.snapshot().await?.passing_log(filter).await?).await
+        if self.branch_name().is_some() {
+            return Box::pin(self.undoing_works(&filter, paths, what)).await;
+        }
+        let exact = self.snapshot().await?;
+        let merged = Box::pin(exact.merged_work(&filter)).await?;
+        // A merge is the work of its branches' authors, and not of whoever has submitted them.
+        let with_merges = filter.author.is_none();
+        let mut chosen = self.choose_logged(exact.passing_log(filter).await?, with_merges).await?;
+        merged.parts.iter().for_each(|(part, merge)| chosen.add(part, *merge));
+        if let (true, Some(left)) = (chosen.files.is_empty(), merged.left.first()) {
+            fail!(Ambiguous, "nothing was undone: {}", left.reason; "or undo its works one at a time");
+        }
+        let mut plan = self.undoing(chosen, paths, what).await?;
+        plan.draft.account.left.extend(merged.left.into_iter().map(|left| (left, None)));
+        Ok(plan)
     }
 
-    async fn choose_logged(&self, summaries: Vec<Summary>) -> Result<Chosen> {
+    async fn choose_logged(&self, summaries: Vec<Summary>, with_merges: bool) -> Result<Chosen> {
         let mut chosen = Chosen::default();
         // One that edits a single file needs no closer look.
         let (plain, others): (Vec<_>, Vec<_>) =
             summaries.into_iter().partition(|it| it.kind == OpKind::Edits && it.files.len() == 1);
         for batch in others.chunks(BATCH / 8) {
-            let heads = self.by_id(batch.iter().map(|summary| summary.id).collect()).await?;
+            let mut heads = self.by_id(batch.iter().map(|summary| summary.id).collect()).await?;
+            if !with_merges {
+                Box::pin(self.leave_out_merges(&mut heads)).await?;
+            }
             let parts = heads
                 .values()
                 .flat_map(|head| crate::whole::parts_of(head).into_iter().map(|it| (it, id_of(head))));

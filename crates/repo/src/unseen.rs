@@ -26,6 +26,10 @@ impl Snapshot {
         last: Option<Seen>,
         choice: &Choice,
     ) -> Result<Seen> {
+        if self.branch_name().is_some() {
+            let now = Box::pin(self.find_on_branch(&id.to_string())).await?;
+            return Box::pin(self.unchanged_on_branch(now, last, choice)).await;
+        }
         let (reading, token) = self.read_conflict_as(file, id, deciding(id), false).await?;
         let reading = Arc::new(reading);
         let now = Seen { reading: Some(reading.clone()), ..Seen::outline(id, token, file) };

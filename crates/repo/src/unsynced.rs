@@ -28,6 +28,8 @@ pub struct Trail<'a> {
     pub seen: Option<&'a Token>,
     /// The edits that the copy has landed since.
     pub ahead: &'a [EditId],
+    /// The branch that it saw the file on and landed those on, unless that is main.
+    pub branch: Option<&'a str>,
 }
 
 /// A file as a copy last saw or landed it.
@@ -80,6 +82,8 @@ pub struct Succession {
     pub on_held_change: BTreeSet<FileId>,
     /// Edits of the copy's that are decided and not in the tree, and whose lines it has again. An undo may hold them again.
     pub dropped: BTreeSet<EditId>,
+    /// On a branch, the stuck edits that the copy has merged into each file. The land gives them up.
+    pub settles: BTreeMap<FileId, Vec<EditId>>,
 }
 
 /// A file as last seen, and the operations with its edits since.
@@ -104,6 +108,17 @@ impl Client {
         current: &Token,
         changes: Vec<Local<'_>>,
     ) -> Result<Vec<Footing>> {
+        if let Some(own) =
+            changes.iter().flat_map(|it| it.was).find(|own| own.trail.branch != self.branch_name())
+        {
+            fail!(
+                Invalid, "nothing has landed, as {:?} is still as {} had it", own.entry.path, own.trail.branch.unwrap_or(crate::MAIN);
+                "run `ogv sync --merge`, and land again"
+            );
+        }
+        if self.branch_name().is_some() {
+            return Box::pin(self.add_local_work(land, changes)).await;
+        }
         let owns =
             changes.iter().filter_map(|it| Some((it.was?.trail, it.content.is_some() || it.now.is_none())));
         let ahead = Vec::from_iter(
@@ -144,13 +159,21 @@ impl Client {
 
     /// The bytes of each file as a copy has them.
     pub async fn own_contents(&self, files: &[Own<'_>]) -> Result<Vec<Content>> {
-        let lineages = self.lineages(&Vec::from_iter(files.iter().map(|own| (own.trail, true)))).await?;
-        lineages.iter().map(|lineage| lineage.view(&mut BTreeSet::new()).map(content_of)).collect()
+        let (laid, plain): (Vec<_>, Vec<_>) =
+            files.iter().map(|own| own.trail).partition(|it| it.branch.is_some());
+        let plain = Vec::from_iter(plain.into_iter().map(|trail| (trail, true)));
+        let mut lineages = self.on_main().lineages(&plain).await?.into_iter();
+        let laid = Box::pin(self.own_views(&laid)).await?;
+        let view = |own: &Own| match laid.get(&own.trail.file) {
+            Some((view, _)) => Ok(view.clone()),
+            None => lineages.next().expect("each file was read").view(&mut BTreeSet::new()),
+        };
+        files.iter().map(view).map(|view| view.map(content_of)).collect()
     }
 
     /// Saves what a land has so far outside the tree, so that it need not be held in memory.
     pub async fn stage_succession(&self, land: &mut Succession) -> Result<()> {
-        if !land.plan.draft.is_empty() {
+        if !land.plan.draft.is_empty() && self.branch_name().is_none() {
             self.know_rules(&land.plan).await?;
             self.enter_lists(&mut land.plan)?;
             let mut rest = Draft::new();
@@ -178,8 +201,14 @@ impl Client {
         message: &str,
     ) -> Result<Option<Parcel>> {
         let mut plan = std::mem::take(&mut land.plan);
+        land.settles.iter().for_each(|(file, edits)| plan.draft.settle_work(*file, edits.clone()));
         if plan.is_empty() {
             return Ok(None);
+        }
+        if self.branch_name().is_some() {
+            let parcel = Box::pin(self.sign_local_work(plan, message)).await?;
+            land.note_created(&parcel.sealed);
+            return Ok(Some(parcel));
         }
         self.get_ready(&mut plan).await?;
         if !replaced.is_empty() {
@@ -365,10 +394,11 @@ impl Parcel {
             .staged
             .iter()
             .flat_map(|part| (0..).map(|index| EditId { op: part.op, index }).zip(part.files.clone()));
+        let is_work = self.sealed.operations().any(|it| it.op.work().is_some());
         staged.chain(
             self.sealed
                 .edits()
-                .filter(|(_, edit)| edit.settles().is_empty())
+                .filter(move |(_, edit)| is_work || edit.settles().is_empty())
                 .map(|(id, edit)| (id, edit.file(id))),
         )
     }
@@ -387,7 +417,7 @@ impl Succession {
         land
     }
 
-    fn follow(&mut self, change: &mut Local) {
+    pub(crate) fn follow(&mut self, change: &mut Local) {
         if let Some((entry, _)) = &mut change.now
             && let Some(to) = self.follows.get(&entry.path)
         {
@@ -416,7 +446,7 @@ impl Succession {
 }
 
 impl Local<'_> {
-    fn create(self, draft: &mut Draft) -> Result<()> {
+    pub(crate) fn create(self, draft: &mut Draft) -> Result<()> {
         match self.now.zip(self.content).expect("a new file has a path and bytes") {
             ((entry, _), Content::Text(bytes)) => draft.create(entry, bytes),
             ((entry, _), Content::Blob(blob)) => draft.create_blob(entry, blob),

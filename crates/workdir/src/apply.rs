@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::{Tracked, Updates};
 use crate::state::State;
+use crate::stuck::Settles;
 use crate::tree::{self, Local, Tree, failed, join, split};
 use crate::{STAGING, Skipped, WorkingCopy, ignores};
 
@@ -63,6 +64,10 @@ pub struct Synced {
     pub held: Vec<RepoPath>,
     /// New files in directories that others or the user have moved, with what became of each.
     pub strays: Vec<Skipped>,
+    /// On a branch, the files that lack an edit of it, as that is stuck.
+    pub stuck: Vec<Skipped>,
+    /// The copy is on another branch now.
+    pub has_switched: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -98,7 +103,8 @@ impl Step {
 
     /// Makes it the step that puts a merge of `versions` in place. It must check for the very bytes that went into that.
     pub fn put_merge(&mut self, versions: &Versions, merged: &[u8]) {
-        self.old.iter_mut().for_each(|old| old.hash = Hash::of(&versions.ours));
+        // A file that has no local edits may be merged from the version of a stuck edit.
+        self.old.iter_mut().filter(|old| old.edited).for_each(|old| old.hash = Hash::of(&versions.ours));
         self.staged = Some(Hash::of(merged));
     }
 
@@ -262,10 +268,13 @@ impl WorkingCopy {
                 updates.insert(old.path.clone(), None);
             }
         }
-        let tracked = self.index.get(steps.iter().filter_map(|step| Some(step.new.as_ref()?.0.clone())))?;
+        let tracked = self.index.get(steps.iter().flat_map(Step::paths).cloned())?;
+        let stepping = rustc_hash::FxHashSet::from_iter(steps.iter().map(|step| step.file));
         steps.par_iter().zip(&mut progress).for_each(|(step, progress)| {
             if let (Some((path, _)), Ok(Progress::Cleared)) = (&step.new, &progress) {
-                let stays = |other: &Tracked| other.file != step.file && !updates.contains_key(path);
+                let stays = |other: &Tracked| {
+                    other.file != step.file && step.arriving().is_some() && !updates.contains_key(path)
+                };
                 let taken = tracked.get(path).is_some_and(stays);
                 *progress = if taken { Ok(Progress::Blocked) } else { stage.place(step, path) };
             }
@@ -279,6 +288,7 @@ impl WorkingCopy {
         let (mut state, mut synced) = (self.state.clone(), Synced::default());
         let (mut returned, mut moves) = (Vec::new(), Vec::new());
         (state.steps, state.steps_discard) = Default::default();
+        let mut merging = std::mem::take(&mut state.branching.merging);
         for (step, progress) in steps.iter().zip(progress) {
             let path = step.paths().next().cloned().unwrap_or_default();
             let is_changed = progress == Ok(Progress::Changed);
@@ -298,6 +308,16 @@ impl WorkingCopy {
                 Ok(Progress::Done) => {
                     updates.extend(step.new.clone().map(|(path, new)| (path, Some(new))));
                     state.apart.remove(&step.file);
+                    if let Some(mut edits) = merging.remove(&step.file) {
+                        edits.splice(
+                            0..0,
+                            state.branching.settles.remove(&step.file).into_iter().flat_map(|it| it.edits),
+                        );
+                        state.branching.settles.insert(step.file, Settles { edits, path: path.clone() });
+                    }
+                    // A merge of its branch has given it another id.
+                    let replaced = step.old.as_ref().and_then(|old| tracked.get(&old.path)).map(|it| it.file);
+                    replaced.filter(|file| !stepping.contains(file)).map(|file| state.apart.remove(&file));
                     moves.extend(step.leaving().map(|old| &old.path).zip(step.arriving()));
                     // If the user has moved it too, what is recalled knows it by its path in the tree.
                     let was = self.state.apart.get(&step.file).and_then(|it| it.moved_from.as_ref());

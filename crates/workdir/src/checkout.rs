@@ -24,7 +24,7 @@ use crate::flush::{self, WriteBehind, joined};
 use crate::index::{Index, Tracked, Updates};
 use crate::resume::{Earlier, Goal, JOURNAL, Journal};
 use crate::stamp::{DiskTime, Stamp};
-use crate::state::State;
+use crate::state::{Branching, State};
 use crate::tree::{self, Tree, failed, join, split};
 use crate::{Home, LOCK, Progress, Skipped, SyncTo, WorkingCopy, blocking, ignores};
 
@@ -69,7 +69,12 @@ pub async fn clone(client: &Client, home: &Home, what: Checkout, progress: Progr
     }
     fs::create_dir_all(home.file("")).map_err(failed("create", home.file("").display()))?;
     let lock = home.lock(LOCK, Duration::ZERO)?;
-    let state = |token| State { is_pinned: what.is_pinned, ..State::new(token, what.scopes.clone()) };
+    let branching = Branching { name: client.branch_name().map(Into::into), ..Branching::default() };
+    let state = |token| State {
+        is_pinned: what.is_pinned,
+        branching: branching.clone(),
+        ..State::new(token, what.scopes.clone())
+    };
     if is_fresh()? {
         let filling = async {
             let exact = client.snapshot().await?;
@@ -85,8 +90,11 @@ pub async fn clone(client: &Client, home: &Home, what: Checkout, progress: Progr
         return cloned;
     }
     let (earlier, wanted) = (Journal::read(home)?.ok_or_else(refusal)?, client.snapshot().await?);
-    let Goal { token, scopes } = &earlier.goal;
-    if token.cluster != wanted.token().cluster || *scopes != state(wanted.token()).scopes {
+    let Goal { token, scopes, branch } = &earlier.goal;
+    if token.cluster != wanted.token().cluster
+        || *scopes != state(wanted.token()).scopes
+        || *branch != branching.name
+    {
         fail!(Invalid, "{root:?} holds part of a clone of something else"; "finish that one, or remove it");
     }
     let mut copy = if home.file("index").exists() {
@@ -133,7 +141,8 @@ async fn fill(
             exact.fetch(missing)
         }
     };
-    let goal = Goal { token: exact.token(), scopes: state.scopes.clone() };
+    let goal =
+        Goal { token: exact.token(), scopes: state.scopes.clone(), branch: state.branching.name.clone() };
     let mut journal = Journal::begin(home, &goal, &hashes(&written))?;
     let writing = batches.map_ok(|batch| write_batch(exact, &tree, &bases, batch));
     let mut writing = writing.try_buffer_unordered(rayon::current_num_threads().max(2));

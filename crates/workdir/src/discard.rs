@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ogv_client::{Client, Landed};
-use ogv_core::{RepoPath, Result};
+use ogv_core::{FileId, RepoPath, Result};
 
 use crate::apply::Synced;
 use crate::changes::{Change, Was, online};
@@ -50,6 +50,8 @@ impl WorkingCopy {
         let (mut state, mut left) = (State { steps_discard: true, ..self.state.clone() }, Vec::new());
         let ends = BTreeSet::from_iter(changes.iter().flat_map(Change::entries).map(|entry| &entry.path));
         state.recalled.discard(|path| is_named(path) || ends.contains(path));
+        let is_discarded = |file: &FileId| olds.iter().any(|was| was.tracked.file == *file);
+        state.branching.settles.retain(|file, it| !is_named(&it.path) && !is_discarded(file));
         for (candidate, verdict) in verdicts {
             match verdict {
                 Verdict::Step(step) => state.steps.push(*step),

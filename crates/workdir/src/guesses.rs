@@ -23,12 +23,12 @@ impl WorkingCopy {
         merging: &Merging,
     ) -> Result<bool> {
         let (merges, mut missing) = (!matches!(merging, Merging::Never), BTreeSet::new());
-        for Candidate { file, entry, here, moved_from, .. } in candidates.values() {
-            if let Some((_, place)) =
+        for Candidate { entry, here, moved_from, .. } in candidates.values() {
+            if let Some((tracked, place)) =
                 here.as_ref().filter(|_| merges || entry.is_none() || moved_from.is_some())
                 && self.tree.look(place)?.is_none()
             {
-                missing.insert(*file);
+                missing.insert(tracked.file);
             }
         }
         if candidates.is_empty() || missing.is_empty() && !merges {

@@ -34,6 +34,8 @@ pub struct Land<'a> {
     pub dry_run: bool,
     /// Lands only if nobody else has changed anything there since the last sync. No paths stand for the whole copy.
     pub if_unchanged: Option<&'a [RepoPath]>,
+    /// Lands on this branch, which is opened if need be, and which the copy is on from then on.
+    pub branch: Option<&'a str>,
 }
 
 /// What `land` did. With neither land, nothing had changed.
@@ -70,6 +72,13 @@ impl WorkingCopy {
             _ => self.resend(client).await?,
         };
         self.bring_along()?;
+        let client = &how.branch.map_or_else(|| self.aim(client), |name| client.following(name))?;
+        if let Some(name) = how.branch.filter(|_| self.switches(client)) {
+            self.require_same_on(client, name).await?;
+        }
+        how.if_unchanged.map_or(Ok(()), |_| client.require_main("a change with a condition"))?;
+        // On a branch, each file fits or is stuck alone in any case.
+        let how = &Land { each_file: how.each_file && client.branch_name().is_none(), ..*how };
         let mut landing = self.land_recalling(client, how, None, progress).await?;
         if landing.is_to_part {
             let parted = self.land_recalling(client, how, Some(Recall::Changes), progress).await?;
@@ -121,6 +130,10 @@ impl WorkingCopy {
         progress: Progress<'_>,
     ) -> Result<Result<Landing, Recall>> {
         let Changes { files, skipped, .. } = self.changes_to_land(client, how).await?;
+        if how.branch.is_some() && !files.is_empty() && !how.dry_run {
+            self.join(client).await?;
+        }
+        let client = &self.aim(client)?;
         if how.each_file && files.is_empty() && recalled.is_none() {
             return Ok(Err(Recall::Changes));
         }
@@ -134,6 +147,7 @@ impl WorkingCopy {
         let how = &Land { each_file: how.each_file && !is_claimed, ..*how };
         let mut landing = Landing { skipped, ..Landing::default() };
         let mut land = self.succession(client, how, &files).await?;
+        self.settle_merged(&files, how.scopes, &mut land)?;
         land.leaves_claims_out = how.each_file && files.len() > 1 && !how.dry_run;
         if let Some(paths) = how.if_unchanged.filter(|_| !files.is_empty()) {
             match self.basis(paths) {
@@ -186,6 +200,7 @@ impl WorkingCopy {
             ),
             landed => landing.landed = landed,
         }
+        self.forget_settled(&land)?;
         landing.is_to_part =
             parts_later && landing.landed.as_ref().is_some_and(|it| it.is_held() == Some(true));
         while let Some(change) = left_out.pop_front() {

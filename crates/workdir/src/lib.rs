@@ -37,6 +37,8 @@ mod stage;
 mod stamp;
 mod state;
 mod strays;
+mod stuck;
+mod switch;
 mod sync;
 mod together;
 mod tool;
@@ -195,6 +197,11 @@ impl WorkingCopy {
 /// unfinished, damaged or not yet converted has none, so that the repository can be read from there.
 pub fn pin_of(home: &Home) -> Option<Token> {
     Index::peek(&home.file("index")).ok().filter(|state| state.is_pinned).map(|state| state.token)
+}
+
+/// The branch that a working copy is on, unless that is main. Like [`pin_of`], it waits for no other command.
+pub fn branch_of(home: &Home) -> Option<String> {
+    Index::peek(&home.file("index")).ok()?.branching.name
 }
 
 /// Runs work that blocks or computes, off the threads that serve the network.

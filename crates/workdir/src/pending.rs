@@ -91,6 +91,16 @@ impl Pending {
             .into_iter()
             .flat_map(Parcel::edits)
             .for_each(|(id, file)| edits.entry(file).or_default().push(id));
+        // A move into a protected path is a delete and a new file.
+        let is_renewed = |it: &&mut Outcome| {
+            it.was.is_some() && it.now.as_ref().is_some_and(|now| created.contains_key(&now.0))
+        };
+        let renewed = outcomes
+            .iter_mut()
+            .filter(is_renewed)
+            .map(|it| Outcome { now: it.now.take(), ..Outcome::default() });
+        let renewed = Vec::from_iter(renewed);
+        outcomes.extend(renewed);
         for outcome in &mut outcomes {
             if let (None, Some((path, tracked))) = (&outcome.was, &mut outcome.now) {
                 tracked.file = created[path];
@@ -140,6 +150,7 @@ impl WorkingCopy {
     pub(crate) async fn resend(&mut self, client: &Client) -> Result<Option<Landed>> {
         client.observe(&self.state.frontier)?;
         let Some(pending) = self.pending()? else { return Ok(None) };
+        let client = &self.aim(client)?;
         client.observe(&pending.drafted_at)?;
         let parcel = pending.parcel.as_deref().map(Parcel::from_bytes).transpose()?;
         let replaced = self.replaced_by(&pending.outcomes, pending.replaces_recalled);
@@ -268,6 +279,7 @@ impl WorkingCopy {
         }
         state.marked.retain(|(file, _)| !own.contains(file));
         state.dropped.retain(|file, _| !own.contains(file));
+        state.branching.settles.retain(|file, _| !own.contains(file));
         let (here, drafted_at) = (state.name(&exact.token()), state.name(&pending.drafted_at));
         let mut updates =
             Updates::from_iter(outcomes.iter().filter_map(|each| Some((each.was.clone()?.0, None))));

@@ -32,8 +32,10 @@ pub struct Recalled {
 impl WorkingCopy {
     /// The edits that were landed from here since the last sync, and are held.
     pub(crate) async fn held(&self, exact: &Client, which: &Recall) -> Result<HeldEdits> {
-        let ahead = self.state.apart.iter().filter(|(_, apart)| !apart.ahead.is_empty());
-        exact.held_edits(&Vec::from_iter(ahead.map(|(file, _)| self.state.trail(*file))), which).await
+        let ahead =
+            self.state.apart.iter().filter(|(_, apart)| !apart.ahead.is_empty() && self.branch().is_none());
+        let trails = ahead.map(|(file, _)| self.state.trail(*file)).filter(|trail| trail.branch.is_none());
+        exact.held_edits(&Vec::from_iter(trails), which).await
     }
 
     /// Gives the records that it replaced.

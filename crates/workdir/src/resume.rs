@@ -28,6 +28,7 @@ const FILES_A_RECORD: usize = 32;
 pub struct Goal {
     pub token: Token,
     pub scopes: Vec<RepoPath>,
+    pub branch: Option<String>,
 }
 
 pub struct Journal(File);
@@ -61,7 +62,10 @@ impl Journal {
             let length = u32::from_le_bytes(*rest.split_off(..4)?.first_chunk()?);
             rest.split_off(..length as usize)
         });
-        let goal = unseal(records.next().unwrap_or_default())?;
+        let first = records.next().unwrap_or_default();
+        // Version 0.3 named no branch.
+        let goal = unseal(first)
+            .or_else(|_| unseal(first).map(|(token, scopes)| Goal { token, scopes, branch: None }))?;
         let hashes =
             records.map_while(|record| unseal::<Vec<(FileId, Hash)>>(record).ok()).flatten().collect();
         Ok(Some(Earlier { goal, hashes }))

@@ -18,6 +18,7 @@ use crate::changes::{Was, hash_of, online};
 use crate::checkout::{excuse, write_blob};
 use crate::index::Tracked;
 use crate::merging::Merging;
+use crate::stuck::Stuck;
 use crate::upload::is_large;
 use crate::{SyncTo, WorkingCopy, overlap, tree};
 
@@ -46,6 +47,9 @@ pub struct Candidate {
     pub trouble: Option<Trouble>,
     /// For a merge tool, the versions that clash.
     pub clash: Option<Versions>,
+    /// The id that the copy has it under, if it was created on a branch that has been merged since.
+    pub made_of: Option<FileId>,
+    pub stuck: Option<Stuck>,
 }
 
 /// How a clash was overcome.
@@ -106,6 +110,9 @@ struct Judged {
 
 impl WorkingCopy {
     pub(crate) fn judge_removal(&self, candidate: &mut Candidate, to: &SyncTo) -> Result<Verdict> {
+        if let Some(Stuck::Stays(reason)) = &candidate.stuck {
+            return Ok(Verdict::Leave(reason.clone()));
+        }
         let Some(old) = self.old(candidate)? else {
             if to.cut.is_some() && candidate.here.is_some() {
                 return Ok(Verdict::Unfit(ALREADY_THERE.into()));
@@ -201,7 +208,7 @@ impl WorkingCopy {
         merging: &Merging,
     ) -> Result<(Verdict, Option<(Source, Mode)>)> {
         let old = || self.old(candidate);
-        let Candidate { file, entry, here, moved_from, discard, .. } = &*candidate;
+        let Candidate { file, entry, here, moved_from, discard, stuck, .. } = &*candidate;
         let Entry { path, mode } = entry.clone().expect("only files in the tree are fetched");
         let new = Tracked { file: *file, mode, hash, stamp: None };
         let step = |old, path, moved_from| {
@@ -217,6 +224,9 @@ impl WorkingCopy {
         let Some((tracked, place)) = here.as_ref().filter(|_| !discard) else {
             return Ok((step(old()?, path, None), Some((Source::Theirs, mode))));
         };
+        if let Some(Stuck::Stays(reason)) = stuck {
+            return leave(reason);
+        }
         let (leaves_clashes, mut trouble) = (matches!(merging, Merging::Never), None);
         let (path, moved_from) = match moved_from {
             Some(from) if *from == path => (place.clone(), Some(path)),
@@ -227,8 +237,19 @@ impl WorkingCopy {
             }
             _ => (path, None),
         };
+        if stuck.is_some()
+            && let Some(old) = old()?.filter(|old| old.mode != Mode::Symlink)
+        {
+            let on_disk = if old.mode == tracked.mode { mode } else { old.mode };
+            let verdict = step(Some(old), path, moved_from);
+            candidate.trouble = trouble;
+            return Ok((verdict, Some((Source::Both, on_disk))));
+        }
         if (place, tracked.mode, tracked.hash) == (&path, mode, hash) {
-            return Ok((Verdict::Record { tracked: Some(*tracked), moved_from }, None));
+            return Ok((
+                Verdict::Record { tracked: Some(Tracked { file: *file, ..*tracked }), moved_from },
+                None,
+            ));
         }
         let old = old()?;
         let Some((old, source)) =
@@ -325,6 +346,7 @@ impl Judged {
         if let Some(kept) = &self.candidate.decided {
             versions = overlap::with_kept_lines(versions, kept);
         }
+        self.candidate.stuck.iter().for_each(|stuck| stuck.amend(&mut versions));
         let Versions { base, ours, theirs } = &versions;
         let merged = merge(base, ours, theirs, Grain::Apart)
             .filter(|merged| !outlives_a_removal(base, ours, theirs, merged));

@@ -13,6 +13,7 @@ use crate::apply::Step;
 use crate::dropped::Dropped;
 use crate::missed::Missed;
 use crate::recall::Recalled;
+use crate::stuck::Settles;
 use crate::withheld::Withheld;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -49,6 +50,19 @@ pub struct State {
     pub guessed: BTreeSet<FileId>,
     #[serde(skip)]
     pub dropped: BTreeMap<FileId, Dropped>,
+    #[serde(skip)]
+    pub branching: Branching,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Branching {
+    /// The branch that the copy is on, unless that is main. Its cuts are read there.
+    pub name: Option<String>,
+    /// The branch of each version of a file that a switch has not replaced.
+    pub former: BTreeMap<Hash, Option<String>>,
+    pub settles: BTreeMap<FileId, Settles>,
+    /// The stuck edits that join those once their file's step is taken.
+    pub merging: BTreeMap<FileId, Vec<EditId>>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -64,6 +78,13 @@ pub struct Apart {
     pub ahead: Vec<EditId>,
 }
 
+impl Apart {
+    /// What [`Branching::former`] knows the file's version by.
+    fn version(&self, file: FileId) -> Hash {
+        self.seen.unwrap_or_else(|| Hash::of(&codec::encode(&file)))
+    }
+}
+
 impl State {
     pub fn new(token: Token, mut scopes: Vec<RepoPath>) -> Self {
         if scopes.is_empty() {
@@ -77,7 +98,9 @@ impl State {
 
     /// The fields that Serde skips follow the others, in the order of the releases that brought them.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(self, (&self.guessed, &self.recalled.yielded), &self.dropped))
+        let bytes = codec::encode(&(self, (&self.guessed, &self.recalled.yielded), &self.dropped));
+        let is_of_main = self.branching.name.is_none() && self.branching.former.is_empty();
+        if is_of_main { bytes } else { codec::append(&self.branching, bytes) }
     }
 
     /// What an earlier release wrote ends sooner.
@@ -90,6 +113,7 @@ impl State {
         let (mut state, mut rest) = codec::take::<Self>(bytes)?;
         (state.guessed, state.recalled.yielded) = next(&mut rest)?;
         state.dropped = next(&mut rest)?;
+        state.branching = next(&mut rest)?;
         codec::decode(rest).map(|()| state)
     }
 
@@ -129,7 +153,23 @@ impl State {
     }
 
     pub fn trail(&self, file: FileId) -> Trail<'_> {
-        Trail { file, seen: self.seen(file), ahead: self.ahead(file) }
+        let former = self.apart.get(&file).and_then(|it| self.branching.former.get(&it.version(file)));
+        let branch = former.unwrap_or(&self.branching.name).as_deref();
+        Trail { file, seen: self.seen(file), ahead: self.ahead(file), branch }
+    }
+
+    /// Puts the copy on another branch. The files that are apart stay as their own had them.
+    pub fn switch(&mut self, to: Option<&str>) {
+        let old =
+            Vec::from_iter(self.apart.keys().map(|file| (*file, self.trail(*file).branch.map(String::from))));
+        for (file, branch) in old {
+            let token = self.seen(file).cloned();
+            let apart = self.apart.entry(file).or_default();
+            apart.seen = token.as_ref().map(|token| Hash::of(&codec::encode(&(token, &branch))));
+            self.tokens.extend(apart.seen.zip(token));
+            self.branching.former.insert(apart.version(file), branch);
+        }
+        (self.branching.name, self.dropped) = (to.map(Into::into), BTreeMap::new());
     }
 
     /// The name for `token` in [`Apart::seen`].
@@ -157,5 +197,9 @@ impl State {
         self.guessed.retain(|file| self.apart.get(file).is_some_and(|apart| apart.moved_from.is_some()));
         let used: BTreeSet<Hash> = self.apart.values().filter_map(|apart| apart.seen).collect();
         self.tokens.retain(|name, _| used.contains(name));
+        if !self.branching.former.is_empty() {
+            let used = BTreeSet::from_iter(self.apart.iter().map(|(file, apart)| apart.version(*file)));
+            self.branching.former.retain(|name, _| used.contains(name));
+        }
     }
 }

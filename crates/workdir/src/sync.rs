@@ -17,6 +17,7 @@ use crate::index::{Tracked, Updates};
 use crate::merging::Merging;
 use crate::stage::{Candidate, Trouble, Verdict};
 use crate::state::{Apart, State};
+use crate::stuck::merged_by;
 use crate::together::Together;
 use crate::tool::with_kept;
 use crate::{IN_FLIGHT, Progress, Skipped, Synced, WorkingCopy};
@@ -28,6 +29,8 @@ pub struct SyncTo {
     /// `None` is the newest. From any other, nothing lands until the next sync.
     pub cut: Option<Token>,
     pub merging: Merging,
+    /// Goes to the branch that the client is on, or to main. Otherwise the copy stays on its own.
+    pub switches: bool,
 }
 
 impl WorkingCopy {
@@ -39,16 +42,26 @@ impl WorkingCopy {
         progress: Progress<'_>,
     ) -> Result<(Option<Landed>, Synced)> {
         let (strays, resent) = (self.bring_along()?, self.resend(client).await?);
+        let client = &if to.switches { client.clone() } else { self.aim(client)? };
         match &to.cut {
             Some(cut) => client.observe(cut)?,
             None => drop(client.latest().await?),
         }
         let exact = client.at(to.cut.clone().unwrap_or_else(|| client.token()));
-        if to.cut.is_none() && !matches!(to.merging, Merging::Never) {
+        let switches = self.switches(&exact);
+        if switches {
+            self.require_free_to_switch()?;
+        }
+        match exact.branch_name().filter(|_| to.cut.is_none()) {
+            Some(_) if switches => drop(exact.branch_at().await?.open().await?),
+            Some(_) => self.refuse_closed(&exact).await?,
+            None => {}
+        }
+        if to.cut.is_none() && !switches && !matches!(to.merging, Merging::Never) {
             self.recall(&exact, &Recall::All).await?;
         }
         // A cut that the user chose may lack what was landed from here.
-        let newest = client.at(client.token());
+        let newest = client.on_main().at(client.token());
         let (held, open) = futures::try_join!(
             self.held(&newest, &Recall::All),
             newest.still_held(&self.state.recalled.edits)
@@ -65,6 +78,7 @@ impl WorkingCopy {
             places.into_iter().filter(|it| self.state.ahead(it.0).is_empty()).map(|it| it.1).collect();
         synced.held.sort();
         synced.strays.extend(strays);
+        synced.has_switched = switches;
         // A file that was saved just as it was to be replaced must not stay behind the rest of its change.
         for _ in 0..RETRIES {
             if synced.torn.is_empty() {
@@ -81,6 +95,7 @@ impl WorkingCopy {
         if to.cut.is_none() {
             self.forget_decided(&exact, open, &synced.left).await?;
         }
+        synced.stuck = self.other_conflicts(&exact, &synced.left).await?;
         Ok((resent, synced))
     }
 
@@ -93,8 +108,11 @@ impl WorkingCopy {
         progress: Progress<'_>,
     ) -> Result<Synced> {
         let leaves_clashes = matches!(to.merging, Merging::Never);
-        self.adopt_kept(exact).await?;
-        let asks = self.has_landed() && to.cut.is_none() && exact.token() != self.state.token;
+        let (switches, is_of_main) = (self.switches(exact), exact.branch_name().or(self.branch()).is_none());
+        if is_of_main {
+            self.adopt_kept(exact).await?;
+        }
+        let asks = is_of_main && self.has_landed() && to.cut.is_none() && exact.token() != self.state.token;
         let removed = async {
             if asks { exact.setbacks_since(self.state.token.clone()).await } else { Ok(Vec::new()) }
         };
@@ -103,6 +121,7 @@ impl WorkingCopy {
         let (mut candidates, outer_ignores, removed) =
             futures::try_join!(self.candidates(exact), outer_ignores(exact, &ruled), removed)?;
         if candidates.is_empty()
+            && (is_of_main || leaves_clashes && !switches)
             && exact.token() == self.state.token
             && self.state.is_pinned == to.cut.is_some()
         {
@@ -114,11 +133,11 @@ impl WorkingCopy {
         let moves = self.state.moves();
         let waiting = Self::waiting(exact, &candidates).await?;
         let late = match to.cut {
-            None => {
+            None if !switches => {
                 self.find_strays(exact, &candidates).await?;
                 self.late_arrivals(&candidates)?
             }
-            Some(_) => Default::default(),
+            _ => Default::default(),
         };
         if self.adopt_moves(exact, &candidates, &to.merging).await? || self.state.moves() != moves {
             candidates = self.candidates(exact).await?;
@@ -133,17 +152,23 @@ impl WorkingCopy {
         if to.cut.is_none() {
             self.find_returned(exact, &mut candidates).await?;
         }
+        self.find_stuck(exact, to, &mut candidates).await?;
         let mut verdicts = self.judge_all(exact, candidates, to, progress).await?;
         let mut obstacles = self.obstacles(&mut verdicts)?;
         if !leaves_clashes {
             to_merge.extend(self.clear_the_way(&obstacles, &verdicts)?);
             obstacles = self.obstacles(&mut verdicts)?;
         }
+        if switches {
+            obstacles.leave_blocked(&mut verdicts);
+            self.refuse_half_a_switch(&verdicts, to)?;
+        }
         let mut together = Together::default();
         while obstacles.leave_blocked(&mut verdicts)
             | together.leave_companions(self, exact, &mut verdicts).await?
         {}
         self.note_lost_markers(&verdicts)?;
+        let settles = self.settles_after(exact, &verdicts).await?;
         let (mut kept, mut left) = (Vec::new(), Vec::new());
         let bring = || {
             if let Merging::Tool(tool) = &to.merging {
@@ -152,7 +177,8 @@ impl WorkingCopy {
             to_merge.extend(self.prepare_clashes(&verdicts)?);
             let is_pinned = to.cut.is_some();
             let mut state = State { outer_ignores, is_pinned, steps_discard: false, ..self.state.clone() };
-            let updates = plan(&mut state, verdicts, exact.token(), &mut left);
+            (state.branching.settles, state.branching.merging) = (settles, merged_by(&verdicts));
+            let updates = plan(&mut state, verdicts, exact, &mut left);
             state.frontier = if is_pinned { exact.live().token() } else { exact.token() };
             self.carry_out(&updates, state)
         };
@@ -253,8 +279,14 @@ impl WorkingCopy {
         let mut places: BTreeMap<FileId, Option<RepoPath>> = BTreeMap::new();
         let mut entries: BTreeMap<FileId, Option<Entry>> = BTreeMap::new();
         let scopes = stream::iter(self.state.scopes.clone());
-        let mut changed =
-            scopes.flat_map_unordered(IN_FLIGHT, |scope| exact.changed(self.state.token.clone(), scope));
+        let old = &self.aim(exact)?.at(self.state.token.clone());
+        let mut changed = scopes.flat_map_unordered(IN_FLIGHT, |scope| match self.switches(exact) {
+            true => stream::once(exact.changed_from(old, scope))
+                .map_ok(|all| stream::iter(all).map(Ok))
+                .try_flatten()
+                .boxed(),
+            false => exact.changed(self.state.token.clone(), scope),
+        });
         while let Some(each) = changed.try_next().await? {
             places.insert(each.file, each.before.map(|entry| entry.path));
             entries.insert(each.file, each.after);
@@ -295,7 +327,8 @@ impl WorkingCopy {
             let moved_from = self.state.apart.get(&file).and_then(|apart| apart.moved_from.clone());
             Ok((file, Candidate { file, entry, elsewhere, here, moved_from, ..Candidate::default() }))
         };
-        places.into_iter().map(candidate).collect()
+        let mut candidates = places.into_iter().map(candidate).collect::<Result<_>>()?;
+        self.follow_made(exact, &mut candidates).await.map(|()| candidates)
     }
 }
 
@@ -303,14 +336,23 @@ impl WorkingCopy {
 fn plan(
     state: &mut State,
     verdicts: Vec<(Candidate, Verdict)>,
-    cut: Token,
+    exact: &Client,
     left: &mut Vec<Skipped>,
 ) -> Updates {
     let mut updates = Updates::new();
     for (candidate, _) in &verdicts {
-        state.set_apart(candidate.file, candidate.here.clone().map(|here| here.1));
+        state.set_apart(candidate.file, None);
+        state.set_apart(
+            candidate.made_of.unwrap_or(candidate.file),
+            candidate.here.clone().map(|here| here.1),
+        );
+        let widths = Vec::from_iter(candidate.made_of.into_iter().flat_map(|own| state.marker_widths(own)));
+        state.marked.extend(widths.into_iter().map(|width| (candidate.file, width)));
     }
-    (state.token, state.missed) = (cut, Default::default());
+    if exact.branch_name() != state.branching.name.as_deref() {
+        state.switch(exact.branch_name());
+    }
+    (state.token, state.missed) = (exact.token(), Default::default());
     for (candidate, verdict) in verdicts {
         let (file, place) = (candidate.file, candidate.here.clone().map(|here| here.1));
         if candidate.decided.is_some() && matches!(verdict, Verdict::Record { .. } | Verdict::Step(_)) {
@@ -320,6 +362,7 @@ fn plan(
         match verdict {
             Verdict::Record { tracked, moved_from } => {
                 state.apart.remove(&file);
+                candidate.made_of.map(|own| state.apart.remove(&own));
                 if moved_from.is_some() {
                     state.set_apart(file, place.clone()).moved_from = moved_from;
                 }
@@ -329,6 +372,7 @@ fn plan(
                 // There is no old file for the step to take away with its record.
                 if step.old.is_none() {
                     state.set_apart(file, None).moved_from = None;
+                    candidate.made_of.map(|own| state.apart.remove(&own));
                     updates.extend(place.map(|place| (place, None)));
                 }
                 if let Some(Trouble::Marked(width)) = candidate.trouble {

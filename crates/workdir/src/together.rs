@@ -46,6 +46,13 @@ impl Together {
             return Ok(false);
         }
         let count = steps.len();
+        for (file, path) in left.iter().filter(|_| exact.branch_name().is_some()).collect::<Vec<_>>() {
+            let files = exact.branch_at().await?.changed_with(*file, copy.state.seen(*file)).await?;
+            for verdict in files.iter().filter_map(|file| steps.remove(file)) {
+                *verdict = Verdict::Leave(format!("it was changed together with {path:?}, which stays"));
+            }
+        }
+        let exact = &exact.on_main();
         let missed = self.missed(copy, exact, &left).await?;
         let Some(missed) = missed else {
             let reason = format!("too much was changed together with {:?}, which stays", left[0].1);

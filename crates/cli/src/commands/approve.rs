@@ -7,7 +7,6 @@ use crate::context::Context;
 ///
 /// The approval lapses when anything more lands on the branch.
 #[derive(clap::Args)]
-#[command(hide = true)]
 #[command(after_help = "Example:\n  ogv diff --branch retries && ogv approve retries")]
 pub struct Args {
     #[command(flatten)]

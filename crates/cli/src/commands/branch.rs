@@ -17,7 +17,6 @@ use crate::output::{Out, Safe, hint, style};
 ///
 /// A branch holds work that main does not have yet. It follows main by itself, unless it starts from a tag.
 #[derive(clap::Args)]
-#[command(hide = true)]
 #[command(after_help = "Examples:
   ogv branch
   ogv branch retries -m 'Retry failed uploads'

@@ -26,6 +26,9 @@ pub struct Args {
     /// Check out only these directories or files
     #[arg(long, value_name = "PATH", num_args = 1..)]
     only: Vec<PathBuf>,
+    /// Check out this branch
+    #[arg(long, value_name = "NAME", default_value = ogv_client::MAIN)]
+    branch: String,
     #[command(flatten)]
     cut: ReadArgs,
 }
@@ -33,8 +36,7 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scopes = args.only.iter().map(|path| ogv_workdir::from_root(path)).collect::<Result<_, _>>()?;
     let key = cx.key_file()?.map(std::path::absolute).transpose()?;
-    let client = args.cut.aim(cx.connect_to(&args.source).await?).await?;
-    client.require_main("a working copy")?;
+    let client = args.cut.aim(cx.connect_to(&args.source).await?.on_branch(&args.branch)?).await?;
     let home = Home { root: std::path::absolute(&args.dir)?, settings: Settings { url: args.source, key } };
     let is_pinned = args.cut.at.is_some();
     let cloned = ogv_workdir::clone(

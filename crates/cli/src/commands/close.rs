@@ -7,7 +7,6 @@ use crate::options::LabelArgs;
 ///
 /// It stays in history: `--branch NAME --at CUT` reads it at any earlier cut.
 #[derive(clap::Args)]
-#[command(hide = true)]
 #[command(after_help = "Example:\n  ogv close retries -m 'Done another way'")]
 pub struct Args {
     /// The branch

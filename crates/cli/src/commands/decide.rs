@@ -14,7 +14,7 @@ use ogv_workdir::own_markers;
 
 use crate::context::Context;
 use crate::merge_tool;
-use crate::options::LabelArgs;
+use crate::options::{BranchArgs, LabelArgs};
 
 /// Close a conflict, with a signed decision
 ///
@@ -38,6 +38,8 @@ pub struct Args {
     /// Decide it as it was at this token, such as the one from `conflicts`; later work is left alone
     #[arg(long, value_name = "TOKEN|TAG", conflicts_with = "after")]
     at: Option<String>,
+    #[command(flatten)]
+    on: BranchArgs,
     #[command(flatten)]
     labels: LabelArgs,
 }
@@ -66,7 +68,7 @@ struct How {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let client = cx.connect_latest().await?.with_labels(args.labels.map());
+    let client = args.on.aim(cx.connect_latest().await?.with_labels(args.labels.map()), cx)?;
     client.observe(&args.after.as_deref().map(str::parse).transpose()?.unwrap_or_default())?;
     let How { keep, all, drop, file, files, tool } = &args.how;
     let merged = file.as_deref().map(read).transpose()?;

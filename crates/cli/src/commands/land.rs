@@ -24,6 +24,7 @@ const NAMED: usize = 8;
 #[command(after_help = "Examples:
   ogv land -m 'Raise the limit'
   ogv land -m 'Fix a typo' docs --label run=42
+  ogv land -m 'Try a longer wait' --branch retries
   ogv sync && make test && ogv land -m 'Rename the option' --if-unchanged")]
 pub struct Args {
     /// Why
@@ -46,6 +47,9 @@ pub struct Args {
     // so in a busy tree it may never land. Use it after tests, with narrow paths. See `journal/driving-a-claim.md`.
     #[arg(long, value_name = "PATH,...", num_args = 0.., require_equals = true, value_delimiter = ',')]
     if_unchanged: Option<Vec<PathBuf>>,
+    /// Land on this branch, which is started if need be. The working copy is on it from then on
+    #[arg(long, value_name = "NAME")]
+    branch: Option<String>,
     /// Say what would happen, and save nothing
     #[arg(long)]
     dry_run: bool,
@@ -70,10 +74,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         each_file: args.each_file,
         dry_run: args.dry_run,
         if_unchanged: read.as_deref(),
+        branch: args.branch.as_deref(),
     };
+    let was_on = copy.branch().map(String::from);
     let Landing { resent, landed, apart, changes, skipped, missed, is_refused, withdrawn, .. } =
         copy.land(&client, &how, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &skipped);
+    if let Some(name) = copy.branch().filter(|name| was_on.as_deref() != Some(name) && !cx.json) {
+        hint(format!("this copy is on the branch {name} now; `ogv switch main` leaves the work there"));
+    }
     if is_refused && missed.is_empty() {
         fail!(Invalid, "nothing has landed, as another change was landing at the same moment"; "run `ogv sync`, test, and land again");
     }

@@ -30,6 +30,7 @@ mod man;
 mod mcp;
 mod mv;
 mod node;
+mod pick;
 mod protect;
 mod reject;
 mod replay;
@@ -39,6 +40,7 @@ mod show;
 mod sim;
 mod status;
 mod submit;
+mod switch;
 mod sync;
 mod tag;
 mod ui;
@@ -87,10 +89,12 @@ commands! {
 
     // Branches.
     Branch => branch,
+    Switch => switch,
     Approve => approve,
     Reject => reject,
     Submit => submit,
     Close => close,
+    Pick => pick,
     Protect => protect,
 
     // Changing its history, and other ways in.
@@ -128,7 +132,7 @@ impl Command {
                 Some(1)
             }
             Conflicts(_) | Decide(_) | Tag(_) | Watch(_) | Completions(_) | Man(_) => Some(1),
-            Land(_) | Sync(_) => Some(2),
+            Land(_) | Sync(_) | Switch(_) | Pick(_) => Some(2),
             Clone(_) => Some(4),
             _ => None,
         }

@@ -16,7 +16,6 @@ use crate::output::Safe;
 /// The nodes enforce a rule against every key, an admin's too. Only an admin can make or end one. A new rule takes the
 /// place of the old one for the same path.
 #[derive(clap::Args)]
-#[command(hide = true)]
 #[command(after_help = "Examples:
   ogv protect
   ogv protect src --approvals 1 --test unit --tester ci

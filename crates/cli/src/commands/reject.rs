@@ -7,7 +7,6 @@ use crate::context::Context;
 ///
 /// That keeps it out of the protected paths that you may review, until it changes or you approve it.
 #[derive(clap::Args)]
-#[command(hide = true)]
 #[command(after_help = "Example:\n  ogv reject retries -m 'It never gives up'")]
 pub struct Args {
     #[command(flatten)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::TryStreamExt;
 use ogv_client::report::{Conflict, Contender};
-use ogv_client::{Client, Listing, Setback, Taken};
+use ogv_client::{Client, Listing, MAIN, Setback, Taken};
 use ogv_core::{RepoPath, Token};
 use ogv_workdir::Change;
 use serde_json::{Value, json};
@@ -41,6 +41,8 @@ struct Fates {
     /// Each conflict, with the user's edit in it: a held one if there is any.
     contested: Vec<(Conflict, Contender)>,
     removed: Vec<Setback>,
+    /// What has become of the copy's branch, unless that is open.
+    end: &'static str,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -48,10 +50,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let mut copy = cx.working_copy().await?;
     copy.check_known(&scopes)?;
     let (unconfirmed, is_pinned) = (copy.unconfirmed()?, copy.is_pinned());
-    let asks = !args.offline && (cx.json || !args.short) && copy.has_landed();
+    let asks = !args.offline && (cx.json || !args.short) && (copy.has_landed() || copy.branch().is_some());
+    let branch = copy.branch().unwrap_or(MAIN).to_owned();
     let (patience, synced) = (cx.timeout.unwrap_or(PATIENCE), copy.synced_to().clone());
     let asking = within(patience, async {
-        if asks { fates(cx.connect_latest().await?, synced, &scopes).await } else { Ok(Fates::default()) }
+        if asks {
+            fates(cx.connect_latest().await?.following(&branch)?, synced, &scopes).await
+        } else {
+            Ok(Fates::default())
+        }
     });
     let wanted = scopes.clone();
     let scanning =
@@ -82,12 +89,16 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "merge": Vec::from_iter(unmerged.iter().map(ToString::to_string)),
             "unconfirmed": unconfirmed,
             "pinned": is_pinned,
+            "branch": branch,
             "offline": args.offline || asked.is_err(),
             "skipped": describe::skipped(&changes.skipped),
         }))?;
     } else if args.short {
         changes.files.iter().try_for_each(|it| write_short(&mut out, it, unmerged.contains(&it.path())))?;
     } else {
+        if branch != MAIN {
+            writeln!(out, "On the branch {branch}{}", fates.end)?;
+        }
         write_long(&mut out, &changes.files, &unmerged, fates)?;
     }
     out.finish()?;
@@ -104,7 +115,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if let Err(cause) = &asked {
         hint(format!("conflicts were not checked: {cause:#}"));
     } else if let Some((first, _)) = fates.contested.first() {
-        hint(format!("see the sides with `ogv conflicts --mine`, then run `{}`", deciding(first)));
+        let whose = if branch == MAIN { " --mine" } else { "" };
+        hint(format!("see the sides with `ogv conflicts{whose}`, then run `{}`", deciding(first)));
     }
     Ok(())
 }
@@ -115,11 +127,14 @@ pub async fn within<T>(patience: Duration, work: impl Future<Output = Result<T>>
 }
 
 async fn fates(client: Client, synced: Token, scopes: &[RepoPath]) -> Result<Fates> {
+    let is_wanted = |path: &RepoPath| scopes.is_empty() || scopes.iter().any(|scope| path.is_within(scope));
+    if client.branch_name().is_some() {
+        return fates_on_branch(client, is_wanted).await;
+    }
     let me = client.signer().author;
     let listing = client.list_conflicts(Listing { author: Some(me), ..Listing::default() });
     let (conflicts, mut removed): (Vec<Conflict>, _) =
         futures::try_join!(listing.try_collect(), client.setbacks_since(synced))?;
-    let is_wanted = |path: &RepoPath| scopes.is_empty() || scopes.iter().any(|scope| path.is_within(scope));
     let grants = conflicts.iter().flat_map(|it| &it.contenders).map(|it| it.credit.grant);
     let mine = client.of_same_key(me, grants.collect()).await?;
     let with_own = |conflict: Conflict| {
@@ -134,7 +149,24 @@ async fn fates(client: Client, synced: Token, scopes: &[RepoPath]) -> Result<Fat
     let mut contested = Vec::from_iter(conflicts.into_iter().filter_map(with_own));
     contested.sort_by(|a, b| a.0.path.cmp(&b.0.path));
     removed.retain(|notice| is_wanted(&notice.path));
-    Ok(Fates { client: Some(client), contested, removed })
+    Ok(Fates { client: Some(client), contested, removed, end: "" })
+}
+
+/// Any conflict keeps a branch from being merged, whoever has made the edit.
+async fn fates_on_branch(client: Client, is_wanted: impl Fn(&RepoPath) -> bool) -> Result<Fates> {
+    let at = client.branch_at().await?;
+    let end = match at.facts().open {
+        Some(_) => "",
+        None if at.merged_as().await?.is_some() => ", which has been merged",
+        None => ", which has been closed",
+    };
+    let mut all: Vec<Conflict> =
+        client.at(at.token().clone()).list_conflicts(Listing::default()).try_collect().await?;
+    all.retain(|conflict| is_wanted(&conflict.path));
+    all.sort_by(|a, b| a.path.cmp(&b.path));
+    let contested =
+        all.into_iter().filter_map(|it| it.contenders.last().cloned().map(|held| (it, held))).collect();
+    Ok(Fates { client: Some(client), contested, removed: Vec::new(), end })
 }
 
 fn write_long(out: &mut Out, changes: &[Change], unmerged: &[&RepoPath], fates: &Fates) -> Result<()> {
@@ -154,7 +186,9 @@ fn write_long(out: &mut Out, changes: &[Change], unmerged: &[&RepoPath], fates: 
         };
         let (word, id) = (palette.paint(style::BAD, word), palette.paint(style::ID, conflict.id.short()));
         let (path, op) = (Safe::new(&conflict.path.0), own.edit.op.short());
-        writeln!(out, "{word} {path}: your {op} {fate} conflict {id}")?;
+        let is_on_branch = fates.client.as_ref().is_some_and(|it| it.branch_name().is_some());
+        let whose = if is_on_branch { format!("{}'s", Safe::new(&own.credit.author)) } else { "your".into() };
+        writeln!(out, "{word} {path}: {whose} {op} {fate} conflict {id}")?;
     }
     write_removals(out, &fates.removed)
 }

@@ -8,7 +8,6 @@ use crate::options::LabelArgs;
 /// All of it lands or none of it, and each line keeps its author. If the branch has a conflict, or lacks an approval or
 /// a test, the command fails and says so.
 #[derive(clap::Args)]
-#[command(hide = true)]
 #[command(after_help = "Example:\n  ogv submit retries")]
 pub struct Args {
     /// The branch [default: the working copy's]

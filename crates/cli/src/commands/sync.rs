@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use ogv_client::{Client, Landed};
+use ogv_client::{Client, Landed, MAIN};
 use ogv_core::{RepoPath, Token, fail};
 use ogv_workdir::{Merging, SyncTo, Synced, WorkingCopy};
 use serde_json::json;
@@ -79,11 +79,22 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     };
     client.observe(&after.unwrap_or_default())?;
     cx.resend(&client).await?;
-    let to = SyncTo { cut: cut(&client, args.at.as_deref()).await?, merging: merging(&args) };
+    // A tag names the tree of one branch, or main's.
+    let named = cut(&client.following(copy.branch().unwrap_or(MAIN))?, args.at.as_deref()).await?;
+    let (cut, merging) = (named.as_ref().map(|it| it.token()), merging(args.merge, args.tool));
+    let (to, client) =
+        (SyncTo { cut, merging, switches: named.is_some() }, named.map_or(client, |it| it.live()));
     let (resent, mut synced) = copy.sync(&client, &to, &follow(&progress("Syncing"))).await?;
     synced.updated += discarded.updated;
     discarded.left.retain(|left| synced.left.iter().all(|other| other.path != left.path));
     synced.left.extend(discarded.left);
+    if let Some(name) = copy.branch().filter(|_| !cx.json && !copy.is_pinned())
+        && client.following(name)?.branch_at().await.is_ok_and(|at| at.facts().open.is_none())
+    {
+        hint(format!(
+            "the branch {name} has been merged, so these are main's files; leave it with `ogv switch main`"
+        ));
+    }
     report(cx, &copy, synced, sent_first.or(resent), false)
 }
 
@@ -102,23 +113,21 @@ async fn reach(cx: &Context) -> Result<Result<Client, ogv_core::Error>> {
     }
 }
 
-async fn cut(client: &Client, name: Option<&str>) -> Result<Option<Token>> {
+async fn cut(client: &Client, name: Option<&str>) -> Result<Option<Client>> {
     let Some(name) = name else { return Ok(None) };
     client.latest().await?;
-    let there = client.at_named(name).await?;
-    there.require_main("a working copy")?;
-    Ok(Some(there.token()))
+    Ok(Some(client.at_named(name).await?))
 }
 
-fn merging(args: &Args) -> Merging {
-    match args.tool.clone() {
+pub fn merging(merge: bool, tool: Option<String>) -> Merging {
+    match tool {
         Some(tool) => Merging::Tool(Box::new(move |path, versions| merge_tool::run(&tool, path, versions))),
-        None if args.merge => Merging::Markers,
+        None if merge => Merging::Markers,
         None => Merging::Never,
     }
 }
 
-fn report(
+pub fn report(
     cx: &Context,
     copy: &WorkingCopy,
     synced: Synced,
@@ -130,6 +139,7 @@ fn report(
     }
     warn_skipped("left as it is", &synced.left);
     warn_skipped("new file", &synced.strays);
+    warn_skipped("stuck", &synced.stuck);
     if !is_offline && !synced.torn.is_empty() {
         fail!(
             Unavailable, "some files changed as they were to be replaced, after others had been, so you may have half of a change";
@@ -146,6 +156,8 @@ fn report(
         "removed": removals_as_json(&synced.removed),
         "resent": resent.map(|landed| json!({"op": landed.op, "conflicts": landed.conflicts})),
         "offline": is_offline,
+        "branch": copy.branch().unwrap_or(MAIN),
+        "stuck": describe::skipped(&synced.stuck),
         "token": copy.synced_to().to_string(),
     });
     cx.print(&value, |out| {
@@ -157,7 +169,11 @@ fn report(
             writeln!(out, "{word} {path}: {}", Safe::new(&each.reason))?;
         }
         write_removals(out, &synced.removed)?;
+        if synced.has_switched {
+            writeln!(out, "Switched to {}", copy.branch().unwrap_or(MAIN))?;
+        }
         Ok(match (synced.updated, synced.left.len()) {
+            (0, 0) if synced.has_switched => Ok(()),
             (0, 0) if !is_offline => writeln!(out, "Already up to date"),
             (updated, 0) => writeln!(out, "Updated {}", describe::count(updated, "file")),
             (updated, left) => writeln!(out, "Updated {}, and left {left}", describe::count(updated, "file")),

@@ -4,7 +4,7 @@ use anyhow::Result;
 use ogv_client::Undo;
 
 use crate::context::Context;
-use crate::options::{ReadArgs, agents_of, label};
+use crate::options::{BranchArgs, ReadArgs, agents_of, label};
 
 /// Take back an operation, an author's work or a run
 ///
@@ -38,16 +38,19 @@ pub struct Args {
     /// Why [default: what is undone]
     #[arg(short, long)]
     message: Option<String>,
+    #[command(flatten)]
+    on: BranchArgs,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let Args { targets, author, sponsor, labels, after, dry_run, message } = args;
+    let Args { targets, author, sponsor, labels, after, dry_run, message, on } = args;
     let (op, paths) =
         targets.split_at(usize::from(author.is_none() && sponsor.is_none() && labels.is_empty()));
     let op = op.first().map(|op| op.to_string_lossy().into());
     let mut undo = Undo { op, author, labels: labels.into_iter().collect(), paths: cx.paths(paths)? };
     let cut = ReadArgs { after, at: None };
     let client = if undo.op.is_none() { cx.read_everything(&cut).await? } else { cx.read(&cut).await? };
+    let client = on.aim(client, cx)?;
     if cut.after.is_some() {
         client.latest().await?;
     }
@@ -56,7 +59,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if dry_run {
         return cx.print_foreseen(&client.dry_run(plan().await?).await?);
     }
-    let (request, message) = (("undo", &undo), message.as_deref());
+    let (request, message) = (
+        (client.branch_name().map_or("undo".into(), |name| format!("undo on {name}")), &undo),
+        message.as_deref(),
+    );
     let (mut landed, is_repeat) = cx.once(&client, &request, message, plan()).await?;
     // More operations may have been chosen since that was signed.
     if is_repeat && undo.op.is_none() && !landed.held {

@@ -33,14 +33,14 @@ impl Branch {
         self.lay_without(base, is_wanted, &BTreeSet::new())
     }
 
-    /// Lays one of main's files, which none of its edits names. Its path is main's, though a move of its directory on the
-    /// branch would take it along.
+    /// Lays one file alone. It follows no move of its directory, and its path clashes with none.
     pub fn lay_lines(&self, base: &FileView) -> LaidFile {
         let moves = Moves { branch: self, base: &Base::default(), notes: NoteSet::default() };
         moves.lay_file(Some(base), &Vec::from_iter(self.edits(base.file))).0
     }
 
-    pub(super) fn lay_without(
+    /// As [`Branch::lay_some`], without some edits. What they settle stays settled.
+    pub fn lay_without(
         &self,
         base: &Base,
         is_wanted: impl Fn(FileId) -> bool,

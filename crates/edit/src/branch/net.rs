@@ -217,14 +217,6 @@ impl Draft {
         let content = lines.first().map(|line| line.blob.cloned().map_or_else(text, Piece::Blob));
         self.created.push(Edit::Create { entry, content, terms: Terms { credits, ..Terms::default() } });
     }
-
-    /// Moves a file by deleting it and creating another, whose lines keep their writers. Others' edits then do not
-    /// follow it, as they must not into a protected path. Needs a view of the whole file.
-    pub fn move_as_new(&mut self, view: &FileView, entry: Entry) -> Result<()> {
-        entry.path.check().and_then(|()| self.delete(view))?;
-        self.create_credited(entry, &lines_of(view, &view.lines));
-        Ok(())
-    }
 }
 
 impl FileDraft {

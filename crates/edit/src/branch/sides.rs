@@ -31,6 +31,8 @@ pub enum OnClash {
     Both,
     /// These bytes are the whole merged file. The change's name wins.
     Given(Bytes),
+    /// These bytes take the file's place, and win there. The rest of the change is made in them.
+    Amended(Bytes),
 }
 
 impl Branch {
@@ -43,16 +45,19 @@ impl Branch {
         stuck: &[EditId],
     ) -> Result<Option<(Sides, Vec<EditId>)>, Needs> {
         let file = self.on_main(edit.edit.file(edit.id));
-        let lay = |skipped: &BTreeSet<EditId>| {
-            let laid = self.lay_without(base, |it| it == file, skipped);
+        let lay = |branch: &Branch, skipped: &BTreeSet<EditId>| {
+            let laid = branch.lay_without(base, |it| it == file, skipped);
             laid.map(|mut laid| laid.files.remove(&file).unwrap_or_default())
         };
-        let ours = lay(&BTreeSet::new())?;
+        let ours = lay(self, &BTreeSet::new())?;
         let (mut skipped, stuck) = (BTreeSet::from_iter(ours.stuck), BTreeSet::from_iter(stuck));
         let fitted = self.edits(file).map(|it| it.id).filter(|it| !skipped.contains(it));
         let covers = Vec::from_iter(fitted.filter(|it| stuck.contains(it)));
         skipped.extend(&covers);
-        let sides = Sides { base: lay(&skipped)?.view, ours: ours.view };
+        // An undo that a merge has overtaken is to take out what it has settled.
+        let others = Vec::from_iter(self.works().iter().map(|it| it.id).filter(|it| *it != edit.id.op));
+        let unsettled = (edit.edit.hunks().is_empty() && !edit.names()).then(|| self.only(&others)).flatten();
+        let sides = Sides { base: lay(unsettled.as_ref().unwrap_or(self), &skipped)?.view, ours: ours.view };
         Ok(covers.contains(&edit.id).then_some((sides, covers)))
     }
 }
@@ -138,7 +143,9 @@ impl Draft {
         let clash = |what: &str| -> Error { error!(Ambiguous, "{:?} cannot be merged: {what}", last.path) };
         let own_name = || if sides.changes_name() { entry(ours).cloned() } else { Some(last.clone()) };
         let name = match (sides.name(now), on_clash) {
-            (name, OnClash::Given(_)) => name.unwrap_or_else(own_name).or(Some(last.clone())),
+            (name, OnClash::Given(_) | OnClash::Amended(_)) => {
+                name.unwrap_or_else(own_name).or(Some(last.clone()))
+            }
             (Some(name), _) => name,
             (None, OnClash::Ours) => own_name(),
             _ if entry(ours).and(entry(now)).is_some() => {
@@ -146,7 +153,10 @@ impl Draft {
             }
             _ => return Err(clash("one side changes it, and the other does not have it")),
         };
-        let Some(name) = name else { return now.map_or(Ok(()), |now| self.delete(now)) };
+        let Some(name) = name else {
+            now.inspect(|now| self.account_for(now, base, &[]));
+            return now.map_or(Ok(()), |now| self.delete(now));
+        };
         let has_bytes = |view: &&FileView, bytes: &Bytes| {
             view.lines
                 .blob
@@ -166,6 +176,10 @@ impl Draft {
                     same => lines(same),
                 }
             }
+            OnClash::Amended(bytes) => Some([lines(base), attributed(bytes, [now, ours]), lines(ours)])
+                .filter(|_| has_lines)
+                .and_then(|all| merged(all, &OnClash::Ours))
+                .ok_or_else(|| clash("it has no lines"))?,
             _ if are_same(base, ours) || are_same(ours, now) => lines(now),
             _ if are_same(base, now) || now.is_none() => lines(ours),
             OnClash::Ours if !has_lines => lines(ours),
@@ -184,8 +198,17 @@ impl Draft {
             return Ok(());
         };
         self.set_entry(now, Some(name))?;
+        self.account_for(now, base, &merged);
         let replacements = differences(now, self.file(now), &merged);
         self.replace(now, replacements, &[])
+    }
+
+    /// Names the lines that go although the change did not know of them.
+    fn account_for(&mut self, now: &FileView, base: Option<&FileView>, merged: &[Line]) {
+        let known = FxHashSet::from_iter(ids(&lines(base)).chain(ids(merged)));
+        let gone =
+            lines(Some(now)).into_iter().filter(|line| line.id().is_some_and(|id| !known.contains(&id)));
+        self.account.remove(now, &Vec::from_iter(gone));
     }
 }
 

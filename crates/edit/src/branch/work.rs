@@ -48,6 +48,30 @@ impl Draft {
         }
     }
 
+    /// Makes its move of a file a delete and a new file, whose lines keep their writers. Others' edits then do not follow
+    /// it, as they must not into a protected path. The view is of the whole file, and the draft [stands on](Self::stands_on) it.
+    pub fn move_as_new(&mut self, view: &FileView) -> Result<()> {
+        require_whole(view)?;
+        let Some(file) = self.changed.get(&view.file) else { return Ok(()) };
+        let (Some((Rename { entry: Some(entry), .. }, terms)), Some(all)) =
+            (file.rename(), file.replacements(view))
+        else {
+            return Ok(());
+        };
+        let Replacement { pieces, credits, .. } = as_one(view, written_out(view, all)?);
+        let texts = Vec::from_iter(
+            pieces.iter().filter_map(|it| if let Piece::Text(text) = it { Some(&text[..]) } else { None }),
+        );
+        let content =
+            if texts.is_empty() { pieces.first().cloned() } else { Some(Piece::Text(texts.concat().into())) };
+        let terms = Terms { credits, passes: terms.passes.clone(), ..Terms::default() };
+        self.created.push(Edit::Create { entry: entry.clone(), content, terms });
+        let settles = file.settled_work();
+        self.changed.remove(&view.file);
+        self.settle_work(view.file, settles);
+        self.delete(view)
+    }
+
     /// Signs the draft as one work, or as several if it is too large for that. With no edit, it only opens the branch.
     ///
     /// `views` gives each file that it changes as its author read it, and the cut of that read. `seen` is the cut for the rest.
@@ -162,11 +186,15 @@ impl FileDraft {
         Some(all)
     }
 
+    /// A drop that keeps something is of a quiet copy, which is main's affair.
+    fn settled_work(&self) -> Vec<EditId> {
+        let drops = self.edits.iter().filter(|edit| edit.keeps().is_empty());
+        Vec::from_iter(BTreeSet::from_iter(drops.flat_map(Edit::settles).copied()))
+    }
+
     /// At most one edit of the lines and one of the name, in the order in which they fit.
     fn anchored(&self, FileId(file): FileId, view: Option<&FileView>, seen: &Cut) -> Result<Anchored> {
-        // A drop that keeps something is of a quiet copy, which is main's affair.
-        let drops = self.edits.iter().filter(|edit| edit.keeps().is_empty());
-        let mut settles = Vec::from_iter(BTreeSet::from_iter(drops.flat_map(Edit::settles).copied()));
+        let mut settles = self.settled_work();
         let anchor = Anchor { seen: seen.clone(), ..Anchor::default() };
         if self.rename().is_none() && self.edits.iter().all(|edit| edit.hunks().is_empty()) {
             let (hunks, keeps, terms) = Default::default();

@@ -231,7 +231,7 @@ impl Snapshot {
         Ok(self.branches_at(&[name.into()]).await?.remove(0))
     }
 
-    async fn facts_of(&self, reading: BranchReading) -> Result<BranchFacts> {
+    pub(super) async fn facts_of(&self, reading: BranchReading) -> Result<BranchFacts> {
         let response = self.call(Call::Query(Query::Branch(vec![reading]))).await?;
         answer!(response.reply, Branch).pop().ok_or_else(wrong_reply)
     }

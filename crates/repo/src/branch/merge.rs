@@ -45,6 +45,9 @@ impl Client {
             let works = at.state.works.signed.keys().copied().collect();
             merges.push(Merge { name: name.into(), works, parts: netted.parts, made: netted.made });
         }
+        if let Some(name) = branches.first().map(BranchAt::name).filter(|_| stages.is_empty()) {
+            fail!(Invalid, "the branch {name} is the same as main, so there is nothing to merge"; "run `ogv close {name}`");
+        }
         tests.sort_unstable();
         tests.dedup();
         let parts = Vec::from_iter(stages.iter().flatten().map(|it: &ogv_edit::Outgoing| &it.signed));

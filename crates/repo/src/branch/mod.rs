@@ -1,18 +1,25 @@
 //! Branches. One is a kind of [`Snapshot`], whose lens answers the reads of files from main's and the branch's work.
 //!
 //! `at` has a branch at one cut. `lens`, `tree`, `changed`, `search` and `log` read it, `work` lands on it, `report`
-//! describes it, and `acts`, `merge` and `protect` see to the way from there to main.
+//! describes it, and `acts`, `merge` and `protect` see to the way from there to main. `stuck`, `conflicts` and `decide` are for
+//! edits that do not fit, `pick` and `undo` make a change again or take it back, and `unsynced` serves working copies.
 
 mod acts;
 mod at;
 mod changed;
+mod conflicts;
+mod decide;
 mod lens;
 mod log;
 mod merge;
+mod pick;
 mod protect;
 mod report;
 mod search;
+mod stuck;
 mod tree;
+mod undo;
+mod unsynced;
 mod work;
 
 use std::sync::Arc;
@@ -24,6 +31,7 @@ use ogv_core::branch::check_name;
 use ogv_core::{Result, fail};
 pub use protect::ProtectionRule;
 pub use report::{BranchFile, BranchReport, BranchStatus, BranchSummary, Lack, TestRun, Verdict};
+pub use stuck::Stuck;
 
 use crate::{Client, Snapshot};
 

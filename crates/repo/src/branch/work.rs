@@ -54,6 +54,22 @@ impl Client {
             };
             plan.bases.insert(*file, base);
         }
+        self.renew_moved_in(plan).await
+    }
+
+    /// No merge moves a file into a protected path, since it would bring whatever main has done to that since the review.
+    async fn renew_moved_in(&self, plan: &mut Plan) -> Result<()> {
+        let moves = plan.draft.edits().filter_map(|edit| {
+            let (view, to) = (&plan.bases.get(&edit.file(EditId::default()))?.0, &edit.entry()?.path);
+            (view.last_entry.path != *to).then(|| (view.clone(), to.clone()))
+        });
+        let moves = Vec::from_iter(moves);
+        let rules = if moves.is_empty() { Vec::new() } else { self.live().protections().await? };
+        for (view, to) in moves {
+            if rules.iter().any(|it| it.rule.covers(&to) && !it.rule.covers(&view.last_entry.path)) {
+                plan.draft.move_as_new(&view)?;
+            }
+        }
         Ok(())
     }
 
@@ -212,6 +228,10 @@ impl Snapshot {
             let is_stuck = laid.stuck.iter().any(|edit| works.iter().any(|work| work.id == edit.op));
             let is_pathless = laid.is_pathless;
             landed.conflicts.extend((is_stuck || is_pathless).then(|| conflict_id(at.name(), file)));
+            if is_stuck || is_pathless {
+                let outline = async { self.report_contest(&self.contest(at, file).await?, false).await };
+                landed.met.push(Box::pin(outline).await?);
+            }
             // Once its work has left the branch, a file that it has created is known only from that.
             let created = || {
                 let work = works.iter().find(|work| work.id == file.0.op)?;
@@ -230,6 +250,7 @@ impl Snapshot {
             landed.files.push(Outcome { path: view.last_entry.path.clone(), fate, why, view });
         }
         landed.conflicts.sort();
+        landed.met.sort_by_key(|conflict| conflict.id);
         landed.held = is_dropped || !landed.conflicts.is_empty();
         Ok(landed)
     }

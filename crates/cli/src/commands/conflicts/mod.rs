@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use crate::context::Context;
 use crate::describe::Who;
 use crate::landed::deciding;
-use crate::options::ReadArgs;
+use crate::options::{BranchArgs, ReadArgs};
 use crate::output::hint;
 use crate::session::hint_if_absent;
 
@@ -33,12 +33,14 @@ pub struct Args {
     #[arg(long)]
     full: bool,
     #[command(flatten)]
+    on: BranchArgs,
+    #[command(flatten)]
     cut: ReadArgs,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scope = cx.scope(args.path.as_deref())?;
-    let client = &cx.read(&args.cut).await?.snapshot().await?;
+    let client = &args.cut.aim(args.on.aim(cx.connect().await?, cx)?).await?.snapshot().await?;
     let me = client.signer().author;
     let mut listed: Vec<Conflict> = match &args.id {
         Some(id) => vec![client.conflict(id).await?],

@@ -1,5 +1,6 @@
 //! Working copies and the everyday commands, on a running cluster.
 
+mod branching;
 mod deciding;
 mod faults;
 mod files;

@@ -1,0 +1,240 @@
+//! Deciding a conflict on a branch. The decision is work that gives up the stuck edits, and writes what is kept of them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ogv_core::{Code, EditId, Error, FileId, FileView, RepoPath, Result, Token, fail};
+use ogv_edit::branch::{OnClash, Sides};
+use ogv_edit::{Draft, Loss, Versions};
+
+use super::conflicts::{Contest, opaque};
+use super::{BranchAt, Stuck};
+use crate::{Choice, Client, Left, Plan, Seen, Sight, Snapshot, Tool, Wish, rewritten};
+
+impl Snapshot {
+    /// Adds a draft that was made on these whole files of `at`. Its paths pass all the notes that stand there.
+    pub(super) async fn add_to_plan<'a>(
+        &self,
+        plan: &mut Plan,
+        mut draft: Draft,
+        at: &BranchAt,
+        views: impl IntoIterator<Item = &'a FileView>,
+    ) -> Result<()> {
+        let bases =
+            views.into_iter().map(|view| (view.file, (Arc::new(view.clone()), at.token().packs.clone())));
+        plan.bases.extend(bases);
+        if draft.paths().next().is_some() {
+            let mut notes = at.base.notes_over(draft.paths()).await?;
+            notes.extend(at.names().await?.notes.iter().cloned());
+            draft.pass(&notes);
+        }
+        plan.knows_notes |= plan.draft.is_empty();
+        plan.draft.join(draft)
+    }
+
+    /// [`Snapshot::unchanged`], on a branch.
+    pub(crate) async fn unchanged_on_branch(
+        &self,
+        now: Seen,
+        last: Option<Seen>,
+        choice: &Choice,
+    ) -> Result<Seen> {
+        let (contest, id) = (self.contest_as_seen(&now).await?, now.conflict.short());
+        let trouble = match (last, choice) {
+            (_, Choice::Tool(_)) => return Ok(now.with_sight(Sight::File)),
+            (Some(last), _) => {
+                let then = self.at(last.token.clone()).branch_at().await?.file(contest.id).await?;
+                let shown = |view: &Option<FileView>| {
+                    let sides = contest.stuck.iter().flat_map(|it| &it.sides);
+                    let lines =
+                        Vec::from_iter(view.iter().flat_map(|it| ogv_core::split_lines(&it.lines.text)));
+                    let stretches = sides.flat_map(|it| it.stretches(view.as_ref()));
+                    let texts = stretches.map(|[.., at]| lines.get(at).map(<[_]>::concat));
+                    (Vec::from_iter(texts), view.as_ref().map(|it| (it.entry.clone(), it.lines.blob.clone())))
+                };
+                if then.stuck == contest.file.stuck && shown(&then.view) == shown(&contest.file.view) {
+                    return Ok(if matches!(choice, Choice::File(_) | Choice::Files(_)) { last } else { now });
+                }
+                "has changed since you saw it"
+            }
+            (None, Choice::File(_) | Choice::Files(_)) => "was not shown to you here",
+            (None, _) if contest.stuck.len() > 1 => {
+                "has more than two contenders, and was not shown to you here"
+            }
+            (None, _) => return Ok(now),
+        };
+        fail!(Invalid, "nothing was decided: conflict {id} {trouble}"; "look at it, then decide again")
+    }
+
+    /// [`Snapshot::merged_in_copy`], on a branch. A merge that lacks what others have done would take that out.
+    pub(crate) async fn merged_on_branch(
+        &self,
+        seen: &Seen,
+        paths: &BTreeSet<RepoPath>,
+        version: impl Fn(FileId) -> Option<Token>,
+    ) -> Result<Seen> {
+        let contest = self.contest_as_seen(seen).await?;
+        let text = |view: &Option<FileView>| view.as_ref().map(|it| it.lines.text.clone());
+        if let Some(cut) = version(contest.id).filter(|_| paths.contains(&contest.path()))
+            && text(&self.at(cut).branch_at().await?.file(contest.id).await?.view) != text(&contest.file.view)
+        {
+            fail!(
+                Invalid, "nothing was decided, as your copy of {:?} lacks what others have done to it", contest.path();
+                "run `ogv sync --merge`, merge it, and land"
+            );
+        }
+        Ok(seen.clone())
+    }
+}
+
+impl Client {
+    /// [`Client::add_decision`], on a branch.
+    pub(crate) async fn decide_on_branch(&self, plan: &mut Plan, seen: &Seen, choice: Choice) -> Result<()> {
+        let (contest, mut draft) = (self.contest_as_seen(seen).await?, Draft::new());
+        let now = self.live().branch_at().await?.file(contest.id).await?;
+        if now.is_clean() || !contest.file.stuck.iter().all(|edit| now.stuck.contains(edit)) {
+            fail!(NotFound, "nothing was decided, as conflict {} is no longer as you saw it", seen.conflict.short(); "it may be decided already");
+        }
+        let kept = match &choice {
+            Choice::Keep(name) => self.held_named(&contest, name).await?,
+            _ => None,
+        };
+        let choice = if matches!(choice, Choice::Keep(_)) && kept.is_none() { Choice::Drop } else { choice };
+        match contest.stuck.is_empty() {
+            true => decide_path(&contest, choice, &mut draft).await,
+            false => decide_stuck(&contest, choice, kept, &mut draft).await,
+        }
+        .map_err(|error| match (error.code, &error.hint) {
+            (Code::Ambiguous, None) => error.with_hint("keep one side, or give the merged file"),
+            _ => error,
+        })?;
+        self.add_to_plan(plan, draft, &contest.at, contest.file.view.iter().chain(&contest.occupants))
+            .await?;
+        if plan.summary.is_empty() {
+            plan.summary = format!("Decide the conflict in {}", contest.path());
+        }
+        plan.is_mixed = true;
+        Ok(())
+    }
+
+    /// The held contender that an id or an author's name means, or `None` for one in the tree.
+    async fn held_named(&self, contest: &Contest, name: &str) -> Result<Option<EditId>> {
+        let mut meant = self.report_contest(contest, false).await?.contenders;
+        let digits = name.to_ascii_lowercase();
+        let (op, index) =
+            digits.split_once('.').map_or((&digits[..], None), |(op, index)| (op, index.parse::<u32>().ok()));
+        let has_id = |edit: EditId| {
+            !op.is_empty() && edit.op.to_string().starts_with(op) && index.is_none_or(|it| edit.index == it)
+        };
+        let is_a_name = meant.iter().any(|it| it.credit.author == name);
+        meant.retain(|it| if is_a_name { it.credit.author == name } else { has_id(it.edit) });
+        match &meant[..] {
+            [only] => Ok((!only.in_tree).then_some(only.edit)),
+            [] => {
+                fail!(NotFound, "{name:?} is none of the conflict's contenders"; "give the id that it shows")
+            }
+            _ => fail!(Ambiguous, "{name:?} fits several contenders"; "give the id that the conflict shows"),
+        }
+    }
+}
+
+async fn decide_stuck(
+    contest: &Contest,
+    choice: Choice,
+    kept: Option<EditId>,
+    draft: &mut Draft,
+) -> Result<()> {
+    let (all, now, path) = (&contest.stuck, contest.file.view.as_ref(), contest.path());
+    let Stuck { edits, sides } = all.iter().find(|it| Some(it.last()) == kept).unwrap_or(&all[0]);
+    let is_given = matches!(choice, Choice::File(_) | Choice::Files(_) | Choice::Replace { .. });
+    let (drops, settles_all) =
+        (matches!(choice, Choice::Drop), is_given || matches!(choice, Choice::Drop | Choice::Keep(_)));
+    match sides {
+        _ if drops => {}
+        _ if now.is_some_and(|it| it.entry.is_some() && !it.in_tree && !contest.file.is_pathless) => {
+            fail!(Invalid, "{path:?} waits for its path on main"; "decide that conflict first, with `--branch main`")
+        }
+        _ if is_given && all[1..].iter().any(|it| it.sides.is_some()) => {
+            fail!(Ambiguous, "{path:?} has several edits that are stuck side by side"; "take them in one at a time, by keeping all or with a tool")
+        }
+        None if !is_given => {
+            fail!(Invalid, "the version of {path:?} that the stuck edit was made on is not known"; "give the merged file, or drop the edit")
+        }
+        sides => {
+            let sides = sides.clone().unwrap_or_else(|| Sides { base: now.cloned(), ours: now.cloned() });
+            draft.take_change(&sides, now, &on_clash(choice, &sides, now, &path).await?)?;
+        }
+    }
+    for each in all.iter().filter(|it| settles_all && (drops || it.edits != *edits)) {
+        let source = contest.at.edit(each.last()).map(|it| it.source());
+        draft.account.dropped.extend(source.map(|source| Loss { path: path.clone(), source, lines: 0 }));
+    }
+    if !settles_all && all.len() > 1 {
+        let reason = "another edit of it is still stuck, so decide it again".into();
+        draft.account.left.push((Left { path, line: None, reason }, None));
+    }
+    draft.settle_work(contest.id, if settles_all { &contest.file.stuck } else { edits }.iter().copied());
+    Ok(())
+}
+
+/// For a file that has no path, or that leaves one for which another waits.
+async fn decide_path(contest: &Contest, choice: Choice, draft: &mut Draft) -> Result<()> {
+    let (view, path) = (contest.file.view.as_ref().ok_or_else(crate::wrong_reply)?, contest.path());
+    let on_main = contest.at.laid().await?.0.file(contest.id).and_then(|it| it.entry.clone());
+    match (choice, &contest.occupants[..]) {
+        (Choice::Drop, _) => match on_main {
+            Some(entry) => draft.restore(view, entry),
+            None => {
+                draft.take_change(&Sides { base: Some(view.clone()), ours: None }, Some(view), &OnClash::Ours)
+            }
+        },
+        (Choice::Keep(_), [other]) => draft.delete(other),
+        (choice, [other]) if other.last_entry.path == path => {
+            let sides = Sides { base: None, ours: Some(view.clone()) };
+            draft.take_change(&sides, Some(other), &on_clash(choice, &sides, Some(other), &path).await?)?;
+            draft.delete(view)
+        }
+        (_, []) => {
+            fail!(Invalid, "another file waits on main for the path that {path:?} leaves"; "decide that conflict first, or drop this change")
+        }
+        _ => {
+            fail!(Ambiguous, "{path:?} cannot be both a file and a directory"; "drop it, or move what is in its way")
+        }
+    }
+}
+
+async fn on_clash(choice: Choice, sides: &Sides, now: Option<&FileView>, path: &RepoPath) -> Result<OnClash> {
+    let lacks_it = || Error::new(Code::Invalid, format!("there is no text of {path:?} to decide it with"));
+    Ok(match choice {
+        Choice::Keep(_) | Choice::Drop => OnClash::Ours,
+        Choice::All => OnClash::Both,
+        Choice::Merge(grain) => OnClash::Refuse(grain),
+        Choice::File(bytes) => OnClash::Given(bytes),
+        Choice::Files(mut files) => OnClash::Given(files.remove(path).ok_or_else(lacks_it)?),
+        Choice::Replace { old, new } => {
+            let (view, wish) = (now.ok_or_else(lacks_it)?, Wish::Replace { old, new, every: false });
+            OnClash::Amended(rewritten(view, &view.lines.text, &[wish])?.unwrap_or_default())
+        }
+        Choice::Tool(tool) => by_tool(&tool, sides, now, path).await?,
+    })
+}
+
+pub(super) async fn by_tool(
+    tool: &Tool,
+    sides: &Sides,
+    now: Option<&FileView>,
+    path: &RepoPath,
+) -> Result<OnClash> {
+    let views = [sides.base.as_ref(), now, sides.ours.as_ref()];
+    if views.into_iter().any(|view| opaque(view).is_some())
+        || !sides.changes_lines()
+        || now.is_none_or(|it| it.entry.is_none())
+    {
+        fail!(Ambiguous, "a tool cannot merge {path:?}, as what clashes there is not its lines");
+    }
+    let [base, ours, theirs] = views.map(|view| view.map(|it| it.lines.text.clone()).unwrap_or_default());
+    match tool(path.clone(), Versions { base, ours, theirs }).await? {
+        Some(merged) => Ok(OnClash::Given(merged)),
+        None => fail!(Invalid, "the merge tool failed, so nothing was saved"; "run it again"),
+    }
+}

@@ -1,0 +1,116 @@
+//! What a file's stuck edits were meant to do: the file as each one's author had it, without them and with them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ogv_core::{Cut, EditId, FileId, OpId, Result, Token};
+use ogv_edit::branch::{Base, Branch, LaidFile, Sides, WorkEdit};
+
+use super::BranchAt;
+use crate::Snapshot;
+
+/// Stuck edits of one file that were made one upon the other.
+#[derive(Clone, Debug)]
+pub struct Stuck {
+    /// In order. There is at least one.
+    pub edits: Vec<EditId>,
+    /// `None` if what their author had read is not known.
+    pub sides: Option<Sides>,
+}
+
+impl Stuck {
+    /// The edit that stands for them all.
+    pub fn last(&self) -> EditId {
+        self.edits[self.edits.len() - 1]
+    }
+}
+
+/// A branch as somebody had it: as they read it at some cut, with work of theirs since.
+pub(super) struct AsLeft {
+    pub branch: Branch,
+    pub base: Snapshot,
+}
+
+impl AsLeft {
+    pub async fn sides(&self, edit: WorkEdit<'_>, among: &[EditId]) -> Result<Option<(Sides, Vec<EditId>)>> {
+        let mut base = Base::default();
+        loop {
+            match self.branch.sides(&base, edit, among) {
+                Ok(sides) => return Ok(sides),
+                Err(needs) => self.base.supply(needs, &mut base).await?,
+            }
+        }
+    }
+}
+
+impl Snapshot {
+    /// A branch at `seen`, with those of `ops` that are its work and that the cut lacks, and all that they build on.
+    pub(super) async fn as_left(&self, name: &str, seen: &Cut, ops: BTreeSet<OpId>) -> Result<AsLeft> {
+        let (live, cut) =
+            (self.live().on_main(), Token { cluster: self.token().cluster, packs: seen.clone() });
+        let then = live.at(cut).branch_named(name).await?;
+        let (mut branch, mut known) =
+            (then.branch().clone(), BTreeSet::from_iter(then.state.works.signed.keys().copied()));
+        let mut wanted = Vec::from_iter(ops);
+        loop {
+            wanted.retain(|op| known.insert(*op));
+            if wanted.is_empty() {
+                break;
+            }
+            let counts = then.main().counts(&wanted).await?;
+            let later = wanted.drain(..).zip(counts).filter_map(|(op, counts)| (!counts).then_some(op));
+            let found = live.by_id(later.collect()).await?.into_values();
+            for work in
+                found.filter(|it| it.op.branch().is_some_and(|of| of.name == name && of.work().is_some()))
+            {
+                let edits = work.op.body.written().iter();
+                wanted.extend(edits.flat_map(|edit| &edit.terms().after).map(|it| it.op));
+                branch.add(Arc::new(work));
+            }
+        }
+        let base = match branch.tag() {
+            Some(tag) if branch.tag() != then.branch().tag() => live.at(live.cut_of_tag(tag).await?),
+            _ => then.base,
+        };
+        Ok(AsLeft { branch, base })
+    }
+
+    /// The branch as the author of an edit left it, unless that names a cut which this cluster does not have.
+    pub(super) async fn as_left_by(&self, edit: WorkEdit<'_>) -> Result<Option<AsLeft>> {
+        let (name, seen) = (edit.work.op.branch().map_or("", |it| &it.name), &edit.anchor.seen);
+        if !self.live().cut().await?.0.covers(seen) {
+            self.live().latest().await?;
+            if !self.live().cut().await?.0.covers(seen) {
+                return Ok(None);
+            }
+        }
+        self.as_left(name, seen, [edit.id.op].into()).await.map(Some)
+    }
+}
+
+impl BranchAt {
+    pub(super) fn edit(&self, id: EditId) -> Option<WorkEdit<'_>> {
+        WorkEdit::of(&self.state.works.signed.get(&id.op)?.0, id.index)
+    }
+
+    /// A file's stuck edits, oldest first. Two of the results share those that both authors had built on.
+    pub async fn stuck(&self, file: &LaidFile) -> Result<Vec<Stuck>> {
+        let mut all = Vec::<Stuck>::new();
+        for edit in file.stuck.iter().rev().filter_map(|id| self.edit(*id)).collect::<Vec<_>>() {
+            if all.iter().all(|it| !it.edits.contains(&edit.id)) {
+                let found = match self.base.as_left_by(edit).await? {
+                    Some(then) => then.sides(edit, &file.stuck).await?,
+                    None => None,
+                };
+                let (sides, edits) = found.unzip();
+                all.insert(0, Stuck { edits: edits.unwrap_or(vec![edit.id]), sides });
+            }
+        }
+        Ok(all)
+    }
+
+    /// The files that have a conflict.
+    pub async fn contested(&self) -> Result<Vec<(FileId, &LaidFile)>> {
+        Ok(self.laid().await?.1.conflicts().collect())
+    }
+}

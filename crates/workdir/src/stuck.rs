@@ -1,0 +1,202 @@
+//! Files that have stuck edits on the copy's branch.
+//!
+//! A sync leaves such a file while the copy's version has those edits. With `--merge` they become local changes, with
+//! markers where they clash, and the next land gives them up for what the file then has.
+
+use std::collections::BTreeMap;
+
+use ogv_client::{Client, Succession};
+use ogv_core::{EditId, FileId, FileView, Hash, Mode, RepoPath, Result};
+use ogv_edit::branch::{Sides, conflict_id};
+use ogv_edit::{Versions, is_binary};
+use serde::{Deserialize, Serialize};
+
+use crate::changes::Change;
+use crate::index::Updates;
+use crate::stage::{Candidate, Verdict};
+use crate::{Merging, Skipped, SyncTo, WorkingCopy};
+
+/// Stuck edits that are among a file's local changes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Settles {
+    pub edits: Vec<EditId>,
+    /// Where the last sync has left the file.
+    pub path: RepoPath,
+}
+
+/// What a sync is to do about a file's stuck edits.
+pub enum Stuck {
+    /// The file stays as it is, for this reason.
+    Stays(String),
+    /// The copy's version has the edits, and this is that without them. So they count as local changes.
+    Kept(Vec<EditId>, bytes::Bytes),
+    /// It lacks them. These are the versions without them and with them that their author had.
+    Brought(Vec<EditId>, [bytes::Bytes; 2]),
+}
+
+impl Stuck {
+    pub fn edits(&self) -> Option<&Vec<EditId>> {
+        if let Self::Kept(edits, _) | Self::Brought(edits, _) = self { Some(edits) } else { None }
+    }
+
+    /// The versions to merge, in place of those of a file with no stuck edit.
+    pub fn amend(&self, versions: &mut Versions) {
+        match self {
+            Self::Stays(_) => {}
+            Self::Kept(_, base) => versions.base = base.clone(),
+            Self::Brought(_, sides) => [versions.base, versions.ours] = sides.clone(),
+        }
+    }
+}
+
+/// The text of a file in the tree that can be merged by lines.
+fn text(view: &Option<FileView>) -> Option<bytes::Bytes> {
+    let has_lines = |it: &&FileView| {
+        it.lines.blob.is_none() && !is_binary(&it.lines.text) && it.last_entry.mode != Mode::Symlink
+    };
+    Some(view.as_ref().filter(|it| it.in_tree).filter(has_lines)?.lines.text.clone())
+}
+
+impl WorkingCopy {
+    /// Makes a candidate of each file that a sync must do something about, as it has a conflict on the client's branch.
+    pub(crate) async fn find_stuck(
+        &self,
+        exact: &Client,
+        to: &SyncTo,
+        candidates: &mut BTreeMap<FileId, Candidate>,
+    ) -> Result<()> {
+        if exact.branch_name().is_none() || to.cut.is_some() {
+            return Ok(());
+        }
+        let (at, merges) = (exact.branch_at().await?, !matches!(to.merging, Merging::Never));
+        for (file, laid) in at.contested().await? {
+            let entry = laid.view.as_ref().filter(|it| it.in_tree).map(|it| &it.last_entry);
+            if let Some(entry) = entry.filter(|_| merges && !candidates.contains_key(&file))
+                && let Some((place, tracked)) =
+                    self.index.get([entry.path.clone()])?.pop_first().filter(|it| it.1.file == file)
+            {
+                let (entry, here) = (Some(entry.clone()), Some((tracked, place)));
+                candidates.insert(file, Candidate { file, entry, here, ..Candidate::default() });
+            }
+            let Some(candidate) = candidates.get_mut(&file).filter(|it| it.here.is_some()) else { continue };
+            let own =
+                at.stuck_in_copy(&self.state.trail(candidate.made_of.unwrap_or(file)), &laid.stuck).await?;
+            let only_writes =
+                |edits: &[EditId]| at.branch().edits(file).all(|it| !it.names() || !edits.contains(&it.id));
+            let id = conflict_id(at.name(), file).short();
+            let for_a_decision = || {
+                Stuck::Stays(format!(
+                    "it is in conflict {id} on the branch; see `ogv conflicts`, and decide that"
+                ))
+            };
+            candidate.stuck = match own {
+                _ if laid.is_pathless => Some(for_a_decision()).filter(|_| !self.switches(exact)),
+                Some((edits, without)) => {
+                    Some(match text(&laid.view).and(text(&without)).filter(|_| only_writes(&edits)) {
+                        Some(base) if merges => Stuck::Kept(edits, base),
+                        Some(_) => Stuck::Stays(format!(
+                            "an edit of it no longer fits the branch; `ogv sync --merge` merges that here, or decide conflict {id}"
+                        )),
+                        None => for_a_decision(),
+                    })
+                }
+                // Its markers could not be told from those of other local changes.
+                None if !merges || self.state.branching.settles.contains_key(&file) => None,
+                None if self.old(candidate)?.is_none_or(|old| old.edited) => None,
+                None => {
+                    at.stuck(laid).await?.into_iter().next().filter(|it| only_writes(&it.edits)).and_then(
+                        |first| {
+                            let Sides { base, ours } = &first.sides?;
+                            text(&laid.view)
+                                .and(Some(Stuck::Brought(first.edits, [text(base)?, text(ours)?])))
+                        },
+                    )
+                }
+            };
+        }
+        Ok(())
+    }
+
+    /// The branch's conflicts that are neither among the local changes nor `told` of.
+    pub(crate) async fn other_conflicts(&self, exact: &Client, told: &[Skipped]) -> Result<Vec<Skipped>> {
+        let Some(name) = exact.branch_name() else { return Ok(Vec::new()) };
+        let (at, mut others) = (exact.branch_at().await?, Vec::new());
+        for (file, laid) in at.contested().await? {
+            let path = laid.view.as_ref().map(|it| it.last_entry.path.clone()).unwrap_or_default();
+            if !self.state.branching.settles.contains_key(&file) && told.iter().all(|it| it.path != path) {
+                let id = conflict_id(name, file).short();
+                others.push(Skipped {
+                    path,
+                    reason: format!(
+                        "your files lack an edit that waits in conflict {id}; see `ogv conflicts`"
+                    ),
+                });
+            }
+        }
+        Ok(others)
+    }
+
+    /// Has a land give up the stuck edits that were merged into its files, or of which a merge within `scopes` kept nothing.
+    pub(crate) fn settle_merged(
+        &self,
+        changes: &[Change],
+        scopes: &[RepoPath],
+        land: &mut Succession,
+    ) -> Result<()> {
+        for (&file, Settles { edits, path }) in &self.state.branching.settles {
+            let is_unchanged = || {
+                let tracked = self.index.get([path.clone()])?.remove(path).filter(|it| it.file == file);
+                let now: Option<Hash> = self.tree.hash(path)?.map(|it| it.1);
+                Result::<_>::Ok(tracked.is_some_and(|it| Some(it.hash) == now))
+            };
+            if changes.iter().flat_map(|it| &it.was).any(|was| was.tracked.file == file)
+                || (scopes.is_empty() || scopes.iter().any(|scope| path.is_within(scope))) && is_unchanged()?
+            {
+                land.settles.insert(file, edits.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Once a land has given them up.
+    pub(crate) fn forget_settled(&mut self, land: &Succession) -> Result<()> {
+        if land.settles.keys().all(|file| !self.state.branching.settles.contains_key(file)) {
+            return Ok(());
+        }
+        let mut state = self.state.clone();
+        state.branching.settles.retain(|file, _| !land.settles.contains_key(file));
+        state.marked.retain(|(file, _)| !land.settles.contains_key(file));
+        self.commit(&Updates::new(), state)
+    }
+
+    /// The stuck edits that are among the local changes once these verdicts are carried out. Others may have decided some.
+    pub(crate) async fn settles_after(
+        &self,
+        exact: &Client,
+        verdicts: &[(Candidate, Verdict)],
+    ) -> Result<BTreeMap<FileId, Settles>> {
+        let mut all = self.state.branching.settles.clone();
+        for (candidate, verdict) in verdicts {
+            let path = match verdict {
+                Verdict::Step(step) => step.paths().next().cloned().unwrap_or_default(),
+                Verdict::Record { .. } => candidate.path(),
+                Verdict::Leave(_) | Verdict::Unfit(_) => continue,
+            };
+            let mut edits = all.remove(&candidate.file).map(|it| it.edits).unwrap_or_default();
+            if !edits.is_empty() {
+                let stuck = exact.branch_at().await?.file(candidate.file).await?.stuck;
+                edits.retain(|edit| stuck.contains(edit));
+            }
+            all.extend((!edits.is_empty()).then_some((candidate.file, Settles { edits, path })));
+        }
+        Ok(all)
+    }
+}
+
+/// The stuck edits that the steps of these verdicts make local changes, if they are taken.
+pub fn merged_by(verdicts: &[(Candidate, Verdict)]) -> BTreeMap<FileId, Vec<EditId>> {
+    let merged = verdicts.iter().filter(|(it, verdict)| {
+        verdict.step().is_some() && !matches!(it.trouble, Some(crate::stage::Trouble::GivesWay))
+    });
+    merged.filter_map(|(it, _)| Some((it.file, it.stuck.as_ref()?.edits()?.clone()))).collect()
+}

@@ -122,6 +122,14 @@ This is in `crates/repo/src/owed.rs`. Only the undo of an undo pays for the read
 
 **Wrong guess.** The lists of targets alone do not say what stands undone. A restore also lists the targets that it finishes for others.
 
+## A kept removal whose line is back elsewhere
+
+After [the replay of lists](../gone-lines-in-lists.md), 97 of 100 seeds from 99000 passed, with 99,584 steps. None of the other three swapped lines.
+
+In 99092 and 99098 a keep left a line that its side had removed. An undo had brought the line back beyond an entry, so it stood outside the stretch that the side changes. A keep now takes such a line out wherever it stands in the lines that were read.
+
+With 99024 the account did not know the manual's refusal to keep a change that is built on another held one. It now decides that one first, as advised.
+
 ## Still open
 
 Before the fixes of gone lines and of restores, seeds from 92000 passed 539,000 steps and three failed, and seeds from 94000 passed 91,000 and two failed. Those five are ended.

@@ -65,12 +65,37 @@ impl<'a> Blend<'a> {
         let mut versions = open_versions(self.view, taken, carried)?;
         draft.use_twins(&mut versions, &self.rewrite.standing, |_| true);
         self.replace(versions.clone(), rivals)?;
-        if require_whole(self.view).is_err() {
-            return Ok(());
+        if require_whole(self.view).is_ok() {
+            self.take_back_moves(&versions, rivals)?;
         }
+        self.remove_elsewhere(&versions);
+        Ok(())
+    }
+
+    /// Takes out the lines that `versions` remove, and that an undo or a decision has put back outside their stretches.
+    fn remove_elsewhere(&mut self, versions: &[Version<'a>]) {
+        let removing = versions.iter().filter(|it| it.removes);
+        let mut going = FxHashSet::from_iter(removing.flat_map(|it| ids(&it.base)));
+        for Version { at, lines, .. } in versions {
+            ids(lines)
+                .chain(ids(self.rewrite.now(at).unwrap_or_default()))
+                .for_each(|id| _ = going.remove(&id));
+        }
+        if going.is_empty() {
+            return;
+        }
+        for at in 0..self.rewrite.standing.len() {
+            if self.rewrite.standing[at].id().is_some_and(|id| going.contains(&id)) {
+                self.rewrite.take_out(at);
+            }
+        }
+    }
+
+    /// Takes back the other end of each rival's move into or out of the stretches of `versions`.
+    fn take_back_moves(&mut self, versions: &[Version<'a>], rivals: &[&'a Contender]) -> Result<()> {
         let (mut halves, mut was_unfinished) = (Vec::<Version>::new(), false);
         for rival in rivals {
-            let mut own = other_halves(&self.rewrite, &versions, rival)?;
+            let mut own = other_halves(&self.rewrite, versions, rival)?;
             own.retain(|half| !halves.iter().any(|it| it.touches(half)));
             was_unfinished |= own.iter().any(|it| it.at.end == self.view.total_lines)
                 && sides(rival).last().is_some_and(|side| !side.base.text.ends_with(b"\n"));

@@ -540,6 +540,7 @@ impl Play {
             }
             Err(error)
                 if error.message.starts_with("the change needs the path")
+                    || error.message.starts_with("the change is built on")
                     || error.message.starts_with("the change edits a file that has lost the path") =>
             {
                 return if is_fresh { self.decide_first(step, &error).await } else { Ok(()) };
@@ -591,12 +592,17 @@ impl Play {
         Ok(())
     }
 
-    /// Decides the conflict over a path that a refusal names. The other must still drain.
+    /// Decides the conflict over a path, or the held change, that a refusal names. The other must still drain.
     async fn decide_first(&mut self, step: &Step, refusal: &Error) -> Verdict {
         let state = self.state();
         let mut over_paths = state.conflicts.iter().filter(|it| it.kind == ConflictKind::PathTaken);
         let names = |it: &Conflict| [it.id.short(), format!("has lost the path {:?}", it.path)];
-        match over_paths.find(|it| names(it).iter().any(|name| refusal.message.contains(name))) {
+        let is_under = |it: &&Conflict| {
+            let mut held = it.contenders.iter().filter(|each| !each.in_tree).map(|each| each.edit.op.short());
+            held.any(|op| refusal.message.contains(&format!("built on {op}")))
+        };
+        let over_path = over_paths.find(|it| names(it).iter().any(|name| refusal.message.contains(name)));
+        match over_path.or_else(|| state.conflicts.iter().find(is_under)) {
             Some(named) => Box::pin(self.decide(step, named, &How::Drop)).await,
             None => Err(format!("a listed conflict cannot be decided: {refusal}")),
         }

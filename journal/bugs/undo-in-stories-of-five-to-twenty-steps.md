@@ -137,6 +137,8 @@ Before the fixes of gone lines and of restores, seeds from 92000 passed 539,000 
 About 290 more seeds of lists, from 95000 and from 96000, then passed 285,000 steps, and ten failed. Those are ended too, and `ended-stories.jsonl` replays all but 95088.
 Each repair of order had exposed more seeds. [A replay of the list](../gone-lines-in-lists.md) has replaced those repairs, and ended seeds 95094, 96076, 96136 and 97212.
 
+With all of those fixes, 99 of 100 seeds from 99200 passed, with 101,668 steps. In 99259, `--all` leaves out two held lines, as it does without the fixes. A bot had settled an edit that held those lines too, and another contender's side then showed them as removed. It has not been traced further, and is in `open-stories.jsonl`.
+
 With seed 95134 the account did not know a refusal: a change cannot be kept while its file has lost its path. It now decides that conflict first, as advised.
 
 A struck held line comes in only if the decision put in some line of the striking edit, or of the hunk that it struck from. Otherwise nothing shows whether the two were taken or dropped, and the result names the line.

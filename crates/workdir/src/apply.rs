@@ -308,16 +308,18 @@ impl WorkingCopy {
                 Ok(Progress::Done) => {
                     updates.extend(step.new.clone().map(|(path, new)| (path, Some(new))));
                     state.apart.remove(&step.file);
-                    if let Some(mut edits) = merging.remove(&step.file) {
-                        edits.splice(
-                            0..0,
-                            state.branching.settles.remove(&step.file).into_iter().flat_map(|it| it.edits),
-                        );
-                        state.branching.settles.insert(step.file, Settles { edits, path: path.clone() });
-                    }
-                    // A merge of its branch has given it another id.
+                    // A merge of its branch may have given it another id.
                     let replaced = step.old.as_ref().and_then(|old| tracked.get(&old.path)).map(|it| it.file);
-                    replaced.filter(|file| !stepping.contains(file)).map(|file| state.apart.remove(&file));
+                    let was = replaced.filter(|file| !stepping.contains(file)).unwrap_or(step.file);
+                    state.apart.remove(&was);
+                    if let Some(more) = merging.remove(&step.file) {
+                        let earlier =
+                            state.branching.settles.remove(&was).into_iter().flat_map(|it| it.edits);
+                        if !more.is_empty() {
+                            let edits = earlier.chain(more).collect();
+                            state.branching.settles.insert(step.file, Settles { edits, path: path.clone() });
+                        }
+                    }
                     moves.extend(step.leaving().map(|old| &old.path).zip(step.arriving()));
                     // If the user has moved it too, what is recalled knows it by its path in the tree.
                     let was = self.state.apart.get(&step.file).and_then(|it| it.moved_from.as_ref());

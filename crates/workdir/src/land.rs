@@ -147,7 +147,7 @@ impl WorkingCopy {
         let how = &Land { each_file: how.each_file && !is_claimed, ..*how };
         let mut landing = Landing { skipped, ..Landing::default() };
         let mut land = self.succession(client, how, &files).await?;
-        self.settle_merged(&files, how.scopes, &mut land)?;
+        self.settle_merged(client, &files, how.scopes, &mut land).await?;
         land.leaves_claims_out = how.each_file && files.len() > 1 && !how.dry_run;
         if let Some(paths) = how.if_unchanged.filter(|_| !files.is_empty()) {
             match self.basis(paths) {

@@ -237,7 +237,14 @@ impl WorkingCopy {
             }
             _ => (path, None),
         };
-        if stuck.is_some()
+        if matches!(stuck, Some(Stuck::Overtaken))
+            && let Some(old) = old()?.filter(|old| old.edited && old.hash != hash)
+        {
+            let verdict = step(Some(old), path, moved_from);
+            candidate.trouble = Some(Trouble::GivesWay);
+            return Ok((verdict, Some((Source::Theirs, mode))));
+        }
+        if matches!(stuck, Some(Stuck::Kept(..) | Stuck::Brought(..)))
             && let Some(old) = old()?.filter(|old| old.mode != Mode::Symlink)
         {
             let on_disk = if old.mode == tracked.mode { mode } else { old.mode };

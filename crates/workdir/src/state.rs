@@ -61,7 +61,7 @@ pub struct Branching {
     /// The branch of each version of a file that a switch has not replaced.
     pub former: BTreeMap<Hash, Option<String>>,
     pub settles: BTreeMap<FileId, Settles>,
-    /// The stuck edits that join those once their file's step is taken.
+    /// The stuck edits that join those once their file's step is taken. With none, the step ends that merge.
     pub merging: BTreeMap<FileId, Vec<EditId>>,
 }
 

@@ -6,15 +6,18 @@
 use std::collections::BTreeMap;
 
 use ogv_client::{Client, Succession};
-use ogv_core::{EditId, FileId, FileView, Hash, Mode, RepoPath, Result};
+use ogv_core::{EditId, Entry, FileId, FileView, Hash, Mode, RepoPath, Result, fail};
 use ogv_edit::branch::{Sides, conflict_id};
 use ogv_edit::{Versions, is_binary};
 use serde::{Deserialize, Serialize};
 
 use crate::changes::Change;
 use crate::index::Updates;
-use crate::stage::{Candidate, Verdict};
+use crate::stage::{Candidate, Trouble, Verdict};
 use crate::{Merging, Skipped, SyncTo, WorkingCopy};
+
+const OVERTAKEN: &str = "the conflict that you are merging has been closed meanwhile";
+const START_AGAIN: &str = "`ogv sync --merge` brings the branch's version, and keeps yours beside it";
 
 /// Stuck edits that are among a file's local changes.
 #[derive(Clone, Serialize, Deserialize)]
@@ -32,17 +35,15 @@ pub enum Stuck {
     Kept(Vec<EditId>, bytes::Bytes),
     /// It lacks them. These are the versions without them and with them that their author had.
     Brought(Vec<EditId>, [bytes::Bytes; 2]),
+    /// They are local changes, and the tree may have their lines by now. A merge could double those, so the file gives way.
+    Overtaken,
 }
 
 impl Stuck {
-    pub fn edits(&self) -> Option<&Vec<EditId>> {
-        if let Self::Kept(edits, _) | Self::Brought(edits, _) = self { Some(edits) } else { None }
-    }
-
     /// The versions to merge, in place of those of a file with no stuck edit.
     pub fn amend(&self, versions: &mut Versions) {
         match self {
-            Self::Stays(_) => {}
+            Self::Stays(_) | Self::Overtaken => {}
             Self::Kept(_, base) => versions.base = base.clone(),
             Self::Brought(_, sides) => [versions.base, versions.ours] = sides.clone(),
         }
@@ -69,6 +70,17 @@ impl WorkingCopy {
             return Ok(());
         }
         let (at, merges) = (exact.branch_at().await?, !matches!(to.merging, Merging::Never));
+        // A decision that keeps nothing of an edit need not change its file.
+        for (&file, Settles { path, .. }) in &self.state.branching.settles {
+            if candidates.values().all(|it| it.made_of != Some(file))
+                && let Some((place, tracked)) =
+                    self.index.get([path.clone()])?.pop_first().filter(|it| it.1.file == file)
+            {
+                let (entry, here) =
+                    (Some(Entry { path: place.clone(), mode: tracked.mode }), Some((tracked, place)));
+                candidates.entry(file).or_insert(Candidate { file, entry, here, ..Candidate::default() });
+            }
+        }
         for (file, laid) in at.contested().await? {
             let entry = laid.view.as_ref().filter(|it| it.in_tree).map(|it| &it.last_entry);
             if let Some(entry) = entry.filter(|_| merges && !candidates.contains_key(&file))
@@ -89,10 +101,13 @@ impl WorkingCopy {
                     "it is in conflict {id} on the branch; see `ogv conflicts`, and decide that"
                 ))
             };
+            let has_only_lines = |edits: &[EditId], sides: &Sides| {
+                only_writes(edits) && text(&laid.view).is_some() && !sides.is_partly_in(laid.view.as_ref())
+            };
             candidate.stuck = match own {
                 _ if laid.is_pathless => Some(for_a_decision()).filter(|_| !self.switches(exact)),
-                Some((edits, without)) => {
-                    Some(match text(&laid.view).and(text(&without)).filter(|_| only_writes(&edits)) {
+                Some((edits, sides)) => {
+                    Some(match text(&sides.base).filter(|_| has_only_lines(&edits, &sides)) {
                         Some(base) if merges => Stuck::Kept(edits, base),
                         Some(_) => Stuck::Stays(format!(
                             "an edit of it no longer fits the branch; `ogv sync --merge` merges that here, or decide conflict {id}"
@@ -103,16 +118,22 @@ impl WorkingCopy {
                 // Its markers could not be told from those of other local changes.
                 None if !merges || self.state.branching.settles.contains_key(&file) => None,
                 None if self.old(candidate)?.is_none_or(|old| old.edited) => None,
-                None => {
-                    at.stuck(laid).await?.into_iter().next().filter(|it| only_writes(&it.edits)).and_then(
-                        |first| {
-                            let Sides { base, ours } = &first.sides?;
-                            text(&laid.view)
-                                .and(Some(Stuck::Brought(first.edits, [text(base)?, text(ours)?])))
-                        },
-                    )
-                }
+                None => at.stuck(laid).await?.into_iter().next().and_then(|first| {
+                    let Sides { base, ours } = &first.sides.filter(|it| has_only_lines(&first.edits, it))?;
+                    Some(Stuck::Brought(first.edits, [text(base)?, text(ours)?]))
+                }),
             };
+        }
+        for candidate in candidates.values_mut() {
+            if let Some(own) = self.state.branching.settles.get(&candidate.made_of.unwrap_or(candidate.file))
+                && at.has_taken(candidate.file, &own.edits).await?
+            {
+                candidate.stuck = Some(if merges {
+                    Stuck::Overtaken
+                } else {
+                    Stuck::Stays(format!("{OVERTAKEN}; {START_AGAIN}"))
+                });
+            }
         }
         Ok(())
     }
@@ -137,8 +158,9 @@ impl WorkingCopy {
     }
 
     /// Has a land give up the stuck edits that were merged into its files, or of which a merge within `scopes` kept nothing.
-    pub(crate) fn settle_merged(
+    pub(crate) async fn settle_merged(
         &self,
+        client: &Client,
         changes: &[Change],
         scopes: &[RepoPath],
         land: &mut Succession,
@@ -152,6 +174,9 @@ impl WorkingCopy {
             if changes.iter().flat_map(|it| &it.was).any(|was| was.tracked.file == file)
                 || (scopes.is_empty() || scopes.iter().any(|scope| path.is_within(scope))) && is_unchanged()?
             {
+                if client.at(client.latest().await?).branch_at().await?.has_taken(file, edits).await? {
+                    fail!(Invalid, "nothing has landed, as in {path:?} {OVERTAKEN}"; "{START_AGAIN}");
+                }
                 land.settles.insert(file, edits.clone());
             }
         }
@@ -169,34 +194,34 @@ impl WorkingCopy {
         self.commit(&Updates::new(), state)
     }
 
-    /// The stuck edits that are among the local changes once these verdicts are carried out. Others may have decided some.
-    pub(crate) async fn settles_after(
-        &self,
-        exact: &Client,
-        verdicts: &[(Candidate, Verdict)],
-    ) -> Result<BTreeMap<FileId, Settles>> {
+    /// The stuck edits that stay among the local changes if these verdicts are carried out.
+    pub(crate) fn settles_after(&self, verdicts: &[(Candidate, Verdict)]) -> BTreeMap<FileId, Settles> {
         let mut all = self.state.branching.settles.clone();
         for (candidate, verdict) in verdicts {
-            let path = match verdict {
-                Verdict::Step(step) => step.paths().next().cloned().unwrap_or_default(),
-                Verdict::Record { .. } => candidate.path(),
-                Verdict::Leave(_) | Verdict::Unfit(_) => continue,
-            };
-            let mut edits = all.remove(&candidate.file).map(|it| it.edits).unwrap_or_default();
-            if !edits.is_empty() {
-                let stuck = exact.branch_at().await?.file(candidate.file).await?.stuck;
-                edits.retain(|edit| stuck.contains(edit));
+            let file = candidate.made_of.unwrap_or(candidate.file);
+            match verdict {
+                Verdict::Record { .. } if matches!(candidate.stuck, Some(Stuck::Overtaken)) => {
+                    drop(all.remove(&file))
+                }
+                Verdict::Step(step) => all
+                    .get_mut(&file)
+                    .into_iter()
+                    .zip(step.paths())
+                    .for_each(|(own, path)| own.path.clone_from(path)),
+                _ => {}
             }
-            all.extend((!edits.is_empty()).then_some((candidate.file, Settles { edits, path })));
         }
-        Ok(all)
+        all
     }
 }
 
-/// The stuck edits that the steps of these verdicts make local changes, if they are taken.
+/// The stuck edits that each step of these verdicts makes local changes. With none, it takes away those that were.
 pub fn merged_by(verdicts: &[(Candidate, Verdict)]) -> BTreeMap<FileId, Vec<EditId>> {
-    let merged = verdicts.iter().filter(|(it, verdict)| {
-        verdict.step().is_some() && !matches!(it.trouble, Some(crate::stage::Trouble::GivesWay))
-    });
-    merged.filter_map(|(it, _)| Some((it.file, it.stuck.as_ref()?.edits()?.clone()))).collect()
+    let edits = |it: &Candidate| match (&it.stuck, it.trouble) {
+        (Some(Stuck::Overtaken), _) | (_, Some(Trouble::GivesWay)) => Some(Vec::new()),
+        (Some(Stuck::Kept(edits, _) | Stuck::Brought(edits, _)), _) => Some(edits.clone()),
+        _ => None,
+    };
+    let stepping = verdicts.iter().filter(|(_, verdict)| verdict.step().is_some());
+    stepping.filter_map(|(it, _)| Some((it.file, edits(it)?))).collect()
 }

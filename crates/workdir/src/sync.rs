@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Client, Landed, Recall, is_version};
 use ogv_core::api::{Listed, Target};
-use ogv_core::{Code, EditId, Entry, FileId, FileView, RepoPath, Result, Token, Wanted};
+use ogv_core::{Code, EditId, Entry, FileId, FileView, RepoPath, Result, Token, Wanted, fail};
 use rayon::prelude::*;
 
 use crate::apply::IN_THE_WAY;
@@ -66,6 +66,12 @@ impl WorkingCopy {
             self.held(&newest, &Recall::All),
             newest.still_held(&self.state.recalled.edits)
         )?;
+        if (switches || to.switches && to.cut.is_none()) && !held.is_empty() {
+            fail!(
+                Invalid, "this copy stays on main, as a land of yours is held there";
+                "merge it with `ogv sync --merge` and land, or leave it in its conflict with `ogv sync`"
+            );
+        }
         let decided = self.state.recalled.edits.iter().filter(|(file, edits)| open.get(file) != Some(edits));
         let decided = lines_of(&exact, decided.collect()).await?;
         if to.cut.is_none() {
@@ -168,7 +174,7 @@ impl WorkingCopy {
             | together.leave_companions(self, exact, &mut verdicts).await?
         {}
         self.note_lost_markers(&verdicts)?;
-        let settles = self.settles_after(exact, &verdicts).await?;
+        let settles = self.settles_after(&verdicts);
         let (mut kept, mut left) = (Vec::new(), Vec::new());
         let bring = || {
             if let Merging::Tool(tool) = &to.merging {

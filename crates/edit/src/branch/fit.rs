@@ -1,7 +1,7 @@
 //! Laying the edits of one file: each that fits is applied, and the others are stuck.
 
 use ogv_core::branch::hash_of_origins;
-use ogv_core::{Edit, EditId, Entry, FileView, Mode, Note, NoteSet, RepoPath, SourceIx};
+use ogv_core::{Edit, EditId, Entry, FileView, Mode, Note, NoteSet, Piece, RepoPath, SourceIx};
 
 use super::base::path_of;
 use super::sheet::Sheet;
@@ -105,6 +105,18 @@ impl Moves<'_> {
     }
 }
 
+impl WorkEdit<'_> {
+    /// Just the lines that it writes, as a file.
+    pub(super) fn as_file(self) -> Option<FileView> {
+        let entry = Entry { path: RepoPath::default(), mode: Mode::File };
+        let file = Fitting::of_lines(self, entry, &Vec::from_iter(self.edit.pieces().cloned()));
+        file.map(|Fitting { mut view, sheet, .. }| {
+            sheet.finish(&mut view);
+            view
+        })
+    }
+}
+
 fn retypes(each: &WorkEdit) -> bool {
     let is_link = |entry: &Entry| entry.mode == Mode::Symlink;
     each.anchor.was.as_ref().zip(each.edit.entry()).is_some_and(|(old, new)| is_link(old) != is_link(new))
@@ -129,10 +141,14 @@ impl<'e> Fitting<'e> {
 
     fn create(each: WorkEdit<'e>) -> Option<Self> {
         let Edit::Create { entry, content, .. } = each.edit else { return None };
-        let empty = Edit::Create { entry: entry.clone(), content: None, terms: Default::default() };
+        Self::of_lines(each, entry.clone(), content.as_slice())
+    }
+
+    fn of_lines(each: WorkEdit<'e>, entry: Entry, pieces: &[Piece]) -> Option<Self> {
+        let empty = Edit::Create { entry, content: None, terms: Default::default() };
         let view = FileView { sources: vec![each.source()], ..created(each.id, &empty)? };
         let mut file = Self { naming: Some(each), ..Self::new(view) };
-        file.sheet.write(&mut file.view, 0, each.edit, vec![(0..0, content.as_slice())]).then_some(file)
+        file.sheet.write(&mut file.view, 0, each.edit, vec![(0..0, pieces)]).then_some(file)
     }
 
     fn add_source(&mut self, each: WorkEdit) -> SourceIx {

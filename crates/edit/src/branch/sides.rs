@@ -96,6 +96,12 @@ impl Sides {
         entry(self.base.as_ref()) != entry(self.ours.as_ref())
     }
 
+    /// Whether the file has some of the lines that the change adds. A merge of the texts alone could double those.
+    pub fn is_partly_in(&self, now: Option<&FileView>) -> bool {
+        let [base, now] = [self.base.as_ref(), now].map(|view| FxHashSet::from_iter(ids(&lines(view))));
+        ids(&lines(self.ours.as_ref())).any(|id| now.contains(&id) && !base.contains(&id))
+    }
+
     /// Each stretch that the change is in, with all that the file has had there or beside it since: its lines in the base,
     /// in ours and in the file `now`.
     pub fn stretches(&self, now: Option<&FileView>) -> Vec<[std::ops::Range<usize>; 3]> {
@@ -138,6 +144,19 @@ impl Sides {
 impl Draft {
     /// Makes a change again in a file as it is `now`, which is a view of the whole. With no such file, it creates one.
     pub fn take_change(&mut self, sides: &Sides, now: Option<&FileView>, on_clash: &OnClash) -> Result<()> {
+        self.take_change_for(&[], sides, now, on_clash)
+    }
+
+    /// The same in place of some stuck edits, whose lines keep their writers in a text that is given.
+    pub fn take_change_for(
+        &mut self,
+        stuck: &[WorkEdit],
+        sides: &Sides,
+        now: Option<&FileView>,
+        on_clash: &OnClash,
+    ) -> Result<()> {
+        let written = Vec::from_iter(stuck.iter().filter_map(|it| it.as_file()));
+        let versions = || [now, sides.ours.as_ref()].into_iter().flatten().chain(&written);
         let all @ [base, ours, _] = [sides.base.as_ref(), sides.ours.as_ref(), now];
         let Some(last) = now.or(ours).or(base).map(|view| &view.last_entry) else { return Ok(()) };
         let clash = |what: &str| -> Error { error!(Ambiguous, "{:?} cannot be merged: {what}", last.path) };
@@ -172,11 +191,11 @@ impl Draft {
                         let Some(now) = now else { return self.create(name, bytes.clone()) };
                         return self.set_entry(now, Some(name)).and_then(|()| self.write(now, bytes.clone()));
                     }
-                    None => attributed(bytes, [now, ours]),
+                    None => attributed(bytes, versions()),
                     same => lines(same),
                 }
             }
-            OnClash::Amended(bytes) => Some([lines(base), attributed(bytes, [now, ours]), lines(ours)])
+            OnClash::Amended(bytes) => Some([lines(base), attributed(bytes, versions()), lines(ours)])
                 .filter(|_| has_lines)
                 .and_then(|all| merged(all, &OnClash::Ours))
                 .ok_or_else(|| clash("it has no lines"))?,
@@ -257,20 +276,32 @@ fn merged<'a>([base, ours, theirs]: [Vec<Line<'a>>; 3], on_clash: &OnClash) -> O
     Some(merged)
 }
 
-/// The lines of a text that somebody has merged. One that is as either side has it keeps its writer.
-fn attributed<'a>(text: &'a [u8], sides: [Option<&'a FileView>; 2]) -> Vec<Line<'a>> {
+/// The lines of a text that somebody has merged. One that is as any side has it keeps its writer.
+fn attributed<'a>(text: &'a [u8], sides: impl Iterator<Item = &'a FileView>) -> Vec<Line<'a>> {
     let mut merged = Vec::from_iter(split_lines(text).map(Line::new));
-    for mut side in sides.map(lines) {
-        let placed = FxHashSet::from_iter(ids(&merged));
-        side.retain(|line| line.blob.is_none() && line.id().is_some_and(|id| !placed.contains(&id)));
+    let (mut placed, mut spare) = (FxHashSet::default(), FxHashMap::<Vec<u8>, Vec<Line>>::default());
+    for mut side in sides.map(|view| lines(Some(view))) {
+        side.retain(|line| line.blob.is_none() && !placed.contains(&line.id()));
         let mut unknown = Vec::from_iter(merged.iter_mut().filter(|line| line.origin.is_none()));
         let changes = diff(side.iter().map(Line::bare), unknown.iter().map(|line| line.bare()));
         let (mut from, mut to) = (0, 0);
         for change in changes.into_iter().chain([Change { before: side.len()..0, after: unknown.len()..0 }]) {
             for (new, old) in unknown[to..change.after.start].iter_mut().zip(&side[from..]) {
-                **new = old.with_text(new.text.clone());
+                if placed.insert(old.id()) {
+                    **new = old.with_text(new.text.clone());
+                }
             }
             (from, to) = (change.before.end, change.after.end);
+        }
+        for line in side.into_iter().rev().filter(|line| !placed.contains(&line.id())) {
+            spare.entry(line.bare().to_vec()).or_default().push(line);
+        }
+    }
+    // The merge may have put lines in another order.
+    for new in merged.iter_mut().filter(|line| line.origin.is_none()) {
+        let mut alike = std::iter::from_fn(|| spare.get_mut(new.bare())?.pop());
+        if let Some(old) = alike.find(|old| placed.insert(old.id())) {
+            *new = old.with_text(new.text.clone());
         }
     }
     merged

@@ -146,7 +146,7 @@ async fn decide_stuck(
 ) -> Result<()> {
     let (all, now, path) = (&contest.stuck, contest.file.view.as_ref(), contest.path());
     let Stuck { edits, sides } = all.iter().find(|it| Some(it.last()) == kept).unwrap_or(&all[0]);
-    let is_given = matches!(choice, Choice::File(_) | Choice::Files(_) | Choice::Replace { .. });
+    let is_given = matches!(choice, Choice::File(_) | Choice::Files(_));
     let (drops, settles_all) =
         (matches!(choice, Choice::Drop), is_given || matches!(choice, Choice::Drop | Choice::Keep(_)));
     match sides {
@@ -154,18 +154,18 @@ async fn decide_stuck(
         _ if now.is_some_and(|it| it.entry.is_some() && !it.in_tree && !contest.file.is_pathless) => {
             fail!(Invalid, "{path:?} waits for its path on main"; "decide that conflict first, with `--branch main`")
         }
-        _ if is_given && all[1..].iter().any(|it| it.sides.is_some()) => {
-            fail!(Ambiguous, "{path:?} has several edits that are stuck side by side"; "take them in one at a time, by keeping all or with a tool")
-        }
         None if !is_given => {
             fail!(Invalid, "the version of {path:?} that the stuck edit was made on is not known"; "give the merged file, or drop the edit")
         }
         sides => {
             let sides = sides.clone().unwrap_or_else(|| Sides { base: now.cloned(), ours: now.cloned() });
-            draft.take_change(&sides, now, &on_clash(choice, &sides, now, &path).await?)?;
+            let stuck = Vec::from_iter(
+                contest.file.stuck.iter().filter_map(|id| contest.at.edit(*id)).filter(|_| is_given),
+            );
+            draft.take_change_for(&stuck, &sides, now, &on_clash(choice, &sides, now, &path).await?)?;
         }
     }
-    for each in all.iter().filter(|it| settles_all && (drops || it.edits != *edits)) {
+    for each in all.iter().filter(|it| settles_all && !is_given && (drops || it.edits != *edits)) {
         let source = contest.at.edit(each.last()).map(|it| it.source());
         draft.account.dropped.extend(source.map(|source| Loss { path: path.clone(), source, lines: 0 }));
     }

@@ -75,14 +75,17 @@ impl Snapshot {
     ) -> Result<Vec<Footing>> {
         let trails = Vec::from_iter(changes.iter().filter_map(|it| Some(it.was?.trail)));
         let (mut views, mut footings) = (self.own_views(&trails).await?, Vec::new());
+        let works = self.by_id(land.settles.values().flatten().map(|edit| edit.op).collect()).await?;
         for mut change in changes {
             land.follow(&mut change);
             let mut draft = Draft::new();
             match change.was.and_then(|own| Some((own, views.remove(&own.trail.file)?))) {
                 None => change.create(&mut draft)?,
                 Some((own, (view, cut))) => {
-                    let settled = self.with_settled(land.settles.get(&own.trail.file)).await?;
-                    draft_local(&mut draft, change, own, &view, settled)?;
+                    let edits = land.settles.get(&own.trail.file).into_iter().flatten();
+                    let settled =
+                        Vec::from_iter(edits.filter_map(|id| WorkEdit::of(works.get(&id.op)?, id.index)));
+                    draft_local(&mut draft, change, own, &view, &settled)?;
                     land.plan.bases.insert(view.file, (Arc::new(view), cut));
                 }
             }
@@ -92,24 +95,15 @@ impl Snapshot {
         }
         Ok(footings)
     }
-
-    /// The file with these stuck edits, as the author of the last one left it.
-    async fn with_settled(&self, edits: Option<&Vec<EditId>>) -> Result<Option<FileView>> {
-        let Some(&last) = edits.and_then(|it| it.last()) else { return Ok(None) };
-        let work = self.operation(last.op).await?;
-        let edit = WorkEdit::of(&work, last.index).ok_or_else(crate::wrong_reply)?;
-        let Some(then) = self.as_left_by(edit).await? else { return Ok(None) };
-        Ok(then.sides(edit, &[last]).await?.and_then(|(sides, _)| sides.ours))
-    }
 }
 
-/// `settled` has lines that the copy has merged by hand, and that keep their writers.
+/// The copy has merged the `settled` edits by hand, and their lines keep their writers.
 fn draft_local(
     draft: &mut Draft,
     change: Local,
     own: Own,
     view: &FileView,
-    settled: Option<FileView>,
+    settled: &[WorkEdit],
 ) -> Result<()> {
     if !is_version(view, view.entry.as_ref().map(|entry| (entry, own.hash))) {
         fail!(
@@ -123,10 +117,8 @@ fn draft_local(
         entry.path = view.last_entry.path.clone();
     }
     match (change.content, settled) {
-        (Some(Content::Text(bytes)), ours @ Some(_))
-            if entry.mode == view.last_entry.mode || entry.mode != ogv_core::Mode::Symlink =>
-        {
-            draft.take_change(&Sides { base: ours.clone(), ours }, Some(view), &OnClash::Given(bytes))?;
+        (Some(Content::Text(bytes)), [_, ..]) if entry.mode != ogv_core::Mode::Symlink => {
+            draft.take_change_for(settled, &Sides::default(), Some(view), &OnClash::Given(bytes))?;
             draft.account = Default::default();
         }
         (Some(Content::Text(bytes)), _) => draft.write(view, bytes)?,
@@ -150,23 +142,35 @@ impl Client {
 }
 
 impl BranchAt {
-    /// Those of a file's `stuck` edits that a copy's version of it has, and that version without them.
+    /// Those of a file's `stuck` edits that a copy's version of it has, and that version without them and with them.
     #[doc(hidden)]
     pub async fn stuck_in_copy(
         &self,
         trail: &Trail<'_>,
         stuck: &[EditId],
-    ) -> Result<Option<(Vec<EditId>, Option<FileView>)>> {
+    ) -> Result<Option<(Vec<EditId>, Sides)>> {
         if trail.branch != Some(self.name()) || stuck.is_empty() {
             return Ok(None);
         }
         let then = self.base.as_in_copy(trail).await?;
         for edit in stuck.iter().rev().filter_map(|id| self.edit(*id)).collect::<Vec<_>>() {
             if let Some((sides, edits)) = then.sides(edit, stuck).await? {
-                return Ok(Some((edits, sides.base)));
+                return Ok(Some((edits, sides)));
             }
         }
         Ok(None)
+    }
+
+    /// Whether the file may have the lines of some edits that were stuck: they fit now, or a decision or a merge has taken them.
+    #[doc(hidden)]
+    pub async fn has_taken(&self, file: FileId, edits: &[EditId]) -> Result<bool> {
+        let stuck = self.file(file).await?.stuck;
+        let all = self.branch().works().iter().flat_map(|work| work.op.body.written());
+        let is_dropped = |edit: &EditId| {
+            let mut settlers = all.clone().filter(|it| it.settles().contains(edit)).peekable();
+            settlers.peek().is_some() && settlers.all(super::conflicts::is_idle)
+        };
+        Ok(edits.iter().any(|edit| !stuck.contains(edit) && !is_dropped(edit)))
     }
 
     /// The files of each work on `file` that the cut `since` lacks.

@@ -277,3 +277,24 @@ fn a_file_that_is_moved_into_a_protected_path_brings_only_the_lines_that_were_re
     ann.ok(&["submit"]);
     assert_eq!(bob.credited("core/f"), "oak@ann elm@ann b c d");
 }
+
+#[test]
+fn a_merge_that_another_has_overtaken_gives_way_and_doubles_nothing() {
+    let (_cluster, ann, bob) = stuck();
+    ann.ok(&["sync", "--merge"]);
+    bob.ok(&["switch", "x"]);
+    bob.decide_first(&["--all"]);
+    ann.put("f", "a oak fir c d ash").refuses(&["land", "-m", "Merge"], "closed meanwhile");
+    ann.ok(&["sync", "--merge"]);
+    assert_eq!(["f", "f.yours"].map(|it| ann.words(it)), ["a fir oak c d ash", "a oak fir c d ash"]);
+    ann.ok(&["switch", "main"]);
+}
+
+#[test]
+fn a_switch_does_not_take_a_held_land_out_of_the_files() {
+    let (_cluster, ann, bob) = story(&[("f", "a")]);
+    bob.put("f", "fir").land();
+    ann.put("f", "oak").land();
+    ann.refuses(&["switch", "x", "--new"], "is held");
+    assert_eq!(ann.words("f"), "oak");
+}

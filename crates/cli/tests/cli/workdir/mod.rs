@@ -1,6 +1,7 @@
 //! Working copies and the everyday commands, on a running cluster.
 
 mod branching;
+mod branching_at_random;
 mod deciding;
 mod faults;
 mod files;

@@ -81,6 +81,7 @@ fn a_branch_follows_main_and_its_merge_keeps_each_writer() {
 fn a_stuck_edit_is_decided_in_each_way_and_keeps_its_writer() {
     for (on_clash, expected) in [
         (OnClash::Ours, "a oak@A c d ash@A"),
+        (OnClash::Given(text("a c d fir ash oak").into()), "a c d fir@M ash@A oak@A"),
         (OnClash::Both, "a fir@M oak@A c d ash@A"),
         (OnClash::Given(text("a oak new fir c d ash").into()), "a oak@A new@C fir@M c d ash@A"),
     ] {

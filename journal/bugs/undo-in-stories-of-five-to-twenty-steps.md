@@ -130,14 +130,17 @@ In 99092 and 99098 a keep left a line that its side had removed. An undo had bro
 
 With 99024 the account did not know the manual's refusal to keep a change that is built on another held one. It now decides that one first, as advised.
 
+## A held undo that is taken with its own copy
+
+Of 100 seeds from 99200, with 101,668 steps, only 99259 failed. The undo of a decision was held, and so was the edit that it held again. `--all` took both, and the undo's removal of the decision's lines also removed those of the copy.
+Such a removal is no choice against the lines. They are now spared if another edit of the same operation offers them, and nobody else removes them. To put that rule in `kept_meanwhile`, which goes by the undo's own operation, did not end the story.
+
 ## Still open
 
 Before the fixes of gone lines and of restores, seeds from 92000 passed 539,000 steps and three failed, and seeds from 94000 passed 91,000 and two failed. Those five are ended.
 
 About 290 more seeds of lists, from 95000 and from 96000, then passed 285,000 steps, and ten failed. Those are ended too, and `ended-stories.jsonl` replays all but 95088.
 Each repair of order had exposed more seeds. [A replay of the list](../gone-lines-in-lists.md) has replaced those repairs, and ended seeds 95094, 96076, 96136 and 97212.
-
-With all of those fixes, 99 of 100 seeds from 99200 passed, with 101,668 steps. In 99259, `--all` leaves out two held lines, as it does without the fixes. A bot had settled an edit that held those lines too, and another contender's side then showed them as removed. It has not been traced further, and is in `open-stories.jsonl`.
 
 With seed 95134 the account did not know a refusal: a change cannot be kept while its file has lost its path. It now decides that conflict first, as advised.
 

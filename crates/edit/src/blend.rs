@@ -7,7 +7,7 @@ use std::ops::Range;
 use ogv_core::{Contender, EditId, Error, FileView, Proposal, Result, Side, error, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::contest::{copied_lines, ends, is_decision, require_sides, sides};
+use crate::contest::{copied_lines, ends, is_decision, only_held_again, require_sides, sides};
 use crate::decide::lines_by;
 use crate::hunks::require_whole;
 use crate::line::{
@@ -248,8 +248,9 @@ impl<'a> Blend<'a> {
         {
             return Err(clash("the file is binary or large"));
         }
-        let (mut versions, spared) =
+        let (mut versions, mut spared) =
             (versions_to_merge(view, &ends)?, draft.kept_meanwhile(view, &ends, rivals));
+        spared.extend(only_held_again(view, edits));
         for Version { base, lines, .. } in versions.iter_mut().filter(|_| !spared.is_empty()) {
             let has = FxHashSet::from_iter(ids(lines));
             base.retain(|line| line.id().is_none_or(|id| has.contains(&id) || !spared.contains(&id)));

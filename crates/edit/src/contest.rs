@@ -227,6 +227,27 @@ pub(crate) fn copied_lines<'a>(
     })
 }
 
+/// The lines that some of `edits` remove, but only to offer them again by another edit of the same operation. The undo of
+/// a decision does that, and has not chosen against them.
+pub(crate) fn only_held_again(view: &FileView, edits: &[&Contender]) -> BTreeSet<LineId> {
+    let op = |each: &Contender| view.source(each.source).edit.op;
+    let mut offers = BTreeMap::new();
+    for each in edits {
+        offers.extend(copied_lines(view, each).map(|id| ((id, op(each)), each.source)));
+    }
+    let (mut again, mut struck) = (BTreeSet::new(), BTreeSet::new());
+    for each in edits.iter().filter(|each| !offers.is_empty() && !is_decision(view, each)) {
+        let has = BTreeSet::from_iter(sides(each).iter().flat_map(|side| line_ids(view, &side.lines)));
+        for id in
+            sides(each).iter().flat_map(|side| line_ids(view, &side.base)).filter(|id| !has.contains(id))
+        {
+            let is_offered = offers.get(&(id, op(each))).is_some_and(|by| *by != each.source);
+            if is_offered { &mut again } else { &mut struck }.insert(id);
+        }
+    }
+    &again - &struck
+}
+
 /// Those of `edits` whose lines were read, with their own sides or with those of one that is built on them.
 pub(crate) fn with_sides(mut edits: Vec<&Contender>) -> Vec<&Contender> {
     let by_source = BTreeMap::from_iter(edits.iter().map(|each| (each.source, *each)));

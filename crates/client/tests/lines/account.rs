@@ -76,17 +76,6 @@ fn the_ended_stories_of_lists_pass() {
     }
 }
 
-/// The README's known issues of lists, each with its seed. When one is fixed, take it out, and give it a test of its own.
-#[test]
-fn the_open_stories_of_lists_still_fail() {
-    for line in include_str!("open-stories.jsonl").lines() {
-        let (seed, (endings, history)): (u32, (u8, Vec<Step>)) = serde_json::from_str(line).unwrap();
-        let outcome =
-            run_at(Level::SUPPORTED, async |world| Play::through(world, true, endings, &history).await);
-        assert!(outcome.is_err(), "the story of seed {seed} passes now");
-    }
-}
-
 fn play(are_lists: bool, varied: fn(Vec<Step>) -> Vec<Step>) {
     let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
     let through = |endings, history: &[Step]| {

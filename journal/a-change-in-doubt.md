@@ -72,7 +72,7 @@ uses `acknowledged`, and goes on. A running mirror to Git fixes no cut: it adds 
 
 - If the new attempt fails, the old one stays pending until its witness is back or replaced. That takes two faults at once, and a condition that fails or an edit that lands in the first second.
 - A driver that has restarted cannot help while the witness is down, as its group can then give no look. No change to several files lands until that node is back or replaced, as after any two such faults.
-- A node that has never heard of the attempt holds nothing for it. That takes a third fault, as the attempt was saved two round trips before its `Publish`.
+- A node that has never heard of the attempt holds nothing for it. That takes a third fault, as the attempt was saved on a majority before its `Publish`.
 - While any attempt is in doubt, nodes check every edit, also one that its client has just checked. More of a hot file's edits are then held. Not measured.
 
 ## What the simulator found afterwards

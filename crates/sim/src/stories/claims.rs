@@ -137,6 +137,49 @@ fn in_a_regional_partition_changes_land_only_at_home_and_edits_of_one_file_every
     assert_eq!(world.conflicts(1, &clients[1]), []);
 }
 
+/// Nodes 0 and 2 drive them, while up to two of the six ways between the seats stand still.
+#[test]
+fn of_two_rivals_one_is_held_whichever_messages_are_late() {
+    for (blocked, delay) in (0..64u8).flat_map(|links| [0, 50].map(|delay| (links, delay))) {
+        if blocked.count_ones() > 2 {
+            continue;
+        }
+        let (mut world, clients) = start(3, 3, Placement::Global);
+        let first = world.sign(0, &clients[0], &["a", "b"], "first");
+        assert!(!world.deliver(0, &clients[0], &first));
+        let rivals =
+            [(0, "zero"), (2, "two")].map(|(at, text)| (at, world.sign(at, &clients[at], &["f", "g"], text)));
+        let links = [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)].into_iter().enumerate();
+        for (_, (from, to)) in links.filter(|(bit, _)| blocked >> bit & 1 == 1) {
+            world.block(NodeId(from), NodeId(to));
+        }
+        let landings = rivals.map(|(at, change)| {
+            let client = clients[at].clone();
+            let landing = world.spawn(at, async move { Ok(client.deliver(&change).await?.held) });
+            world.run_for(delay);
+            landing
+        });
+        world.run_for(400);
+        world.network.blocked.clear();
+        let are_held = landings.map(|landing| world.finish("a rival", landing).unwrap());
+        assert_ne!(are_held[0], are_held[1], "links {blocked:06b}, {delay} ms apart");
+        assert_eq!(world.text(1, &clients[1], "g"), if are_held[0] { "two\n" } else { "zero\n" });
+    }
+}
+
+#[test]
+fn a_change_takes_two_round_trips_in_a_cluster_of_one_group() {
+    let (mut world, clients) = start(3, 3, Placement::Global);
+    let mut time_for = |paths, text| {
+        let (parcel, began) = (world.sign(0, &clients[0], paths, text), world.now);
+        assert!(!world.deliver(0, &clients[0], &parcel));
+        world.now - began
+    };
+    let [_, edit, change] =
+        [time_for(&["f", "g"], "first"), time_for(&["f"], "edit"), time_for(&["f", "g"], "change")];
+    assert!(2 * change < 5 * edit, "{edit} ms for an edit, and {change} for a change");
+}
+
 /// Two of the three seats are in the driver's region.
 #[test]
 fn a_dead_drivers_change_blocks_no_rival_in_a_cluster_of_two_regions() {
@@ -247,8 +290,9 @@ fn a_change_that_was_tried_before_a_short_cut_is_tried_again() {
 /// The driver freezes. A witness crashes with a `Void` that it has just sealed, and the driver wakes.
 #[test]
 fn a_void_that_is_saved_late_takes_out_no_change_that_has_landed() {
-    for delay in [50, 90, 110] {
-        let (mut world, clients) = start(3, 3, Placement::Global);
+    // It must not have asked a witness yet. With a fourth region its look takes a round trip of its own.
+    for (regions, delay) in [(3, 50), (3, 60), (3, 70), (4, 50), (4, 90), (4, 110)] {
+        let (mut world, clients) = start(regions, regions, Placement::Global);
         let first = world.sign(0, &clients[0], &["a", "b"], "first");
         assert!(!world.deliver(0, &clients[0], &first));
         let change = world.sign(0, &clients[0], &["f", "g"], "new");

@@ -59,6 +59,10 @@ pub struct Session {
     /// Their latest clock, and the latest of ours that they have.
     pub heard: u64,
     pub told: u64,
+    /// Their own stream, once they have pushed a pack of it.
+    pub writes: Option<StreamId>,
+    /// How many of our own packs they held when they last answered as a ready seat.
+    pub vouched_for: u64,
     held: BTreeMap<StreamId, u64>,
     /// What they knew to be saved when they last said what they hold.
     saved: BTreeMap<StreamId, u64>,

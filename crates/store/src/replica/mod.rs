@@ -5,6 +5,7 @@
 //! in the first report of each peer, everything that was ever counted on its behalf.
 
 mod copying;
+mod crossing;
 mod joining;
 mod link;
 #[cfg(test)]
@@ -16,9 +17,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use copying::Stream;
+pub use crossing::Crossing;
 use joining::Standing;
 use link::Link;
-use ogv_core::{Group, NodeId, Position, StreamId};
+use ogv_core::{Cut, Group, NodeId, Position, StreamId};
 use writing::Own;
 
 use crate::Tuning;
@@ -136,6 +138,8 @@ pub struct Replica {
     /// Other writers' streams, with packs here that are not known to be saved.
     undecided: BTreeSet<StreamId>,
     as_of: Option<Duration>,
+    /// All that any peer has said it holds, and that may have been acknowledged.
+    claimed: Cut,
     /// When the answer to a fetch was last seen to be on its way.
     arrived_at: Option<Duration>,
     /// The first pack of each accepted loss. Peers may claim it and be unable to give it.
@@ -176,6 +180,7 @@ impl Replica {
             unannounced: BTreeSet::new(),
             undecided: BTreeSet::new(),
             as_of: None,
+            claimed: Cut::default(),
             arrived_at: None,
             given_up: Vec::new(),
             own: Own::new(stream),
@@ -263,6 +268,9 @@ impl Replica {
         let caller = report.incarnations.get(holder).copied().unwrap_or_default();
         self.links[link].called_by(caller.random, self.now);
         let current = caller == self.incarnations[holder];
+        if let Some(push) = push.as_ref().filter(|_| current) {
+            self.links[link].session.writes = Some(push.stream);
+        }
         // The records go in before the claims, which would otherwise start a fetch of them.
         let deferred = current && push.is_some_and(|push| self.pushed(link, ticket, push));
         self.hear(link, report, false);
@@ -281,6 +289,7 @@ impl Replica {
             }
             self.merge_incarnations(&report.incarnations);
             if self.hear(link, &report, true) {
+                self.note_answer(link, &report, word);
                 self.witnessed(link, call.sent_at, word);
             }
         }
@@ -288,6 +297,7 @@ impl Replica {
 
     /// Believes a report only if it went from the sender's current incarnation to ours. Says whether it did.
     fn hear(&mut self, link: usize, report: &Report, is_answer: bool) -> bool {
+        self.note_claims(link, report);
         let current = |holder: usize| report.incarnations.get(holder) == Some(&self.incarnations[holder]);
         if self.is_fenced() || !current(self.me) || !current(self.links[link].holder) {
             return false;

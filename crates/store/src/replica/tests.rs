@@ -51,6 +51,30 @@ fn the_vote_of_a_replaced_process_saves_nothing() {
 }
 
 #[test]
+fn a_pack_may_have_crossed_if_any_seat_has_said_that_it_holds_it() {
+    let all = [(0, 1), (2, 7)].map(|(node, number)| Position { stream: stream_of(node), number });
+    // A seat that is recovering may have lost a pack that was acknowledged.
+    for (word, known) in
+        [(Word::Recovering, Crossing::Awaited), (Word::Ready, Crossing::Within(all.into_iter().collect()))]
+    {
+        let mut replica = ready();
+        replica.step(TICK, Input::Sealed(first_record(0)));
+        let pushes = replica.step(TICK, Input::Written { stream: stream_of(0), synced: true });
+        let to_first = |output| match output {
+            Output::Tell { call, .. } if call.to == NodeId(1) => Some(call),
+            _ => None,
+        };
+        let call = pushes.into_iter().find_map(to_first).unwrap();
+        // Node 2 asks how far this seat is, while the answer of node 1 is on its way.
+        let claims = vec![Claim { stream: stream_of(2), held: 7, saved: 7 }];
+        let asking = Report { claims, ..report(CURRENT, 0) };
+        replica.step(TICK, Input::Told { from: NodeId(2), ticket: 0, report: asking, push: None });
+        replica.step(TICK, Input::Answered { call, report: Some(report(CURRENT, 1)), word });
+        assert_eq!(replica.crossing(1), known);
+    }
+}
+
+#[test]
 fn a_pack_is_lost_only_if_every_holder_lacks_it_after_hearing_that_it_was_saved() {
     let mut replica = ready();
     let mut lost_after = |from, held, saved| {

@@ -26,7 +26,7 @@ use crate::message::{self, Answer, Message, Report, Telling, Word};
 use crate::packing::{Packer, Unpacker};
 use crate::recent::Recent;
 use crate::record::total_bytes;
-use crate::replica::{Input, Replica, Start, Ticket};
+use crate::replica::{Crossing, Input, Replica, Start, Ticket};
 use crate::{Config, Peers, Tuning};
 
 /// How long a writer waits for its disk or for a majority.
@@ -60,6 +60,8 @@ pub struct Store {
     room: Notify,
     /// A write to any log ended.
     written: Notify,
+    /// The newest version of the layout that any peer has named.
+    newest_layout: AtomicU64,
     counters: Counters,
 }
 
@@ -190,6 +192,7 @@ impl Store {
             changed: Notify::new(),
             room: Notify::new(),
             written: Notify::new(),
+            newest_layout: AtomicU64::new(0),
             counters: Counters::default(),
         });
         tokio::spawn(upkeep::run(Arc::downgrade(&store), catalog));
@@ -237,6 +240,7 @@ impl Store {
     fn compare_layouts(&self, other: NodeId, version: u64) -> bool {
         let own = self.layout_version();
         if own != version {
+            self.newest_layout.fetch_max(version, Ordering::SeqCst);
             self.peers.layout_differs(other, version);
         }
         own >= version
@@ -433,6 +437,26 @@ impl Store {
                 NoMajority,
                 "a majority of the replica group has not confirmed the write. It may still land; send it again"
             ),
+        }
+    }
+
+    /// A cut that has `own`, which is [saved](Store::saved). Whoever is told that a pack beyond the cut is saved, and then
+    /// asks for all that has been acknowledged or calls this, finds `own`. Only a writer in a cluster of one group can tell.
+    /// It may wait for ever, and so may whoever waits for the cut.
+    pub async fn crossing(&self, own: Position) -> Option<Cut> {
+        loop {
+            let changed = self.changed.notified();
+            let crossing = {
+                let state = self.state.lock();
+                let is_alone = state.layout.groups.len() == 1
+                    && self.newest_layout.load(Ordering::SeqCst) <= state.layout.version;
+                state.seat().ok().filter(|_| is_alone && own.stream == self.stream)?.1.crossing(own.number)
+            };
+            match crossing {
+                Crossing::Within(cut) => return Some(cut),
+                Crossing::Awaited => changed.await,
+                Crossing::Unknown => return None,
+            }
         }
     }
 

@@ -6,16 +6,19 @@
 //! change itself puts nothing in the tree, and says that no later attempt may.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{join, join_all, try_join};
 use ogv_core::api::{Driving, Hindrance, SetFacts, Verdict};
 use ogv_core::{
     Allowance, Attempt, Body, Claim, ClaimKind, Code, Cut, Error, FileId, NodeId, OpId, Position,
 };
 use ogv_core::{Result, Signed, Step, Token, fail};
+use ogv_view::PendingClaim;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::judgement::{Contest, Next};
@@ -59,6 +62,9 @@ struct Own {
     attempt: Attempt,
     /// It has not ended, and no witness can have signed a `Publish` for it or be about to.
     may_void: bool,
+    signed_at: Instant,
+    /// Its pack, once that is saved.
+    saved_in: Option<Position>,
 }
 
 impl Drop for Own {
@@ -119,11 +125,19 @@ impl Claims {
                 return Ok(Err(changed));
             }
         }
-        let (own, attempt, granted_at) = driver.sign_attempt().await?;
+        let (mut own, attempt, granted_at) = driver.sign_attempt().await?;
         entrant.riders.push(attempt.bytes);
+        // What it replaces ends in the same pack, or it would have to wait for that.
+        for (earlier, step) in driver.replaced() {
+            let (ending, granted_at) =
+                self.signer.sign(live, Body::Step { claim: earlier.id, step }, &[]).await?;
+            entrant.riders.push(ending.bytes);
+            entrant.needs.extend([earlier.at, granted_at]);
+        }
         entrant.needs.add(granted_at);
         entrant.seen = live.reach(&entrant.needs).await?;
         let position = self.signer.packer.enter(entrant, checked).await?;
+        own.saved_in = Some(position);
         Ok(Ok((position, driver.spawn(Some(own)).await?)))
     }
 
@@ -216,13 +230,32 @@ impl Driver {
         let (signed, granted_at) =
             claims.signer.sign(&self.live, Body::Claim(attempt.claim(change).into()), &[]).await?;
         claims.own.lock().insert(signed.id, Stage::Driven);
-        Ok((Own { claims: claims.clone(), id: signed.id, attempt, may_void: true }, signed, granted_at))
+        let (id, signed_at) = (signed.id, Instant::now());
+        Ok((
+            Own { claims: claims.clone(), id, attempt, may_void: true, signed_at, saved_in: None },
+            signed,
+            granted_at,
+        ))
+    }
+
+    /// This node's attempts that linger for the change to be made again, each with the step that ends it.
+    fn replaced(&self) -> Vec<(PendingClaim, Step)> {
+        let Some(age) = self.claim().first else { return Vec::new() };
+        let lingering = Vec::from_iter(
+            self.claims.own.lock().iter().filter(|it| *it.1 == Stage::Lingering).map(|it| *it.0),
+        );
+        let pending = lingering.into_iter().filter_map(|id| self.live.view.pending_claim(id));
+        pending
+            .filter(|it| it.age == age)
+            .filter_map(|it| it.attempt.map(|attempt| (it, attempt.failure())))
+            .collect()
     }
 
     async fn save_attempt(&self) -> Result<Own> {
-        let ((own, signed, _), signer) = (self.sign_attempt().await?, &self.claims.signer);
+        let ((mut own, signed, _), signer) = (self.sign_attempt().await?, &self.claims.signer);
         let entrant = signer.entrant(&self.live, signed, Cut::clone(&self.live.view.cut())).await?;
-        signer.packer.enter(entrant, Instant::now()).await.map(|_| own)
+        own.saved_in = Some(signer.packer.enter(entrant, Instant::now()).await?);
+        Ok(own)
     }
 
     /// Sees one attempt to its end. With `None`, the change has not ended with it.
@@ -232,7 +265,7 @@ impl Driver {
             return Ok(Some(self.linger(own, Vec::new())));
         }
         let mut contest = Contest::new(change.age().expect("a change is a claim"), own.id, driving.remakes);
-        let (mut looked, mut may_look_again) = (self.look().await?, self.edits() <= 2 * WIDE);
+        let (mut looked, mut may_look_again) = (self.first_look(&own).await?, self.edits() <= 2 * WIDE);
         loop {
             let token = self.live.view.now()?.token;
             let Some((Verdict { rivals, obstacles, .. }, standing)) = self.trial(&mut own, &token).await?
@@ -292,6 +325,22 @@ impl Driver {
                 Err(behind) if behind.code == Code::Behind => self.check_deadline()?,
                 looked => return looked.map(|()| began),
             }
+        }
+    }
+
+    /// As [`Driver::look`]. A condition needs all that was acknowledged before its claim was, which votes do not tell.
+    async fn first_look(&self, own: &Own) -> Result<Instant> {
+        let Some(pack) = own.saved_in.filter(|_| self.claim().read.is_none()) else {
+            return self.look().await;
+        };
+        let mut by_votes = pin!(self.claims.look_by_votes(&self.live, pack).fuse());
+        if let Ok(Some(())) = timeout(VOTES_WAIT, &mut by_votes).await {
+            return Ok(own.signed_at);
+        }
+        tokio::select! {
+            biased;
+            Some(()) = by_votes => Ok(own.signed_at),
+            looked = self.look() => looked,
         }
     }
 
@@ -491,15 +540,17 @@ impl Driver {
     }
 
     /// Leaves an attempt pending until its change's next is saved, or for a moment.
-    fn linger(&self, own: Own, obstacles: Obstacles) -> Landing {
+    fn linger(&self, mut own: Own, obstacles: Obstacles) -> Landing {
         let (live, age) = (self.live.clone(), self.request.change.age().expect("a change is a claim"));
         let patience = LINGER + DRIVING_AN_EDIT * self.edits() as u32;
         self.claims.own.lock().insert(own.id, Stage::Lingering);
         tokio::spawn(async move {
             timeout(patience, live.until(|_| live.view.attempts_pending(age) > 1)).await.ok();
+            let is_in_view = own.saved_in.is_some_and(|pack| live.view.cut().contains(pack));
             if live.view.pending_claim(own.id).is_some() {
                 own.claims.take_steps(&live, &[(own.id, own.attempt.failure())], &live.view.cut()).await.ok();
             }
+            own.may_void &= !(is_in_view && live.view.has_ended(own.id));
             drop(own);
         });
         Landing { step: None, obstacles, ended_at: None }

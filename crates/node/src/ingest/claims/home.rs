@@ -6,7 +6,7 @@ use std::hash::BuildHasher;
 
 use ogv_core::api::{Call, Reply, Request, Response, Saved, Saving, no_home};
 use ogv_core::{
-    Body, Code, Cut, Edit, Error, Group, Layout, NodeId, Operation, PublicKey, Result, Token, error,
+    Body, Code, Cut, Edit, Error, Group, Layout, NodeId, Operation, Position, PublicKey, Result, Token, error,
 };
 use rustc_hash::FxBuildHasher;
 use tokio::time::{Instant, sleep};
@@ -60,6 +60,14 @@ impl Claims {
             }
             sleep(WITNESS_PAUSE).await;
         }
+    }
+
+    /// A look for an attempt that has just been saved in this pack, which takes no further round trip. Only a cluster of
+    /// one group has it, as the seats' votes for the pack then name every attempt that could have missed this one.
+    pub(super) async fn look_by_votes(&self, live: &LiveView, pack: Position) -> Option<()> {
+        let cut = self.query.store.crossing(pack).await?;
+        self.feeds.losses.check_none_missing().ok()?;
+        reach(live, &self.feeds.losses.without_void(cut)).await.ok()
     }
 
     async fn is_home_lost(&self, layout: &Layout) -> bool {

@@ -9,6 +9,8 @@ pub const DRIVING_AN_EDIT: Duration = Duration::from_micros(500);
 pub const APPLYING: Duration = Duration::from_secs(5);
 /// A look that began longer ago may lack edits that have landed since, which a `Publish` would push out.
 pub const FRESH_LOOK: Duration = Duration::from_secs(1);
+/// A look by votes that takes longer may be waiting for a pack that will never come, so a whole look begins beside it.
+pub const VOTES_WAIT: Duration = Duration::from_millis(50);
 /// A change to more files than this takes so long to try that a second look would be as old as the first.
 pub const WIDE: usize = 64;
 /// How long rivals are waited for between two trials.

@@ -1,0 +1,44 @@
+# A change's look comes with its votes
+
+## The problem
+
+A rate holds only if its p99 is under 500 ms. Changes to several files are 8% of the load, so they set that p99. Each took three round trips: one to save its attempt, one to look for rivals, and one for a witness's `Publish`.
+From the far region that is 300 ms before any queue, and each of the three also waits for ticks, syncs and the view. An idle cluster had a p99 of 370 to 410 ms.
+
+## The choice
+
+The seat that votes for a pack says in the same answer what else it holds. In a cluster of one group, that is all that a look would find, so the driver uses it. [Packs that cross](../docs/replication.md#packs-that-cross) has the rule and its proof.
+An attempt that lingers for its change to be made again now ends in the pack of its successor. Its `Void` used to travel during the look.
+
+`peak` at 1,000 a second for 10 s, on three nodes with round trips of 60, 100 and 150 ms, on a busy machine. The builds took turns.
+
+| | Before | After |
+|---|---|---|
+| p99 of all operations, ms | 410; 367 | 281; 248 |
+| The same in the far region | 438; 403 | 307; 295 |
+| p99 of changes to several files | 864; 741 | 573; 508 |
+| Operations that were held | 224; 234 | 177; 149 |
+
+Fewer are held because a change is pending for a shorter time. The lingering attempt's gain was not measured alone.
+
+## A wrong guess
+
+We first meant to take only the voter's answer. That is sound between two attempts that both do so. But an ordinary look finds only what has been *acknowledged*, and a writer does not know its pack to be saved while the vote is on its way.
+So a rival could be saved on the two other seats, ask the writer and the third seat, and miss the attempt, while the vote missed the rival. That rival's question carries its claims, so the writer now counts all that any seat has claimed.
+
+## Options
+
+All but the choice were only reasoned.
+
+| Option | Why not |
+|---|---|
+| The first witness looks and tries, as it has the pack half a round trip sooner. It works for any number of groups. | The driver would have asked it before any trial. If it then died, a stale attempt could be neither published nor voided: one fault would block every rival. |
+| The driver asks after a trial with no look, and the witness checks for rivals | The same, unless each driver can learn whether its rival has seen it. |
+| Every look waits for writers' unsaved packs too | It is the simpler proof. But with full disks `latest` would be incomplete, and a backup refused. |
+| Seats stamp each pack and each report with a logical clock, and a look needs reports with a later stamp than its pack's | It would give any number of groups the same gain. It needs a clock that survives a lost disk, and a second figure for each group in every message of the feed. This is the next thing to try. |
+| All claims go to one group | Three nodes would drive every change of a large cluster. |
+
+## What is left
+
+- A cluster of several groups, or with a region that only has a copy, still takes three round trips. So does a change with a condition, and one more for its witness's own look.
+- A change that gives way to an older rival takes four: its attempt, the `Void`, another attempt, and the end of that.

@@ -25,6 +25,7 @@ These replace what the pages below say on the same subjects.
 | [A change in doubt](a-change-in-doubt.md) | What the rest of a cluster does when a change's driver and a witness fail together |
 | [A held edit has no turn of its own](holds.md) | Why a stale edit needs no announcing |
 | [Notes for directory moves](notes-for-directory-moves.md) | How a late file learns of a move |
+| [A branch is read through a lens](reading-a-branch.md) | How every reader works on a branch, and none reads main in its place |
 | [A list's entry is an edit that cannot conflict](entries.md) | Insertions that cannot conflict |
 | [A list is replayed to place its gone lines](gone-lines-in-lists.md) | Where an undo puts a line back among entries |
 | [A line with no newline keeps its place](a-lent-newline.md) | Why no two lines of a list change their order |

@@ -102,7 +102,7 @@ fn in_our_words(usage: &clap::Error) -> Option<clap::Error> {
         "pull" | "fetch" | "rebase" | "stash" => "`ogv sync` brings in others' work, and keeps yours",
         "merge" => "`ogv submit` puts a branch into main, and `ogv sync` brings in others' work",
         "restore" | "reset" => "`ogv sync --discard PATH` throws away your changes",
-        "checkout" => "`ogv clone URL DIR --at TAG` gives an older tree",
+        "checkout" => "`ogv switch NAME` goes to a branch, and `ogv sync --at TAG` to an older tree",
         "revert" => "`ogv undo OP` takes an operation back",
         "rm" => "remove the file, and then run `ogv land`",
         _ => return None,

@@ -50,7 +50,9 @@ class Copies:
         """A sync that has made its last check, and whose first `call` is put off until the block ends."""
         self.log.write_text("")
         inject = f"inject={call}:delay_enter=2s{then}:when=1"
-        options = ["-e", f"trace={call},renameat2", *NO_RENAME_FLAGS] if as_on_nfs else ["-e", f"trace={call}"]
+        options = (
+            ["-e", f"trace={call},renameat2", *NO_RENAME_FLAGS] if as_on_nfs else ["-e", f"trace={call}"]
+        )
         self.running = self.strace([*options, "-e", inject], "sync")
         self.wait_for(rf"{call}\(")
         yield

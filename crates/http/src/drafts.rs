@@ -50,10 +50,14 @@ pub struct Wish {
     move_directories: Vec<DirectoryMove>,
     /// Instead of those: takes back what is left of some operations.
     undo: Option<Undoing>,
+    /// Instead: makes the change with this id again on the branch.
+    pick: Option<String>,
     /// Instead: grants a key to an agent.
     grant: Option<crate::keys::NewKey>,
     /// Instead: stops this public key, and the agents that it has granted, for good.
     revoke: Option<String>,
+    /// Instead: starts, reviews, tests, submits or closes the branch.
+    act: Option<crate::branches::Act>,
     /// Lets each file apply or be held alone. Otherwise the change lands whole, or is held whole.
     #[serde(default)]
     each_file: bool,
@@ -196,6 +200,8 @@ pub async fn draft(Caller(client): Caller, body: Bytes) -> Answer<Drafted> {
     let is_splice = |change: &FileChange| change.text.is_none() && change.decide.is_none();
     let is_quick = !is_large
         && wish.undo.is_none()
+        && wish.act.is_none()
+        && wish.pick.is_none()
         && wish.move_directories.is_empty()
         && wish.change.iter().all(is_splice);
     let (drafting, runtime) = (Box::pin(wish.draft(client)), tokio::runtime::Handle::current());
@@ -217,6 +223,25 @@ impl Wish {
             .drafting_for(client.welcome().await?.caller.id)
             .with_labels(std::mem::take(&mut self.labels));
         let (message, dry_run) = (std::mem::take(&mut self.message), self.dry_run);
+        let has_files = self.create.len() + self.change.len() + self.move_directories.len() > 0;
+        let others = [
+            has_files,
+            self.undo.is_some(),
+            self.grant.is_some(),
+            self.revoke.is_some(),
+            self.if_unchanged.is_some(),
+        ];
+        if self.pick.is_some() && others.contains(&true) {
+            fail!(Malformed, "a `pick` stands alone"; "make it a draft of its own");
+        }
+        if let Some(act) = self.act.take() {
+            if dry_run || self.pick.is_some() || others.contains(&true) {
+                fail!(Malformed, "an `act` stands alone"; "make it a draft of its own");
+            }
+            let sealed = Box::pin(act.sign(&client, &message)).await?;
+            let operations = sealed.stages.iter().flatten().map(Envelope::unsigned).collect();
+            return Ok(Drafted { op: Some(sealed.op.to_string()), operations, foreseen: None });
+        }
         if self.grant.is_some() || self.revoke.is_some() {
             let is_alone = self.create.len() + self.change.len() + self.move_directories.len() == 0;
             let outgoing = match (self.grant, self.revoke) {
@@ -258,6 +283,9 @@ impl Wish {
     }
 
     async fn plan(self, client: &Client, given: Option<Token>) -> Result<Plan> {
+        if let Some(op) = &self.pick {
+            return Box::pin(client.plan_pick(op, None)).await;
+        }
         let Self { create, change, move_directories, undo, each_file, anew, .. } = self;
         if let Some(Undoing { op, author, labels, paths }) = undo {
             if create.len() + change.len() + move_directories.len() > 0 {

@@ -79,7 +79,7 @@ fn touched(files: impl IntoIterator<Item = (FileId, RepoPath)>) -> Vec<Touched> 
 pub struct Logged {
     #[serde(flatten)]
     summary: Summary,
-    /// `edits`, `decision`, `staged`, `publish`, `grant`, `revoke`, `tag` or `genesis`.
+    /// `edits`, `decision`, `staged`, `publish`, `grant`, `revoke`, `tag`, `protect` or `genesis`.
     #[schema(value_type = String)]
     kind: OpKind,
     /// It came too late or its condition failed, so it has changed nothing and is in no conflict.

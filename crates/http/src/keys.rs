@@ -23,16 +23,19 @@ pub struct NewKey {
     /// Whether it may grant keys to other agents.
     #[serde(default)]
     can_grant: bool,
+    /// Whether it can land only on branches.
+    #[serde(default)]
+    branches_only: bool,
 }
 
 impl NewKey {
     pub async fn sign(self, client: &Client, message: &str) -> Result<Outgoing> {
-        let Self { key, name, write, expires, can_grant } = self;
+        let Self { key, name, write, expires, can_grant, branches_only } = self;
         let grant = Grant { key: key.parse()?, name, kind: Kind::Agent, admin: false, vouch: false };
         client
             .sign_grant(
                 grant,
-                Limits { write: write.map(typed).transpose()?, expires, can_grant, branches_only: false },
+                Limits { write: write.map(typed).transpose()?, expires, can_grant, branches_only },
                 message,
             )
             .await

@@ -3,6 +3,7 @@
 mod auth;
 mod batch;
 mod body;
+mod branches;
 mod conflicts;
 mod contain;
 mod drafts;
@@ -127,6 +128,9 @@ fn calls() -> OpenApiRouter {
         .routes(routes!(outcomes::watch))
         .routes(routes!(history::log))
         .routes(routes!(history::operation))
+        .routes(routes!(branches::branches))
+        .routes(routes!(branches::branch))
+        .routes(routes!(branches::rules))
         .routes(routes!(drafts::draft))
         .routes(routes!(operations::submit))
         .routes(routes!(repository::welcome))

@@ -91,6 +91,14 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
     let last = ops.last().filter(|_| batch.outcome);
     let last = last.map(|last| last.op.clone());
     let saving = Saving { driving: Some(api::Driving::default()), ..ops.into() };
+    // With `branch`, a change to main is refused, unless it is the merge that a `submit` has drafted.
+    let is_merge =
+        |last: &Submission| Signed::decode(last.op.clone()).is_ok_and(|it| it.op.merging().is_some());
+    let client = if client.branch_name().is_some() && saving.ops.last().is_some_and(is_merge) {
+        client.on_main()
+    } else {
+        client
+    };
     let saved = client.live().save(saving).await;
     // A change whose condition has failed is not saved, and its outcome says so.
     let changed = saved

@@ -65,6 +65,8 @@ pub struct When {
     after: Option<String>,
     /// A token or a tag. The answer has exactly its operations.
     at: Option<String>,
+    /// An open branch, in place of main.
+    branch: Option<String>,
 }
 
 /// The request's client, aimed by [`When`].
@@ -74,7 +76,8 @@ impl<S: Sync> FromRequestParts<S> for Caller {
     type Rejection = Failure;
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
         let client: Client = parts.extensions.remove().expect("every call is behind the guard");
-        let Params(When { after, at }) = Params::from_request_parts(parts, state).await?;
+        let Params(When { after, at, branch }) = Params::from_request_parts(parts, state).await?;
+        let client = if let Some(name) = branch { client.on_branch(&name)? } else { client };
         if let Some(after) = after {
             client.observe(&after.parse()?)?;
         }

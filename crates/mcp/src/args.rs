@@ -54,6 +54,30 @@ arguments! {
         pub end: Option<u32>,
     }
 
+    pub struct Switch {
+        /// A branch, or "main".
+        pub name: String,
+        /// Start it. Otherwise it must be open.
+        #[serde(default)]
+        pub create: bool,
+        /// With `create`: a tag, for a release line.
+        pub from: Option<String>,
+        /// With `create`: what it is for.
+        pub message: Option<String>,
+    }
+
+    pub struct Branch {
+        /// Without it, the open branches are listed.
+        pub name: Option<String>,
+        /// Show only the changes within this.
+        #[serde(default)]
+        pub path: String,
+        /// Of one branch, counted from 1.
+        pub page: Option<usize>,
+        /// Of the list: where the last answer stopped.
+        pub after: Option<String>,
+    }
+
     pub struct Read {
         /// From the repository's root.
         pub path: String,
@@ -247,6 +271,25 @@ signing! {
         /// With `content`: from the first line of that read.
         #[serde(skip_serializing)]
         pub version: Option<String>,
+    }
+
+    pub struct Review {
+        /// The branch.
+        pub name: String,
+        /// From the first line of `branch`, as you read it.
+        pub state: String,
+        /// False rejects it.
+        pub approve: bool,
+    }
+
+    pub struct Pick {
+        /// The change's id.
+        pub op: String,
+    }
+
+    pub struct Ending {
+        /// The branch.
+        pub name: String,
     }
 
     pub struct Undo {

@@ -37,7 +37,7 @@ pub async fn briefs(client: &Client, reader: &mut Reader, outlines: &[Conflict])
 
 impl Agent {
     pub async fn show_conflicts(&self, asked: args::Conflicts) -> Result<String> {
-        let (reader, client) = (&mut self.memory().await.reader, self.latest().await?);
+        let (reader, client) = (&mut self.memory().await.reader, &self.latest().await?);
         let number = asked.page.unwrap_or(1).clamp(1, u32::MAX as usize);
         let (text, more) = match &asked.id {
             Some(id) => whole(client, reader, id, number).await?,
@@ -68,7 +68,7 @@ impl Agent {
     }
 
     pub async fn wait_for_news(&self, asked: args::Wait) -> Result<String> {
-        let client = self.latest().await?;
+        let client = &self.latest().await?;
         let since = match &asked.after {
             Some(token) => client.at_named(token).await?.token(),
             None => self.memory().await.heard.get_or_insert_with(|| client.token()).clone(),

@@ -2,6 +2,7 @@
 //! may share it.
 
 mod args;
+mod branches;
 mod calls;
 mod conflicts;
 mod host;
@@ -17,7 +18,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use ogv_client::reader::Reader;
-use ogv_client::{Client, Home, Options};
+use ogv_client::{Client, Home, MAIN, Options};
 use ogv_core::{Code, Error, Result, SecretKey, Token};
 use rmcp::ServiceExt;
 use rmcp::model::RequestId;
@@ -43,6 +44,8 @@ pub struct Config {
     pub vet: Vet,
     /// For every operation. Without `model`, the agent is asked for it.
     pub labels: BTreeMap<String, String>,
+    /// The branch that it starts on.
+    pub branch: Option<String>,
 }
 
 /// What the agent has been shown and has sent.
@@ -61,6 +64,8 @@ struct Agent {
     config: Config,
     /// That of the given key, and the one that acts.
     clients: OnceCell<(Client, Client)>,
+    /// The one that acts, on the branch that the agent is on.
+    place: parking_lot::Mutex<Option<Client>>,
     /// Held for the whole of a call that uses it, so that calls made at once take effect one by one.
     /// With it are the calls that the host has cancelled since it was last used.
     memory: Mutex<(Memory, mpsc::Receiver<RequestId>)>,
@@ -75,7 +80,7 @@ impl Agent {
     }
 
     /// Connects on first use, so that an outage fails a call and not the host's start.
-    async fn client(&self) -> Result<&Client> {
+    async fn client(&self) -> Result<Client> {
         let Config { home, url, key, signs_as_given, agent, options, vet, .. } = &self.config;
         let connect = || async {
             let client = home.connect(url, key.clone(), options.clone()).await?;
@@ -94,11 +99,29 @@ impl Agent {
             // If this fails, the call goes on under the grant that it has, and meets any outage itself.
             given.without_retries().with_timeout(RENEWAL_WAIT).pass_on_renewal(acting).await.ok();
         }
-        Ok(acting)
+        let mut place = self.place.lock();
+        if place.is_none() {
+            *place = Some(acting.on_branch(self.config.branch.as_deref().unwrap_or(MAIN))?);
+        }
+        Ok(place.as_ref().unwrap_or(acting).clone())
+    }
+
+    /// What it has read elsewhere is no ground for a change there.
+    fn go_to(&self, there: Client, memory: &mut Memory) {
+        *self.place.lock() = Some(there);
+        (memory.reader, memory.searches) = Default::default();
+    }
+
+    /// A client for one call that signs, with the labels of this run.
+    fn signing(&self, client: &Client, memory: &mut Memory, model: Option<String>) -> Client {
+        memory.model = model.or(memory.model.take());
+        let mut labels = self.config.labels.clone();
+        labels.entry("model".into()).or_insert(memory.model.clone().unwrap_or("unknown".into()));
+        client.with_labels(labels).apart()
     }
 
     /// A client that sees all that has been acknowledged, since an agent has no token to pass.
-    async fn latest(&self) -> Result<&Client> {
+    async fn latest(&self) -> Result<Client> {
         let client = self.client().await?;
         client.latest().await?;
         Ok(client)
@@ -109,7 +132,12 @@ impl Agent {
 pub async fn serve(config: Config, host: UnixStream) -> Result<()> {
     let failed = |cause: String| Error::new(Code::Io, format!("the talk with the MCP host failed: {cause}"));
     let ((cancelled, heard), (input, output)) = (mpsc::channel(), host.into_split());
-    let agent = Agent { config, clients: OnceCell::new(), memory: Mutex::new((Memory::default(), heard)) };
+    let agent = Agent {
+        config,
+        clients: OnceCell::new(),
+        place: Default::default(),
+        memory: Mutex::new((Memory::default(), heard)),
+    };
     let (near, far) = tokio::io::duplex(1 << 16);
     tokio::spawn(host::pass_on(input, far));
     let host = host::Host { messages: AsyncRwTransport::new_server(near, output), cancelled };

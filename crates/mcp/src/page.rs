@@ -35,9 +35,14 @@ impl Page {
 
 /// One page of `rows`, counted from 1, and which rows it has.
 pub fn nth(rows: &[String], number: usize) -> (String, Range<usize>) {
+    nth_of(rows, number, LIST_BYTES)
+}
+
+/// The same, for pages of so many `bytes`.
+pub fn nth_of(rows: &[String], number: usize, bytes: usize) -> (String, Range<usize>) {
     let (mut shown, mut page) = (0..0, Page::new(0));
     for _ in 0..number {
-        page = Page::new(LIST_BYTES);
+        page = Page::new(bytes);
         shown = shown.end..shown.end + rows[shown.end..].iter().take_while(|row| page.add(row)).count();
         if page.text.is_empty() {
             break;

@@ -152,7 +152,7 @@ impl Agent {
     }
 
     pub async fn list_operations(&self, asked: args::Log) -> Result<String> {
-        let (client, scope) = (self.latest().await?, path(&asked.path));
+        let (client, scope) = (&self.latest().await?, path(&asked.path));
         let after = match &asked.after {
             Some(prefix) => Some(client.find(prefix).await?),
             None => None,

@@ -74,7 +74,7 @@ impl Agent {
     pub async fn search_tree(&self, asked: args::Search) -> Result<String> {
         let searching = asked.searching()?;
         let from = asked.after.as_deref().map_or(Ok(SearchCursor::default()), str::parse)?;
-        let mut client = self.latest().await?.clone();
+        let mut client = self.latest().await?;
         if let Some(at) = &asked.at {
             client = client.at_named(at).await?;
         }

@@ -1,7 +1,7 @@
 //! The tools' names and descriptions.
 
 use ogv_client::INCOMPLETE;
-use ogv_core::{Code, Result};
+use ogv_core::{Code, Error, Result};
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::model::{CustomRequest, CustomResult, ErrorCode};
 use rmcp::{ErrorData, ServerHandler, tool, tool_handler, tool_router};
@@ -34,8 +34,31 @@ fn in_words(result: Result<String>) -> Answer {
         ),
         Code::UnknownKey => format!("unknown_key: {}; only the user can mend that, so tell them", error.message),
         code if code.retryable() => format!("{} (retryable): {error}", word(code)),
-        code => format!("{}: {error}", word(code)),
+        code => format!("{}: {error}{}", word(code), tool_for(error.hint.as_deref().unwrap_or_default())),
     })
+}
+
+/// Hints about branches name commands, which a model may have no way to run.
+fn tool_for(hint: &str) -> &'static str {
+    match hint.split_once("`ogv ").and_then(|(_, command)| command.split([' ', '`']).next()) {
+        Some("branch" | "land") => {
+            ". Here, `branch` shows branches, and `switch` with create=true starts one"
+        }
+        Some("switch") => ". Here, that is `switch`",
+        Some("diff") => ". Here, that is `branch`",
+        Some("conflicts") => ". Here, `switch` to the branch, and use `conflicts` and `decide`",
+        _ => "",
+    }
+}
+
+/// What is done to a branch is simply asked for again, unlike a change.
+fn repeatable(error: Error) -> Error {
+    match error.code {
+        Code::NotConfirmed => {
+            Error { code: Code::Unavailable, ..error }.with_hint("make the same call again")
+        }
+        _ => error,
+    }
 }
 
 #[tool_router]
@@ -178,6 +201,68 @@ impl Agent {
     async fn undo(&self, call: Call, Parameters(undo): Parameters<args::Undo>) -> Answer {
         let why = undo.why();
         self.answer(self.save(&call, Request::Undo(undo), why).await)
+    }
+
+    /// Go to a branch, start one, or go back to main. Every other tool then reads and saves there. A protected path can change only through a branch.
+    #[tool(annotations(
+        read_only_hint = false,
+        destructive_hint = false,
+        idempotent_hint = true,
+        open_world_hint = false
+    ))]
+    async fn switch(&self, Parameters(asked): Parameters<args::Switch>) -> Answer {
+        self.answer(self.switch_to(asked).await.map_err(repeatable))
+    }
+
+    /// List the open branches, or show one: its changed lines, reviews and tests, and what it still needs.
+    #[tool(annotations(read_only_hint = true, open_world_hint = false))]
+    async fn branch(&self, call: Call, Parameters(asked): Parameters<args::Branch>) -> Answer {
+        self.answer(unless_cancelled(&call, self.show_branch(asked)).await)
+    }
+
+    /// Approve or reject someone else's branch that you have read.
+    #[tool(annotations(
+        read_only_hint = false,
+        destructive_hint = false,
+        idempotent_hint = true,
+        open_world_hint = false
+    ))]
+    async fn review(&self, Parameters(asked): Parameters<args::Review>) -> Answer {
+        self.answer(self.review_branch(asked).await.map_err(repeatable))
+    }
+
+    /// Merge a branch into main, whole, or learn what it lacks.
+    #[tool(annotations(
+        read_only_hint = false,
+        destructive_hint = true,
+        idempotent_hint = true,
+        open_world_hint = false
+    ))]
+    async fn submit(&self, Parameters(asked): Parameters<args::Ending>) -> Answer {
+        self.answer(self.submit_branch(asked).await.map_err(repeatable))
+    }
+
+    /// Make a change from elsewhere again on your branch, such as a fix on a release line.
+    #[tool(annotations(
+        read_only_hint = false,
+        destructive_hint = true,
+        idempotent_hint = false,
+        open_world_hint = false
+    ))]
+    async fn pick(&self, call: Call, Parameters(pick): Parameters<args::Pick>) -> Answer {
+        let why = pick.why();
+        self.answer(self.save(&call, Request::Pick(pick.op), why).await)
+    }
+
+    /// Give up all of a branch's work.
+    #[tool(annotations(
+        read_only_hint = false,
+        destructive_hint = true,
+        idempotent_hint = true,
+        open_world_hint = false
+    ))]
+    async fn close(&self, Parameters(asked): Parameters<args::Ending>) -> Answer {
+        self.answer(self.close_branch(asked).await.map_err(repeatable))
     }
 }
 

@@ -24,6 +24,7 @@ pub enum Request {
     },
     Decide(args::Decide),
     Undo(args::Undo),
+    Pick(String),
 }
 
 impl From<args::Step> for Request {
@@ -44,7 +45,8 @@ impl Agent {
     pub async fn save(&self, call: &Call, request: Request, Why { message, model }: Why) -> Result<String> {
         let start = async { Ok((self.memory().await, self.client().await?)) };
         let (mut memory, client) = unless_cancelled(call, start).await?;
-        let (memory, named) = (&mut *memory, Hash::of(&codec::encode(&request)));
+        let (memory, client) = (&mut *memory, &client);
+        let named = Hash::of(&codec::encode(&(&request, client.branch_name())));
         let only_asks = matches!(&request, Request::Change { steps, .. } if steps.is_empty());
         let is_lost = |it: &Sent| it.news == News::Lost && it.request == named;
         let mut has_changed = false;
@@ -79,11 +81,8 @@ impl Agent {
             return Ok("No change is waiting to be confirmed.".into());
         }
 
-        memory.model = model.or(memory.model.take());
         memory.heard.get_or_insert_with(|| client.token());
-        let mut labels = self.config.labels.clone();
-        labels.entry("model".into()).or_insert(memory.model.clone().unwrap_or("unknown".into()));
-        let client = client.with_labels(labels).apart();
+        let client = self.signing(client, memory, model);
         let Prepared { plan, dry_run, intended, decides } =
             unless_cancelled(call, prepare(&client, memory, request)).await?;
         if plan.is_empty() {
@@ -152,6 +151,7 @@ async fn since(client: &Client, reader: &Reader, lost: &Sent, request: &Request)
             let is_shown = reader.shown_conflict(&decide.id).is_some();
             Ok((false, is_shown && !client.outcome(lost.op).await?.held))
         }
+        Request::Pick(_) => Ok((false, false)),
         Request::Undo(undo) => match client.plan_undo(&undo.parse()).await {
             Err(error) if error.retryable() => Err(error),
             rest => Ok((
@@ -231,6 +231,15 @@ async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Resu
                 dry_run: false,
                 intended: None,
                 decides: Some(seen),
+            }
+        }
+        Request::Pick(op) => {
+            client.latest().await?;
+            Prepared {
+                plan: client.plan_pick(&op, None).await?,
+                dry_run: false,
+                intended: None,
+                decides: None,
             }
         }
         Request::Undo(undo) => {

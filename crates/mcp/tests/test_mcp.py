@@ -11,7 +11,7 @@ import ogv
 import pytest
 
 pytestmark = pytest.mark.anyio
-READING = {"read", "list", "blame", "log", "conflicts", "show", "wait", "search"}
+READING = {"read", "list", "blame", "log", "conflicts", "show", "wait", "search", "branch"}
 START = "one\ntwo\nthree\nfour\nfive\n"
 
 
@@ -103,6 +103,11 @@ async def test_every_tool_is_offered_with_a_plain_schema(host, mode):
         "land",
         "decide",
         "undo",
+        "switch",
+        "review",
+        "submit",
+        "close",
+        "pick",
     }
     assert all(tool.annotations.read_only_hint == (tool.name in READING) for tool in tools)
     assert all(tool.description and "$ref" not in str(tool.input_schema) for tool in tools)
@@ -357,7 +362,10 @@ async def test_cancelled_work_stops_if_unsent_and_applies_once_if_sent(cluster, 
             # By its answer, the cancellations have arrived.
             await call.client.list_tools(cache_mode="refresh")
         assert (await call("edit", **edit, message="Again")).startswith("Landed")
-        assert (text(rival, path), text(rival, kept)) == (START.replace("one", "one" + "\nmore" * turn), "x\n")
+        assert (text(rival, path), text(rival, kept)) == (
+            START.replace("one", "one" + "\nmore" * turn),
+            "x\n",
+        )
         if next(iter(rival.log(path))).message != "Again":
             return
     pytest.fail("the edit was never sent before it was cancelled")

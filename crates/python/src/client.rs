@@ -8,11 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use ogv_client::{Choice, Difference, Grain, Home, Listing, Options, Plan, Search, Undo, Watching, read_key};
-use ogv_core::api::{Content, Searching};
+use ogv_core::api::{BranchFilter, Content, Searching};
 use ogv_core::{Code, Entry, Grant, Kind, Limits, Result, Wanted, fail};
 use pyo3::exceptions::{PyTimeoutError, PyValueError};
 use pyo3::prelude::*;
 
+use crate::branches::{self, Meant};
 use crate::conflicts::{self, parse_seen};
 use crate::file::{Edit, File};
 use crate::job::{Job, Runtime, plain};
@@ -85,6 +86,13 @@ impl Client {
         Py::new(py, Self { runtime: self.runtime.clone(), client: self.client.clone() })
     }
 
+    fn review(&self, (name, state): (String, Option<String>), approves: bool, message: String) -> Job {
+        let work = async move |client: ogv_client::Client| {
+            Ok(client.review(&name, approves, state.as_deref(), &message).await?.op.to_string())
+        };
+        self.job(work, plain)
+    }
+
     fn planning(
         &self,
         edits: &[Py<Edit>],
@@ -143,12 +151,17 @@ impl Client {
         )
     }
 
+    fn on(&self, py: Python<'_>, branch: &str) -> PyResult<Self> {
+        let client = self.client.on_branch(branch).map_err(|error| records::error(py, error, None))?;
+        Ok(Self { runtime: self.runtime.clone(), client })
+    }
+
     fn with_key(&self, key: PathBuf, labels: Labels) -> Job {
         let runtime = self.runtime.clone();
         let work = async move |own: ogv_client::Client| {
             let client = own.cluster().client(read_key(&key)?).await?.with_labels(labels);
             client.observe(&own.live().token())?;
-            Ok(Client { runtime, client })
+            Ok(Client { runtime, client: client.on_branch(own.branch_name().unwrap_or(ogv_client::MAIN))? })
         };
         self.job(work, plain)
     }
@@ -206,15 +219,19 @@ impl Client {
     }
 
     /// The files within `path` that differ between two tokens or tags. The second is the present unless given.
-    #[pyo3(signature = (since, until = None, *, path = None))]
-    fn diff(&self, since: String, until: Option<String>, path: Option<Place>) -> Job {
-        let work = async move |mut client: ogv_client::Client| {
-            let since = client.at_named(&since).await?.token();
-            if let Some(until) = until {
-                client = client.at_named(&until).await?;
-            }
+    /// With neither, on a branch, those that it changes.
+    #[pyo3(signature = (since = None, until = None, *, path = None))]
+    fn diff(&self, since: Option<String>, until: Option<String>, path: Option<Place>) -> Job {
+        let work = async move |client: ogv_client::Client| {
+            let new = if let Some(until) = until { client.at_named(&until).await? } else { client.clone() };
+            let differences = match since {
+                Some(since) => {
+                    new.differences_from(&*client.at_named(&since).await?, Place::scope(path)).await?
+                }
+                None => new.branch_differences(Place::scope(path)).await?,
+            };
             let mut sides = Vec::new();
-            for Difference { before, after } in client.differences(since, Place::scope(path)).await? {
+            for Difference { before, after } in differences {
                 for side in [before, after] {
                     sides.push(if let Some(side) = side { Some(filled(&client, side).await?) } else { None });
                 }
@@ -240,7 +257,8 @@ impl Client {
 
     /// Makes a key file for an agent, grants it, and gives its public key. It may change only the paths in `write`, so
     /// with an empty list nothing, and works for `expires` seconds. The limits that are not given are this key's own.
-    #[pyo3(signature = (file, *, name, write = None, expires = None, can_grant = false))]
+    /// With `branches_only`, it can land only on branches.
+    #[pyo3(signature = (file, *, name, write = None, expires = None, can_grant = false, branches_only = false))]
     fn new_key(
         &self,
         file: PathBuf,
@@ -248,6 +266,7 @@ impl Client {
         write: Option<Vec<Place>>,
         expires: Option<f64>,
         can_grant: bool,
+        branches_only: bool,
     ) -> PyResult<Job> {
         let end = |life: Duration| {
             self.client.cluster().now().saturating_add(life.as_millis().try_into().unwrap_or(u64::MAX))
@@ -256,7 +275,7 @@ impl Client {
             write: write.map(Place::scopes),
             expires: expires.map(seconds).transpose()?.map(end),
             can_grant,
-            branches_only: false,
+            branches_only,
         };
         let grant = |key| Grant { key, name, kind: Kind::Agent, admin: false, vouch: false };
         Ok(self.job(
@@ -529,6 +548,99 @@ impl Client {
         };
         let options = writes::Options { message: message.unwrap_or_default(), dry_run, remake: None };
         writes::land(&self.runtime, &self.client, plan, options)
+    }
+
+    /// Opens a branch with no edits, and gives it. With `from_tag` it is a release line. Land on it through `on`.
+    #[pyo3(signature = (name, *, from_tag = None, message = ""))]
+    fn start_branch(&self, name: String, from_tag: Option<String>, message: &str) -> Job {
+        let message = message.to_owned();
+        let work = async move |client: ogv_client::Client| {
+            client.start_branch(&name, from_tag.as_deref(), &message).await?;
+            client.live().branch(&name).await
+        };
+        self.job(work, branches::report)
+    }
+
+    /// The open branches whose names start with `prefix`, by name.
+    #[pyo3(signature = (prefix = "", *, author = None))]
+    fn branches(&self, prefix: &str, author: Option<String>) -> Job {
+        let filter = BranchFilter { prefix: prefix.into(), author, ..BranchFilter::default() };
+        self.job(
+            |client| client.branches(filter, None).try_collect::<Vec<_>>(),
+            |py, all| each(py, all, |it| branches::summary(py, it)),
+        )
+    }
+
+    /// One branch: its files, reviews and tests, and what it needs in order to be submitted.
+    fn branch(&self, name: String) -> Job {
+        self.job(async move |client| client.branch(&name).await, branches::report)
+    }
+
+    /// Approves a branch, and gives the review's operation. Given a `Branch` or a `state`, it refuses any other state.
+    #[pyo3(signature = (branch, *, message = "", state = None))]
+    fn approve(&self, branch: Meant, message: &str, state: Option<String>) -> Job {
+        self.review(branch.or_in(state), true, message.into())
+    }
+
+    /// Rejects a branch, likewise.
+    #[pyo3(signature = (branch, *, message, state = None))]
+    fn reject(&self, branch: Meant, message: String, state: Option<String>) -> Job {
+        self.review(branch.or_in(state), false, message)
+    }
+
+    /// Records the outcome of the test `name`, which was run on `on(branch.name).at(branch.token)`. Gives its operation.
+    #[pyo3(signature = (branch, name, *, passed, message = ""))]
+    fn record_test(&self, branch: Meant, name: String, passed: bool, message: &str) -> Job {
+        let message = message.to_owned();
+        let work = async move |client: ogv_client::Client| {
+            let Meant::Seen { name: branch, token, .. } = branch else {
+                fail!(Invalid, "a name does not say what was tested"; "give the `Branch` at whose token you read the files");
+            };
+            Ok(client.record_test(&branch, token.parse()?, &name, passed, &message).await?.op.to_string())
+        };
+        self.job(work, plain)
+    }
+
+    /// Merges a branch into main, or raises an error that says what it lacks. After a retryable error, call it again.
+    #[pyo3(signature = (branch, *, message = "", state = None))]
+    fn submit(&self, branch: Meant, message: &str, state: Option<String>) -> Job {
+        let ((name, state), message) = (branch.or_in(state), message.to_owned());
+        self.job(
+            async move |client| client.apart().submit_branch(&name, state.as_deref(), &message).await,
+            |py, landed| records::landed(py, landed, Vec::new()),
+        )
+    }
+
+    /// Gives up a branch's work, which stays in history. Gives the operation.
+    #[pyo3(signature = (branch, *, message = "", state = None))]
+    fn close_branch(&self, branch: Meant, message: &str, state: Option<String>) -> Job {
+        let ((name, state), message) = (branch.or_in(state), message.to_owned());
+        self.job(
+            async move |client| {
+                Ok(client.close_branch(&name, state.as_deref(), &message).await?.op.to_string())
+            },
+            plain,
+        )
+    }
+
+    /// Makes a change again on this client's branch, where its lines keep their authors. A clash is refused.
+    #[pyo3(signature = (op, *, dry_run = false, message = ""))]
+    fn pick(&self, op: String, dry_run: bool, message: &str) -> Job {
+        let client = self.client.live();
+        let plan = async move {
+            client.latest().await?;
+            client.plan_pick(&op, None).await
+        };
+        let options = writes::Options { message: message.into(), dry_run, remake: None };
+        writes::land(&self.runtime, &self.client, plan, options)
+    }
+
+    /// The rules by which paths change only through a branch.
+    fn rules(&self) -> Job {
+        self.job(
+            async |client| client.protection_rules().await,
+            |py, all| each(py, all, |it| branches::rule(py, it)),
+        )
     }
 
     /// It keeps no state, so a cancelled call loses no update.

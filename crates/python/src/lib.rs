@@ -2,6 +2,7 @@
 //! turns a job into a blocking call or a coroutine.
 #![cfg(feature = "module")]
 
+mod branches;
 mod client;
 mod conflicts;
 mod file;

@@ -245,7 +245,9 @@ impl Client {
     }
 
     async fn send_change(&self, sealed: &Sealed, notes: &Notes, manner: Manner<'_>) -> Result<Sent> {
-        if let Some(branch) = sealed.operations().last().and_then(|last| last.op.branch()) {
+        if let Some(branch) =
+            sealed.operations().last().and_then(|last| last.op.branch().filter(|it| it.work().is_some()))
+        {
             return Ok(Sent::Landed(Box::new(Box::pin(self.send_work(&branch.name, sealed, notes)).await?)));
         }
         let client = self.live();

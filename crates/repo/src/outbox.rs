@@ -234,7 +234,7 @@ impl Client {
 
     pub(crate) async fn send_kept(&self, change: Unconfirmed) -> Result<Landed> {
         // It goes where it was signed for, whichever branch the session has come to since.
-        let is_work = change.parcel.sealed.operations().any(|it| it.op.branch().is_some());
+        let is_work = change.parcel.sealed.operations().any(|it| it.op.work().is_some());
         let client = if is_work { self.clone() } else { self.on_main() };
         self.in_flight(change.clone()).answered(client.deliver(&change.parcel).await, false)
     }

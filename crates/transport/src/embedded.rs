@@ -54,6 +54,13 @@ impl Answerer {
     }
 }
 
+impl Client {
+    /// Whether it runs inside a node, whose memory it must spare.
+    pub fn is_embedded(&self) -> bool {
+        self.answerer.is_some()
+    }
+}
+
 /// Makes clients that use no network, and share one cache of authors.
 pub struct Embedded {
     cluster: Cluster,

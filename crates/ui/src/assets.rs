@@ -15,7 +15,7 @@ const FILES: [&[(&str, &str, &str)]; 4] = [
     files!("image/svg+xml": "icon.svg"),
     files!("text/css; charset=utf-8": "base.css", "views.css"),
     files!("text/javascript; charset=utf-8":
-        "activity.js", "api.js", "app.js", "cluster.js", "conflicts.js", "diff.js", "dom.js", "file.js",
+        "activity.js", "api.js", "app.js", "branches.js", "cluster.js", "conflicts.js", "diff.js", "dom.js", "file.js",
         "goto.js", "graph.js", "history.js", "merge.js", "operation.js", "pulse.js", "search.js", "tags.js", "tree.js",
         "window.js", "words.js"),
 ];

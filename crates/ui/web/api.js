@@ -2,9 +2,10 @@
 
 import { param } from "./words.js";
 
-async function post(url, body, signal, at) {
+async function post(url, body, signal, at, branch) {
   const headers = { "Content-Type": "application/json", Authorization: `Bearer ${localStorage.session}` };
   if (at) headers.At = encodeURIComponent(at);
+  if (branch) headers.Branch = encodeURIComponent(branch);
   let response;
   try {
     response = await fetch(url, { method: "POST", headers, body: JSON.stringify(body), signal });
@@ -17,10 +18,13 @@ async function post(url, body, signal, at) {
   throw Object.assign(new Error(message), { code });
 }
 
-/** Reads at the tag or token that the address names, if any. */
-export const call = (name, body = {}, signal) => post(`/api/${name}`, body, signal, param("at"));
+/** Reads the branch that the address names, and at its tag or token, if any. */
+export const call = (name, body = {}, signal) => post(`/api/${name}`, body, signal, param("at"), param("branch"));
 
-/** Reads the present, whatever the address names. */
+/** Acts on the branch that the address names, as that is now. */
+export const callHere = (name, body = {}) => post(`/api/${name}`, body, undefined, null, param("branch"));
+
+/** Reads main as it is now, whatever the address names. */
 export const callNow = (name, body = {}, signal) => post(`/api/${name}`, body, signal);
 
 const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));

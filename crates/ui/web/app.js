@@ -2,6 +2,7 @@
 
 import { activity } from "./activity.js";
 import { enter } from "./api.js";
+import { branches } from "./branches.js";
 import { cluster } from "./cluster.js";
 import { conflicts } from "./conflicts.js";
 import { $, empty, fill, h } from "./dom.js";
@@ -14,9 +15,9 @@ import { tags } from "./tags.js";
 import { files } from "./tree.js";
 import { author, count, here, number, readable, to, withOp } from "./words.js";
 
-const VIEWS = new Map(Object.entries({ activity, files, search, history, conflicts, tags, cluster, find }));
-// These show the present, whatever tag was being looked at.
-const LIVE = ["activity", "tags", "cluster"];
+const VIEWS = new Map(Object.entries({ activity, files, search, history, conflicts, branches, tags, cluster, find }));
+// These show the present, whatever tag or branch was being looked at.
+const LIVE = ["activity", "branches", "tags", "cluster"];
 
 const open = { address: null, view: new AbortController(), drawer: new AbortController() };
 
@@ -25,11 +26,17 @@ function restart(part) {
   return (open[part] = new AbortController()).signal;
 }
 
+function whereabouts(at, branch) {
+  const back = (label, params) => h("a.link", { href: here({ ...params, op: null, of: null }) }, label);
+  const on = branch !== null && ["On the branch ", h("a", { href: `#/branches/${branch}` }, h("strong", branch))];
+  return at !== null ? [on, "As it was at ", h("strong", at), back("Back to now", { at: null })] : on && [on, back("Back to main", { branch: null })];
+}
+
 function route() {
   const [place, query] = location.hash.split("?");
   const [, asked, ...parts] = place.split("/");
   const [name, path, params] = [VIEWS.has(asked) ? asked : "activity", parts.join("/"), new URLSearchParams(query)];
-  if (params.has("at") && LIVE.includes(name)) return location.replace(name === "activity" ? to("history") : here({ at: null }));
+  if ((params.has("at") || params.has("branch")) && LIVE.includes(name)) return location.replace(name === "activity" ? to("history") : here({ at: null, branch: null }));
   // The drawer opens over a view without disturbing it.
   if (open.address !== withOp(null)) {
     open.address = withOp(null);
@@ -39,7 +46,7 @@ function route() {
       link.classList.toggle("current", view === name);
       link.href = LIVE.includes(view) ? `#/${view}` : to(view);
     }
-    fill($("#past"), params.has("at") && ["As it was at ", h("strong", params.get("at")), h("a.link", { href: here({ at: null, op: null, of: null }) }, "Back to now")]);
+    fill($("#past"), whereabouts(params.get("at"), params.get("branch")));
     VIEWS.get(name)($("main"), { path, params, signal: restart("view") });
   }
   const signal = restart("drawer");
@@ -58,7 +65,7 @@ function startTheme() {
 }
 
 function start({ who, region }) {
-  fill($("#me"), author(who)).title = `Decisions are signed as ${who.name}. Reading from ${region}.`;
+  fill($("#me"), author(who)).title = `Decisions and reviews are signed as ${who.name}. Reading from ${region}.`;
   follow("conflicts", undefined, ({ open, next }) => fill($("#open"), open > 0 && [number(open), next && "+"]));
   follow("status", undefined, ({ error, isKnown, nodes, ready, alarms }) => {
     const trouble = !isKnown ? "not connected" : error ? "out of reach" : alarms ? count(alarms, "alarm") : ready < nodes.length && `${nodes.length - ready} of ${nodes.length} not ready`;

@@ -1,6 +1,6 @@
 // The open conflicts, and one of them side by side. What is on show changes only when it is decided here, or asked to.
 
-import { call, callNow } from "./api.js";
+import { call, callHere } from "./api.js";
 import { diff } from "./diff.js";
 import { empty, fill, h, more, problem } from "./dom.js";
 import { earlierMerges, merger, recorded, reminders, sending } from "./merge.js";
@@ -56,7 +56,7 @@ async function sides(pane, id, signal, decided) {
   const again = () => h("button", { onclick: () => sides(pane, id, signal, decided).catch((error) => fill(result, problem(error))) }, "Look again");
 
   async function showPending(error) {
-    const words = await callNow("pending", { id }).catch(() => null);
+    const words = await callHere("pending", { id }).catch(() => null);
     choices.disabled = !!words || error?.code === "not_found";
     const resend = h("button", { onclick: () => send("resend", { id }) }, "Send it again");
     fill(result, error && problem(error), words && h(".notice.warn.pending", `Your decision is not confirmed yet, and may still land: ${words}. `, resend));
@@ -66,9 +66,9 @@ async function sides(pane, id, signal, decided) {
   async function send(name, request) {
     choices.disabled = true;
     try {
-      const { op, saved, held, read_back, removed, dropped } = await callNow(name, request);
+      const { op, saved, held, read_back, removed, dropped } = await callHere(name, request);
       if (saved) recorded(id);
-      const left = await callNow("conflict", { id }).catch(() => null);
+      const left = await callHere("conflict", { id }).catch(() => null);
       const rest = left ? [" Edits that you had not seen are still open. ", again()] : !read_back && " It is saved, but could not be read back yet.";
       const verdict = !saved ? ["Nothing was decided, as those lines have changed since they were shown. ", again()]
         : held ? ["Your decision ", opLink(op), " met another edit, and is held in a conflict itself."]
@@ -104,7 +104,7 @@ async function sides(pane, id, signal, decided) {
 
 export function conflicts(main, { path: chosen, params, signal }) {
   const [id, path] = [chosen.split("/").at(-1), params.get("path") ?? ""];
-  const [list, pane, isShared] = [h("nav.outline"), h(".pane"), !path && !params.has("at")];
+  const [list, pane, isShared] = [h("nav.outline"), h(".pane"), !path && !params.has("at") && !params.has("branch")];
   const fail = (error) => fill(pane, error.code === "not_found" ? empty("Not found", error.message) : problem(error), id && h(".body", earlierMerges(id)));
   const waiting = reminders(signal);
   fill(main, h(".split", fill(list, waiting), pane));

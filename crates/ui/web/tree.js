@@ -57,9 +57,9 @@ let kept = null;
 
 export async function files(main, route) {
   const { path, params, signal } = route;
-  if (!kept?.frame.isConnected || kept.at !== params.get("at")) {
+  if (!kept?.frame.isConnected || kept.at !== params.get("at") || kept.branch !== params.get("branch")) {
     const [root, content] = [new Branch(""), h(".pane")];
-    kept = { root, content, at: params.get("at"), frame: h(".split", h("nav.tree", root.element), content) };
+    kept = { root, content, at: params.get("at"), branch: params.get("branch"), frame: h(".split", h("nav.tree", root.element), content) };
     fill(main, kept.frame);
   }
   const { root, content, frame } = kept;

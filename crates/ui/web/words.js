@@ -63,8 +63,8 @@ function address(route, params) {
   return query.size ? `${route}?${query}` : route;
 }
 
-/** The address of another view, at the same tag. */
-export const to = (route, params) => address(`#/${route}`, { at: param("at"), ...params });
+/** The address of another view, at the same tag and on the same branch. */
+export const to = (route, params) => address(`#/${route}`, { at: param("at"), branch: param("branch"), ...params });
 
 /** Shows an address afresh, also if it is the current one. */
 export function visit(address) {

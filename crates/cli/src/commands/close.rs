@@ -23,7 +23,8 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = cx.connect().await?.with_labels(args.labels.map());
-    let acted =
-        client.close_branch(&args.name, args.state.as_deref(), &args.message.unwrap_or_default()).await?;
+    let (state, message) = (args.state.as_deref(), args.message.unwrap_or_default());
+    let close = async |client: &ogv_client::Client| client.close_branch(&args.name, state, &message).await;
+    let acted = cx.repeatable(&client, &("close", &args.name, state), close).await?;
     super::branch::print_acted("Closed", &args.name, &acted, cx)
 }

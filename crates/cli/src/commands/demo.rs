@@ -5,6 +5,7 @@ use anyhow::{Context as _, Result};
 use futures::future::try_join_all;
 use ogv_client::{Client, Home};
 use ogv_core::api::Target;
+use ogv_core::branch::Protect;
 use ogv_core::{Digests, Entry, Grant, Kind, Mode, Placement, Proposal, SecretKey, fail};
 use ogv_edit::{Decision, Draft};
 use ogv_server::{ClusterDir, Founding, Host, Origin};
@@ -18,10 +19,11 @@ use crate::output::{Out, Safe, style};
 const AGENTS: usize = 30;
 const EDITS_EACH: usize = 10;
 const CONTESTED: &str = "retry.toml";
+const BRANCH: &str = "backoff";
 
 /// Watch agents work in three regions on this machine
 ///
-/// It starts three nodes, runs agents, shows a conflict and its decision, kills a node, compares the
+/// It starts three nodes, runs agents, shows a conflict and a reviewed branch, kills a node, compares the
 /// regions' digests, and cleans up.
 #[derive(clap::Args)]
 pub struct Args {
@@ -87,6 +89,7 @@ impl Demo<'_> {
         let agents = try_join_all((0..AGENTS).map(|number| hire(&ada, number))).await?;
         self.work(&agents, "Agents in every region are editing, each with its own key").await?;
         self.contest(&ada, [&agents[0], &agents[1]]).await?;
+        self.review(&ada, &agents[2]).await?;
 
         let victim = &self.cluster.nodes()[2].name;
         self.cluster.kill(victim).await?;
@@ -136,7 +139,30 @@ impl Demo<'_> {
         let held = conflict.contenders.iter().find(|it| !it.in_tree).context("no edit is held")?;
         let decision = Decision::Keep(found.view.source(held.source).edit);
         ada.decide_seen(&found.view, conflict.id, &decision, "Take the higher limit").await?;
-        for line in ada.blame(Target::File(base.file), None).await?.lines() {
+        self.blame(ada).await
+    }
+
+    async fn review(&mut self, ada: &Client, agent: &Client) -> Result<()> {
+        self.step(&format!("Ada protects {CONTESTED}, so the next agent works on a branch"))?;
+        ada.protect(Protect { paths: vec![CONTESTED.into()], approvals: 1, ..Protect::default() }, "")
+            .await?;
+        agent.start_branch(BRANCH, None, "Back off between retries").await?;
+        let (branch, mut draft) = (agent.on_branch(BRANCH)?, Draft::new());
+        draft.splice(&branch.read_path(CONTESTED).await?, 3..3, "backoff = 2\n")?;
+        ada.observe(&branch.land(draft, "Double each wait").await?.token)?;
+        let report = ada.branch(BRANCH).await?;
+        for need in &report.needs {
+            self.say(format!("The branch {BRANCH} is saved, but {}", need.message))?;
+        }
+
+        self.step("Ada approves it, and the agent submits it")?;
+        ada.review(BRANCH, true, report.state.map(|state| state.to_string()).as_deref(), "").await?;
+        ada.observe(&agent.submit_branch(BRANCH, None, "").await?.token)?;
+        self.blame(ada).await
+    }
+
+    async fn blame(&mut self, ada: &Client) -> Result<()> {
+        for line in ada.blame(Target::Path(CONTESTED.into()), None).await?.lines() {
             self.say(format!(
                 "{} {:9} {}",
                 line.source.edit.op.short(),

@@ -2,7 +2,7 @@ use anyhow::Result;
 use ogv_client::Home;
 
 use crate::context::Context;
-use crate::options::LabelArgs;
+use crate::options::{BranchArgs, LabelArgs};
 use crate::stdio;
 
 /// Serve an agent's tools over the Model Context Protocol, on standard input and output
@@ -22,6 +22,8 @@ pub struct Args {
     #[arg(long)]
     name: Option<String>,
     #[command(flatten)]
+    on: BranchArgs,
+    #[command(flatten)]
     labels: LabelArgs,
 }
 
@@ -34,7 +36,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (home, url, key) = (Home::locate()?, cx.repository_url()?.into(), cx.secret_key()?);
     let vet = Box::new(cx.stray_url_guard()?);
     let (signs_as_given, agent) = (cx.key_is_given && args.name.is_none(), args.name);
-    let config = ogv_mcp::Config { home, url, key, signs_as_given, agent, options, vet, labels };
+    let branch = args.on.branch.or(cx.own_branch().map(Into::into));
+    let config = ogv_mcp::Config { home, url, key, signs_as_given, agent, options, vet, labels, branch };
     let (host, output) = stdio::as_socket()?;
     ogv_mcp::serve(config, host).await?;
     Ok(output.await??)

@@ -48,7 +48,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (paths, message) = (cx.paths(&args.paths)?, args.message.unwrap_or_default());
     let client = cx.connect_latest().await?;
     if args.off {
-        client.unprotect(&paths, &message).await?;
+        cx.repeatable(&client, &("unprotect", &paths), async |client| {
+            client.unprotect(&paths, &message).await
+        })
+        .await?;
     } else if !paths.is_empty() {
         for path in &paths {
             crate::session::hint_if_absent(&client, path).await?;

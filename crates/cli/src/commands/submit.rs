@@ -28,5 +28,5 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let submit = async |client: &ogv_client::Client| {
         client.submit_branch(&name, args.state.as_deref(), &message).await
     };
-    cx.print_landed_aside(&cx.repeatable(&client, &("submit", &name), submit).await?)
+    cx.print_landed_aside(&cx.repeatable(&client, &("submit", &name, &args.state), submit).await?)
 }

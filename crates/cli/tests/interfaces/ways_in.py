@@ -129,6 +129,30 @@ class CommandLine:
         self.since = update["token"]
         return [(each["op"][:12], each["happened"]) for each in update["notices"]]
 
+    def switch(self, name, start=False):
+        if start:
+            self.run("branch", name, "--new")
+        self.run("switch", name)
+
+    def branches(self):
+        return [each["name"] for each in self.run("branch")["branches"]]
+
+    def state(self, name):
+        return self.run("diff", "--branch", name)["state"]
+
+    def review(self, name, state, approves):
+        """It remembers the state by itself."""
+        self.run("approve" if approves else "reject", name, "-m", "Read")
+
+    def submit(self, name):
+        self.run("submit", name)
+
+    def close(self, name):
+        self.run("close", name)
+
+    def pick(self, op):
+        self.run("pick", op)
+
 
 class Python:
     def __init__(self, cluster, key, scope=None, directory=None):
@@ -193,9 +217,37 @@ class Python:
     def news(self):
         return [(each.op[:12], each.happened) for each in next(self.updates).notices]
 
+    def switch(self, name, start=False):
+        if start:
+            self.call("start_branch", name)
+        self.repo = self.call("on", name)
+
+    def branches(self):
+        return [each.name for each in self.call("branches")]
+
+    def state(self, name):
+        return self.call("branch", name).state
+
+    def review(self, name, state, approves):
+        self.call("approve" if approves else "reject", name, state=state, message="Read")
+
+    def record_test(self, name, passed):
+        self.call("record_test", self.call("branch", name), "unit", passed=passed)
+
+    def submit(self, name):
+        self.call("submit", name)
+
+    def close(self, name):
+        self.call("close_branch", name)
+
+    def pick(self, op):
+        self.call("pick", op)
+
 
 class Http:
     """It signs once and posts, as any program that follows docs/http.md does."""
+
+    branch = "main"
 
     def __init__(self, cluster, key, scope, directory):
         self.pin, address = urlsplit(cluster.nodes[1]["url"]).netloc.split("@")
@@ -210,7 +262,7 @@ class Http:
     def request(self, name, body=None, /, **query):
         method, data = ("GET", b"") if body is None else ("POST", json.dumps(body).encode())
         target, digest, now = (
-            f"/v1/{name}?{urlencode(query)}",
+            f"/v1/{name}?{urlencode(query if self.branch == 'main' else {'branch': self.branch} | query)}",
             hashlib.sha256(data).hexdigest(),
             time.time_ns() // 10**6,
         )
@@ -306,6 +358,37 @@ class Http:
         update = self.request("watch", since=self.since, mine="true", wait="true")
         self.since = update["token"]
         return [(each["op"][:12], each["happened"]) for each in update["notices"]]
+
+    def act(self, name, /, **act):
+        return self.send(self.call("drafts", {"message": "Read", "act": act}, branch=name))
+
+    def switch(self, name, start=False):
+        if start:
+            self.act(name, start={})
+        self.branch = name
+
+    def branches(self):
+        return [each["name"] for each in self.call("branches")["items"]]
+
+    def state(self, name):
+        return self.call("branch", branch=name)["state"]
+
+    def review(self, name, state, approves):
+        self.act(name, review={"state": state, "approves": approves})
+
+    def record_test(self, name, passed):
+        self.act(
+            name, test={"name": "unit", "at": self.call("branch", branch=name)["token"], "passed": passed}
+        )
+
+    def submit(self, name):
+        assert self.act(name, submit={})["outcome"]["saved"]
+
+    def close(self, name):
+        self.act(name, close={})
+
+    def pick(self, op):
+        self.post(pick=op)
 
 
 class Mcp:
@@ -414,6 +497,27 @@ class Mcp:
     def news(self):
         return re.findall(r"^(\w{12}) in .*: (\w+)", self.call("wait", seconds=30), re.MULTILINE)
 
+    def switch(self, name, start=False):
+        self.call("switch", name=name, create=start)
+
+    def branches(self):
+        return re.findall(r'^(\S+) "', self.call("branch"), re.MULTILINE)
+
+    def state(self, name):
+        return re.search(r"state (\w+)", self.call("branch", name=name))[1]
+
+    def review(self, name, state, approves):
+        self.call("review", name=name, state=state, approve=approves, message="Read")
+
+    def submit(self, name):
+        self.call("submit", name=name, message="Merge")
+
+    def close(self, name):
+        self.call("close", name=name, message="Close")
+
+    def pick(self, op):
+        self.save("pick", op=op)
+
 
 class Page(Python):
     """The calls of `ogv ui`. It only reads and decides, so the same key does the rest through Python."""
@@ -476,3 +580,19 @@ class Page(Python):
         found = self.api("decide", seen=seen.handle, keep=how, words="", message="")
         lost = {each["who"]["name"] for each in found["removed"] + found["dropped"]}
         return Result(found["op"] if found["saved"] else None, found["held"], set(), lost)
+
+    def switch(self, name, start=False):
+        super().switch(name, start)
+        self.headers["Branch"] = quote(name)
+
+    def branches(self):
+        return [each["name"] for each in self.api("branches")["branches"]]
+
+    def state(self, name):
+        return self.api("branch", name=name)["state"]
+
+    def review(self, name, state, approves):
+        self.api("review", name=name, state=state, approves=approves, message="Read")
+
+    def submit(self, name):
+        self.api("submit", name=name, state=self.state(name))

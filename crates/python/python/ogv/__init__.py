@@ -2,6 +2,9 @@
 
 from ogv._native import Change, Edit, File, create, move_directory
 from ogv._records import (
+    Branch,
+    BranchFile,
+    BranchSummary,
     Changed,
     Conflict,
     Contender,
@@ -16,17 +19,24 @@ from ogv._records import (
     Line,
     Lost,
     Match,
+    Need,
     NotConfirmed,
     Notice,
     Operation,
     Outcome,
+    Review,
+    Rule,
     Side,
+    TestRun,
     Update,
 )
 from ogv._repository import AsyncRepository, Repository, connect, connect_async
 
 __all__ = [
     "AsyncRepository",
+    "Branch",
+    "BranchFile",
+    "BranchSummary",
     "Change",
     "Changed",
     "Conflict",
@@ -44,12 +54,16 @@ __all__ = [
     "Line",
     "Lost",
     "Match",
+    "Need",
     "NotConfirmed",
     "Notice",
     "Operation",
     "Outcome",
     "Repository",
+    "Review",
+    "Rule",
     "Side",
+    "TestRun",
     "Update",
     "connect",
     "connect_async",

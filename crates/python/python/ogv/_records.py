@@ -126,7 +126,7 @@ class Match(Line):
 
 @dataclass(slots=True)
 class Operation(Credit):
-    type: Literal["genesis", "grant", "revoke", "tag", "edits", "decision", "staged", "publish"]
+    type: Literal["genesis", "grant", "revoke", "tag", "edits", "decision", "staged", "publish", "protect"]
     message: str
     labels: dict[str, str]
     paths: list[str]
@@ -303,3 +303,94 @@ class Update:
     """Those that have opened or gained a contender."""
     notices: list[Notice]
     """With `mine=True`, what has happened to your edits."""
+
+
+@dataclass(slots=True)
+class BranchSummary:
+    """An open branch, in a list."""
+
+    name: str
+    title: str
+    state: str
+    release_line: bool
+    authors: list[str]
+    approved_by: list[str]
+    """Those whose last word on this state is an approval. A rule may not count them all."""
+    rejected_by: list[str]
+    stamp: int
+    """The time of its last work."""
+
+
+@dataclass(slots=True)
+class BranchFile:
+    path: str
+    change: Literal["added", "deleted", "renamed", "modified"]
+    old_path: str | None
+    """Set if it is renamed."""
+    conflict: str | None
+    """Set if an edit of the branch does not fit it."""
+
+
+@dataclass(slots=True)
+class _Said:
+    op: str
+    author: str
+    stamp: int
+    message: str
+
+
+@dataclass(slots=True)
+class Review(_Said):
+    approves: bool
+    current: bool
+    """False if the branch has changed since, or its author has reviewed again."""
+
+
+@dataclass(slots=True)
+class TestRun(_Said):
+    name: str
+    passed: bool
+
+
+@dataclass(slots=True)
+class Need:
+    """Something that keeps a branch from being submitted."""
+
+    kind: Literal["conflict", "approval", "rejected", "test", "failed_test", "right", "release_line"]
+    message: str
+    hint: str
+
+
+@dataclass(slots=True)
+class Branch:
+    """A branch at one cut. Unless it is open, its lists are empty."""
+
+    name: str
+    status: Literal["open", "merged", "closed"]
+    merged_as: str | None
+    title: str
+    """The first line of its first message."""
+    base: str
+    """It is "main", or the tag that a release line starts from."""
+    state: str | None
+    """Names exactly the work that it has."""
+    authors: list[str]
+    files: list[BranchFile]
+    reviews: list[Review]
+    tests: list[TestRun]
+    needs: list[Need]
+    token: str
+
+
+@dataclass(slots=True)
+class Rule:
+    """What a branch needs in order to change some paths. The empty path is the whole tree."""
+
+    op: str
+    paths: list[str]
+    approvals: int
+    reviewers: list[str]
+    """With none, any key that may write the paths can review."""
+    tests: list[str]
+    testers: list[str]
+    """Whose tests count, besides those of admins."""

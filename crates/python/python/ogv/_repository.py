@@ -5,7 +5,7 @@ import math
 import os
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from ogv import _native
 from ogv._loop import run, wait
@@ -34,6 +34,10 @@ class _Session:
     def observe(self, token: str) -> None:
         """Makes later reads see at least someone else's token too."""
         self._client.observe(token)
+
+    def on(self, branch: str) -> Self:
+        """The same connection, reading and landing on an open branch, or on "main"."""
+        return type(self)(self._client.on(branch))
 
 
 def _described(method: T, like: object) -> T:
@@ -132,6 +136,16 @@ class Repository(_Session):
     wait = _blocking(Client.wait)
     decide = _blocking(Client.decide)
     undo = _blocking(Client.undo)
+    start_branch = _blocking(Client.start_branch)
+    branches = _blocking(Client.branches)
+    branch = _blocking(Client.branch)
+    approve = _blocking(Client.approve)
+    reject = _blocking(Client.reject)
+    record_test = _blocking(Client.record_test)
+    submit = _blocking(Client.submit)
+    close_branch = _blocking(Client.close_branch)
+    pick = _blocking(Client.pick)
+    rules = _blocking(Client.rules)
 
     def with_key(self, key: PathLike, *, labels: dict[str, str] | None = None) -> "Repository":
         """Another key's client on the same connections. It starts at this one's token, and has its own from then on."""
@@ -182,6 +196,16 @@ class AsyncRepository(_Session):
     wait = _awaiting(Client.wait)
     decide = _awaiting(Client.decide)
     undo = _awaiting(Client.undo)
+    start_branch = _awaiting(Client.start_branch)
+    branches = _awaiting(Client.branches)
+    branch = _awaiting(Client.branch)
+    approve = _awaiting(Client.approve)
+    reject = _awaiting(Client.reject)
+    record_test = _awaiting(Client.record_test)
+    submit = _awaiting(Client.submit)
+    close_branch = _awaiting(Client.close_branch)
+    pick = _awaiting(Client.pick)
+    rules = _awaiting(Client.rules)
 
     async def with_key(self, key: PathLike, *, labels: dict[str, str] | None = None) -> "AsyncRepository":
         """As `Repository.with_key`."""

@@ -1,12 +1,13 @@
 //! Starting, reviewing, testing and closing a branch.
 
 use ogv_core::api::{Ack, OpenBranch};
-use ogv_core::branch::{Act, Branch, Review, Test, Work};
+use ogv_core::branch::{Act, Branch, Review, Test, Work, hash_of_state};
 use ogv_core::{Body, Hash, OpId, PublicKey, Result, Token, fail};
-use ogv_edit::Outgoing;
+use ogv_edit::{Outgoing, Sealed};
+use serde::Serialize;
 
 use super::BranchAt;
-use crate::Client;
+use crate::{Client, wrong_reply};
 
 /// A shorter start of a state could be made to fit another.
 const STATE_DIGITS: usize = 12;
@@ -81,6 +82,21 @@ impl Client {
                 acks => return Ok(acks?[0]),
             }
         }
+    }
+
+    /// The same for what could not be worked out a second time, once it is saved. A repeat of `request` after
+    /// `NotConfirmed` sends the first one's operation again.
+    pub(super) async fn say_once(
+        &self,
+        request: &impl Serialize,
+        body: impl Future<Output = Result<Body>>,
+        message: &str,
+    ) -> Result<OpId> {
+        let sealed = async {
+            let outgoing = self.signer().sign(body.await?, &self.about(message))?;
+            Ok(Sealed { op: outgoing.signed.id, stages: vec![vec![outgoing]] })
+        };
+        Ok(Box::pin(self.once_signed(request, sealed)).await?.op)
     }
 
     /// The operation for a deed, for a caller that sends it itself.
@@ -188,6 +204,14 @@ impl Client {
 
     /// Gives up a branch's work. That stays in history, and can be read at any earlier cut.
     pub async fn close_branch(&self, name: &str, state: Option<&str>, message: &str) -> Result<Acted> {
-        self.carry_out(name, Deed::Close { state: state.map(Into::into) }, message).await
+        let deed = Deed::Close { state: state.map(Into::into) };
+        let body = async { Ok(Body::Branch(Box::new(self.work_out(name, deed, message).await?.0))) };
+        let op = self.say_once(&("close", name, state), body, message).await?;
+        match self.live().operation(op).await?.op.branch().map(|it| &it.act) {
+            Some(Act::Close(works)) => {
+                Ok(Acted { op, state: hash_of_state(works.iter().copied()), token: self.live().token() })
+            }
+            _ => Err(wrong_reply()),
+        }
     }
 }

@@ -6,12 +6,17 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use ogv_core::api::{BranchFacts, BranchReading, Call, Listed, OpenBranch, Query, Response, Target};
 use ogv_core::branch::check_name;
-use ogv_core::{Code, Edit, EditId, Error, FileId, OpId, Receipt, Result, Signed, Token, Wanted, error};
+use ogv_core::{
+    Code, Edit, EditId, Error, FileId, OpId, Receipt, Result, Signed, Token, Wanted, error, fail,
+};
 use ogv_edit::branch::{Base, Branch, Laid, LaidFile, Needs};
 use ogv_transport::answer;
 use tokio::sync::OnceCell;
 
 use crate::{Snapshot, wrong_reply};
+
+/// The most work that a node reads in order to lay a branch for one of its callers.
+const EMBEDDED_BYTES: usize = 64 << 20;
 
 /// A branch's name at one cut. If it is not open there, it has no work, and so is the same as main.
 #[derive(Clone)]
@@ -262,6 +267,11 @@ impl Snapshot {
                     for stored in page.items {
                         let work = Signed::decode(stored.op)?;
                         signed.insert(work.id, (Arc::new(work), stored.receipt));
+                    }
+                    if self.is_embedded()
+                        && signed.values().map(|it| it.0.bytes.len()).sum::<usize>() > EMBEDDED_BYTES
+                    {
+                        fail!(TooLarge, "the branch {name} has more work than a node reads for a caller"; "use any interface but HTTP");
                     }
                     if !page.more {
                         break Arc::new(Works::new(signed, &facts));

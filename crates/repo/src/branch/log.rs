@@ -97,7 +97,10 @@ impl Snapshot {
         let Some((branch, work)) = signed.op.branch().zip(signed.op.work()) else {
             return Ok((Vec::new(), 0));
         };
-        let then = self.at(Token { cluster: self.token().cluster, packs: [saved].into_iter().collect() });
+        let then = self.at(Token {
+            cluster: self.token().cluster,
+            packs: self.packs_up_to(vec![saved]).await?.into_iter().collect(),
+        });
         let (then, now) =
             futures::try_join!(then.branch_named(&branch.name), self.branch_named(&branch.name))?;
         let is_open = now.state.works.signed.contains_key(&signed.id);

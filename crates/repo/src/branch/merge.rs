@@ -5,7 +5,7 @@ use std::time::Duration;
 use ogv_core::branch::{Merge, Merging, Need};
 use ogv_core::{Basis, Body, Claim, OpId, Result, fail};
 use ogv_edit::branch::Base;
-use ogv_edit::{About, Sealed};
+use ogv_edit::{About, Left, Sealed};
 use tokio::time::{Instant, sleep};
 
 use super::BranchAt;
@@ -61,6 +61,16 @@ impl Client {
     /// Merges a branch into main, whole or not at all, or says what it lacks. With `state`, only that is merged.
     /// After `NotConfirmed`, call it again.
     pub async fn submit_branch(&self, name: &str, state: Option<&str>, message: &str) -> Result<Landed> {
+        let mut landed = Box::pin(self.keep_submitting(name, state, message)).await?;
+        // It is merged, so nothing may fail now.
+        let rest = async { self.live().branch_named(name).await?.changes().await };
+        let reason = format!("work that has landed meanwhile is still on the branch {name}");
+        let left = Box::pin(rest).await.into_iter().flatten();
+        landed.left.extend(left.map(|file| Left { path: file.path, line: None, reason: reason.clone() }));
+        Ok(landed)
+    }
+
+    async fn keep_submitting(&self, name: &str, state: Option<&str>, message: &str) -> Result<Landed> {
         let (main, began, mut pause) = (self.live().on_main(), Instant::now(), PAUSES[0]);
         // Every attempt is at the state that the first one found.
         let mut first: Option<BranchAt> = None;
@@ -72,7 +82,7 @@ impl Client {
                 require_state(at.open().await?, state.or(Some(&meant)))?;
                 main.sign_submission(&at, message).await.inspect(|_| is_signed = true)
             };
-            let sent = Box::pin(main.once_signed(&("submit", name), signing)).await;
+            let sent = Box::pin(main.once_signed(&("submit", name, state), signing)).await;
             if sent.as_ref().map_or_else(|error| error.retryable(), |landed| landed.saved) {
                 return sent;
             }

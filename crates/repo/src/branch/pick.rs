@@ -79,7 +79,8 @@ impl Snapshot {
         let packs = self.listed_at(change).await?;
         let at = |packs| self.at(Token { cluster: self.token().cluster, packs });
         for &pack in &packs {
-            let cut = at([pack].into_iter().collect()).cut().await?.0;
+            // A pack need not rest on what has published the changes that it builds on.
+            let cut = at(self.packs_up_to(vec![pack]).await?.into_iter().collect()).cut().await?.0;
             if packs.iter().all(|other| *other == pack || !cut.contains(*other)) {
                 let earlier =
                     cut.iter().map(|it| Position { number: it.number - u64::from(it == pack), ..it });

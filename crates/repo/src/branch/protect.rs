@@ -73,12 +73,16 @@ impl Client {
 
     /// Ends the rules for these paths. For admins.
     pub async fn unprotect(&self, paths: &[RepoPath], message: &str) -> Result<()> {
-        let rules = self.live().protections().await?;
-        if let Some(path) = paths.iter().find(|path| rules.iter().all(|it| !it.rule.paths.contains(path))) {
-            fail!(NotFound, "no rule names {}", scope_in_words(path); "`ogv protect` lists the rules");
-        }
-        let rule = Protect { replaces: self.set_apart(paths, message).await?, ..Protect::default() };
-        self.say(Body::Protect(Box::new(rule)), message).await.map(drop)
+        let body = async {
+            let rules = self.live().protections().await?;
+            if let Some(path) = paths.iter().find(|path| rules.iter().all(|it| !it.rule.paths.contains(path)))
+            {
+                fail!(NotFound, "no rule names {}", scope_in_words(path); "`ogv protect` lists the rules");
+            }
+            let rule = Protect { replaces: self.set_apart(paths, message).await?, ..Protect::default() };
+            Ok(Body::Protect(Box::new(rule)))
+        };
+        self.say_once(&("unprotect", paths), body, message).await.map(drop)
     }
 
     /// The rules that name any of `paths`. Their other paths first get rules of their own, so those are never open.

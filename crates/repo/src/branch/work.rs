@@ -9,7 +9,7 @@ use ogv_edit::branch::{Onto, conflict_id};
 use ogv_edit::{About, Sealed, Why, predict};
 
 use super::BranchAt;
-use super::at::edits_of;
+use super::at::{edits_of, if_found};
 use super::lens::Overlay;
 use super::tree::{as_wanted, is_whole};
 use crate::land::with_receipts;
@@ -39,11 +39,7 @@ impl Client {
             let given = plan.views.get(file).filter(|view| is_whole(view) && plan.draft.stands_on(view));
             let base = match (now.view, given) {
                 (Some(now), _) if plan.draft.stands_on(&now) => (Arc::new(now), at.token().packs.clone()),
-                // Another session has read it, at a cut that had at least the edits which it shows.
-                (_, Some(view)) => {
-                    let saved = view.sources.iter().map(|source| source.receipt.position);
-                    (view.clone(), saved.filter(|position| position.number > 0).collect())
-                }
+                (_, Some(view)) => (view.clone(), Box::pin(self.cut_with(view)).await?),
                 (now, None) => {
                     let path = now.map_or(file.to_string(), |view| format!("{:?}", view.last_entry.path));
                     fail!(
@@ -71,6 +67,18 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// For a view that another session has read: an early cut that has the edits which it shows.
+    async fn cut_with(&self, view: &FileView) -> Result<Cut> {
+        let (main, saved) =
+            (self.live().on_main(), view.sources.iter().map(|source| source.receipt.position));
+        let mut cut = Cut::from_iter(saved.filter(|position| position.number > 0));
+        // Their packs need not rest on the steps that have published them.
+        if let Some(last) = if_found(main.counts_from(view.source(view.deepest_content).edit.op).await)? {
+            cut.extend(main.packs_up_to(vec![last]).await?);
+        }
+        Ok(cut)
     }
 
     /// The whole of a file, from a read of this session that the plan's edits fit.

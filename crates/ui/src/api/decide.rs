@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::Shared;
+use super::{Aimed, Shared};
 use crate::wire::{Answer, Path, Who};
 
 /// The decisions that are on their way or unconfirmed: each in words, with the client whose outbox has it.
@@ -47,9 +47,10 @@ pub async fn pending(session: Shared, Json(Named { id }): Json<Named>) -> Answer
 
 pub async fn decide(
     session: Shared,
+    Aimed(client): Aimed,
     Json(Decision { seen, keep, words, message }): Json<Decision>,
 ) -> Answer {
-    let (id, client) = (seen.conflict, session.client.apart());
+    let (id, client) = (seen.conflict, client.live().apart());
     match session.pending.lock().entry(id) {
         Entry::Vacant(free) => _ = free.insert((words, client.clone())),
         Entry::Occupied(earlier) => fail!(

@@ -1,6 +1,7 @@
 //! The page's calls. Each answer has a bounded size, however large or busy the repository is.
 
 mod activity;
+mod branches;
 mod cluster;
 mod conflicts;
 mod decide;
@@ -30,16 +31,20 @@ struct Session {
 
 type Shared = axum::extract::State<Arc<Session>>;
 
-/// The client for a call that reads: exactly at the tag or token in its `At` header, if it has one.
+/// The client for a call that reads: on the branch in its `Branch` header, and exactly at the tag or token in `At`.
 struct Aimed(Client);
 
 impl FromRequestParts<Arc<Session>> for Aimed {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, session: &Arc<Session>) -> Result<Self, Failure> {
-        Ok(Self(match parts.headers.get("at") {
-            Some(at) => session.client.at_named(&percent_decode(at.as_bytes()).decode_utf8_lossy()).await?,
+        let client = match parts.headers.get("branch") {
+            Some(name) => session.client.on_branch(&percent_decode(name.as_bytes()).decode_utf8_lossy())?,
             None => session.client.clone(),
+        };
+        Ok(Self(match parts.headers.get("at") {
+            Some(at) => client.at_named(&percent_decode(at.as_bytes()).decode_utf8_lossy()).await?,
+            None => client,
         }))
     }
 }
@@ -62,6 +67,10 @@ pub fn router(client: Client) -> Router {
         .route("/conflicts", post(conflicts::conflicts))
         .route("/conflict", post(conflicts::conflict))
         .route("/decide", post(decide::decide))
+        .route("/branches", post(branches::branches))
+        .route("/branch", post(branches::branch))
+        .route("/review", post(branches::review))
+        .route("/submit", post(branches::submit))
         .route("/pending", post(decide::pending))
         .route("/resend", post(decide::resend))
         .layer(DefaultBodyLimit::max(8 << 20))

@@ -1,0 +1,273 @@
+//! Branches and rules, and the drafts that start, review, test, submit and close a branch.
+
+use axum::Json;
+use futures::{StreamExt, TryStreamExt};
+use ogv_client::{BranchReport, BranchSummary, Client, Deed, Lack, ProtectionRule, TestRun, Verdict};
+use ogv_core::api::BranchFilter;
+use ogv_core::{Result, fail};
+use ogv_edit::Sealed;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::error::Answer;
+use crate::json::{Page, Text, word};
+use crate::query::{Caller, Paging, Params, When};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Among {
+    /// Only those whose names start with this.
+    prefix: Option<String>,
+    /// Only those on which an author of this name has landed.
+    author: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct ListedBranch {
+    name: String,
+    /// The first line of its first message.
+    title: String,
+    /// Names exactly the work that it has.
+    state: String,
+    /// Whether it starts from a tag, and so is never merged.
+    release_line: bool,
+    authors: Vec<String>,
+    /// Those whose last word on this state is an approval. A rule may not count them all.
+    approved_by: Vec<String>,
+    rejected_by: Vec<String>,
+    /// The time of its last work, in milliseconds since 1970.
+    stamp: u64,
+}
+
+/// The open branches, by name.
+#[utoipa::path(get, path = "/v1/branches", params(Among, Paging, When), responses((status = OK, body = Page<ListedBranch>)))]
+pub async fn branches(
+    Caller(client): Caller,
+    Params(Among { prefix, author }): Params<Among>,
+    Params(paging): Params<Paging>,
+) -> Answer<Page<ListedBranch>> {
+    let filter = BranchFilter { prefix: prefix.unwrap_or_default(), author, ..BranchFilter::default() };
+    let (exact, after, limit) =
+        (client.snapshot().await?, paging.cursor(|it| Some(it.into()))?, paging.limit() as usize);
+    let listed =
+        |BranchSummary { name, title, state, release_line, authors, approved_by, rejected_by, stamp }| {
+            ListedBranch {
+                name,
+                title,
+                state: state.to_string(),
+                release_line,
+                authors,
+                approved_by,
+                rejected_by,
+                stamp,
+            }
+        };
+    let mut items: Vec<_> =
+        exact.branches(filter, after).take(limit + 1).map_ok(listed).try_collect().await?;
+    let next = (items.len() > limit).then(|| items[limit - 1].name.clone());
+    items.truncate(limit);
+    Ok(Json(Page { items, next, token: exact.token().to_string() }))
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Branch {
+    name: String,
+    /// `open`, `merged` or `closed`. Unless it is open, the lists are empty.
+    status: String,
+    /// The change that has merged it.
+    merged_as: Option<String>,
+    title: String,
+    /// `main`, or the tag that a release line starts from.
+    base: String,
+    /// Names exactly the work that it has. A review gives it.
+    state: Option<String>,
+    authors: Vec<String>,
+    /// Those that differ from its base or have a conflict, by path.
+    files: Vec<BranchFile>,
+    /// Oldest first.
+    reviews: Vec<Review>,
+    /// Those of this state, oldest first.
+    tests: Vec<Test>,
+    /// What keeps it from being submitted.
+    needs: Vec<Need>,
+    token: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct BranchFile {
+    file: String,
+    path: Text,
+    /// `added`, `deleted`, `renamed` or `modified`.
+    change: &'static str,
+    /// The path that a renamed file has in the base.
+    from: Option<Text>,
+    /// Set if an edit of the branch does not fit it.
+    conflict: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Review {
+    op: String,
+    author: String,
+    stamp: u64,
+    message: String,
+    approves: bool,
+    /// False if the branch has changed since, or its author has reviewed again.
+    current: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Test {
+    op: String,
+    author: String,
+    stamp: u64,
+    message: String,
+    name: String,
+    passed: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Need {
+    /// `conflict`, `approval`, `rejected`, `test`, `failed_test`, `right` or `release_line`.
+    kind: &'static str,
+    message: String,
+    /// What supplies it.
+    hint: String,
+}
+
+pub fn name_of(client: &Client) -> Result<&str> {
+    match client.branch_name() {
+        Some(name) => Ok(name),
+        None => fail!(Malformed, "this is about a branch"; "name it in the parameter `branch`"),
+    }
+}
+
+/// The branch that `branch` names: its files, reviews and tests, and what it needs in order to be submitted.
+#[utoipa::path(get, path = "/v1/branch", params(When), responses((status = OK, body = Branch)))]
+pub async fn branch(Caller(client): Caller) -> Answer<Branch> {
+    let BranchReport {
+        name,
+        status,
+        merged_as,
+        title,
+        base,
+        state,
+        authors,
+        files,
+        reviews,
+        tests,
+        needs,
+        token,
+    } = client.branch(name_of(&client)?).await?;
+    let files = files.iter().map(|it| BranchFile {
+        file: it.file.to_string(),
+        path: Text::of(&it.path.0),
+        change: it.change(),
+        from: it.from().map(|path| Text::of(&path.0)),
+        conflict: it.conflict.map(|id| id.to_string()),
+    });
+    let review = |Verdict { op, author, stamp, message, approves, current }| Review {
+        op: op.to_string(),
+        author,
+        stamp,
+        message,
+        approves,
+        current,
+    };
+    let test = |TestRun { op, author, stamp, message, name, passed }| Test {
+        op: op.to_string(),
+        author,
+        stamp,
+        message,
+        name,
+        passed,
+    };
+    Ok(Json(Branch {
+        name,
+        status: word(status),
+        merged_as: merged_as.map(|op| op.to_string()),
+        title,
+        base,
+        state: state.map(|it| it.to_string()),
+        authors,
+        files: files.collect(),
+        reviews: reviews.into_iter().map(review).collect(),
+        tests: tests.into_iter().map(test).collect(),
+        needs: needs.into_iter().map(|Lack { kind, message, hint }| Need { kind, message, hint }).collect(),
+        token: token.to_string(),
+    }))
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Rule {
+    op: String,
+    /// Files and directories. The empty path is the whole tree.
+    paths: Vec<Text>,
+    approvals: u32,
+    /// With none, any key that may write the paths can review.
+    reviewers: Vec<String>,
+    tests: Vec<String>,
+    /// Whose tests count, besides those of admins.
+    testers: Vec<String>,
+}
+
+/// The rules by which paths change only through a branch.
+#[utoipa::path(get, path = "/v1/rules", params(When), responses((status = OK, body = Page<Rule>)))]
+pub async fn rules(Caller(client): Caller) -> Answer<Page<Rule>> {
+    let rule = |ProtectionRule { op, paths, approvals, reviewers, tests, testers }| {
+        let paths = paths.iter().map(|path| Text::of(&path.0)).collect();
+        Rule { op: op.to_string(), paths, approvals, reviewers, tests, testers }
+    };
+    let items = client.protection_rules().await?.into_iter().map(rule).collect();
+    Ok(Json(Page { items, next: None, token: client.token().to_string() }))
+}
+
+/// Something to do to the branch that the parameter `branch` names.
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Act {
+    /// Opens it, with no edits.
+    Start {
+        /// A tag, for a release line.
+        from: Option<String>,
+    },
+    /// Approves or rejects it.
+    Review {
+        /// As you read it.
+        state: String,
+        approves: bool,
+    },
+    /// Records the outcome of a test.
+    Test {
+        name: String,
+        /// The token at which you read the files that you tested.
+        at: String,
+        passed: bool,
+    },
+    /// Merges it into main.
+    Submit {
+        /// Refuses any other state.
+        state: Option<String>,
+    },
+    /// Gives up its work.
+    Close {
+        /// Refuses any other state.
+        state: Option<String>,
+    },
+}
+
+impl Act {
+    pub async fn sign(self, client: &Client, message: &str) -> Result<Sealed> {
+        let deed = match self {
+            Self::Submit { state } => {
+                return client.sign_submit(name_of(client)?, state.as_deref(), message).await;
+            }
+            Self::Start { from } => Deed::Start { from },
+            Self::Review { state, approves } => Deed::Review { approves, state: Some(state) },
+            Self::Test { name, at, passed } => Deed::Test { name, tested: at.parse()?, passed },
+            Self::Close { state } => Deed::Close { state },
+        };
+        let outgoing = client.sign_deed(name_of(client)?, deed, message).await?;
+        Ok(Sealed { op: outgoing.signed.id, stages: vec![vec![outgoing]] })
+    }
+}

@@ -54,7 +54,7 @@ pub struct Session {
     pub connected: OnceLock<Client>,
 }
 
-fn seconds(text: &str) -> Result<Duration> {
+pub fn seconds(text: &str) -> Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }
 

@@ -13,7 +13,7 @@ use crate::stdio::Patient;
 const USAGE: u8 = 2;
 const RETRYABLE: u8 = 75;
 
-/// As with `grep`, only the exit status says so.
+/// As with `grep`, only the exit status says so. It also stands for a test that has failed.
 #[derive(Debug)]
 pub struct NothingFound;
 

@@ -12,6 +12,7 @@ mod patch;
 mod session;
 mod startup;
 mod stdio;
+mod tester;
 
 use std::ffi::OsString;
 use std::process::ExitCode;

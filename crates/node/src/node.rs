@@ -16,7 +16,7 @@ use crate::cluster::{Agreement, Membership, Pace, Peers, Topology};
 use crate::duties::Duties;
 use crate::feed::Feeds;
 use crate::health::{Auditor, Balancer, Gauges, Status, keep_comparing_clocks};
-use crate::ingest::{Admission, Claims, Keys, NodeKeys, OwnClients, Packer, Signer, node_key};
+use crate::ingest::{Admission, Claims, Gate, Keys, NodeKeys, OwnClients, Packer, Signer, node_key};
 use crate::query::Query;
 use crate::rpc::{Service, TicketKey};
 use crate::scheduler::Scheduler;
@@ -112,7 +112,8 @@ impl Node {
         });
         let keys = Arc::new(Keys::new(feeds.clone(), clock.clone(), signer.keys.clone()));
         let clients = OwnClients::new(signer.clone(), peers.clone(), fork().r#gen())?;
-        let claims = Claims::new(signer.clone(), keys.clone(), query.clone(), feeds.clone());
+        let gate = Gate { query: query.clone(), clients: clients.clone() };
+        let claims = Claims::new(signer.clone(), keys.clone(), query.clone(), feeds.clone(), gate);
         let admission = Admission::new(
             signer.clone(),
             keys.clone(),

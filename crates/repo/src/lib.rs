@@ -73,7 +73,7 @@ mod whole;
 pub use blame::{Blame, BlameLine};
 pub use branch::{
     Acted, BRANCH_LABEL, BranchAt, BranchFile, BranchReport, BranchStatus, BranchSummary, Deed, Lack, MAIN,
-    ProtectionRule, Stuck, TestRun, Verdict,
+    ProtectionRule, Queue, QueueRound, Stuck, TestRun, TreeToTest, Verdict,
 };
 pub use change::{Change, Wish, rewritten};
 pub use client::{Client, Cluster, Embedded};

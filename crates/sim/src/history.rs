@@ -1,6 +1,6 @@
 //! All that the clients sent and were told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{Ack, Content, Target};
 use ogv_core::{Digests, EditId, FileId, FileView, Mode, OpId, RepoPath, Signed, Token, Wanted};
@@ -72,4 +72,6 @@ pub enum Answer {
     /// The files that may differ since a token.
     Changed(Token, Vec<FileId>),
     Digests(Digests),
+    /// The work of each open branch.
+    Branches(BTreeMap<String, BTreeSet<OpId>>),
 }

@@ -1,6 +1,6 @@
 //! The real nodes and clients, on a simulated clock, disk and network. A seed replays a run exactly.
 //!
-//! A `world` steps the processes and the `network`. `agent`s and `user`s work and keep a `history`, while `faults` does
+//! A `world` steps the processes and the `network`. `agent`s, `user`s and `reviewer`s work and keep a `history`, while `faults` does
 //! its worst within the fault model. Then everything heals, and `check` holds the history to the promises.
 
 mod agent;
@@ -12,6 +12,7 @@ mod network;
 mod orders;
 mod panics;
 mod process;
+mod reviewer;
 mod scenario;
 #[cfg(test)]
 mod stories;
@@ -32,10 +33,12 @@ pub enum Cast {
     Untidy,
     /// Clients of the one layer, mostly at the highest level, and at times beside one untidy program
     Users,
+    /// Clients that work on branches, review them and merge them into protected paths, honestly or not
+    Reviewers,
 }
 
 impl Cast {
-    pub const ALL: [Cast; 2] = [Cast::Untidy, Cast::Users];
+    pub const ALL: [Cast; 3] = [Cast::Untidy, Cast::Users, Cast::Reviewers];
 }
 
 /// What happened in one run.

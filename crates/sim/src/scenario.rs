@@ -22,6 +22,7 @@ use crate::agent::{self, Agent, PATHS};
 use crate::faults::Nemesis;
 use crate::history::{Answer, Counts, Read};
 use crate::process::Time;
+use crate::reviewer::{self, Reviewer};
 use crate::user::{FIRST_FILES, LIST, User};
 use crate::world::{PATIENCE, World};
 use crate::{Cast, check, looking};
@@ -35,6 +36,7 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
         Cast::Untidy => (Level::FORMAT_1, 0),
         Cast::Users if world.rng.gen_bool(0.8) => (Level::SUPPORTED, world.rng.r#gen()),
         Cast::Users => (Level::FORMAT_1, world.rng.r#gen()),
+        Cast::Reviewers => (Level::SUPPORTED, world.rng.r#gen()),
     };
     found_at(world, level, nonce)?;
     world.add_machines()?;
@@ -44,13 +46,23 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
         world.finish("raising the level", raising)?;
     }
     let agents = hire(world, &admins, cast)?;
+    if cast == Cast::Reviewers {
+        let testers = agents.iter().map(|agent| agent.client.signer().key.public()).collect();
+        let protecting = world.spawn(0, reviewer::protect(admins[0].clone(), testers));
+        let token = world.finish("protecting paths", protecting)?;
+        agents.iter().try_for_each(|agent| agent.client.observe(&token))?;
+    }
     let longest_rest = [60, 200, 500][world.rng.gen_range(0..3)];
     let untidy = match cast {
         Cast::Untidy => agents.len(),
         Cast::Users => world.rng.gen_bool(0.3).into(),
+        Cast::Reviewers => 0,
     };
     let start = |(it, agent)| match it < untidy {
         true => world.spawn(it % admins.len(), Agent::work(agent, longest_rest)),
+        false if cast == Cast::Reviewers => {
+            world.spawn(it % admins.len(), Reviewer::new(agent).work(longest_rest))
+        }
         false => {
             world.spawn(it % admins.len(), User::new(agent, world.network.clock.clone()).work(longest_rest))
         }
@@ -61,11 +73,11 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
 
     world.cut_off_without_a_copy()?;
     let mut nemesis = Nemesis::new(admins[0].clone());
-    nemesis.pauses_clients = cast == Cast::Users;
-    let (calm, idle) = if cast == Cast::Users { (2000, IDLE) } else { (0, 0) };
+    nemesis.pauses_clients = cast != Cast::Untidy;
+    let (calm, idle) = if cast != Cast::Untidy { (2000, IDLE) } else { (0, 0) };
     world.run_for(calm);
     nemesis.strike(world)?;
-    if cast == Cast::Users {
+    if cast != Cast::Untidy {
         world.perhaps_cut_for_long()?;
     }
     nemesis.heal(world)?;
@@ -147,10 +159,10 @@ fn hire(world: &mut World, admins: &[Client], cast: Cast) -> Result<Vec<Agent>> 
     let hiring = world.spawn(0, async move {
         try_join_all(grants.iter().map(|it| admin.offer(&admin.client, &it.signed, it.submission()))).await?;
         let mut draft = Draft::new();
-        for path in if cast == Cast::Users { &FIRST_FILES[..] } else { &PATHS[..3] } {
+        for path in if cast != Cast::Untidy { &FIRST_FILES[..] } else { &PATHS[..3] } {
             draft.create(Entry { path: (*path).into(), mode: Mode::File }, admin.new_lines(4))?;
         }
-        if cast == Cast::Users {
+        if cast != Cast::Untidy {
             draft.create(Entry { path: ".ogvrules".into(), mode: Mode::File }, format!("{LIST}=all\n"))?;
             admin.client.land(draft, "").await?;
         } else {
@@ -173,7 +185,7 @@ fn audit(world: &mut World, admin: Client, cast: Cast, looks: &[looking::Look]) 
         let exact = client.at(client.latest().await?);
         let packs: Vec<Pack> = exact.packs(Cut::default()).try_collect().await?;
         // The layer signs out of our sight, as do the nodes.
-        for bytes in packs.iter().flat_map(|pack| &pack.ops).filter(|_| cast == Cast::Users) {
+        for bytes in packs.iter().flat_map(|pack| &pack.ops).filter(|_| cast != Cast::Untidy) {
             let signed = Signed::decode(bytes.clone())?;
             history.lock().sent.insert(signed.id, signed);
         }
@@ -206,8 +218,11 @@ fn audit(world: &mut World, admin: Client, cast: Cast, looks: &[looking::Look]) 
             agent::tree(&exact),
             agent::conflicted(&exact)
         )?;
-        let token: Token = exact.token();
-        let answers = files.into_iter().chain(digests).chain([tree, conflicted]);
+        let listers = nodes.iter().filter(|_| cast == Cast::Reviewers);
+        let branches =
+            Vec::from_iter(listers.map(async |&node| reviewer::branches(&exact.on_node(node)).await));
+        let (branches, token): (_, Token) = (try_join_all(branches).await?, exact.token());
+        let answers = files.into_iter().chain(digests).chain(branches).chain([tree, conflicted]);
         history.lock().reads.extend(answers.map(|answer| Read {
             asked: token.clone(),
             exact: true,

@@ -308,7 +308,7 @@ pub fn excuse(cause: io::Error, path: &RepoPath) -> Result<String> {
 
 /// The outer error is the network's, and the inner is the disk's, or says that the blob is false.
 pub async fn write_blob(
-    client: &Client,
+    client: &ogv_client::Snapshot,
     parent: &OwnedFd,
     name: &[u8],
     mode: Mode,

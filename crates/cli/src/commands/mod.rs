@@ -32,6 +32,7 @@ mod mv;
 mod node;
 mod pick;
 mod protect;
+mod queue;
 mod reject;
 mod replay;
 mod resolve;
@@ -43,6 +44,7 @@ mod submit;
 mod switch;
 mod sync;
 mod tag;
+mod test;
 mod ui;
 mod undo;
 mod verify;
@@ -92,7 +94,9 @@ commands! {
     Switch => switch,
     Approve => approve,
     Reject => reject,
+    Test => test,
     Submit => submit,
+    Queue => queue,
     Close => close,
     Pick => pick,
     Protect => protect,

@@ -6,5 +6,6 @@ mod deciding;
 mod git;
 mod harness;
 mod operating;
+mod queue;
 mod sim;
 mod workdir;

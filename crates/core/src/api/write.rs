@@ -107,6 +107,7 @@ impl Saved {
         match self {
             Saved::NoHome => Err(no_home()),
             Saved::Stale(_) => fail!(Invalid, "it is not saved, as its files have changed"; "make it again"),
+            Saved::Driven(_, ending) if let Some(refusal) = &ending.refusal => Err(refusal.clone()),
             Saved::Driven(_, ending) if ending.step == Some(Step::Withdraw) => {
                 fail!(Invalid, "it is withdrawn, as it could not land whole"; "make it again")
             }
@@ -136,6 +137,8 @@ pub struct Ending {
     pub step: Option<Step>,
     /// What has kept it out of the tree, if this call has found that out. Each file is there once, with its gravest.
     pub obstacles: Vec<(FileId, Hindrance)>,
+    /// Of a merge, why the gate has refused it, if this call has found that out.
+    pub refusal: Option<crate::Error>,
     /// A receipt for the change that makes a child rest on its last step too.
     pub receipt: Receipt,
 }

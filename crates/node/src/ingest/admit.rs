@@ -388,11 +388,14 @@ impl Admission {
         &self,
         signed: &Signed,
         position: Position,
-        Landing { step, obstacles, ended_at }: Landing,
+        Landing { step, obstacles, ended_at, refusal }: Landing,
     ) -> Saved {
         let [own, receipt] =
             [position, ended_at.unwrap_or(position)].map(|at| self.receipts.issue(signed.id, at));
-        Saved::Driven(Ack { op: signed.id, receipt: own }, Box::new(Ending { step, obstacles, receipt }))
+        Saved::Driven(
+            Ack { op: signed.id, receipt: own },
+            Box::new(Ending { step, obstacles, receipt, refusal }),
+        )
     }
 
     /// An author's own `Publish` has had no look that a node could vouch for. So it only asks for an attempt, and is saved

@@ -1,5 +1,5 @@
 //! An operation's way in. `admit` takes it through `parents`, `rights` and `staleness`, and `packer` seals it.
-//! `claims` then drives a change to its end.
+//! `claims` then drives a change to its end, and a merge through the `gate`.
 
 mod abroad;
 mod admit;
@@ -7,6 +7,7 @@ mod adoption;
 mod claims;
 mod copies;
 mod earlier;
+mod gate;
 mod holding;
 mod keys;
 mod node_keys;
@@ -23,6 +24,7 @@ mod tuning;
 pub use abroad::Abroad;
 pub use admit::Admission;
 pub use claims::{Claims, Plea, Stage};
+pub use gate::Gate;
 pub use keys::Keys;
 pub use node_keys::{NodeKeys, node_grant, node_grants, node_key};
 pub use own_client::OwnClients;

@@ -2,6 +2,7 @@
 
 mod claims;
 mod cluster;
+mod gate;
 mod lists;
 mod protection;
 mod rights;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ogv_core::branch::{Merge, Merging, Need};
 use ogv_core::{Basis, Body, Claim, OpId, Result, fail};
-use ogv_edit::branch::Base;
 use ogv_edit::{About, Left, Sealed};
+use ogv_edit::branch::{Base, Laid, Netted};
 use tokio::time::{Instant, sleep};
 
 use super::BranchAt;
@@ -15,22 +15,29 @@ use crate::{Client, Landed, Parcel};
 /// After losing a race it waits for a random part of this, and twice as long each time, up to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)];
 
+/// One branch's share of a merge that is being put together.
+#[derive(Clone)]
+pub(super) struct Share {
+    pub merge: Merge,
+    pub title: String,
+    stages: Vec<Vec<ogv_edit::Outgoing>>,
+}
+
 impl Client {
     /// Signs one change that merges some branches, which are all at one cut, in their order. `tests` say that just these
     /// states have passed, and `read` has the paths that must stay as they were tested.
     pub async fn sign_merge(
         &self,
         branches: &[BranchAt],
-        mut tests: Vec<OpId>,
+        tests: Vec<OpId>,
         read: Basis,
         message: &str,
     ) -> Result<Parcel> {
-        let about = About { nonce: Some(self.cluster().nonce()), ..self.about(message) };
         let mut base = match branches {
             [only] => only.laid().await?.0.clone(),
             _ => Base::default(),
         };
-        let (mut merges, mut stages) = (Vec::new(), Vec::<Vec<_>>::new());
+        let mut shares = Vec::new();
         for at in branches {
             let (name, open) = (at.name(), at.open().await?);
             Need::refusal(&Vec::from_iter(open.tag.map(|_| Need::ReleaseLine)), name).map_or(Ok(()), Err)?;
@@ -38,12 +45,39 @@ impl Client {
             if !laid.is_clean() {
                 fail!(Invalid, "the branch {name} cannot be merged: it has a conflict"; "see `ogv conflicts --branch {name}`");
             }
-            let own = About { message: title_of(at), ..about.clone() };
-            let netted = base.sign_part(&laid, self.signer(), &own)?;
-            stages.resize_with(stages.len().max(netted.sealed.stages.len()), Vec::new);
-            stages.iter_mut().zip(netted.sealed.stages).for_each(|(stage, more)| stage.extend(more));
-            let works = at.state.works.signed.keys().copied().collect();
-            merges.push(Merge { name: name.into(), works, parts: netted.parts, made: netted.made });
+            shares.push(self.sign_share(at, &laid, &mut base)?);
+        }
+        Ok(self.seal_merge(shares, tests, read, message)?.into())
+    }
+
+    /// Signs the net change of a branch that is laid over `base`, and puts it in there.
+    pub(super) fn sign_share(&self, at: &BranchAt, laid: &Laid, base: &mut Base) -> Result<Share> {
+        let (title, works) = (title_of(at), at.state.works.signed.keys().copied().collect());
+        let about = About { nonce: Some(self.cluster().nonce()), ..self.about(&title) };
+        let Netted { sealed, parts, made } = base.sign_part(laid, self.signer(), &about)?;
+        Ok(Share {
+            merge: Merge { name: at.name().into(), works, parts, made },
+            title,
+            stages: sealed.stages,
+        })
+    }
+
+    pub(super) fn seal_merge(
+        &self,
+        shares: Vec<Share>,
+        mut tests: Vec<OpId>,
+        read: Basis,
+        message: &str,
+    ) -> Result<Sealed> {
+        let about = About { nonce: Some(self.cluster().nonce()), ..self.about(message) };
+        let (mut merges, mut stages) = (Vec::new(), Vec::<Vec<_>>::new());
+        for share in shares {
+            stages.resize_with(stages.len().max(share.stages.len()), Vec::new);
+            stages.iter_mut().zip(share.stages).for_each(|(stage, more)| stage.extend(more));
+            merges.push(share.merge);
+        }
+        if stages.is_empty() {
+            fail!(Invalid, "there is nothing to merge, as the branch is the same as main"; "give it up with `ogv close`");
         }
         if let Some(name) = branches.first().map(BranchAt::name).filter(|_| stages.is_empty()) {
             fail!(Invalid, "the branch {name} is the same as main, so there is nothing to merge"; "run `ogv close {name}`");
@@ -55,7 +89,7 @@ impl Client {
         let last = self.signer().sign(Body::Claim(Box::new(claim)), &about)?;
         let op = last.signed.id;
         stages.push(vec![last]);
-        Ok(Sealed { op, stages }.into())
+        Ok(Sealed { op, stages })
     }
 
     /// Merges a branch into main, whole or not at all, or says what it lacks. With `state`, only that is merged.

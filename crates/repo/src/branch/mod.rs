@@ -1,7 +1,7 @@
 //! Branches. One is a kind of [`Snapshot`], whose lens answers the reads of files from main's and the branch's work.
 //!
 //! `at` has a branch at one cut. `lens`, `tree`, `changed`, `search` and `log` read it, `work` lands on it, `report`
-//! describes it, and `acts`, `merge` and `protect` see to the way from there to main. `stuck`, `conflicts` and `decide` are for
+//! describes it, and `acts`, `merge`, `queue` and `protect` see to the way from there to main. `stuck`, `conflicts` and `decide` are for
 //! edits that do not fit, `pick` and `undo` make a change again or take it back, and `unsynced` serves working copies.
 
 mod acts;
@@ -14,6 +14,7 @@ mod log;
 mod merge;
 mod pick;
 mod protect;
+mod queue;
 mod report;
 mod search;
 mod stuck;
@@ -30,6 +31,7 @@ use lens::Overlay;
 use ogv_core::branch::check_name;
 use ogv_core::{Result, fail};
 pub use protect::ProtectionRule;
+pub use queue::{Queue, QueueRound, TreeToTest};
 pub use report::{BranchFile, BranchReport, BranchStatus, BranchSummary, Lack, TestRun, Verdict};
 pub use stuck::Stuck;
 

@@ -69,7 +69,8 @@ impl Client {
             let again = self.send_claim(&saving, driving, None).await.map_err(unconfirmed)?;
             driven = again.map_err(|_| wrong_reply())?;
         }
-        let Driven { ending: Ending { step, obstacles, receipt }, reply } = driven;
+        let Driven { ending: Ending { step, obstacles, receipt, refusal }, reply } = driven;
+        refusal.map_or(Ok(()), Err)?;
         *self.session.previous.lock() = Some((Ack { op: last, receipt }, Default::default()));
         // While it was held, someone may have kept it.
         if step == Some(Step::Withdraw) && !(condition.is_some() && Box::pin(self.is_kept(signed)).await?) {

@@ -1,6 +1,7 @@
 //! Holds what the clients were told against the packs that the healed cluster has, and their replay.
 
 mod kept;
+mod reviewed;
 mod unchanged;
 mod whole;
 
@@ -77,6 +78,7 @@ pub fn promises(world: &World, packs: Vec<Pack>) -> Result<Counts> {
     counts.add("landings", history.landings.len());
     whole::check(&mut truth, history, &mut counts)?;
     unchanged::check(&mut truth, &mut counts)?;
+    reviewed::check(&mut truth, &mut counts)?;
     if level >= Level::FORMAT_2 {
         kept::check(&truth, history, world, &mut counts)?;
     }
@@ -197,6 +199,7 @@ impl<'a> Truth<'a> {
                     bail!("Same: {missed:?} changed since {:?}, and is not listed", since.packs)
                 })
             }
+            Answer::Branches(open) => same(open, &self.branches(&cut)),
             Answer::Digests(digests) => same(digests, &self.plain_digests(&cut)),
         }
     }
@@ -280,7 +283,7 @@ impl<'a> Truth<'a> {
 
 /// Users give their own changes no message, and the layer gives one to each decision and undo.
 fn is_decision_or_undo(claim: &Signed) -> bool {
-    !claim.op.message.is_empty()
+    !claim.op.message.is_empty() && claim.op.merging().is_none()
 }
 
 fn same<T: PartialEq + std::fmt::Debug>(told: &T, replayed: &T) -> Result<()> {

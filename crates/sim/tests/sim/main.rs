@@ -28,11 +28,26 @@ fn the_promises_hold_for_users() {
 }
 
 #[test]
+fn the_promises_hold_for_branches() {
+    let (runs, mut counts): (Vec<_>, _) = (
+        (0..40).into_par_iter().map(|seed| ogv_sim::run(seed, Cast::Reviewers)).collect(),
+        Counts::default(),
+    );
+    for (seed, run) in runs.iter().enumerate() {
+        assert!(run.broken.is_none(), "seed {seed}:\n{}\n{:?}", run.story.join("\n"), run.broken);
+        counts.merge(&run.counts);
+    }
+    for what in ["branches merged", "merges withdrawn", "lines merged into protected paths"] {
+        assert!(counts.0[what] > runs.len(), "{counts:?}");
+    }
+}
+
+#[test]
 fn a_seed_replays_its_run_exactly() {
     let traces = || {
         let runs =
             (1000..1020).map(|seed| (seed, Cast::Untidy)).chain((1000..1004).map(|seed| (seed, Cast::Users)));
-        Vec::from_iter(runs)
+        Vec::from_iter(runs.chain((1000..1004).map(|seed| (seed, Cast::Reviewers))))
             .into_par_iter()
             .map(|(seed, cast)| ogv_sim::run(seed, cast).trace)
             .collect::<Vec<_>>()

@@ -53,6 +53,8 @@ pub struct Landing {
     pub obstacles: Obstacles,
     /// The pack of that step.
     pub ended_at: Option<Position>,
+    /// Why the gate has refused it.
+    pub refusal: Option<Error>,
 }
 
 /// An attempt that this node answers for, until it is dropped.
@@ -266,6 +268,7 @@ impl Driver {
         }
         let mut contest = Contest::new(change.age().expect("a change is a claim"), own.id, driving.remakes);
         let (mut looked, mut may_look_again) = (self.first_look(&own).await?, self.edits() <= 2 * WIDE);
+        let (mut is_gated, mut refusal) = (change.op.merging().is_none(), None);
         loop {
             let token = self.live.view.now()?.token;
             let Some((Verdict { rivals, obstacles, .. }, standing)) = self.trial(&mut own, &token).await?
@@ -294,6 +297,14 @@ impl Driver {
                     return self.end(&mut own, None).await.map(|()| None);
                 }
                 Next::Fail(obstacles) => obstacles,
+                // Once is enough, as later merges of the same work wait for this attempt.
+                Next::Publish
+                    if !std::mem::replace(&mut is_gated, true)
+                        && let Some(why) = self.claims.gate.refusal(&self.live, change, &token).await? =>
+                {
+                    refusal = Some(why);
+                    Vec::new()
+                }
                 Next::Publish
                     if looked.elapsed() > FRESH_LOOK && may_look_again
                         || self.claims.feeds.has_frozen_since(looked) =>
@@ -313,7 +324,11 @@ impl Driver {
             let last = if change.op.claim_kind() == Some(ClaimKind::Author) { Step::Void } else { step };
             self.end(&mut own, Some(last)).await?;
             let may_have_twin = step == Step::Withdraw || has_others || self.began.elapsed() > FRESH_LOOK;
-            return self.outcome(obstacles, may_have_twin).await.map(Some);
+            let landing = self.outcome(obstacles, may_have_twin).await?;
+            return Ok(Some(Landing {
+                refusal: refusal.filter(|_| landing.step != Some(Step::Publish)),
+                ..landing
+            }));
         }
     }
 
@@ -504,7 +519,7 @@ impl Driver {
         {
             self.claims.take_steps(&self.live, &[(change.id, step)], &self.live.view.cut()).await?;
         }
-        Ok(Landing { step: Some(Step::Publish), obstacles: Vec::new(), ended_at: Some(pack) })
+        Ok(Landing { step: Some(Step::Publish), obstacles: Vec::new(), ended_at: Some(pack), refusal: None })
     }
 
     /// Ends an attempt that no witness has been asked about, and with `last` its change too.
@@ -553,7 +568,7 @@ impl Driver {
             own.may_void &= !(is_in_view && live.view.has_ended(own.id));
             drop(own);
         });
-        Landing { step: None, obstacles, ended_at: None }
+        Landing { step: None, obstacles, ended_at: None, refusal: None }
     }
 
     /// How a change has ended that is published, or has a last step of its own. After a look, every attempt that it does
@@ -587,6 +602,7 @@ impl Driver {
                     step: if is_withdrawn { Some(Step::Withdraw) } else { last },
                     obstacles,
                     ended_at: None,
+                    refusal: None,
                 });
             }
         }

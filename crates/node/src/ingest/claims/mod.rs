@@ -24,7 +24,7 @@ use tokio::time::Instant;
 pub use witness::Plea;
 
 use crate::feed::Feeds;
-use crate::ingest::{Keys, Signer};
+use crate::ingest::{Gate, Keys, Signer};
 use crate::query::Query;
 use crate::views::LiveView;
 
@@ -33,6 +33,7 @@ pub struct Claims {
     keys: Arc<Keys>,
     query: Arc<Query>,
     feeds: Arc<Feeds>,
+    gate: Gate,
     /// The attempts that this process has signed, and answers for.
     own: Mutex<BTreeMap<OpId, Stage>>,
     /// Those that it has given up before it asked any witness, each with when. It may still void them.
@@ -51,9 +52,15 @@ pub enum Stage {
 }
 
 impl Claims {
-    pub fn new(signer: Arc<Signer>, keys: Arc<Keys>, query: Arc<Query>, feeds: Arc<Feeds>) -> Arc<Self> {
+    pub fn new(
+        signer: Arc<Signer>,
+        keys: Arc<Keys>,
+        query: Arc<Query>,
+        feeds: Arc<Feeds>,
+        gate: Gate,
+    ) -> Arc<Self> {
         let (own, abandoned, signed, book, doubts) = Default::default();
-        Arc::new(Self { signer, keys, query, feeds, own, abandoned, signed, book, doubts })
+        Arc::new(Self { signer, keys, query, feeds, gate, own, abandoned, signed, book, doubts })
     }
 
     pub fn stages(&self, attempts: &[OpId]) -> Vec<Option<Stage>> {

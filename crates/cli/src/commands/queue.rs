@@ -1,0 +1,118 @@
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use ogv_client::{Client, Queue, QueueRound};
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::context::Context;
+use crate::output::{self, Safe};
+use crate::tester::{TestArgs, Tester};
+
+/// The pause after a round that found nothing to do, or could not reach the cluster.
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// Test approved branches in batches, and merge those that pass
+///
+/// A branch that is at fault gets a failed test, and waits until it changes or is approved again. The queue can be
+/// killed at any time, and several can run at once.
+#[derive(clap::Args)]
+#[command(hide = true)]
+#[command(after_help = "Example:\n  ogv queue src --as unit --jobs 8 -- make check")]
+pub struct Args {
+    /// Take only the branches that change something within these [default: the whole tree]
+    #[arg(value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// Take only the branches whose names start with this
+    #[arg(long, value_name = "TEXT")]
+    prefix: Option<String>,
+    /// Run so many tests at once, each in a copy of its own, to find a branch at fault sooner
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=256))]
+    jobs: u16,
+    /// End once no branch is ready
+    #[arg(long)]
+    once: bool,
+    #[command(flatten)]
+    test: TestArgs,
+}
+
+/// What has happened since the last report.
+#[derive(Default)]
+struct News {
+    rounds: Vec<QueueRound>,
+    waiting: BTreeMap<String, String>,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let (client, tester) = (cx.connect().await?, Tester::new(&args.test, args.jobs.into())?);
+    let scopes = if args.paths.is_empty() { vec![Default::default()] } else { cx.paths(&args.paths)? };
+    let (mut queue, mut news) = (Queue::new(&client, scopes, &args.test.test), News::default());
+    (queue.jobs, queue.prefix) = (args.jobs.into(), args.prefix.unwrap_or_default());
+    loop {
+        let round = match queue.round(|job, tree| tester.test(job, tree)).await {
+            Err(error) if error.retryable() && !args.once => {
+                output::warn(&format!("{}; trying again", error.message));
+                sleep(PAUSE).await;
+                continue;
+            }
+            round => round?,
+        };
+        let (is_idle, is_last) = (round.is_idle, round.is_idle && args.once);
+        news.rounds.extend((round.merged.is_some() || round.failed.is_some()).then_some(round));
+        if is_last || !(args.once && cx.json) {
+            news.report(&queue, &client, (is_idle, is_last), cx)?;
+        }
+        if is_last {
+            return Ok(());
+        } else if is_idle {
+            sleep(PAUSE).await;
+        }
+    }
+}
+
+impl News {
+    /// While it is busy, a branch may only be waiting for its turn.
+    fn report(
+        &mut self,
+        queue: &Queue,
+        client: &Client,
+        (is_idle, is_last): (bool, bool),
+        cx: &Context,
+    ) -> Result<()> {
+        let (rounds, before) = (std::mem::take(&mut self.rounds), self.waiting.clone());
+        if is_idle {
+            self.waiting = queue.waiting().map(|(name, why)| (name.into(), why.into())).collect();
+        }
+        if rounds.is_empty() && self.waiting == before && !is_last {
+            return Ok(());
+        }
+        let merged = || {
+            rounds
+                .iter()
+                .flat_map(|it| &it.merged)
+                .flat_map(|(op, names)| names.iter().map(move |name| (name, op)))
+        };
+        let failed = || rounds.iter().flat_map(|it| &it.failed);
+        let value = json!({
+            "merged": Vec::from_iter(merged().map(|(name, op)| json!({"name": name, "op": op}))),
+            "failed": Vec::from_iter(failed().map(|(name, why)| json!({"name": name, "message": why}))),
+            "waiting": Vec::from_iter(queue.waiting().map(|(name, why)| json!({"name": name, "message": why}))),
+            "token": client.token().to_string(),
+        });
+        cx.print(&value, |out| {
+            for (name, op) in merged() {
+                writeln!(out, "Merged {name}, in {}.", op.short())?;
+            }
+            for (name, why) in failed() {
+                writeln!(out, "Failed {name}: {}", Safe::lines(why))?;
+            }
+            for (name, why) in self.waiting.iter().filter(|(name, why)| before.get(*name) != Some(why)) {
+                writeln!(out, "Waiting {name}: {}.", Safe::new(why))?;
+            }
+            Ok(if is_last { writeln!(out, "No more branches are ready.") } else { Ok(()) }?)
+        })
+    }
+}

@@ -1,0 +1,227 @@
+//! The gate: a merge is published only if its parts are just its branches, and those have what the rules ask for.
+//!
+//! Two merges of the same work are rivals, so the gate of the second finds that work merged.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ogv_core::api::{BranchFacts, BranchReading, OpenBranch, Protection, Said};
+use ogv_core::branch::{Act, Merge, Merging, Need, Protect, Test};
+use ogv_core::{Basis, Hash, OpId, Result, Signed, Token, fail};
+use ogv_edit::branch::{Base, Branch, Laid, Needs};
+use ogv_view::Snapshot;
+
+use crate::ingest::OwnClients;
+use crate::ingest::rights::{Context, fetch};
+use crate::ingest::tuning::BYTES_PER_EDIT;
+use crate::query::Query;
+use crate::views::LiveView;
+use crate::work::sized;
+
+pub struct Gate {
+    pub query: Arc<Query>,
+    pub clients: Arc<OwnClients>,
+}
+
+/// One merge at one cut.
+struct Passage<'a> {
+    query: &'a Query,
+    live: &'a LiveView,
+    at: Snapshot,
+    main: ogv_repo::Snapshot,
+    merging: &'a Merging,
+    read: &'a Basis,
+}
+
+impl Gate {
+    /// Why `change` must not be published, if it is a merge. `token` has had a look, and no rival is pending there.
+    pub async fn refusal(
+        &self,
+        live: &LiveView,
+        change: &Signed,
+        token: &Token,
+    ) -> Result<Option<ogv_core::Error>> {
+        let Some((merging, read)) =
+            change.op.merging().zip(change.op.claim().and_then(|it| it.read.as_ref()))
+        else {
+            return Ok(None);
+        };
+        let (at, main) =
+            (live.snapshot(token, true).await?, self.clients.under(live, OpId::default()).at(token.clone()));
+        let passage =
+            Passage { query: &self.query, live, at, main: ogv_repo::Snapshot::clone(&main), merging, read };
+        match Box::pin(passage.check()).await {
+            Err(error) if error.retryable() => Err(error),
+            checked => Ok(checked.err()),
+        }
+    }
+}
+
+impl Passage<'_> {
+    async fn check(&self) -> Result<()> {
+        let merges = &self.merging.merges;
+        let parts = Vec::from_iter(merges.iter().flat_map(|merge| &merge.parts).copied());
+        let ((branches, mut base), mut parts, tests) =
+            futures::try_join!(self.branches(), self.operations(&parts), self.tests())?;
+        let (rules, states) =
+            (self.live.view.catalog().rules(&self.at), Vec::from_iter(merges.iter().map(Merge::state)));
+        let mut passed = BTreeMap::<OpId, BTreeSet<&str>>::new();
+        for (merge, (open, branch)) in merges.iter().zip(branches) {
+            let laid = self.main.lay(&branch, &mut base).await?;
+            if !laid.is_clean() {
+                let name = &merge.name;
+                fail!(Invalid, "the branch {name} cannot be merged: it has a conflict"; "see `ogv conflicts --branch {name}`");
+            }
+            let mut changed = laid.paths(&base);
+            // Branches that were reviewed elsewhere would follow a note.
+            let notes =
+                laid.changes(&base).filter(|(_, new)| new.entry.as_ref().is_some_and(|it| it.is_note()));
+            changed.extend(notes.map(|(_, note)| ogv_core::RepoPath(note.lines.text.clone())));
+            let met = Vec::from_iter(rules.iter().filter(|it| it.rule.met_by(&changed).is_some()));
+            for Protection { op, rule, .. } in &met {
+                check_moves(&merge.name, rule, &laid, &base)?;
+                if !passed.contains_key(op) {
+                    passed.insert(*op, self.passed(rule, &states, &tests).await?);
+                }
+            }
+            let has_passed = |rule: &Protect, name: &str| {
+                met.iter().any(|it| it.rule == *rule && passed[&it.op].contains(name))
+            };
+            let mut needs = open.needs(met.iter().map(|it| &it.rule), &changed, has_passed);
+            needs.extend(open.rights_needed(&laid.paths_by_author(&branch, &base)));
+            Need::refusal(&needs, &merge.name).map_or(Ok(()), Err)?;
+            self.check_none_waits(&merge.name, &laid, &base)?;
+
+            let (own, made) =
+                (Vec::from_iter(merge.parts.iter().filter_map(|op| parts.remove(op))), merge.made.clone());
+            let size = laid.views().map(|view| BYTES_PER_EDIT + view.lines.text.len()).sum();
+            base = sized(size, move || base.check_part(&laid, &Vec::from_iter(&own), &made).map(|()| base))
+                .await?;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Each in the state that is to be merged, and most of what laying them needs.
+    async fn branches(&self) -> Result<(Vec<(OpenBranch, Branch)>, Base)> {
+        let (merges, mut branches, mut needs) = (&self.merging.merges, Vec::new(), Needs::default());
+        let mut base = Base::default();
+        while let rest @ [_, ..] = &merges[branches.len()..] {
+            let asked = rest.iter().map(|merge| asking(merge, Vec::new())).collect();
+            for (merge, facts) in rest.iter().zip(self.query.some_branches(asked, &self.at.token).await?) {
+                let (open, branch) = self.branch(merge, facts).await?;
+                needs.join(branch.lay(&base).err().unwrap_or_default());
+                branches.push((open, branch));
+            }
+        }
+        self.main.supply(needs, &mut base).await.map(|()| (branches, base))
+    }
+
+    async fn branch(&self, merge: &Merge, facts: BranchFacts) -> Result<(OpenBranch, Branch)> {
+        let (BranchFacts { open, works: mut page, merges, applied, .. }, name) = (facts, &merge.name);
+        let Some(open) = open.filter(|open| open.works.len() == merge.works.len()) else {
+            fail!(Invalid, "that work is not open on the branch {name}: it may be merged or closed"; "see `ogv branch {name}`");
+        };
+        let mut works = Vec::<Arc<Signed>>::new();
+        loop {
+            let size = page.items.iter().map(|it| it.op.len()).sum();
+            let decode = || page.items.into_iter().map(|it| Signed::decode(it.op).map(Arc::new)).collect();
+            works.extend::<Vec<_>>(sized::<Result<_>>(size, decode).await?);
+            if !page.more {
+                return Ok((open, Branch::new(works, &merges, &applied)));
+            }
+            let known = BTreeSet::from_iter(works.iter().map(|work| work.id)).into_iter().collect();
+            page =
+                self.query.some_branches(vec![asking(merge, known)], &self.at.token).await?.remove(0).works;
+        }
+    }
+
+    async fn operations(&self, ops: &[OpId]) -> Result<BTreeMap<OpId, Signed>> {
+        let context =
+            Context { live: self.live, beside: &BTreeMap::new(), token: &self.at.token, is_import: false };
+        let mut all = Vec::new();
+        while all.len() < ops.len() {
+            all.extend(fetch(self.query, &ops[all.len()..], context).await?);
+        }
+        Ok(all.into_iter().map(|signed| (signed.id, signed)).collect())
+    }
+
+    async fn tests(&self) -> Result<Vec<Said<Test>>> {
+        let said = |Signed { id, op, .. }: Signed| {
+            let branch = op.branch()?;
+            let Act::Test(test) = &branch.act else { return None };
+            let by = self.live.view.catalog().signatory(op.author, self.query.clock.now())?;
+            Some(Said {
+                op: id,
+                by,
+                number: branch.number,
+                stamp: op.stamp,
+                message: String::new(),
+                what: test.clone(),
+            })
+        };
+        Ok(self.operations(&self.merging.tests).await?.into_values().filter_map(said).collect())
+    }
+
+    /// The tests of a rule that have passed on just these states, with its paths as they are. The merge's condition
+    /// must keep them so until it is published.
+    async fn passed<'r>(
+        &self,
+        rule: &'r Protect,
+        states: &[Hash],
+        tests: &[Said<Test>],
+    ) -> Result<BTreeSet<&'r str>> {
+        let mut passed = BTreeSet::new();
+        if !rule.paths.iter().all(|path| self.read.paths.iter().any(|read| path.is_within(read))) {
+            return Ok(passed);
+        }
+        for name in &rule.tests {
+            let cuts = rule.passes(name, states, tests).map(|test| &test.what.cut);
+            for cut in Vec::from_iter(cuts.filter(|cut| self.at.cut.covers(cut))) {
+                let since = Basis { cut: cut.clone(), paths: rule.paths.clone() };
+                if *cut == self.read.cut
+                    || self.query.changed_within(&since, &self.at.token).await?.is_empty()
+                {
+                    passed.insert(name.as_str());
+                    break;
+                }
+            }
+        }
+        Ok(passed)
+    }
+
+    /// A file that waits for a path would enter the tree unreviewed, once the branch made room.
+    fn check_none_waits(&self, name: &str, laid: &Laid, base: &Base) -> Result<()> {
+        for (old, new) in laid.changes(base) {
+            let Some(had) = old.and_then(|old| old.entry.as_ref()) else { continue };
+            if new.entry.as_ref().is_some_and(|has| has.path == had.path) {
+                continue;
+            }
+            let waiting = self.live.watch(self.live.view.waiting_behind(new.file, &self.at))?;
+            let stays =
+                |(file, entry): &&(_, _)| laid.view(*file).is_none_or(|it| it.entry.as_ref() == Some(entry));
+            if let Some((_, entry)) = waiting.iter().find(stays) {
+                fail!(
+                    Invalid, "the branch {name} cannot be merged: it makes room for a file that waits for {:?}", entry.path;
+                    "see `ogv conflicts`, and decide that first"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn asking(merge: &Merge, known: Vec<OpId>) -> (BranchReading, Option<Vec<OpId>>) {
+    (BranchReading { name: merge.name.clone(), known, all_merges: false }, Some(merge.works.clone()))
+}
+
+/// Edits that were made where a file had been would follow it into the rule's paths.
+fn check_moves(name: &str, rule: &Protect, laid: &Laid, base: &Base) -> Result<()> {
+    match laid.moves(base).into_iter().find(|(from, to)| rule.covers(to) && !rule.covers(from)) {
+        Some((from, to)) => fail!(
+            Forbidden, "the branch {name} cannot be merged: it moves {from:?} to {to:?}, which is protected";
+            "on the branch, delete that file and add it anew"
+        ),
+        None => Ok(()),
+    }
+}

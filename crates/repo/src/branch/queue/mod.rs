@@ -1,0 +1,183 @@
+//! The merge queue: it tests approved branches in batches, merges those that pass, and finds the one at fault.
+//!
+//! All that it remembers only saves time. So it can be killed at any point, and the nodes' gate keeps two queues from
+//! merging anything twice.
+
+mod batch;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::try_join_all;
+use ogv_core::api::Content;
+use ogv_core::branch::{Act, Branch, Test};
+use ogv_core::{Basis, Body, Code, Hash, Mode, OpId, RepoPath, Result};
+use ogv_edit::Outgoing;
+
+use self::batch::{Aside, Batch, Member};
+use crate::{Client, Snapshot};
+
+/// The most branches in one batch.
+const BATCH: usize = 1024;
+/// A branch is set aside once so many merges of it alone have not landed.
+const MISSES: u32 = 3;
+
+/// A tree to test: main at one cut, but for some paths.
+#[derive(Clone)]
+pub struct TreeToTest {
+    /// It is exact.
+    pub base: Snapshot,
+    /// What stands at each of these paths instead, if anything does.
+    pub changes: BTreeMap<RepoPath, Option<(Mode, Content)>>,
+}
+
+/// What one round of a [`Queue`] has done.
+#[derive(Clone, Debug, Default)]
+pub struct QueueRound {
+    /// No branch was ready, so nothing was tested.
+    pub is_idle: bool,
+    /// The change that has merged some branches, and their names.
+    pub merged: Option<(OpId, Vec<String>)>,
+    /// The branch that was found at fault, and why. It waits until it changes, or is approved again.
+    pub failed: Option<(String, String)>,
+}
+
+/// Merges the approved branches that change some paths, once they pass a test together.
+pub struct Queue {
+    client: Client,
+    scopes: Vec<RepoPath>,
+    test: String,
+    /// How many trees it tests at once.
+    pub jobs: usize,
+    /// It takes only the branches whose names start with this.
+    pub prefix: String,
+    /// The states among which the last failure lies.
+    suspects: BTreeSet<Hash>,
+    /// Halved whenever a merge does not land, so as to find a branch that the nodes refuse.
+    most: usize,
+    /// The last state whose merge alone has not landed, and how often.
+    missed: (Hash, u32),
+    aside: BTreeMap<String, Aside>,
+}
+
+impl Queue {
+    /// For the branches that change anything within `scopes`. Rules know its test by the name `test`.
+    pub fn new(client: &Client, scopes: Vec<RepoPath>, test: &str) -> Self {
+        let (prefix, suspects, missed, aside) = Default::default();
+        Self {
+            client: client.live().on_main(),
+            scopes,
+            test: test.into(),
+            jobs: 1,
+            prefix,
+            suspects,
+            most: BATCH,
+            missed,
+            aside,
+        }
+    }
+
+    /// The approved branches that it has passed over, each with why.
+    pub fn waiting(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.aside.iter().filter_map(|(name, aside)| Some((name.as_str(), aside.why.as_deref()?)))
+    }
+
+    /// Tests some prefixes of the ready branches at once, and merges the longest that passes.
+    ///
+    /// `test` is given the number of a job and a tree, and says why that fails, if it does. Its own errors blame no branch.
+    pub async fn round<F>(&mut self, test: impl Fn(usize, TreeToTest) -> F) -> Result<QueueRound>
+    where
+        F: Future<Output = Result<Option<String>>>,
+    {
+        let batch = Box::pin(self.gather()).await?;
+        let (members, is_suspect) = (&batch.members, batch.is_suspect);
+        let ends = ends(members.len(), self.jobs.max(1), is_suspect);
+        let tests = Vec::from_iter(ends.iter().enumerate().map(|(job, &end)| test(job, batch.tree(end))));
+        let outcomes = Vec::from_iter(ends.into_iter().zip(try_join_all(tests).await?));
+        let passed = outcomes.iter().rfind(|(_, why)| why.is_none()).map_or(0, |(end, _)| *end);
+        let failure = outcomes.into_iter().find(|(end, _)| *end > passed);
+        let bound = failure.as_ref().map_or(if is_suspect { members.len() } else { passed }, |(end, _)| *end);
+        self.suspects = members[passed..bound].iter().map(|it| it.state).collect();
+
+        let mut round = QueueRound { is_idle: members.is_empty() && !is_suspect, ..QueueRound::default() };
+        if passed > 0 {
+            let suspects = std::mem::take(&mut self.suspects);
+            let Some(op) = Box::pin(self.merge(&batch, passed)).await? else { return Ok(round) };
+            round.merged = Some((op, members[..passed].iter().map(|it| it.name().into()).collect()));
+            self.suspects = suspects;
+        }
+        if let Some((end, Some(why))) = failure.filter(|(end, _)| *end == passed + 1) {
+            // If this is not saved, the branch is only tested again.
+            let word = self.sign_test(&batch, end, Some(&why))?.submission();
+            match self.client.submit(vec![word]).await {
+                Err(error) if round.merged.is_none() => return Err(error),
+                saved => round.failed = saved.ok().map(|_| (members[passed].name().into(), why)),
+            }
+            self.suspects.clear();
+        }
+        Ok(round)
+    }
+
+    /// Says how the first `count` branches have fared together.
+    fn sign_test(&self, batch: &Batch, count: usize, failure: Option<&str>) -> Result<Outgoing> {
+        let (states, last) =
+            (batch.members[..count].iter().map(|it| it.state).collect(), &batch.members[count - 1]);
+        let test = Test {
+            name: self.test.clone(),
+            states,
+            cut: batch.main.token().packs,
+            passed: failure.is_none(),
+        };
+        let branch = Branch { name: last.name().into(), number: last.number, act: Act::Test(test) };
+        self.client
+            .signer()
+            .sign(Body::Branch(Box::new(branch)), &self.client.about(failure.unwrap_or_default()))
+    }
+
+    /// Gives the change, if that has landed.
+    async fn merge(&mut self, batch: &Batch, count: usize) -> Result<Option<OpId>> {
+        let (members, test) = (&batch.members[..count], self.sign_test(batch, count, None)?);
+        let read = Basis { cut: batch.main.token().packs, paths: batch.tested.iter().cloned().collect() };
+        let message = match members {
+            [only] => only.share.title.clone(),
+            _ => format!(
+                "Merge {count} branches\n\n{}",
+                Vec::from_iter(members.iter().map(Member::name)).join("\n")
+            ),
+        };
+        let shares = members.iter().map(|it| it.share.clone()).collect();
+        let merging = async {
+            let mut sealed = self.client.seal_merge(shares, vec![test.signed.id], read, &message)?;
+            match &mut sealed.stages[..] {
+                [first, _, ..] => first.push(test),
+                _ => sealed.stages.insert(0, vec![test]),
+            }
+            self.client.deliver(&sealed.into()).await
+        };
+        let aside = match merging.await {
+            Ok(landed) if landed.saved && !landed.held => {
+                self.most = BATCH.min(4 * self.most);
+                return Ok(Some(landed.op));
+            }
+            Ok(_) => Aside::new(members[0].version, Some("its files keep changing on main".into())),
+            Err(refusal) if matches!(refusal.code, Code::Forbidden | Code::Invalid | Code::TooLarge) => {
+                Aside::refused(members[0].version, refusal.to_string())
+            }
+            Err(error) => return Err(error),
+        };
+        self.most = count.div_ceil(2);
+        if let [only] = members {
+            self.missed = (only.state, 1 + if self.missed.0 == only.state { self.missed.1 } else { 0 });
+            if self.missed.1 >= MISSES {
+                self.aside.insert(only.name().into(), aside);
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The lengths of the prefixes to test, ascending. All of a suspect batch is known to fail, which saves a test.
+fn ends(count: usize, jobs: usize, is_suspect: bool) -> Vec<usize> {
+    let slices = jobs + usize::from(is_suspect && count > jobs);
+    let ends = (1..=jobs).map(|job| (count * job).div_ceil(slices)).filter(|&end| end > 0);
+    BTreeSet::from_iter(ends).into_iter().collect()
+}

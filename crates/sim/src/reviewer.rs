@@ -164,8 +164,10 @@ impl Reviewer {
         let Ok((change, paths)) = self.any_change(&client).await else { return Ok(()) };
         let Ok(plan) = client.plan(vec![change]).await else { return Ok(()) };
         let is_protected = paths.iter().any(|path| PROTECTED.iter().any(|it| path.is_within(&(*it).into())));
-        if client.land(plan, "").await.is_err_and(|error| error.code == Code::Forbidden) {
-            ensure!(is_protected, "Protected: a change to {paths:?} is refused");
+        if let Err(refusal) = client.land(plan, "").await
+            && refusal.code == Code::Forbidden
+        {
+            ensure!(is_protected, "Protected: a change to {paths:?} is refused: {refusal}");
             self.agent.history.lock().count("writes to protected paths refused");
         }
         Ok(())

@@ -20,7 +20,6 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// A branch that is at fault gets a failed test, and waits until it changes or is approved again. The queue can be
 /// killed at any time, and several can run at once.
 #[derive(clap::Args)]
-#[command(hide = true)]
 #[command(after_help = "Example:\n  ogv queue src --as unit --jobs 8 -- make check")]
 pub struct Args {
     /// Take only the branches that change something within these [default: the whole tree]

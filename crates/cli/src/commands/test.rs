@@ -14,7 +14,6 @@ use crate::tester::{TestArgs, Tester};
 /// The command runs in a copy of the branch's tree as the nodes have it, so local changes are not tested. This exits
 /// with 1 if the test fails, and the end of its output is then recorded too.
 #[derive(clap::Args)]
-#[command(hide = true)]
 #[command(after_help = "Example:\n  ogv test retries --as unit -- make check")]
 pub struct Args {
     /// The branch [default: the working copy's]

@@ -220,7 +220,7 @@ fn check_moves(name: &str, rule: &Protect, laid: &Laid, base: &Base) -> Result<(
     match laid.moves(base).into_iter().find(|(from, to)| rule.covers(to) && !rule.covers(from)) {
         Some((from, to)) => fail!(
             Forbidden, "the branch {name} cannot be merged: it moves {from:?} to {to:?}, which is protected";
-            "on the branch, delete that file and add it anew"
+            "on the branch, move that file out of there, land, and move it in again"
         ),
         None => Ok(()),
     }

@@ -92,7 +92,8 @@ pub fn check(truth: &mut Truth, counts: &mut Counts) -> Result<()> {
             for line in split_lines(text).map(|line| text.slice_ref(line)) {
                 ensure!(
                     approved.contains(&line[..]),
-                    "Protected: nobody approved {line:?} in {path:?}, at {cut:?}"
+                    "Protected: nobody approved {line:?} in {path:?}, at {cut:?}{}",
+                    story_of(&line, &ops)
                 );
                 shown.insert(line);
             }
@@ -142,4 +143,13 @@ fn check_whole(merge: &Merge, ops: &BTreeMap<OpId, &Signed>) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// The operations that write a line, and their children.
+fn story_of(line: &[u8], ops: &BTreeMap<OpId, &Signed>) -> String {
+    let writes = |op: &OpId| {
+        ops.get(op).is_some_and(|it| it.op.body.written().iter().flat_map(lines_of).any(|it| it == line))
+    };
+    let told = ops.values().filter(|it| writes(&it.id) || it.op.parents.iter().any(writes));
+    told.map(|it| format!("\n  {:?} by {:?}: {:?}", it.id, it.op.author, it.op.body)).collect()
 }

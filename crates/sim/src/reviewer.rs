@@ -163,11 +163,12 @@ impl Reviewer {
         let client = self.agent.client.clone();
         let Ok((change, paths)) = self.any_change(&client).await else { return Ok(()) };
         let Ok(plan) = client.plan(vec![change]).await else { return Ok(()) };
-        let is_protected = paths.iter().any(|path| PROTECTED.iter().any(|it| path.is_within(&(*it).into())));
         if let Err(refusal) = client.land(plan, "").await
             && refusal.code == Code::Forbidden
         {
-            ensure!(is_protected, "Protected: a change to {paths:?} is refused: {refusal}");
+            // It may be that of an earlier change, which was not confirmed.
+            let names_one = PROTECTED.iter().any(|it| refusal.message.contains(&format!("\"{it}/")));
+            ensure!(names_one, "Protected: a change to {paths:?} is refused: {refusal}");
             self.agent.history.lock().count("writes to protected paths refused");
         }
         Ok(())

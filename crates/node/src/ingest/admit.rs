@@ -27,7 +27,7 @@ use crate::ingest::paths::Bounds;
 use crate::ingest::rights::{Context, Rights, fetch};
 use crate::ingest::signer::Signer;
 use crate::ingest::staleness::{Checker, Finding};
-use crate::ingest::tuning::{BYTES_PER_EDIT, DECODED_RATIO, FRESH_CHECK_MS};
+use crate::ingest::tuning::{BYTES_PER_EDIT, DECODED_RATIO, FRESH_CHECK_MS, LOOKS_AT_ONCE};
 use crate::query::Query;
 use crate::scheduler::{Scheduler, Work};
 use crate::views::LiveView;
@@ -68,6 +68,8 @@ struct Batch<'a> {
     token: &'a Token,
     if_stale: IfStale,
     overrides_rules: bool,
+    /// The packs by which its files are outside protected paths.
+    rests_on: parking_lot::Mutex<Cut>,
     is_checked: bool,
     /// Until when its sender's own check holds.
     checked_until: Option<Instant>,
@@ -161,6 +163,7 @@ impl Admission {
             token,
             if_stale: saving.if_stale,
             overrides_rules: saving.overrides_rules,
+            rests_on: Default::default(),
             is_checked,
             checked_until: (saving.checked_ms_ago)
                 .map(|age| Instant::now() + Duration::from_millis(FRESH_CHECK_MS.saturating_sub(age).into())),
@@ -351,23 +354,41 @@ impl Admission {
             Context { live, beside: &batch.ops, token: &token, is_import: batch.if_stale == IfStale::Ignore };
         let ops = Vec::from_iter(candidates.iter().map(|it| &*it.signed).chain(others.iter().copied()));
         let mut findings = self.checker.check(&ops, batch.if_stale, batch.is_checked, context).await;
-        for (candidate, finding) in candidates.iter().zip(&mut findings) {
-            let signed = &candidate.signed;
+        let mut looks = Vec::new();
+        for (Candidate { signed, .. }, finding) in candidates.iter().zip(&mut findings) {
             let bounds = match context.is_import {
                 true => Bounds::of_imported(&live.view.catalog(), signed, batch.overrides_rules),
                 false => Bounds::of(&live.view.catalog(), signed),
             };
-            if Rights::must_look(signed)
-                && let Err(error) = Box::pin(self.rights.of_body(signed, context)).await
-            {
-                *finding = Err(error);
-            } else if !bounds.are_none()
-                && let Err(error) = Box::pin(bounds.check(signed, &self.query, context)).await
-            {
-                *finding = Err(error);
+            if Rights::must_look(signed) || !bounds.are_none() {
+                looks.push(Box::pin(async move {
+                    if let Err(error) = self.look_into(batch, signed, bounds, context).await {
+                        *finding = Err(error);
+                    }
+                }));
             }
         }
+        for some in looks.chunks_mut(LOOKS_AT_ONCE) {
+            join_all(some).await;
+        }
         findings
+    }
+
+    async fn look_into(
+        &self,
+        batch: &Batch<'_>,
+        signed: &Arc<Signed>,
+        bounds: Bounds,
+        context: Context<'_>,
+    ) -> Result<()> {
+        if Rights::must_look(signed) {
+            Box::pin(self.rights.of_body(signed, context)).await?;
+        }
+        if !bounds.are_none() {
+            let moves = bounds.check(signed, &self.query, context).await?;
+            batch.rests_on.lock().join(&moves);
+        }
+        Ok(())
     }
 
     /// What to ask of the driver, if `signed` is a change that is to land now.
@@ -467,6 +488,7 @@ impl Admission {
                 riders
             }
         };
+        needs.join(&batch.rests_on.lock());
         let mut seen = batch.live.reach(&needs).await?;
         if let Body::Step { claim, step: Step::Publish } = signed.op.body
             && batch.if_stale != IfStale::Ignore

@@ -3,11 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use ogv_core::api::{Reading, Target};
 use ogv_core::branch::scope_in_words;
 use ogv_core::{
-    Body, Code, Edit, EditId, Fate, FileId, Limits, Listing, OpId, RepoPath, Result, Signed, Wanted, fail,
+    Body, Code, Cut, Edit, EditId, Fate, FileId, Limits, Listing, OpId, RepoPath, Result, Signed, Wanted,
+    fail,
 };
 use ogv_view::{Catalog, Guard, Snapshot};
 
@@ -26,6 +28,8 @@ struct PathCheck<'a> {
     author: OpId,
     bounds: Bounds,
     now: Snapshot,
+    /// Some file has had a guarded path, or may get one.
+    was_guarded: AtomicBool,
 }
 
 impl Bounds {
@@ -52,12 +56,20 @@ impl Bounds {
         self.limits.write.is_none() && self.guard.is_none()
     }
 
-    pub async fn check(self, signed: &Signed, query: &Query, context: Context<'_>) -> Result<()> {
-        if self.are_none() {
-            return Ok(());
-        }
+    /// Gives the packs that the operation must rest on. If a file has left a protected path, no cut may have a later
+    /// edit of it without that move.
+    pub async fn check(self, signed: &Signed, query: &Query, context: Context<'_>) -> Result<Cut> {
         let now = context.live.snapshot(context.token, false).await?;
-        PathCheck { query, context, author: signed.op.author, bounds: self, now }.of(signed).await
+        let check = PathCheck {
+            query,
+            context,
+            author: signed.op.author,
+            bounds: self,
+            now,
+            was_guarded: false.into(),
+        };
+        check.of(signed).await?;
+        Ok(if check.was_guarded.into_inner() { check.now.token.packs.clone() } else { Cut::default() })
     }
 }
 
@@ -129,9 +141,11 @@ impl PathCheck<'_> {
         if matches!(edit, Edit::Create { .. }) {
             return Ok(());
         }
-        if let (Some(guard), None) = (&self.bounds.guard, &self.bounds.limits.write)
-            && live.watch(live.view.is_clear_of(guard, file))?
+        if let Some(guard) = &self.bounds.guard
+            && !live.watch(live.view.is_clear_of(guard, file))?
         {
+            self.was_guarded.store(true, Relaxed);
+        } else if self.bounds.limits.write.is_none() {
             return Ok(());
         }
         self.place(&self.present_path(file)?)?;

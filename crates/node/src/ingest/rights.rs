@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::{self, StreamExt};
 use ogv_core::api::{Health, NodeStatus, SetFacts};
 use ogv_core::{Age, Body, ClaimKind, Claimant, Code, Credited, Error, Level, OpId, Position};
@@ -13,7 +13,7 @@ use crate::cluster::{PeerCall, Peers};
 use crate::ingest::adoption::AdoptionCheck;
 use crate::ingest::copies::check_copies;
 use crate::ingest::keys::Keys;
-use crate::ingest::tuning::SUPPORT_WAIT;
+use crate::ingest::tuning::{LOOKS_AT_ONCE, SUPPORT_WAIT};
 use crate::query::Query;
 use crate::views::LiveView;
 use crate::work::sized;
@@ -103,8 +103,14 @@ impl Rights {
                 );
                 earlier.dedup();
                 let mut foreign = BTreeSet::new();
-                for op in earlier {
-                    let claimant = self.claimant(op, context).await?;
+                let mut claimants = Vec::new();
+                for some in earlier.chunks(LOOKS_AT_ONCE) {
+                    claimants.extend(
+                        try_join_all(Vec::from_iter(some.iter().map(|&op| self.claimant(op, context))))
+                            .await?,
+                    );
+                }
+                for (op, claimant) in earlier.into_iter().zip(claimants) {
                     match author.grant.permits_listing(author.id, &claimant) {
                         Err(_) if claimant.is_claimed && signed.op.may_adopt_from(op) => {
                             _ = foreign.insert(op)

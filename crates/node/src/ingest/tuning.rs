@@ -25,3 +25,5 @@ pub const FIRST_CALL: Duration = Duration::from_secs(1);
 pub const ABROAD_WAIT: Duration = Duration::from_millis(2500);
 /// How long the node's own calls are retried.
 pub const OWN_TIMEOUT: Duration = Duration::from_secs(20);
+/// So many operations of one call, or parts of one claim, are looked into at once. Each may wait for other nodes.
+pub const LOOKS_AT_ONCE: usize = 16;

@@ -76,10 +76,7 @@ impl Client {
             stages.iter_mut().zip(share.stages).for_each(|(stage, more)| stage.extend(more));
             merges.push(share.merge);
         }
-        if stages.is_empty() {
-            fail!(Invalid, "there is nothing to merge, as the branch is the same as main"; "give it up with `ogv close`");
-        }
-        if let Some(name) = branches.first().map(BranchAt::name).filter(|_| stages.is_empty()) {
+        if let Some(name) = merges.first().map(|it| &it.name).filter(|_| stages.is_empty()) {
             fail!(Invalid, "the branch {name} is the same as main, so there is nothing to merge"; "run `ogv close {name}`");
         }
         tests.sort_unstable();

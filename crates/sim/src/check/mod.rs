@@ -274,7 +274,11 @@ impl<'a> Truth<'a> {
             };
             let own = self.signed(edit.op).map(|signed| &signed.op).filter(|op| !op.is_claimed());
             let is_entry = own.is_some_and(|op| op.edits()[edit.index as usize].is_entry());
-            ensure!(!is_entry || *fate == Fate::Applied, "Lists: the entry {edit:?} is {fate:?}");
+            ensure!(
+                !is_entry || *fate == Fate::Applied,
+                "Lists: the entry {edit:?} is {fate:?}, in {:?}",
+                view.entry
+            );
             ensure!(is_accounted_for, "Nothing dropped: nothing bears out that {edit:?} is {fate:?}");
         }
         Ok(())

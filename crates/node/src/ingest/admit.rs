@@ -371,6 +371,7 @@ impl Admission {
         for some in looks.chunks_mut(LOOKS_AT_ONCE) {
             join_all(some).await;
         }
+        drop(looks);
         findings
     }
 

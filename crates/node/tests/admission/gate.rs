@@ -155,3 +155,20 @@ async fn no_merge_makes_room_for_a_file_that_waits() {
     scene.approve("delete").await;
     assert_refused(scene.merge("delete").await, Code::Invalid, "a file that waits");
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_cut_has_an_edit_of_a_file_without_the_merge_that_moved_it_out() {
+    for node in (0..3).map(NodeId) {
+        let scene = Scene::new(one_approval("safe")).await;
+        let (file, writer) = (scene.author.read_path("safe/f").await.unwrap(), scene.author.on_node(node));
+        scene.work("move", "safe/f", Wish::Move("out".into())).await;
+        scene.approve("move").await;
+        // For a second from here, this node's packs rest on no more than they must.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        land(&writer, Body::Edits(vec![creation("first")])).await.unwrap();
+        assert_eq!(scene.merge("move").await, Ok(true));
+        let pack = land(&writer, Body::Edits(vec![rewrite(&file, "x")])).await.unwrap().receipt.position;
+        let just_it = writer.at(Token { packs: Cut::from_iter([pack]), ..writer.token() });
+        assert_eq!(just_it.cat("out").await.unwrap(), "a\nx\nc\n");
+    }
+}

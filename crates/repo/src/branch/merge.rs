@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ogv_core::branch::{Merge, Merging, Need};
 use ogv_core::{Basis, Body, Claim, OpId, Result, fail};
-use ogv_edit::{About, Left, Sealed};
 use ogv_edit::branch::{Base, Laid, Netted};
+use ogv_edit::{About, Left, Sealed};
 use tokio::time::{Instant, sleep};
 
 use super::BranchAt;

@@ -424,7 +424,7 @@ impl Driver {
         if checked.is_ok() && !bounds.are_none() {
             let context =
                 Context { live, beside: &[(change.id, change.clone())].into(), token, is_import: false };
-            checked = Box::pin(bounds.check(change, &self.claims.query, context)).await;
+            checked = Box::pin(bounds.check(change, &self.claims.query, context)).await.map(drop);
         }
         checked.map(|()| true).or_else(|error| if error.retryable() { Err(error) } else { Ok(false) })
     }

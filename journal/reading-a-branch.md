@@ -29,3 +29,9 @@ The lens also looks into each save, and refuses edits of main. So a path through
 ## How it is checked
 
 Main is the oracle. A random test changes a branch and main, asks the branch every listing, read, checkout, difference and search in pages of two or three, merges it, and asks the nodes the same. The answers must be equal, down to each line's writer.
+
+## What went wrong
+
+- **A pack's closure is not what its author saw.** An edit rests on the claim that made its file, but need not rest on the step that published that. `pick` read a change at its own pack, found it held there, and refused. One node cannot show this, and the shared cases on three did. A cut that is made from a position now has all that the log lists before it.
+- **`applied_to` gave a file back unchanged,** since a work has no edits for main. The next work was then built on the old lines, and held. It now lays the work, and a session numbers its unsent works in order.
+- **A work that a decision had dropped was told as applied,** as it was no longer stuck.

@@ -141,7 +141,17 @@ impl Parcel {
     /// A file as it will be once this has applied, so that another edit can build on it before it is sent.
     /// `view` is the whole file that the change was made against.
     pub fn applied_to(&self, view: &FileView) -> Result<FileView> {
-        ogv_edit::view_after(view, &self.sealed)
+        let works = Vec::from_iter(
+            self.sealed.operations().filter(|it| it.op.work().is_some()).cloned().map(Arc::new),
+        );
+        if works.is_empty() {
+            return ogv_edit::view_after(view, &self.sealed);
+        }
+        let laid = ogv_edit::branch::Branch::new(works, &[], &[]).lay_lines(view);
+        match (laid.is_clean(), laid.view) {
+            (true, Some(view)) => Ok(view),
+            _ => fail!(Invalid, "the change was not made against this read of {:?}", view.last_entry.path),
+        }
     }
 
     /// The bytes of a large file that this change writes.

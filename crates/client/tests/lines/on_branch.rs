@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use ogv_client::{BranchStatus, Change, Client, Landed, Search, Snapshot, Wish, reply};
+use ogv_client::{BranchStatus, Change, Choice, Client, Landed, Search, Snapshot, Wish, reply};
 use ogv_core::api::{Call, Listed, SearchCursor, Searching, Target};
 use ogv_core::branch::Protect;
 use ogv_core::*;
@@ -207,6 +207,43 @@ fn the_later_of_two_edits_to_a_line_is_saved_and_held() {
         assert_eq!(Vec::from_iter(late.branch("b").await.unwrap().files[0].conflict), landed.conflicts);
         assert!(late.submit_branch("b", None, "").await.unwrap_err().to_string().contains("ogv decide"));
         assert_eq!(world.admin.review("b", true, None, "").await.unwrap_err().code, Code::Invalid);
+    });
+}
+
+#[test]
+fn a_work_that_a_decision_has_dropped_is_told_as_dropped_also_after_the_merge() {
+    for is_kept in [false, true] {
+        run(async |world| {
+            let [f] = world.start_with([("f", "one two")]).await;
+            world.by('A').start_branch("b", None, "").await.unwrap();
+            land(&on(&world, 'A').await, [put(&f, "one a")]).await.unwrap();
+            let late = on(&world, 'B').await;
+            let held = land(&late, [put(&f, "one b")]).await.unwrap();
+            let choice = if is_kept { Choice::Keep("B".into()) } else { Choice::Drop };
+            assert!(!late.choose(&held.met[0].seen, choice, "").await.unwrap().held);
+            assert_eq!(late.wait_for(held.op).await.unwrap().is_dropped(), !is_kept);
+            late.submit_branch("b", None, "").await.unwrap();
+            assert_eq!(late.outcome(held.op).await.unwrap().is_dropped(), !is_kept);
+        });
+    }
+}
+
+#[test]
+fn work_can_be_built_on_work_that_is_signed_and_not_sent() {
+    run(async |world| {
+        let [mut f] = world.start_with([("f", "0")]).await;
+        world.by('A').start_branch("b", None, "").await.unwrap();
+        let (branch, mut parcels) = (on(&world, 'A').await, Vec::new());
+        for end in 1..6 {
+            let plan = branch.plan(vec![splice(&f, end..end, &end.to_string())]).await.unwrap();
+            let parcel = branch.sign_under_rules(plan, "").await.unwrap();
+            f = Arc::new(parcel.applied_to(&f).unwrap());
+            parcels.push(parcel);
+        }
+        for parcel in &parcels {
+            assert!(!branch.deliver(parcel).await.unwrap().held);
+        }
+        assert_eq!(branch.cat("f").await.unwrap(), lines("0 1 2 3 4 5"));
     });
 }
 

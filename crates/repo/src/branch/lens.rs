@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use futures::future::BoxFuture;
 use ogv_core::api::{Answer, Call, FileAnswer, Query, Reply, Request, Response};
@@ -24,6 +25,8 @@ const READ_BYTES: usize = 16 << 20;
 pub(super) struct Overlay {
     pub name: String,
     must_be_open: bool,
+    /// Above the number of all work that was signed through it, which may not have been sent yet.
+    pub next_number: AtomicU64,
     known: Arc<Known>,
     /// The last to be read comes first.
     states: Mutex<VecDeque<Arc<State>>>,
@@ -35,8 +38,8 @@ pub(super) struct Overlay {
 
 impl Overlay {
     pub fn new(name: &str, must_be_open: bool, known: Arc<Known>) -> Self {
-        let (states, present, reads) = Default::default();
-        Self { name: name.into(), must_be_open, known, states, present, reads }
+        let (next_number, states, present, reads) = Default::default();
+        Self { name: name.into(), must_be_open, next_number, known, states, present, reads }
     }
 
     /// The branch at the cut of `main`, which has no lens.
@@ -168,7 +171,9 @@ impl Lens for Overlay {
             Save(_) => "this signed change",
             Digest | OwnDigest => "a digest",
             Packs { .. } => "a backup",
-            Scan { .. } | Call::Query(Q::Notices(_) | Q::Happened { .. } | Q::Changes { .. }) => "watching",
+            Scan { .. } | Call::Query(Q::Notices(_) | Q::Happened { .. } | Q::Changes { .. }) => {
+                "following each change"
+            }
             _ => "that call",
         };
         refuse_on_branch(what, &self.name)

@@ -1,10 +1,11 @@
 //! Landing on a branch. Saving always works there, and an edit that does not fit waits in its file's conflict.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ogv_core::api::{Response, Saving, Target};
-use ogv_core::{Cut, EditId, FileId, FileView, OpId, Result, Signed, Wanted, fail};
+use ogv_core::{Cut, Edit, EditId, FileId, FileView, OpId, Result, Signed, Wanted, fail};
 use ogv_edit::branch::{Onto, conflict_id};
 use ogv_edit::{About, Sealed, Why, predict};
 
@@ -24,7 +25,8 @@ impl Client {
         self.refuse_what_only_main_has(plan)?;
         let at = overlay.present(&self.on_main()).await?;
         let tag = at.open().await?.tag;
-        plan.onto = Some(Box::new(Onto { name: at.name().into(), number: at.facts().next_number, tag }));
+        let number = at.facts().next_number.max(overlay.next_number.load(Relaxed));
+        plan.onto = Some(Box::new(Onto { name: at.name().into(), number, tag }));
         let is_known =
             |file: &FileId| plan.bases.get(file).is_some_and(|(view, _)| plan.draft.stands_on(view));
         let (mut rest, files) =
@@ -118,6 +120,8 @@ impl Client {
         let (account, reads_lines) = (std::mem::take(&mut plan.draft.account), plan.reads_lines);
         let base_of = |file| plan.bases.get(&file).map(|(view, seen)| (&**view, seen));
         let sealed = plan.draft.seal_work(onto, base_of, &self.token().packs, self.signer(), &about)?;
+        let next = onto.number.saturating_add(sealed.stages.len() as u64);
+        self.overlay().iter().for_each(|overlay| _ = overlay.next_number.fetch_max(next, Relaxed));
         Ok(Parcel {
             sealed,
             notes: Notes { account, reads_lines, windows: plan.windows, ..Notes::default() },
@@ -201,6 +205,33 @@ impl Client {
     }
 }
 
+/// The files in which some of `all` settles an edit of `own`, each with whether it has kept anything of such an edit.
+fn settled_files(own: &[&Signed], all: &[Arc<Signed>], at: &BranchAt) -> BTreeMap<FileId, bool> {
+    let mut files = BTreeMap::new();
+    for later in all.iter().map(|it| it.op.body.written()) {
+        for &id in later.iter().flat_map(Edit::settles) {
+            let work = own.iter().find(|work| work.id == id.op);
+            let Some(edit) = work.and_then(|it| it.op.body.written().get(id.index as usize)) else {
+                continue;
+            };
+            let file = at.branch().on_main(edit.file(id));
+            // An edit that writes no line leaves no credit when it is kept.
+            let keeps = |it: &Edit| match edit.pieces().next() {
+                Some(_) => it.terms().credits.iter().any(|credit| {
+                    credit.lines.edit == id
+                        || edit.terms().credits.iter().any(|old| old.lines.edit == credit.lines.edit)
+                }),
+                None => {
+                    it.file(EditId::default()) == file
+                        && (!it.hunks().is_empty() || matches!(it, Edit::Name { change: Some(_), .. }))
+                }
+            };
+            *files.entry(file).or_default() |= later.iter().any(keeps);
+        }
+    }
+    files
+}
+
 fn why_stuck(view: &FileView) -> Why {
     if view.entry.is_some() { Why::Contested } else { Why::Deleted }
 }
@@ -227,7 +258,9 @@ impl Snapshot {
     /// This is on the branch of `at`.
     async fn outcome_at(&self, at: &BranchAt, op: OpId, works: &[&Signed], notes: &Notes) -> Result<Landed> {
         let mut landed = Landed { op, saved: true, ..self.accounted(&notes.account).await? };
-        let is_dropped = !at.state.works.signed.contains_key(&op) && at.merge_of(op).await?.is_none();
+        let beside = self.works_beside(at, op).await?;
+        let is_closed = beside.is_empty();
+        let settled = settled_files(works, &beside, at);
         let edits = works.iter().flat_map(|work| edits_of(work, at.branch()));
         let files =
             BTreeSet::from_iter(edits.filter(|(_, edit)| edit.leads_to().is_none()).map(|(file, _)| file));
@@ -247,8 +280,11 @@ impl Snapshot {
             };
             let Some(view) = laid.view.or_else(created) else { continue };
             let (fate, why) = match () {
-                () if is_dropped => (Standing::Settled, Some(Why::Dropped)),
+                () if is_closed => (Standing::Settled, Some(Why::Dropped)),
                 () if is_stuck => (Standing::Held, Some(why_stuck(&view))),
+                () if let Some(is_kept) = settled.get(&file) => {
+                    (Standing::Settled, (!is_kept).then_some(Why::Dropped))
+                }
                 () if is_pathless => (Standing::Held, Some(Why::PathTaken)),
                 () => (Standing::Applied, None),
             };
@@ -259,7 +295,21 @@ impl Snapshot {
         }
         landed.conflicts.sort();
         landed.met.sort_by_key(|conflict| conflict.id);
-        landed.held = is_dropped || !landed.conflicts.is_empty();
+        landed.held =
+            is_closed || !landed.conflicts.is_empty() || landed.files.iter().any(|it| it.why.is_some());
         Ok(landed)
+    }
+
+    /// All the works of the state that has `work`, or in which it was merged. None if it was closed.
+    async fn works_beside(&self, at: &BranchAt, work: OpId) -> Result<Vec<Arc<Signed>>> {
+        if at.state.works.signed.contains_key(&work) {
+            return Ok(at.branch().works().to_vec());
+        }
+        let Some(merge) = at.merge_of(work).await? else { return Ok(Vec::new()) };
+        let merge = self.operation(merge).await?;
+        let shares = merge.op.merging().into_iter().flat_map(|it| &it.merges);
+        let works =
+            shares.filter(|it| it.name == at.name()).flat_map(|it| it.works.iter().copied()).collect();
+        Ok(self.by_id(works).await?.into_values().map(Arc::new).collect())
     }
 }

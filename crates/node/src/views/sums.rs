@@ -18,17 +18,23 @@ const HASHERS: usize = 4;
 /// The pause between two rounds of hashing ahead. A shorter one hashes the same busy files more often.
 const ROUND: Duration = Duration::from_secs(12);
 const DEMAND: Duration = Duration::from_secs(150);
+/// With more operations a second, most files that were hashed ahead would change again before the next digest.
+const LIGHT: u64 = 200;
 
 impl LiveView {
-    /// Keeps the next digest short: for a while after one was taken, and whenever no packs come.
+    /// Keeps the next digest short: whenever no packs come, and under a light load for a while after one was taken.
     pub(super) async fn keep_hashing(self: Arc<Self>) -> Result<()> {
         let (mut seen, mut hashed) = (self.view.cut(), None);
         loop {
+            let (began, count) = (Instant::now(), self.view.operation_count());
+            let is_light =
+                || self.view.operation_count().saturating_sub(count) <= LIGHT * began.elapsed().as_secs();
             sleep(ROUND).await;
             let before = std::mem::replace(&mut seen, self.view.cut());
             let is_in_demand = self.digested.lock().is_some_and(|at| at.elapsed() < DEMAND);
-            if self.is_ready() && (is_in_demand || before == seen) && hashed.as_ref() != Some(&seen) {
-                hashed = self.hash_gently().await.ok().map(|()| seen.clone());
+            let is_due = (is_in_demand || before == seen) && hashed.as_ref() != Some(&seen);
+            if self.is_ready() && is_due && is_light() {
+                hashed = (self.hash_while(is_light).await == Ok(true)).then(|| seen.clone());
             }
         }
     }
@@ -36,17 +42,21 @@ impl LiveView {
     /// Hashes the files that have changed, at a pace that leaves requests their time.
     pub async fn hash_ahead(&self) -> Result<()> {
         self.was_audited.store(true, Relaxed);
-        self.hash_gently().await
+        self.hash_while(|| true).await.map(drop)
     }
 
-    async fn hash_gently(&self) -> Result<()> {
+    /// Says whether it got to the end.
+    async fn hash_while(&self, goes_on: impl Fn() -> bool) -> Result<bool> {
         let _one_at_a_time = self.turn(Work::Audit).await?;
         for files in self.slowly(|view| view.unhashed(&view.now()?)).await? {
+            if !goes_on() {
+                return Ok(false);
+            }
             let began = Instant::now();
             self.gently(move |view| view.hash_ahead(&files)).await?;
             sleep(AUDIT_REST * began.elapsed()).await;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// This view's part of the digests. Files that have left the cache are read from the disk, so several

@@ -23,6 +23,8 @@ const PAGE: u32 = 1000;
 const FIRST_PAGE: u32 = 200;
 /// A list does not fetch all the files of a change that it knows to have more than this.
 const OUTLINED_FILES: usize = 10_000;
+/// Few outlines take a further call. So many of a page may wait for one.
+const OUTLINED_AT_ONCE: usize = 8;
 /// A change that has been landing for less than this, in milliseconds, is nobody's business yet.
 const LANDING: u64 = 2000;
 
@@ -119,16 +121,19 @@ impl Snapshot {
             .await?;
         let later = page.items.iter().filter_map(|open| open.token.as_ref());
         Vec::from_iter(later).chunk_by(|a, b| a == b).try_for_each(|same| self.observe(same[0]))?;
-        let mut conflicts = Vec::with_capacity(page.items.len());
-        for OpenConflict { id, files, file_count, token: later } in &page.items {
+        let (items, listed_at) = (&page.items, &token);
+        let outline = |place: usize| async move {
+            let OpenConflict { id, files, file_count, token: later } = &items[place];
             let (files, count, token) =
-                (Vec::from_iter(files), *file_count as usize, later.as_ref().unwrap_or(&token));
-            let is_all = listing.scope.0.is_empty() && listing.author.is_none() && files.len() == count;
-            conflicts.push(match is_all {
-                true => self.outline(*id, &files, count, token).await?,
-                false => self.outline_from_some(*id, &files, count, token, skips_closed).await?,
-            });
-        }
+                (Vec::from_iter(files), *file_count as usize, later.as_ref().unwrap_or(listed_at));
+            match listing.scope.0.is_empty() && listing.author.is_none() && files.len() == count {
+                true => self.outline(*id, &files, count, token).await,
+                false => self.outline_from_some(*id, &files, count, token, skips_closed).await,
+            }
+        };
+        let outlines = stream::iter(0..items.len()).map(outline).buffer_unordered(OUTLINED_AT_ONCE);
+        let mut conflicts: Vec<Conflict> = outlines.boxed().try_collect().await?;
+        conflicts.sort_by_key(|conflict| conflict.id);
         let next = page.items.last().filter(|_| page.more).map(|last| last.id.to_string());
         Ok(ConflictPage { conflicts, next, token })
     }

@@ -273,7 +273,7 @@ impl View {
             {
                 conflicts::Pending::Files(files)
             }
-            _ => conflicts::Pending::Claims(self.claims_pending(filter)?),
+            _ => self.claims_pending(filter, snapshot)?,
         };
         self.conflicts.list(listing, &pending, snapshot)
     }
@@ -323,16 +323,20 @@ impl View {
         Ok(files)
     }
 
-    /// The conflict of each claim that is pending now and may pass `filter`, with each of its files.
-    fn claims_pending(&self, filter: &ConflictFilter) -> Result<Vec<(ConflictId, storage::FileIx)>> {
-        let mut found = Vec::new();
-        for (conflict, PendingClaim { id, author, .. }) in self.sets.pending_passing(filter) {
+    /// The conflict of each claim that may pass `filter`, and that the index would not have yet if it were voided.
+    fn claims_pending(&self, filter: &ConflictFilter, snapshot: &Snapshot) -> Result<conflicts::Pending> {
+        let (now, mut found) = (self.timeline.tick(), Vec::new());
+        let indexed = self.conflicts.index.lock().queue.oldest().unwrap_or(now);
+        let Some(claims) = self.sets.passing_since(filter, snapshot.lower.max(indexed)) else {
+            return self.files_pending(filter, snapshot).map(conflicts::Pending::Files);
+        };
+        for (conflict, id, author) in claims {
             let set = self.sets.get(id)?.unwrap_or_default();
-            if set.author.is_none() || filter.author.is_none_or(|sought| sought == author) {
+            if set.author.is_none() || filter.author.zip(author).is_none_or(|(sought, own)| sought == own) {
                 found.extend(set.members.iter().map(|member| (conflict, member.ix)));
             }
         }
-        Ok(found)
+        Ok(conflicts::Pending::Claims(found))
     }
 
     /// The files on which a claim that passes `filter` may be pending at `snapshot`, with repeats.
@@ -405,6 +409,11 @@ impl View {
     /// Takes the memory that sieves have come to need from the caches of files.
     pub fn lend_to_sieves(&self) {
         self.limit_caches(self.sieves.eighths());
+    }
+
+    /// How many operations its shards have.
+    pub fn operation_count(&self) -> u64 {
+        self.operations.count()
     }
 
     pub fn metrics(&self) -> [(&'static str, f64); 15] {

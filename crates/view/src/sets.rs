@@ -144,6 +144,10 @@ struct Claims {
     forgotten: Tick,
 }
 
+fn passes(filter: &ConflictFilter, (age, conflict): Outline) -> bool {
+    age.stamp < filter.pending_before && filter.ids.as_ref().is_none_or(|ids| ids.contains(&conflict))
+}
+
 fn start_of(author: OpId) -> u16 {
     u16::from_le_bytes(author.0.as_chunks().0[0])
 }
@@ -404,9 +408,20 @@ impl Sets {
         self.claims.lock().pending.values().cloned().collect()
     }
 
-    /// Those that pass `filter` by their age and their conflict, each with that conflict.
-    pub fn pending_passing(&self, filter: &ConflictFilter) -> Vec<(ConflictId, PendingClaim)> {
-        self.claims.lock().passing(filter).map(|(id, claim)| (id, claim.clone())).collect()
+    /// The claims that pass `filter` by their age and their conflict, and had not ended by `tick`. Each comes with that
+    /// conflict, and with its author if it is pending still. `None` if that is too long ago to tell.
+    pub fn passing_since(
+        &self,
+        filter: &ConflictFilter,
+        tick: Tick,
+    ) -> Option<Vec<(ConflictId, OpId, Option<OpId>)>> {
+        let claims = Some(self.claims.lock()).filter(|claims| claims.forgotten <= tick)?;
+        let pending = claims.passing(filter).map(|(id, claim)| (id, claim.id, Some(claim.author)));
+        let ended = claims.ended.iter().rev().take_while(|(at, ..)| *at > tick);
+        let ended = ended.filter_map(|&(_, claim, known)| {
+            known.filter(|&known| passes(filter, known)).map(|(_, id)| (id, claim, None))
+        });
+        Some(pending.chain(ended).collect())
     }
 
     pub fn pending_claim(&self, claim: OpId) -> Option<PendingClaim> {
@@ -436,11 +451,9 @@ impl Sets {
         if snapshot.lower < claims.forgotten {
             return Ok(None);
         }
-        let passes = |(age, conflict): Outline| {
-            age.stamp < filter.pending_before && filter.ids.as_ref().is_none_or(|ids| ids.contains(&conflict))
-        };
         let ended = claims.ended.iter().rev().take_while(|(tick, ..)| *tick > snapshot.lower);
-        let ended = ended.filter(|(.., known)| known.is_none_or(passes)).map(|&(_, id, _)| id);
+        let ended =
+            ended.filter(|(.., known)| known.is_none_or(|it| passes(filter, it))).map(|&(_, id, _)| id);
         let all = Vec::from_iter(claims.passing(filter).map(|(_, claim)| claim.id).chain(ended));
         drop(claims);
         let mut files = Vec::new();

@@ -183,6 +183,7 @@ impl Index {
     /// Takes in a file as it is at `tick`. Gives each edit that has moved.
     pub fn update(&mut self, ix: FileIx, tick: Tick, update: Update) -> Vec<Move> {
         let (mut file, mut moves) = (self.open.remove(&ix).unwrap_or_default(), Vec::new());
+        let old_path = (!file.parties.is_empty()).then(|| std::mem::take(&mut file.path));
         let outdated = file.parties.keys().take_while(|(track, _)| update.is_whole || track.is_none());
         let parties = BTreeMap::from_iter(outdated.map(|&seat| (seat, None)).chain(update.parties));
         for (seat, new) in parties {
@@ -204,11 +205,12 @@ impl Index {
             }
             moves.extend(moved(seat, old, new));
         }
-        self.by_path.remove(&(file.path, ix));
-        if !file.parties.is_empty() {
-            self.by_path.insert((update.path.clone(), ix));
-            self.open.insert(ix, OpenFile { path: update.path, ..file });
+        let path = (!file.parties.is_empty()).then_some(update.path);
+        if path != old_path {
+            old_path.map(|path| self.by_path.remove(&(path, ix)));
+            self.by_path.extend(path.clone().map(|path| (path, ix)));
         }
+        self.open.extend(path.map(|path| (ix, OpenFile { path, ..file })));
         self.note_contested(ix, tick);
         moves
     }
@@ -224,6 +226,12 @@ impl Index {
     pub fn unsure_at(&self, snapshot: &Snapshot) -> Vec<FileIx> {
         let contested = self.by_tick.range((snapshot.lower + 1, 0)..).map(|&(_, ix)| ix);
         self.queue.behind(snapshot.upper).chain(contested).collect()
+    }
+
+    /// The files in which a conflict that the index lacks may be open both at `snapshot` and now.
+    pub fn lacking_at(&self, snapshot: &Snapshot) -> Vec<FileIx> {
+        let may_reopen = |ix: &FileIx| self.contested.get(ix).is_some_and(|&tick| tick > snapshot.lower);
+        self.queue.behind(snapshot.upper).chain(self.queue.files().filter(may_reopen)).collect()
     }
 
     pub fn open_files(&self) -> Vec<FileIx> {

@@ -53,7 +53,7 @@ pub struct Listing {
 pub enum Pending {
     /// The files on which one may have been pending at the cut.
     Files(Vec<FileIx>),
-    /// The conflicts of those that are pending still, each with its files.
+    /// The conflicts of those that are pending still or have only just ended, each with its files.
     Claims(Vec<(ConflictId, FileIx)>),
 }
 
@@ -228,12 +228,7 @@ impl Conflicts {
         let only = index.only_file_for(filter);
         let is_asked =
             |ix: FileIx| only.is_none_or(|it| it == ix) && shards.contains(Shard::of_file(table.get(ix).id));
-        let mut unsure = match pending {
-            _ if is_exact => index.unsure_at(snapshot),
-            Pending::Files(_) => index.queue.behind(snapshot.upper).collect(),
-            // A claim that has been voided since the cut is pending no more, and not yet in the index.
-            Pending::Claims(_) => index.queue.files().collect(),
-        };
+        let mut unsure = if is_exact { index.unsure_at(snapshot) } else { index.lacking_at(snapshot) };
         // Or whoever has come too late would have to search every file that has been contested since their cut.
         unsure.extend(one_id(filter).filter(|_| !is_live).into_iter().flat_map(|id| index.closed_in(id)));
         let (pending, claims) = match pending {

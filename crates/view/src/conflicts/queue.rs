@@ -69,6 +69,11 @@ impl Queue {
         self.waiting.keys().copied()
     }
 
+    /// The index reflects every file as of this tick.
+    pub fn oldest(&self) -> Option<Tick> {
+        self.waiting.values().filter_map(|it| it.taken.or(it.queued)).min()
+    }
+
     /// The files that the index does not reflect as of `tick`.
     pub fn behind(&self, tick: Tick) -> impl Iterator<Item = FileIx> {
         let is_behind = move |it: &Waiting| it.taken.or(it.queued).is_some_and(|since| since < tick);

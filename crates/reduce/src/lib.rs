@@ -16,8 +16,8 @@ mod track;
 mod verdict;
 
 pub use archive::{Archive, MemoryArchive};
-pub use file::{Clash, FileState, Hindering, ImageState, Obstacle, Settlement, Trial};
-pub use image::{Frame, Image, Picture, Still, Unpacked};
+pub use file::{Clash, FileState, Hindering, ImageState, Names, Obstacle, Settlement, Trial};
+pub use image::{FirstName, Image, Outset, Picture, Still, Unpacked};
 pub use paths::{PathClaim, PathClaim as Claim, Paths, best};
 pub use repository::Repository;
 pub use track::marks::State as ClaimState;

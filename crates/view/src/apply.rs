@@ -376,6 +376,7 @@ impl<'a> Batch<'a> {
     fn touch(&mut self, ix: FileIx, track: TrackKind, effect: Effect) -> &mut File {
         let tick = self.pack.tick;
         let Touched { file, may_conflict, has_content } = self.touched(ix);
+        file.has_more_names |= track == TrackKind::Name && file.names.tail != 0;
         if let (Effect::Creates(place), 0) = (effect, file.chain(track).tail) {
             if track == TrackKind::Name {
                 (file.renamed, file.place) = (tick, place);

@@ -117,8 +117,7 @@ impl View {
         };
         let by_image = |state: ImageState| {
             let mut is_free = checking.taken.is_empty() && state.names.has_path();
-            is_free &= checking.doubted.is_empty()
-                || !state.image.has_claims() && state.names.pending_claims().next().is_none();
+            is_free &= checking.doubted.is_empty() || !state.image.has_claims() && !state.names.has_claims();
             for (_, edit) in checking
                 .edits
                 .iter()
@@ -128,7 +127,7 @@ impl View {
                     && edit.settles().is_empty()
                     && match edit {
                         Edit::Name { change: Some(Rename { entry: None, .. }), .. } => false,
-                        Edit::Name { .. } => !state.names.contests(edit, state.names_archive)?,
+                        Edit::Name { .. } => !state.names.contests(edit)?,
                         _ => state.image.is_free(checking.op, edit),
                     };
             }

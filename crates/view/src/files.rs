@@ -32,6 +32,8 @@ pub struct File {
     pub place: Place,
     /// Whether a name edit other than its `Create` or a hold may change its path or mode.
     pub has_renames: bool,
+    /// Whether the chain of its names has more than one link.
+    pub has_more_names: bool,
     /// About how much its patches hold, which bounds its size.
     pub logged_bytes: u32,
 }

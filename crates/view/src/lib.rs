@@ -64,8 +64,7 @@ use ogv_core::api::{
     ConflictFilter, Conflicted, Listed, ListedConflict, LogCursor, LogFilter, Notice, Page, Subject, Target,
 };
 use ogv_core::{
-    ClusterId, ConflictId, Cut, FileId, OpId, Position, ReceiptKey, RepoPath, Result, Shard, ShardSet,
-    Signed, Token,
+    ClusterId, Cut, FileId, OpId, Position, ReceiptKey, RepoPath, Result, Shard, ShardSet, Signed, Token,
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 pub use search::{Candidate, Hunt, Names, Searchable};
@@ -76,7 +75,7 @@ pub use slice::{Piece, Slice, pieces};
 pub use timeline::Snapshot;
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (20, ogv_reduce::CHECKPOINT_FORMAT);
+pub const FORMAT: (u32, u32) = (21, ogv_reduce::CHECKPOINT_FORMAT);
 
 #[derive(Clone)]
 pub struct Config {

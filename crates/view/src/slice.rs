@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::auth::Event;
 use crate::branches::Deed;
-use crate::storage::for_sending;
+use crate::chain::edits_for_sending;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Slice {
@@ -81,7 +81,7 @@ pub(crate) struct TrackPatch {
     pub is_plain_create: bool,
     /// The indexes of its edits on this track, if they are claimed.
     pub claimed: Vec<u32>,
-    /// The patch without its edits, and those as [`for_sending`] left them.
+    /// The patch without its edits, and those as [`edits_for_sending`] left them.
     pub head: Patch,
     pub edits: Bytes,
     /// The edits as the view will log them, if that was worked out ahead.
@@ -196,7 +196,7 @@ impl TrackPatch {
             is_staged,
             is_plain_create: crate::chain::plain_create(&patch).is_some(),
             claimed: claimed.map(|(_, edit)| edit.index).collect(),
-            edits: for_sending(patch.encode_edits()),
+            edits: edits_for_sending(&patch),
             head: Patch { edits: Vec::new(), ..patch },
             compressed: None,
         }

@@ -1,7 +1,7 @@
 //! An image against a track, for files that take ordinary edits.
 
 use ogv_core::*;
-use ogv_reduce::{Image, ImageState, Picture};
+use ogv_reduce::{Image, ImageState, Names, Picture};
 use rand::prelude::*;
 
 use crate::file::{File, receipt};
@@ -51,7 +51,7 @@ fn edit_file(mut file: File, (lines, changed, edits): (u32, u32, u32), sums: &mu
 
         let (from_track, whole) = timed(|| codec::encode(&file.state().view(&wanted).unwrap()));
         let state =
-            ImageState { names: &file.names, image: &image, rival: None, names_archive: &file.archive };
+            ImageState { names: Names::Track(&file.names, &file.archive), image: &image, rival: None };
         let answer =
             |known| codec::encode(&(state.head(&wanted).unwrap().unwrap(), image.since(known).unwrap()));
         let unpack = |known: Option<&Picture>, answer: &[u8]| {

@@ -29,7 +29,7 @@ use crate::track::record::{CREATE, Record, Ref};
 use crate::{Archive, PathClaim, Set, Track};
 pub use claims::{Obstacle, Trial};
 use conflicts::Found;
-pub use imaged::ImageState;
+pub use imaged::{ImageState, Names};
 pub use listing::{Clash, Hindering};
 use reader::{Reader, Sources};
 pub use settling::Settlement;

@@ -357,10 +357,9 @@ impl Image {
 
     /// How many conflicts are open on the content track.
     pub fn open_conflicts(&self) -> u32 {
-        let ages = alloc::collections::BTreeSet::<Age>::from_iter(
-            self.pending.iter().filter_map(|pending| pending.age),
-        );
-        self.tracked_conflicts() + ages.len() as u32
+        let ages = || self.pending.iter().filter_map(|pending| pending.age);
+        let is_first = |&(number, age): &(usize, Age)| ages().take(number).all(|other| other != age);
+        self.tracked_conflicts() + ages().enumerate().filter(is_first).count() as u32
     }
 
     /// How many of those are not just claims that it has taken itself.
@@ -377,6 +376,10 @@ impl Image {
                 .filter(|known| known.is_alone)
                 .map(|known| (known.source.edit, Fate::Applied)),
         }
+    }
+
+    pub(crate) fn file(&self) -> ogv_core::FileId {
+        self.file
     }
 
     /// The greatest stamp of any edit that it has had.

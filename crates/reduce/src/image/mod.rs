@@ -8,6 +8,8 @@
 
 mod direct;
 mod list;
+mod name;
+mod outset;
 mod packing;
 mod picture;
 mod step;
@@ -19,9 +21,11 @@ use alloc::{boxed::Box, vec::Vec};
 
 use bytes::Bytes;
 use list::List;
+pub use name::FirstName;
 use ogv_core::api::Content;
 use ogv_core::{Age, EditId, FileId, ImageUpdate, ImageVersion, OpId, Patch, Receipt, Source, Span};
-pub use packing::Frame;
+pub use outset::Outset;
+use packing::{Packed, pack};
 pub use picture::Picture;
 use serde::{Deserialize, Serialize};
 use step::{Known, Step};
@@ -108,10 +112,9 @@ struct Pending {
     claim: ogv_core::OpId,
 }
 
-fn short_hash(parts: &[&[u8]]) -> [u8; HASH_BYTES] {
-    let mut hasher = blake3::Hasher::new();
-    parts.iter().for_each(|part| _ = hasher.update(part));
-    hasher.finalize().as_bytes().as_chunks().0[0]
+/// A step's text need not be among the bytes. Its origins name each line by the hash of the operation that has it.
+fn short_hash(bytes: &[u8]) -> [u8; HASH_BYTES] {
+    blake3::hash(bytes).as_bytes().as_chunks().0[0]
 }
 
 impl Image {
@@ -196,20 +199,27 @@ impl Image {
         step::is_edit(self.source_at(run.edit), edit)
     }
 
-    /// Replaces the base and the gaps. The tail is left to the caller.
-    fn set_base(&mut self, base: &Step, frame: Option<Frame>) {
+    /// Replaces the base and the gaps. Unless it `is_anew`, the tail is left to the caller.
+    fn set_base(&mut self, base: &Step, text: Packed, is_anew: bool) {
         let mut bytes = Vec::with_capacity(96 * base.sources.len() + 64);
-        let offsets = base.write(&mut bytes, frame);
+        let offsets = base.write(&mut bytes, &text);
+        if is_anew {
+            self.start_tail(short_hash(&bytes[..bytes.len() - text.bytes.len()]));
+        }
         let gaps = base.splices.iter().flat_map(|splice| &splice.gaps);
         self.gaps = gaps.map(|run| Span { edit: offsets[run.edit as usize], ..*run }).collect();
         self.gaps.shrink_to_fit();
-        (self.base, self.size, self.splices) = (bytes.into_boxed_slice().into(), base.text.len() as u64, 0);
+        (self.base, self.size, self.splices) = (bytes.into_boxed_slice().into(), text.size as u64, 0);
+    }
+
+    fn start_tail(&mut self, hash: [u8; HASH_BYTES]) {
+        (self.tail, self.first_offset, self.after_base) = (hash.into(), 0, HASH_BYTES as u32);
     }
 
     /// Folds the tail into the base, which changes no version.
     fn fold(&mut self) {
         let picture = self.picture().expect("it has a base");
-        self.set_base(&picture.as_base(), None);
+        self.set_base(&picture.as_base(), pack(&picture.lines.text), false);
         let kept_from = if self.base.len() < LARGE_BASE { self.tail.len() } else { self.after_base as usize };
         self.tail = self.tail[kept_from - HASH_BYTES..].to_vec();
         self.first_offset += (kept_from - HASH_BYTES) as u64;
@@ -222,11 +232,12 @@ impl Image {
         if is_long || self.splices as usize + step.splices.len() > MOST_SPLICES {
             self.fold();
         }
-        let mut bytes = Vec::with_capacity(160 * step.sources.len() + step.text.len());
-        let (offsets, start) = (step.write(&mut bytes, None), (self.base.len() + self.tail.len()) as u32);
-        let hash = short_hash(&[&self.version().hash, &bytes]);
-        make_room(&mut self.tail, bytes.len() + HASH_BYTES);
-        self.tail.extend_from_slice(&bytes);
+        let (text, last_hash, start) =
+            (pack(&step.text), self.tail.len() - HASH_BYTES, self.base.len() as u32);
+        make_room(&mut self.tail, 128 * step.sources.len() + 32 * step.splices.len() + text.bytes.len());
+        let offsets = step.write(&mut self.tail, &text);
+        let hash = short_hash(&self.tail[last_hash..self.tail.len() - text.bytes.len()]);
+        make_room(&mut self.tail, HASH_BYTES);
         self.tail.extend(hash);
         for splice in &step.splices {
             make_room(&mut self.gaps, splice.gaps.len() + 1);

@@ -16,25 +16,25 @@ std::thread_local! {
     static UNPACKER: RefCell<DCtx<'static>> = RefCell::default();
 }
 
-/// Bytes that someone has compressed already, as one Zstandard frame with no dictionary.
-#[derive(Clone, Copy)]
-pub struct Frame<'a> {
-    pub packed: &'a [u8],
-    pub plain: &'a [u8],
-}
-
 /// How many bytes a frame has before the text that is wanted of it, and after.
 pub type Margins = (u8, u8);
 
-/// The text, packed unless it is shortest as it is. A `frame` that holds it and little else is used as it is.
-pub fn pack<'a>(text: &'a [u8], frame: Option<Frame<'a>>) -> (Cow<'a, [u8]>, Margins) {
-    let reuse = |Frame { packed, plain }: Frame<'a>| {
-        let spare = plain.len().checked_sub(text.len()).filter(|_| packed.len() < text.len())?;
-        let before =
-            (0..=u8::try_from(spare).ok()?).rev().find(|&at| plain[at.into()..].starts_with(text))?;
-        Some((packed.into(), (before, spare as u8 - before)))
-    };
-    frame.and_then(reuse).unwrap_or_else(|| (compress(text).map_or(text.into(), Cow::Owned), (0, 0)))
+/// Some text of `size` bytes: as it is if `bytes` are as many, and otherwise as one Zstandard frame with no dictionary.
+pub struct Packed<'a> {
+    pub bytes: Cow<'a, [u8]>,
+    pub size: usize,
+    pub margins: Margins,
+}
+
+pub fn pack(text: &[u8]) -> Packed<'_> {
+    Packed { bytes: compress(text).map_or(text.into(), Cow::Owned), size: text.len(), margins: (0, 0) }
+}
+
+/// `None` unless `plain` holds `text` and little else.
+pub fn margins_in(plain: &[u8], text: &[u8]) -> Option<Margins> {
+    let spare = u8::try_from(plain.len().checked_sub(text.len())?).ok()?;
+    let before = (0..=spare).rev().find(|&at| plain[at.into()..].starts_with(text))?;
+    Some((before, spare - before))
 }
 
 /// `None` unless it is shorter so.

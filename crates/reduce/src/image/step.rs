@@ -6,7 +6,7 @@ use ogv_core::{Blob, Carried, Code, EditId, Error, OpId, Result, Source, SourceI
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::packing::{Frame, pack, unpack};
+use super::packing::{Packed, unpack};
 
 /// An edit that a step refers to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,8 +44,8 @@ pub fn damaged() -> Error {
 }
 
 impl<'a> Step<'a> {
-    /// Appends it to `bytes`, and gives where each of its sources starts there.
-    pub fn write(&self, bytes: &mut Vec<u8>, frame: Option<Frame>) -> Vec<u32> {
+    /// Appends it to `bytes`, with `text` last, and gives where each of its sources starts there.
+    pub fn write(&self, bytes: &mut Vec<u8>, text: &Packed) -> SmallVec<[u32; 4]> {
         let append =
             |bytes: &mut Vec<u8>, write: &dyn Fn(Vec<u8>) -> Vec<u8>| *bytes = write(core::mem::take(bytes));
         append(bytes, &|bytes| codec::append(&self.sources.len(), bytes));
@@ -54,12 +54,11 @@ impl<'a> Step<'a> {
             append(bytes, &|bytes| codec::append(known, bytes));
             offset
         });
-        let offsets = Vec::from_iter(offsets);
-        let (text, margins) = pack(&self.text, frame);
-        let rest = (&self.carried, &self.splices, &self.blob, self.text.len(), text.len(), margins);
+        let offsets = SmallVec::from_iter(offsets);
+        let rest = (&self.carried, &self.splices, &self.blob, text.size, text.bytes.len(), text.margins);
         append(bytes, &|bytes| codec::append(&rest, bytes));
-        bytes.reserve_exact(text.len());
-        bytes.extend_from_slice(&text);
+        bytes.reserve_exact(text.bytes.len());
+        bytes.extend_from_slice(&text.bytes);
         offsets
     }
 

@@ -3,18 +3,17 @@
 use alloc::{boxed::Box, vec, vec::Vec};
 
 use bytes::Bytes;
-use ogv_core::{
-    Edit, EditId, FileId, Patch, Piece, Receipt, Result, Role, Span, Terms, count_lines, lacks_newline,
-};
+use ogv_core::{EditId, FileId, Patch, Receipt, Result, Span, lacks_newline};
 
 use super::list::{List, Listed};
+use super::packing::pack;
 use super::step::{Known, Splice, Step};
-use super::{Contest, Deepest, Frame, HASH_BYTES, Image, MOST_SPLICES, MOST_TEXT, short_hash};
+use super::{Contest, Deepest, Image, MOST_SPLICES, MOST_TEXT, short_hash};
 use crate::file::reader::{Reader, Sources};
 use crate::track::Lookup;
 use crate::track::record::{CREATE, Depth, Ending, Ref, ending_of};
 use crate::track::work::{Notes, Spliced};
-use crate::{Archive, ConflictChange, Map, Track, source_of};
+use crate::{Archive, ConflictChange, Map, Track};
 
 /// Past so many, every patch goes to the track, which such a file keeps in memory anyway.
 const MOST_WATCHED: usize = 64;
@@ -73,35 +72,7 @@ impl Image {
         Ok(image)
     }
 
-    /// What [`Image::of`] gives for a track that has had only `patch`, if that just creates a file with some text. It is
-    /// quicker still if `frame` has that text.
-    pub fn created(patch: &Patch, receipt: Receipt, frame: Option<Frame>) -> Option<Image> {
-        let (Role::Edits, [(index, Edit::Create { content: Some(Piece::Text(text)), terms, .. })]) =
-            (&patch.role, &patch.edits[..])
-        else {
-            return None;
-        };
-        if *terms != Terms::default() || !(1..=MOST_TEXT).contains(&(text.len() as u64)) {
-            return None;
-        }
-        let (source, lines) = (source_of(patch, *index, receipt), count_lines(text));
-        let mut image = Image::empty(FileId(source.edit));
-        (image.ending, image.created, image.latest) = (ending_of(text), patch.stamp, patch.stamp);
-        image.set_deepest(source.clone(), Depth::of(0, false, &source));
-        let [gaps, origins] = [lines + 1, lines].map(|count| vec![Span { edit: 0, start: 0, count }]);
-        let (sources, splices) = (
-            vec![Known { source, depth: 0, is_alone: true }],
-            vec![Splice { at: 0, spent: 0, gaps, origins }],
-        );
-        image.set_base(
-            &Step { sources: sources.into(), splices, text: text[..].into(), ..Step::default() },
-            frame,
-        );
-        image.start_tail();
-        Some(image)
-    }
-
-    fn empty(file: FileId) -> Image {
+    pub(super) fn empty(file: FileId) -> Image {
         let (base, tail, gaps, pending) = Default::default();
         let (first_offset, after_base, splices, size, created, deepest, held, latest, contest) =
             Default::default();
@@ -134,21 +105,13 @@ impl Image {
             let (window, mut sources) = (reader.window(0, u32::MAX), Sources::default());
             let whole = reader.excerpt(0, &window, &mut sources)?;
             let splices = vec![Splice { at: 0, spent: 0, gaps: whole.gaps, origins: whole.lines.origins }];
-            let text = whole.lines.text[..].into();
-            self.set_base(
-                &Step { splices, blob: whole.lines.blob, text, ..with_sources(reader, sources)? },
-                None,
-            );
+            let base = Step { splices, blob: whole.lines.blob, ..with_sources(reader, sources)? };
+            self.set_base(&base, pack(&whole.lines.text), true);
         } else {
             (self.base, self.gaps) = (Bytes::new(), Vec::new());
+            self.start_tail(short_hash(&[]));
         }
-        self.start_tail();
         Ok(())
-    }
-
-    fn start_tail(&mut self) {
-        (self.tail, self.first_offset, self.after_base) =
-            (short_hash(&[&self.base]).into(), 0, HASH_BYTES as u32);
     }
 
     /// Takes from the track all that decides what the image can do by itself.

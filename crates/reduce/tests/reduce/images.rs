@@ -2,10 +2,12 @@
 
 use ogv_core::*;
 use ogv_reduce::plain::Replay;
-use ogv_reduce::{FileState, Image, ImageState, MemoryArchive, Picture, Still, Track};
+use ogv_reduce::{
+    FileState, FirstName, Image, ImageState, MemoryArchive, Names, Outset, Picture, Still, Track,
+};
 use rand::prelude::*;
 
-use crate::authors::{Set, deciding, edits, nth};
+use crate::authors::{Set, deciding, edits, nth, step};
 use crate::random::seeds;
 use crate::world::{World, patches_at, patches_of, shuffled};
 
@@ -50,6 +52,8 @@ struct Kept {
     archive: MemoryArchive,
     patches: Vec<Patch>,
     names: Track,
+    /// For as long as that takes every patch.
+    first_name: Option<FirstName>,
     content: Track,
     image: Image,
     /// The track that the image turns to, and how many patches it has had.
@@ -65,7 +69,15 @@ impl Kept {
         let (archive, [content, names]) =
             (MemoryArchive::default(), TrackKind::BOTH.map(|kind| Track::new(file, kind)));
         let image = Image::of(&content, &archive).unwrap();
-        Self { archive, patches: Vec::new(), names, lazy: (content.clone(), 0), content, image }
+        Self {
+            archive,
+            patches: Vec::new(),
+            names,
+            first_name: None,
+            lazy: (content.clone(), 0),
+            content,
+            image,
+        }
     }
 
     /// Whether the image took it alone.
@@ -73,10 +85,14 @@ impl Kept {
         let (locator, archive) = (self.archive.push(patch.clone()), &self.archive);
         self.names.add(&patch, receipt(&patch), locator, archive).unwrap();
         let mut expected = self.content.add_noting([(&patch, receipt(&patch), locator)], archive).unwrap();
-        if let Some(created) =
-            Image::created(&patch, receipt(&patch), None).filter(|_| self.patches.is_empty())
-        {
-            let drawn = Image::of(&self.content, archive).unwrap();
+        if self.patches.is_empty() {
+            self.first_name = FirstName::of(&patch, receipt(&patch));
+        } else {
+            self.first_name.take_if(|name| !name.add(&patch, receipt(&patch)));
+        }
+        if let Some((outset, packed)) = Outset::of(&patch).filter(|_| self.patches.is_empty()) {
+            let created = outset.begin(&patch, receipt(&patch), &packed);
+            let drawn = (Image::of(&self.content, archive).unwrap(), &self.first_name);
             assert_eq!(ogv_core::codec::encode(&created), ogv_core::codec::encode(&drawn));
         }
         let direct = may_be_direct.then(|| self.image.add(&patch, receipt(&patch))).flatten();
@@ -110,10 +126,11 @@ impl Kept {
     }
 
     fn states(&self) -> (FileState<'_>, ImageState<'_>) {
-        let Self { names, content, image, archive, .. } = self;
+        let Self { names, first_name, content, image, archive, .. } = self;
+        let least = first_name.as_ref().map_or(Names::Track(names, archive), Names::First);
         (
             FileState { names, content, rival: None, names_archive: archive, content_archive: archive },
-            ImageState { names, image, rival: None, names_archive: archive },
+            ImageState { names: least, image, rival: None },
         )
     }
 }
@@ -179,6 +196,44 @@ fn an_image_and_its_readers_agree_with_the_track_and_the_definition() {
         }
     }
     assert!(counts.iter().all(|&count| count > 100) && 4 * counts[0] > counts[1], "{counts:?}");
+}
+
+/// Claims keep the name, some having seen others, and are published in any order.
+#[test]
+fn a_first_name_agrees_with_its_track_while_claims_keep_it() {
+    for seed in seeds(60) {
+        let (mut rng, mut set, mut pending) = (StdRng::seed_from_u64(seed), Set::new(), Vec::new());
+        let file = set.read("f").file;
+        for _ in 0..8 {
+            let mut keep = deciding(TrackKind::Name, file, &[], &[file.0]);
+            let signed = if pending.is_empty() || rng.gen_bool(0.6) {
+                let Edit::Name { terms, .. } = &mut keep else { unreachable!() };
+                terms.after.extend(pending.choose(&mut rng).filter(|_| rng.r#gen()).map(|it| nth(it, 0)));
+                pending.push(set.claim(rng.gen_range(1_000..1_000_000), [keep]));
+                pending[pending.len() - 1].clone()
+            } else {
+                step(&pending.swap_remove(rng.gen_range(0..pending.len())), Step::Publish)
+            };
+            set = set.and([&signed]);
+            let kept = Kept::of(&set);
+            let ((track, image), wanted) = (kept.states(), crate::world::everything(&set.log));
+            assert!(matches!(image.names, Names::First(_)) && image.is_calm(true).unwrap());
+            let claims = set.log.iter().filter(|it| it.op.claim().is_some());
+            let wanted =
+                Wanted { fates: claims.clone().map(|it| it.id).chain([file.0.op]).collect(), ..wanted };
+            let view = image.view(&wanted).unwrap().unwrap();
+            assert_eq!(spelt_out(&view), spelt_out(&track.view(&wanted).unwrap()), "seed {seed}");
+            assert_eq!(image.names.has_claims(), !pending.is_empty());
+            for claim in pending.iter().map(|it| it.id) {
+                let expected = (track.rivals(claim).unwrap(), track.trial(claim).unwrap());
+                assert_eq!(image.trial(claim).unwrap(), Some(expected));
+            }
+            for kept_edit in claims.map(|it| nth(it, 0)).chain([file.0]) {
+                let edit = deciding(TrackKind::Name, file, &[], &[kept_edit]);
+                assert_eq!(image.names.contests(&edit), kept.names.contests(&edit, &kept.archive));
+            }
+        }
+    }
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! Bringing a file's image along the chain of its content.
 
+use bytes::Bytes;
 use ogv_core::{Patch, Result, codec};
-use ogv_reduce::{Frame, Image};
+use ogv_reduce::{FirstName, Image, Outset};
 
 use super::checkpoint::Head;
 use super::{Chain, Chains, Changes, Link, Prepared, Progress, Reduced, TrackId, with_edits};
-use crate::storage::{decode, uncompressed};
+use crate::storage::{decode, noted, uncompressed, with_note};
 use crate::timeline::Snapshot;
 
 /// An image, and how far along its chain that is.
@@ -17,43 +18,76 @@ pub struct Imaged {
 /// The links that an image has not taken, with the patch of the first if that was looked at.
 pub struct Refused<'a>(pub &'a [Link], pub Option<Patch>);
 
+/// An image as of a checkpoint or of a chain's first link, and what else was made on the way.
+pub struct Begun {
+    pub imaged: Imaged,
+    /// Those that are still to be added.
+    pub links: Vec<Link>,
+    pub track: Option<Box<Reduced>>,
+    /// As of the first link of the file's names.
+    pub name: Option<FirstName>,
+}
+
+/// A patch's edits as they travel to a view. The text of a large new file goes compressed, which is how its image wants
+/// it. With its [`Outset`], no view need ever expand it.
+pub fn edits_for_sending(patch: &Patch) -> Bytes {
+    let note =
+        |plain: &[u8], frame: &[u8]| Outset::for_frame(patch, plain, frame).map(|it| codec::encode(&it));
+    with_note(patch.encode_edits(), note)
+}
+
 impl Chains {
-    /// An image from the newest checkpoint, or else from the first link. If that took a track, it comes too.
-    pub fn load_image(&self, id: TrackId, chain: &Chain) -> Result<(Imaged, Vec<Link>, Option<Reduced>)> {
-        let head = self.head_by(id, chain, chain.tail, false)?;
-        self.begin_image(id, &head, self.links_between(id, head.through, chain.tail, None)?)
+    /// From the newest checkpoint, or else from the first link. With `most_links`, it gives up if more follow that, or if
+    /// the checkpoint is a track.
+    pub fn load_image(&self, id: TrackId, chain: &Chain, most_links: Option<usize>) -> Result<Option<Begun>> {
+        let (head, most) = (self.head_by(id, chain, chain.tail, false)?, most_links.unwrap_or(usize::MAX));
+        if most_links.is_some() && head.is_track && head.offset != 0 {
+            return Ok(None);
+        }
+        let mut links = self.links(id, chain.tail, head.through).take(most).collect::<Result<Vec<_>>>()?;
+        if links.last().is_some_and(|oldest| oldest.previous > head.through) {
+            return Ok(None);
+        }
+        links.reverse();
+        self.begin_image(id, &head, links).map(Some)
     }
 
-    /// Also gives the links that are still to be added.
-    fn begin_image(
-        &self,
-        id: TrackId,
-        head: &Head,
-        mut links: Vec<Link>,
-    ) -> Result<(Imaged, Vec<Link>, Option<Reduced>)> {
+    fn begin_image(&self, id: TrackId, head: &Head, mut links: Vec<Link>) -> Result<Begun> {
         if !head.is_track {
             let (state, progress) = self.saved(id, head)?;
-            return Ok((Imaged { image: decode(&state)?, progress }, links, None));
+            return Ok(Begun {
+                imaged: Imaged { image: decode(&state)?, progress },
+                links,
+                track: None,
+                name: None,
+            });
         }
-        let first = Vec::from_iter(links.drain(..links.len().min(usize::from(head.offset == 0))));
-        if let Some(imaged) = first.first().map(|link| self.created(id, head, link)).transpose()?.flatten() {
-            return Ok((imaged, links, None));
+        let first = (head.offset == 0 && !links.is_empty()).then(|| links.remove(0));
+        if let Some((imaged, name)) =
+            first.as_ref().map(|it| self.created(id, head, it)).transpose()?.flatten()
+        {
+            return Ok(Begun { imaged, links, track: None, name });
         }
         let mut reduced = self.restore(id, head)?;
-        self.add(&mut reduced, &first, None, None, &mut None)?;
-        let image = Image::of(&reduced.track, &self.archive(&reduced))?;
-        Ok((Imaged { image, progress: reduced.progress }, links, Some(reduced)))
+        self.add(&mut reduced, first.as_slice(), None, None, &mut None)?;
+        let (image, progress) = (Image::of(&reduced.track, &self.archive(&reduced))?, reduced.progress);
+        Ok(Begun { imaged: Imaged { image, progress }, links, track: Some(Box::new(reduced)), name: None })
     }
 
-    /// The image after a chain's first link, unless that takes a track. The text of a large new file is logged
-    /// compressed, which is how its image wants it.
-    fn created(&self, id: TrackId, empty: &Head, link: &Link) -> Result<Option<Imaged>> {
-        let (compressor, (head, logged)) = (&self.storage.compressor, self.decoder(id).head(link)?);
-        let plain = compressor.expand(&logged)?;
-        let frame = compressor.standard_frame(&logged).map(|packed| Frame { packed, plain: &plain });
-        let (patch, mut progress) = (with_edits(head, &plain)?, Progress::from(id, empty, 0));
+    /// The file after the first link of its content, unless that takes a track.
+    fn created(&self, id: TrackId, empty: &Head, link: &Link) -> Result<Option<(Imaged, Option<FirstName>)>> {
+        let (head, logged) = self.decoder(id).head(link)?;
+        let (image, name) = match noted(&logged) {
+            Some((frame, note)) => decode::<Outset>(note)?.begin(&head, self.receipt(&head, link), frame),
+            None => {
+                let patch = with_edits(head, &self.storage.compressor.expand(&logged)?)?;
+                let Some((outset, packed)) = Outset::of(&patch) else { return Ok(None) };
+                outset.begin(&patch, self.receipt(&patch, link), &packed)
+            }
+        };
+        let mut progress = Progress::from(id, empty, 0);
         progress.pass(link);
-        Ok(Image::created(&patch, self.receipt(&patch, link), frame).map(|image| Imaged { image, progress }))
+        Ok(Some((Imaged { image, progress }, name)))
     }
 
     /// Adds links for as long as the image can take them by itself.
@@ -89,7 +123,7 @@ impl Chains {
         if head.is_track && head.offset != 0 {
             return Ok(None);
         }
-        let (mut imaged, links, _) =
+        let Begun { mut imaged, links, .. } =
             self.begin_image(id, &head, self.links_between(id, head.through, tail, Some(snapshot))?)?;
         Ok(self.add_to_image(&mut imaged, &links)?.is_none().then_some(imaged.image))
     }

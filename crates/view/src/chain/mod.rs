@@ -3,6 +3,7 @@
 mod archive;
 mod checkpoint;
 mod image;
+mod names;
 mod recent;
 mod record;
 mod replay;
@@ -15,7 +16,8 @@ pub use archive::LogArchive;
 use archive::Recalled;
 use bytes::Bytes;
 pub use checkpoint::{Prepared, Progress};
-pub use image::{Imaged, Refused};
+pub use image::{Begun, Imaged, Refused, edits_for_sending};
+pub use names::Naming;
 use ogv_core::{FileId, Patch, ReceiptKey, Result, Role, Shard, TrackKind};
 use parking_lot::Mutex;
 use recent::RecentOperations;

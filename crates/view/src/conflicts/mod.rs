@@ -119,12 +119,12 @@ impl Conflicts {
             self.contents.note_contested(ix);
         }
         let news = match self.calm_by_names(ix, stir, is_open || is_decided)? {
-            Some(tick) => News::Quiet(tick),
+            Some(tick) => News::Quiet { tick, needs_checkpoint: false },
             None => self.contents.take_news(ix, is_open, stir.is_renamed)?,
         };
-        let tick = match news {
-            News::Quiet(tick) => tick,
-            News::Stirred(ref seen, _) => seen.snapshot.lower,
+        let (tick, may_need_checkpoint) = match news {
+            News::Quiet { tick, needs_checkpoint } => (tick, needs_checkpoint),
+            News::Stirred(ref seen, _) => (seen.snapshot.lower, true),
         };
         if is_restored {
             self.notices.lock().miss(&self.timeline.now());
@@ -139,11 +139,13 @@ impl Conflicts {
                 };
                 (is_gone, told) = (self.tell(ix, &seen, changes, decisions)?, tick)
             }
-            News::Quiet(_) if stir.is_renamed => self.index.lock().note_contested(ix, tick),
-            News::Quiet(_) => {}
+            News::Quiet { .. } if stir.is_renamed => self.index.lock().note_contested(ix, tick),
+            News::Quiet { .. } => {}
         }
         self.index.lock().queue.finish(ix, told);
-        self.contents.checkpoint(ix)?;
+        if may_need_checkpoint {
+            self.contents.checkpoint(ix)?;
+        }
         // Few ever read a deleted file again, though it has just been as busy as any.
         if is_gone {
             self.contents.forget(ix);

@@ -8,7 +8,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
 use super::versions::Versions;
-use crate::chain::{Chain, Changes, Imaged, Reduced};
+use crate::chain::{Chain, Changes, Imaged, Naming, Reduced};
 use crate::files::File;
 use crate::storage::FileIx;
 use crate::timeline::Tick;
@@ -18,8 +18,7 @@ const OVERHEAD: usize = 96;
 
 /// A file, up to some link of its chains.
 pub struct Loaded {
-    /// A reader takes a share and lets go of the lock. Whoever then moves it on copies it first.
-    pub names: Arc<Reduced>,
+    pub names: Naming,
     /// Only of a file whose name many changes keep at once.
     pub earlier_names: Option<Box<Versions>>,
     pub content: Imaged,
@@ -29,13 +28,14 @@ pub struct Loaded {
 
 impl Loaded {
     pub fn weight(&self) -> u64 {
-        let names = self.names.track.weight() + self.earlier_names.as_ref().map_or(0, |it| it.weight());
-        (size_of::<Self>() + size_of::<Reduced>() + names + self.content.image.weight()) as u64
+        let names = self.names.weight() + self.earlier_names.as_ref().map_or(0, |it| it.weight());
+        (size_of::<Self>() + names + self.content.image.weight()) as u64
     }
 
     /// The oldest version of the name track that has every link of `chain` up to this tick, if it can tell.
     pub fn names_past(&self, chain: &Chain, tick: Tick) -> Option<Arc<Reduced>> {
-        let now = Some(&self.names).filter(|it| it.progress.tick > tick || it.progress.through == chain.tail);
+        let now =
+            self.names.track().filter(|it| it.progress.tick > tick || it.progress.through == chain.tail);
         self.earlier_names.as_ref().and_then(|it| it.past(tick)).or(now).cloned()
     }
 }

@@ -7,12 +7,14 @@ use ogv_core::{Result, TrackKind};
 use super::cache::{Cached, Loaded, Tracked};
 use super::versions::PATCHES_PER_VERSION;
 use super::{Contents, Effort, HEAVY_TRACK, VERSIONS_SHARE};
-use crate::chain::{Chain, Link, Progress, Reduced, Refused};
+use crate::chain::{Begun, Chain, Link, Naming, Progress, Reduced, Refused};
 use crate::files::File;
 use crate::storage::FileIx;
 
 /// A quick look adds at most so many links.
 const QUICK_LINKS: usize = 16;
+/// And loads a file that takes so many, which is no longer than handing that to another thread.
+const QUICK_LOAD_LINKS: usize = 8;
 /// With so many conflicts open, a file's track is needed again at once, so it takes every patch as that comes.
 const CROWDED: u32 = 4;
 /// A file is stashed once loading it has taken so many links, each of which may be a read of the disk.
@@ -29,9 +31,8 @@ impl Contents {
     ) -> Result<Option<&'a mut Loaded>> {
         let (links, replayed) = match loaded {
             Some(old) => (self.links_after(old, file)?, 0),
-            None if effort == Effort::Quick && file.content.tick != file.renamed => return Ok(None),
             None => {
-                let (new, links, replayed) = self.read_in(ix, file)?;
+                let Some((new, links, replayed)) = self.read_in(ix, file, effort)? else { return Ok(None) };
                 *loaded = Some(new);
                 (links, replayed)
             }
@@ -51,32 +52,63 @@ impl Contents {
     }
 
     /// Also gives the links that its content lacks, and how many links the stash would have saved.
-    fn read_in(&self, ix: FileIx, file: &File) -> Result<(Loaded, Vec<Link>, usize)> {
+    fn read_in(&self, ix: FileIx, file: &File, effort: Effort) -> Result<Option<(Loaded, Vec<Link>, usize)>> {
         let (names, content) = (file.track(ix, TrackKind::Name), file.track(ix, TrackKind::Content));
-        let new =
-            |names, content| Loaded { names: Arc::new(names), earlier_names: None, content, changes: None };
+        let new = |names, content| Loaded { names, earlier_names: None, content, changes: None };
         if let Some((names, content)) = self.chains.unstash((names, &file.names), (content, &file.content)) {
             let loaded = new(names, content);
             let links = self.links_after(&loaded, file)?;
-            let replayed = links.len() + usize::from(loaded.names.progress.through != file.names.tail);
-            return Ok((loaded, links, replayed));
+            let replayed = links.len() + usize::from(loaded.names.through() != file.names.tail);
+            return Ok(Some((loaded, links, replayed)));
         }
-        let names = self.chains.reduce(names, &file.names, file.names.tail)?;
-        let (content, links, reduced) = self.chains.load_image(content, &file.content)?;
-        let mut replayed = links.len() + (names.progress.patches as usize).saturating_sub(1);
+        let most_links = (effort == Effort::Quick).then_some(QUICK_LOAD_LINKS);
+        let Some(Begun { imaged, links, track, name }) =
+            self.chains.load_image(content, &file.content, most_links)?
+        else {
+            return Ok(None);
+        };
+        let names = match name {
+            Some(name) if !file.has_more_names => Naming::First(name, file.names.tail),
+            _ if file.has_renames => {
+                Naming::Track(Arc::new(self.chains.reduce(names, &file.names, file.names.tail)?))
+            }
+            name => self.chains.load_names(names, &file.names, name)?,
+        };
+        let mut replayed =
+            links.len() + names.track().map_or(0, |it| it.progress.patches.saturating_sub(1) as usize);
         // One that has only made the image of a new file is as quickly made again.
-        if let Some(restored) = reduced.filter(|it| it.progress.head != 0) {
-            self.keep_track(ix, Tracked::new(restored));
+        if let Some(restored) = track.filter(|it| it.progress.head != 0) {
+            self.keep_track(ix, Tracked::new(*restored));
             replayed += STASHED_LINKS;
         }
-        Ok((new(names, content), links, replayed))
+        Ok(Some((new(names, imaged), links, replayed)))
+    }
+
+    /// The track of the names that `loaded` has.
+    pub(super) fn name_track(&self, loaded: &mut Loaded, file: &File) -> Result<Arc<Reduced>> {
+        let id = file.track(loaded.content.progress.id.ix, TrackKind::Name);
+        self.chains.name_track(id, &file.names, &mut loaded.names).cloned()
+    }
+
+    pub(super) fn checkpoint_is_due(&self, Loaded { names, content, .. }: &Loaded) -> bool {
+        self.chains.checkpoint_is_due(&content.progress)
+            || names.track().is_some_and(|it| self.chains.checkpoint_is_due(&it.progress))
     }
 
     /// After an error, `loaded` must be thrown away.
     pub(super) fn move_names_on(&self, loaded: &mut Loaded, file: &File) -> Result<()> {
-        let Loaded { names, earlier_names, changes, .. } = loaded;
-        let Progress { id, through, .. } = names.progress;
-        let links = self.chains.links_between(id, through, file.names.tail, None)?;
+        let Loaded { names, earlier_names, changes, content } = loaded;
+        let id = file.track(content.progress.id.ix, TrackKind::Name);
+        let all = self.chains.links_between(id, names.through(), file.names.tail, None)?;
+        let mut links = &all[..];
+        if let (Naming::First(name, through), Some(last)) = (&mut *names, all.last()) {
+            links = self.chains.add_to_name(id, name, links)?;
+            *through = links.first().map_or(last.offset, |next| next.previous);
+        }
+        if links.is_empty() {
+            return Ok(());
+        }
+        let names = self.chains.name_track(id, &file.names, names)?;
         for links in links.chunks(PATCHES_PER_VERSION as usize) {
             if names.progress.patches >= PATCHES_PER_VERSION {
                 let earlier = earlier_names.get_or_insert_default();
@@ -209,10 +241,10 @@ impl Contents {
         let mut guard = cached.loaded.lock();
         let Some(loaded) = guard.as_mut() else { return Ok(()) };
         let (chains, file) = (&self.chains, self.files.get(ix));
-        if chains.checkpoint_is_due(&loaded.names.progress) {
-            let (id, tail) = (loaded.names.progress.id, loaded.names.progress.through);
+        if let Some(names) = loaded.names.track().filter(|it| chains.checkpoint_is_due(&it.progress)) {
+            let (id, tail) = (names.progress.id, names.progress.through);
             self.namespace.checkpoint(chains.reduce(id, &file.names, tail)?)?;
-            loaded.names = Arc::new(chains.reduce(id, &self.files.get(ix).names, tail)?);
+            loaded.names = Naming::Track(Arc::new(chains.reduce(id, &self.files.get(ix).names, tail)?));
         }
         let track = self.tracks.peek(&ix).map(|tracked| tracked.current);
         match track.filter(|track| track.progress.through == loaded.content.progress.through) {

@@ -14,12 +14,12 @@ use std::time::Duration;
 use cache::{ByFile, Cached, Loaded, Tracked};
 pub use loads::is_much;
 use loads::{Load, Loads, is_large};
-use ogv_core::{Result, Source, TrackKind};
+use ogv_core::{Result, TrackKind};
 use ogv_reduce::{Archive, FileState, Image, ImageState, PathClaim, Still, Track};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
-use crate::chain::{Chains, Changes, LogArchive, Reduced};
+use crate::chain::{Chains, Changes, LogArchive, Naming, Reduced};
 use crate::files::{File, Files};
 use crate::namespace::Namespace;
 use crate::storage::FileIx;
@@ -86,7 +86,10 @@ impl Seen<'_> {
 /// What has happened to a file since the index of conflicts last asked.
 pub enum News<'a> {
     /// Nothing that could have opened or closed a conflict, but for pending claims, as of this tick.
-    Quiet(Tick),
+    Quiet {
+        tick: Tick,
+        needs_checkpoint: bool,
+    },
     Stirred(Box<Seen<'a>>, Changes),
 }
 
@@ -235,15 +238,19 @@ impl Contents {
             {
                 return Ok(Some(Looked::Image(answer, snapshot)));
             }
-            let content = self.track(current, &file, effort, effort != Effort::Sweep)?;
-            return Ok(content
-                .map(|content| Looked::Track(self.seen(current.names.clone(), content, rival, snapshot))));
+            let Some(content) = self.track(current, &file, effort, effort != Effort::Sweep)? else {
+                return Ok(None);
+            };
+            let names = self.name_track(current, &file)?;
+            return Ok(Some(Looked::Track(self.seen(names, content, rival, snapshot))));
         }
         if effort == Effort::Quick {
             return Ok(None);
         }
         // The name of a file in many changes has a long track.
-        if let Some(behind) = loaded.as_mut().filter(|it| it.names.progress.tick <= snapshot.upper) {
+        let is_behind =
+            |it: &&mut Loaded| it.names.track().is_some_and(|it| it.progress.tick <= snapshot.upper);
+        if let Some(behind) = loaded.as_mut().filter(is_behind) {
             self.move_names_on(behind, &file).inspect_err(|_| *loaded = None)?;
         }
         let names = loaded.as_ref().and_then(|it| it.names_past(&file.names, snapshot.upper));
@@ -284,7 +291,7 @@ impl Contents {
         if content.is_none() {
             let image = chains.image_at(id, &file.content, &snapshot)?;
             if let Some(answer) = image
-                .map(|image| ask_image(chains, &names, &image, rival.as_ref(), ask))
+                .map(|image| ask_image(chains, &Naming::Track(names.clone()), &image, rival.as_ref(), ask))
                 .transpose()?
                 .flatten()
             {
@@ -361,7 +368,7 @@ impl Contents {
         snapshot: impl Into<Option<&'s Snapshot>>,
         counts_pending: bool,
     ) -> Result<Option<Seen<'_>>> {
-        let is_calm = |state: ImageState| Ok(is_calm(&state, counts_pending)?.then_some(()));
+        let is_calm = |state: ImageState| Ok(state.is_calm(counts_pending)?.then_some(()));
         Ok(match self.look(ix, snapshot.into(), Effort::Sweep, is_calm)? {
             Some(Looked::Track(seen)) => Some(*seen),
             _ => None,
@@ -387,18 +394,18 @@ impl Contents {
             _ if self.contested.lock().remove(&ix) => false,
             true => {
                 !is_renamed
-                    && names.track.has_path()
+                    && self.chains.with_names(names, |names| names.has_path())
                     && changes.as_ref().is_some_and(|it| it.moves.is_empty())
             }
-            false => ask_image(&self.chains, names, &content.image, rival.as_ref(), |state| {
-                is_calm(&state, false)
-            })?,
+            false => {
+                ask_image(&self.chains, names, &content.image, rival.as_ref(), |state| state.is_calm(false))?
+            }
         };
         if is_quiet {
-            return Ok(News::Quiet(now.lower));
+            return Ok(News::Quiet { tick: now.lower, needs_checkpoint: self.checkpoint_is_due(current) });
         }
         let content = self.track(current, &file, Effort::Full, true)?.expect("only a quick look gives up");
-        Ok(News::Stirred(self.seen(current.names.clone(), content, rival, now), changes))
+        Ok(News::Stirred(self.seen(self.name_track(current, &file)?, content, rival, now), changes))
     }
 }
 
@@ -408,24 +415,10 @@ fn shards(bytes: u64, each: u64) -> usize {
 
 fn ask_image<T>(
     chains: &Chains,
-    names: &Reduced,
+    names: &Naming,
     image: &Image,
     rival: Option<&PathClaim>,
     ask: impl FnOnce(ImageState) -> T,
 ) -> T {
-    ask(ImageState { names: &names.track, image, rival, names_archive: &chains.archive(names) })
-}
-
-/// Whether a file is known to have no open conflict, or only pending claims that do not count.
-fn is_calm(
-    &ImageState { names, image, rival, names_archive }: &ImageState,
-    counts_pending: bool,
-) -> Result<bool> {
-    let mut counted = if counts_pending { image.open_conflicts() } else { image.tracked_conflicts() };
-    for id in names.conflict_ids().take(2) {
-        let is_pending = |edit: Result<Source>| names.is_pending(edit?.edit, names_archive);
-        let other = names.waiting_in(id, names_archive).map(is_pending).find(|it| *it != Ok(true));
-        counted += u32::from(other.transpose()?.is_some() || counts_pending);
-    }
-    Ok(counted == 0 && rival.is_none() && names.has_path() && names.conflict_ids().nth(2).is_none())
+    chains.with_names(names, |names| ask(ImageState { names, image, rival }))
 }

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use ogv_core::{Result, fail};
 use parking_lot::Mutex;
-use zstd::zstd_safe::{CCtx, CDict, DCtx, DDict, compress_bound, get_frame_content_size};
+use zstd::zstd_safe::{
+    CCtx, CDict, DCtx, DDict, compress_bound, find_frame_compressed_size, get_frame_content_size,
+};
 
 use super::{Key, Rows};
 
@@ -15,6 +17,8 @@ use super::{Key, Rows};
 const PLAIN: u8 = 0;
 const ZSTD: u8 = 1;
 const LEVEL: i32 = 1;
+/// How a frame starts that decompression passes over. Its length follows.
+const SKIPPABLE: [u8; 4] = 0x184d_2a50_u32.to_le_bytes();
 /// A shorter record gains too little.
 const WORTH_TRYING: usize = 100;
 /// A longer one gains little from a dictionary, so its sender compresses it.
@@ -39,8 +43,24 @@ pub struct Compressor {
 
 /// As the edits of a patch travel to a view.
 pub fn for_sending(bytes: Vec<u8>) -> Bytes {
-    let sent = compressed(&bytes, LONG, None);
-    sent.unwrap_or_else(|| uncompressed(bytes)).into()
+    with_note(bytes, |_, _| None)
+}
+
+/// The same. If that takes a frame, `note` is given the bytes and the frame, and what it says [stays with](noted) that.
+pub fn with_note(bytes: Vec<u8>, note: impl FnOnce(&[u8], &[u8]) -> Option<Vec<u8>>) -> Bytes {
+    let Some(mut sent) = compressed(&bytes, LONG, None) else { return uncompressed(bytes).into() };
+    let end = sent.len() - 1;
+    if let Some(note) = note(&bytes, &sent[..end]) {
+        sent.splice(end..end, [&SKIPPABLE, &(note.len() as u32).to_le_bytes(), &note[..]].concat());
+    }
+    sent.into()
+}
+
+/// The frame and the note of a record that has one. The frame needs no dictionary.
+pub fn noted(stored: &[u8]) -> Option<(&[u8], &[u8])> {
+    let frames = stored.strip_suffix(&[ZSTD])?;
+    let (frame, rest) = frames.split_at(find_frame_compressed_size(frames).ok()?);
+    Some((frame, rest.strip_prefix(&SKIPPABLE)?.get(size_of::<u32>()..)?))
 }
 
 pub fn uncompressed(mut bytes: Vec<u8>) -> Vec<u8> {
@@ -101,11 +121,6 @@ impl Compressor {
         let numbered =
             (ZSTD + 1..).zip(&self.dictionaries).map_while(|(number, it)| Some((number, &it.get()?.0)));
         compressed(edits, WORTH_TRYING, numbered.last()).map_or_else(|| sent.clone(), Bytes::from)
-    }
-
-    /// A record as a Zstandard frame, if it is one that needs no dictionary.
-    pub fn standard_frame<'a>(&self, stored: &'a [u8]) -> Option<&'a [u8]> {
-        stored.strip_suffix(&[ZSTD])
     }
 
     pub fn expand(&self, stored: &Bytes) -> Result<Bytes> {

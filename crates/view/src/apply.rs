@@ -181,7 +181,7 @@ impl<'a> Batch<'a> {
                     for Member { ix, track, at, effect, .. } in
                         self.add_step((part, Kind::Staged), Step::Publish, op)?.0
                     {
-                        let (chains, file) = (&self.view.chains, self.touch(ix, track, effect));
+                        let (chains, file) = (&self.view.chains, self.touch(ix, track, effect, true));
                         chains.link_parked(file.track(ix, track), file.chain_mut(track), pack, at);
                     }
                 }
@@ -372,8 +372,8 @@ impl<'a> Batch<'a> {
         self.touched.entry(ix).or_insert_with(untouched)
     }
 
-    /// The file, for a new link on one of its tracks.
-    fn touch(&mut self, ix: FileIx, track: TrackKind, effect: Effect) -> &mut File {
+    /// The file, for a new link on one of its tracks. Unless that `is_news`, it changes no conflict that is indexed.
+    fn touch(&mut self, ix: FileIx, track: TrackKind, effect: Effect, is_news: bool) -> &mut File {
         let tick = self.pack.tick;
         let Touched { file, may_conflict, has_content } = self.touched(ix);
         file.has_more_names |= track == TrackKind::Name && file.names.tail != 0;
@@ -383,7 +383,7 @@ impl<'a> Batch<'a> {
             }
             return file;
         }
-        *may_conflict = true;
+        *may_conflict |= is_news;
         *has_content |= track == TrackKind::Content;
         // Keeping an edit can change the name only by helping one rename against another.
         if track == TrackKind::Name && (file.has_renames || effect != Effect::Keeps) {
@@ -395,7 +395,9 @@ impl<'a> Batch<'a> {
     /// Logs a patch at the end of its chain, and gives its offset.
     fn link(&mut self, ix: FileIx, track: TrackKind, effect: Effect, patch: Incoming) -> u64 {
         let Batch { view: View { chains, .. }, pack, pass, .. } = *self;
-        let file = self.touch(ix, track, effect);
+        // A new change is in no index while it is pending, so it is reduced together with its step.
+        let is_new_change = matches!(patch.head.role, Role::Attempted(age, _) if age.first == patch.head.op);
+        let file = self.touch(ix, track, effect, !is_new_change);
         let (id, chain) = (file.track(ix, track), file.chain_mut(track));
         chains.link(id, chain, pack, &patch);
         if pass.has_track(id.file, TrackKind::Content) && !matches!(effect, Effect::Creates(_)) {

@@ -207,14 +207,18 @@ impl Track {
     }
 
     /// Makes the track small while it waits for its next patch: a few flat buffers, which are also quicker to
-    /// read from cold memory. Nothing leaves for the archive. A contested or very long track stays as it is.
+    /// read from cold memory. Nothing leaves for the archive. A contested or very long track stays as it is, and so
+    /// does one with few decoded records, which the next patch would only decode again.
     pub fn rest(&mut self) {
         const LONG: usize = 1024;
+        const FEW: usize = 8;
         const RECENT: u32 = 2;
         let (decoded, packed) = self.records.forms();
         let is_name = self.records.kind == TrackKind::Name;
-        let is_short_name = is_name && self.records.count() <= RECENT;
-        if is_short_name || self.has_open_conflicts() || packed > LONG.max(16 * decoded) {
+        if decoded <= FEW && !self.pool.has_grown()
+            || self.has_open_conflicts()
+            || packed > LONG.max(16 * decoded)
+        {
             return;
         }
         // Every read of a file looks at these.

@@ -30,8 +30,8 @@ use serde::{Deserialize, Serialize};
 use crate::storage::{FileIx, Space, Storage, for_sending};
 use crate::timeline::{Applied, Snapshot, Tick};
 
-/// Enough for the patches that come between two rounds of materialising.
-const FRESH_BYTES: usize = 2 << 20;
+/// Enough for the patches of pending changes, and those that come between two rounds of materialising.
+const FRESH_BYTES: usize = 8 << 20;
 /// The parts of the memory for caches that are for spilled records, and for finding the links of operations.
 const RECALLED_SHARE: u64 = 64;
 const RECENT_SHARE: u64 = 32;

@@ -55,7 +55,8 @@ pub struct Update {
 #[derive(Default)]
 struct OpenFile {
     path: RepoPath,
-    parties: BTreeMap<Seat, Party>,
+    /// Boxed, as a node has room for eleven and most files have one.
+    parties: BTreeMap<Seat, Box<Party>>,
     /// With how many parties each has.
     ids: BTreeMap<ConflictId, u32>,
 }
@@ -185,12 +186,17 @@ impl Index {
         let (mut file, mut moves) = (self.open.remove(&ix).unwrap_or_default(), Vec::new());
         let old_path = (!file.parties.is_empty()).then(|| std::mem::take(&mut file.path));
         let outdated = file.parties.keys().take_while(|(track, _)| update.is_whole || track.is_none());
-        let parties = BTreeMap::from_iter(outdated.map(|&seat| (seat, None)).chain(update.parties));
+        let mut parties = update.parties;
+        parties.reverse();
+        parties.extend(outdated.map(|&seat| (seat, None)));
+        parties.sort_by_key(|(seat, _)| *seat);
+        parties.dedup_by_key(|(seat, _)| *seat);
         for (seat, new) in parties {
             let old = match &new {
-                Some(party) => file.parties.insert(seat, party.clone()),
+                Some(party) => file.parties.insert(seat, Box::new(party.clone())),
                 None => file.parties.remove(&seat),
             };
+            let old = old.map(|party| *party);
             for (party, is_added) in [(&old, false), (&new, true)].into_iter().filter(|_| old != new) {
                 let Some(party) = party else { continue };
                 if count(&mut file.ids, party.id, is_added) {

@@ -47,6 +47,7 @@ These replace what the pages below say on the same subjects.
 | [What level 5 costs](what-level-5-costs.md) | This version and 0.3.0 in turn |
 | [What cheaper conflicts gain](what-cheaper-conflicts-gain.md) | The rate on one machine, and where it stops |
 | [The plain edit on the node](plain-edit-on-the-node.md) | Local changes that gained nothing |
+| [What a file costs a view](what-a-file-costs-a-view.md) | Cheap loads, names without tracks, and why cold files are still loaded |
 
 ## The rule and its formats
 

@@ -28,6 +28,7 @@ A version's hash needs no text, since the step's origins name each line by the h
 
 **A name track** took two reads, a dozen allocations and 1.5 kB, for one edit. The content's first record has the same `Create`. The only other edits that most names ever get are the keeps of claims, which
 are never open. `FirstName` takes those and their `Publish`. Anything else makes it a track.
+That replays its few patches, so a held edit in the test of budgets now reduces 48 patches, and not 39.
 
 With both, a file of up to eight links is loaded on the thread that has the request. Before, any cold file that had been edited went to another thread, which costs 90 µs.
 

@@ -39,7 +39,7 @@ These replace what the pages below say on the same subjects.
 | [Nodes on a busy machine](busy-nodes.md) | Why idle nodes put work off, and why long work rests in place of a low priority |
 | [The calls that a conflict takes](calls-of-a-conflict.md) | Landing and deciding a held edit in three calls |
 | [What a change to several files costs](cost-of-a-change.md) | Where the time of a change to several files goes |
-| [A change's look comes with its votes](look-by-votes.md) | How a change lands in two round trips |
+| [A change's look comes with its votes](look-by-votes.md) | How a change lands in two round trips, and lets a rival go first |
 | [Serving a crowded file](serving-a-crowded-file.md) | What lists, sides and decisions cost where a thousand conflicts are open |
 | [One release at a time](one-release-at-a-time.md) | What old releases are owed |
 | [The promises at level 5](promises-at-level-5.md) | Every run of the check of promises |

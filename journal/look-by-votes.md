@@ -38,7 +38,23 @@ All but the choice were only reasoned.
 | Seats stamp each pack and each report with a logical clock, and a look needs reports with a later stamp than its pack's | It would give any number of groups the same gain. It needs a clock that survives a lost disk, and a second figure for each group in every message of the feed. This is the next thing to try. |
 | All claims go to one group | Three nodes would drive every change of a large cluster. |
 
+## Rivals wait without a `Void`
+
+The slowest changes were then those that met an older rival. Each voided its attempt, waited, and saved another, mostly to find itself stale. Meanwhile it showed as held.
+Now its driver only promises the rival's driver to wait (`ingest/claims/deferring.rs`). Only a driver can have its attempt published, so the promise needs no disk, and dies with the driver.
+This holds for any number of groups. The same load on 10,000 files, in turns:
+
+| p99, ms | With a `Void` | Deferring |
+|---|---|---|
+| Changes to several files | 385; 524; 483 | 786; 416; 371 |
+| Decisions | 315; 444; 489 | 598; 287; 270 |
+| Edits of one file, which neither affects | 127; 134; 136 | 541; 137; 134 |
+
+The host stalled the first run on the right. Two earlier runs of that build gave 389 and 340 for changes. The older rival gains nothing: in the simulator it landed after 245 ms, against 235.
+Both builds also use the votes for the look that follows a `Withdraw`, and try a claim with no call if the driver has all its files. The latter saves 28 of a change's 1,924 allocations. The former was not measured.
+
+A merge passes its gate again after it has deferred, as the rival may have merged the same work.
+
 ## What is left
 
 - A cluster of several groups, or with a region that only has a copy, still takes three round trips. So does a change with a condition, and one more for its witness's own look.
-- A change that gives way to an older rival takes four: its attempt, the `Void`, another attempt, and the end of that.

@@ -75,6 +75,11 @@ pub enum PeerCall {
     Publish(crate::ingest::Plea),
     /// What this node is doing with each of these attempts of its own.
     Stages(Vec<OpId>),
+    /// To the driver of an attempt: this rival will not be published before that is over.
+    Defers {
+        older: OpId,
+        younger: OpId,
+    },
     /// Answered once its disk has these packs.
     Synced(Cut),
     /// How long each other seat of its group has not called it. It fails if its own packs are not being saved.

@@ -92,7 +92,7 @@ impl Duties {
         }
         self.signer.vitals.voided_claims.add(1);
         let step = claim.attempt.map_or(Step::Void, |it| it.failure());
-        self.claims.take_steps(live, &[(claim.id, step)], &live.view.cut()).await
+        self.claims.take_steps(live, &[(claim.id, step)], &live.view.cut()).await.map(drop)
     }
 
     /// Brings `watched` up to the view.

@@ -155,7 +155,13 @@ impl Query {
         if !has_ended {
             let ask = |shards| Ask::Trial { claim, shards };
             let delay = delay_for(shards.iter().count()) + TRYING_A_TRACK * tracks as u32;
-            for part in self.ask_across::<Verdict>(shards, token, delay, ask).await? {
+            let parts = match self.trial_here(claim, shards, token).await {
+                Err(elsewhere) if elsewhere.retryable() => {
+                    Box::pin(self.ask_across(shards, token, delay, ask)).await?
+                }
+                here => vec![here?],
+            };
+            for part in parts {
                 has_ended |= !part.steps.is_empty();
                 rivals.extend(part.rivals);
                 obstacles.extend(part.obstacles);

@@ -101,6 +101,10 @@ impl Service {
             }
             PeerCall::Reached => reply(self.feeds.reached()),
             PeerCall::Publish(plea) => reply(self.claims.testify(plea).await),
+            PeerCall::Defers { older, younger } => {
+                self.claims.note_deferral(older, younger);
+                reply(Ok(()))
+            }
             PeerCall::Stages(attempts) => reply(Ok(self.claims.stages(&attempts))),
             PeerCall::Taking(op, expired) => reply(Ok(self.peers.intents.note_taking(op, expired))),
             PeerCall::Refusing(ops) => reply(Ok(self.peers.intents.note_refusals(ops))),

@@ -180,6 +180,31 @@ fn a_change_takes_two_round_trips_in_a_cluster_of_one_group() {
     assert!(2 * change < 5 * edit, "{edit} ms for an edit, and {change} for a change");
 }
 
+#[test]
+fn rivals_that_meet_take_one_attempt_each() {
+    for nodes in [3, 6] {
+        let (mut world, clients) = start(nodes, 3, Placement::Global);
+        let first = world.sign(0, &clients[0], &["a", "b"], "first");
+        assert!(!world.deliver(0, &clients[0], &first));
+        let rivals = [(0, "zero"), (1, "one"), (2, "two")]
+            .map(|(at, text)| (at, world.sign(at, &clients[at], &["f", "g"], text)));
+        let began = world.now;
+        let landings = rivals.clone().map(|(at, change)| {
+            let client = clients[at].clone();
+            world.spawn(at, async move { Ok(client.deliver(&change).await?.held) })
+        });
+        let are_held = landings.map(|it| {
+            world
+                .finish("a rival", it)
+                .inspect(|_| println!("{nodes} nodes: {} ms", world.now - began))
+                .unwrap()
+        });
+        assert_eq!(are_held, [false, true, true]);
+        let attempts = rivals.map(|(at, change)| world.attempts(at, &clients[at], change.op()));
+        assert_eq!(attempts, [[[Step::Publish]], [[Step::Void]], [[Step::Void]]]);
+    }
+}
+
 /// Two of the three seats are in the driver's region.
 #[test]
 fn a_dead_drivers_change_blocks_no_rival_in_a_cluster_of_two_regions() {

@@ -6,12 +6,10 @@
 //! change itself puts nothing in the tree, and says that no later attempt may.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{join, join_all, try_join};
 use ogv_core::api::{Driving, Hindrance, SetFacts, Verdict};
 use ogv_core::{
@@ -72,6 +70,7 @@ struct Own {
 impl Drop for Own {
     fn drop(&mut self) {
         self.claims.own.lock().remove(&self.id);
+        self.claims.deferrals.forget(self.id);
         self.claims.abandoned.lock().extend(self.may_void.then(|| (self.id, Instant::now())));
     }
 }
@@ -195,7 +194,10 @@ impl Driver {
                 None => {
                     let standing = self.standing().await?;
                     if standing.published_at.is_some() || standing.last.is_some() {
-                        return self.outcome(Vec::new(), standing.published_at.is_none()).await;
+                        if standing.published_at.is_none() {
+                            self.await_other_forms(None).await?;
+                        }
+                        return self.outcome(Vec::new()).await;
                     }
                     if self.has_other_driver(&standing.pending).await {
                         self.await_ends(&standing.pending).await;
@@ -269,7 +271,9 @@ impl Driver {
         let mut contest = Contest::new(change.age().expect("a change is a claim"), own.id, driving.remakes);
         let (mut looked, mut may_look_again) = (self.first_look(&own).await?, self.edits() <= 2 * WIDE);
         let (mut is_gated, mut refusal) = (change.op.merging().is_none(), None);
+        let mut deferring_since = None;
         loop {
+            contest.promised.retain(|&older| !self.live.view.is_over(older));
             let token = self.live.view.now()?.token;
             let Some((Verdict { rivals, obstacles, .. }, standing)) = self.trial(&mut own, &token).await?
             else {
@@ -280,7 +284,20 @@ impl Driver {
             let obstacles = match contest.next(&rivals, self.not_allowed(obstacles, &token).await?) {
                 Next::Await(rivals) => {
                     self.check_deadline()?;
-                    self.await_ends(&rivals).await;
+                    tokio::select! {
+                        biased;
+                        _ = self.await_ends(&rivals) => continue,
+                        () = self.claims.deferrals.until_any(own.id, &rivals) => continue,
+                    }
+                }
+                Next::GiveWay(older)
+                    if deferring_since.get_or_insert_with(Instant::now).elapsed() < DEFERRING =>
+                {
+                    for &older in older.iter().filter(|&&it| contest.promised.insert(it)) {
+                        self.claims.defer(&self.live, older, own.id);
+                    }
+                    self.are_over_within(DEFERRING_PAUSE, &older).await;
+                    is_gated = change.op.merging().is_none();
                     continue;
                 }
                 Next::GiveWay(older) => {
@@ -294,10 +311,10 @@ impl Driver {
                     if twins.is_empty() || self.yield_to(&own, twins).await? {
                         return Ok(Some(self.linger(own, obstacles)));
                     }
-                    return self.end(&mut own, None).await.map(|()| None);
+                    return self.end(&mut own, None).await.map(|_| None);
                 }
                 Next::Fail(obstacles) => obstacles,
-                // Once is enough, as later merges of the same work wait for this attempt.
+                // Once is enough, as later merges of the same work wait for this attempt, unless it defers to them.
                 Next::Publish
                     if !std::mem::replace(&mut is_gated, true)
                         && let Some(why) = self.claims.gate.refusal(&self.live, change, &token).await? =>
@@ -322,9 +339,12 @@ impl Driver {
             let step = own.attempt.failure();
             // Only its author may withdraw a claim that waits for their step.
             let last = if change.op.claim_kind() == Some(ClaimKind::Author) { Step::Void } else { step };
-            self.end(&mut own, Some(last)).await?;
+            let ended_in = self.end(&mut own, Some(last)).await?;
             let may_have_twin = step == Step::Withdraw || has_others || self.began.elapsed() > FRESH_LOOK;
-            let landing = self.outcome(obstacles, may_have_twin).await?;
+            if may_have_twin {
+                self.await_other_forms(Some(ended_in)).await?;
+            }
+            let landing = self.outcome(obstacles).await?;
             return Ok(Some(Landing {
                 refusal: refusal.filter(|_| landing.step != Some(Step::Publish)),
                 ..landing
@@ -345,18 +365,8 @@ impl Driver {
 
     /// As [`Driver::look`]. A condition needs all that was acknowledged before its claim was, which votes do not tell.
     async fn first_look(&self, own: &Own) -> Result<Instant> {
-        let Some(pack) = own.saved_in.filter(|_| self.claim().read.is_none()) else {
-            return self.look().await;
-        };
-        let mut by_votes = pin!(self.claims.look_by_votes(&self.live, pack).fuse());
-        if let Ok(Some(())) = timeout(VOTES_WAIT, &mut by_votes).await {
-            return Ok(own.signed_at);
-        }
-        tokio::select! {
-            biased;
-            Some(()) = by_votes => Ok(own.signed_at),
-            looked = self.look() => looked,
-        }
+        let pack = own.saved_in.filter(|_| self.claim().read.is_none());
+        Ok(self.claims.look_after(&self.live, pack, self.look()).await?.unwrap_or(own.signed_at))
     }
 
     /// `None` if the attempt has ended, or is ended here because its change has.
@@ -371,12 +381,14 @@ impl Driver {
             return Ok(None);
         }
         if standing.published_at.is_some() || standing.last.is_some() {
-            return self.end(own, None).await.map(|()| None);
+            return self.end(own, None).await.map(|_| None);
         }
         let mut verdict = verdict?;
-        verdict
-            .rivals
-            .retain(|&(_, rival)| !facts.attempts.contains(&rival) && !self.live.view.is_moot(rival));
+        verdict.rivals.retain(|&(_, rival)| {
+            !facts.attempts.contains(&rival)
+                && !self.live.view.is_moot(rival)
+                && !self.claims.deferrals.has(own.id, rival)
+        });
         Ok(Some((verdict, standing)))
     }
 
@@ -523,13 +535,14 @@ impl Driver {
     }
 
     /// Ends an attempt that no witness has been asked about, and with `last` its change too.
-    async fn end(&self, own: &mut Own, last: Option<Step>) -> Result<()> {
+    async fn end(&self, own: &mut Own, last: Option<Step>) -> Result<Position> {
         assert!(own.may_void, "a witness may publish this attempt");
         let mut steps = vec![(own.id, own.attempt.failure())];
         steps.extend(last.map(|step| (own.attempt.change, step)));
-        self.claims.take_steps(&self.live, &steps, &self.live.view.cut()).await?;
-        own.may_void = false;
-        Ok(())
+        self.claims
+            .take_steps(&self.live, &steps, &self.live.view.cut())
+            .await
+            .inspect(|_| own.may_void = false)
     }
 
     /// Gives up publishing an attempt, and says whether its `twins` have done so too. One that looked earlier could
@@ -571,20 +584,21 @@ impl Driver {
         Landing { step: None, obstacles, ended_at: None, refusal: None }
     }
 
-    /// How a change has ended that is published, or has a last step of its own. After a look, every attempt that it does
-    /// not know of will find that step.
-    async fn outcome(&self, obstacles: Obstacles, looks: bool) -> Result<Landing> {
-        if looks {
-            self.claims.look(&self.live, false).await?;
-            // It may be landing in another form.
-            let pending = self.live.view.pending_claims().into_iter().filter(|it| it.attempt.is_some());
-            let alike = Vec::from_iter(
-                pending.filter(|it| Some(it.age) == self.request.change.age()).map(|it| it.id),
-            );
-            while !self.await_ends(&alike).await {
-                self.check_deadline()?;
-            }
+    /// For a change that has a last step of its own, which this driver may just have saved in `pack`. After a look, every
+    /// attempt that it does not know of will find that step. Any other may be landing it, perhaps in another form.
+    async fn await_other_forms(&self, pack: Option<Position>) -> Result<()> {
+        self.claims.look_after(&self.live, pack, self.claims.look(&self.live, false)).await?;
+        let pending = self.live.view.pending_claims().into_iter().filter(|it| it.attempt.is_some());
+        let alike =
+            Vec::from_iter(pending.filter(|it| Some(it.age) == self.request.change.age()).map(|it| it.id));
+        while !self.await_ends(&alike).await {
+            self.check_deadline()?;
         }
+        Ok(())
+    }
+
+    /// How a change has ended that is published, or has a last step of its own.
+    async fn outcome(&self, obstacles: Obstacles) -> Result<Landing> {
         loop {
             let Standing { published_at, pending, voided, last } = self.standing().await?;
             if let Some(pack) = published_at {
@@ -664,11 +678,16 @@ impl Driver {
         peers.call_within::<Vec<_>>(time, attempt.driver, &PeerCall::Stages(vec![id])).await.ok()?.pop()?
     }
 
+    async fn are_over_within(&self, time: Duration, attempts: &[OpId]) -> bool {
+        timeout(time, self.live.until(|_| attempts.iter().all(|&it| self.live.view.is_over(it))))
+            .await
+            .is_ok()
+    }
+
     /// Waits a moment for some attempts to end, and says whether all have. If not, it tells those who could end them.
     async fn await_ends(&self, attempts: &[OpId]) -> bool {
         let view = &self.live.view;
-        if timeout(RIVAL_WAIT, self.live.until(|_| attempts.iter().all(|&it| view.is_over(it)))).await.is_ok()
-        {
+        if self.are_over_within(RIVAL_WAIT, attempts).await {
             return true;
         }
         let (peers, topology) = (&self.claims.query.peers, self.claims.query.peers.topology());

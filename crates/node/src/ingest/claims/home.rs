@@ -3,15 +3,17 @@
 //! Only a seat drives, so that it and a witness are not both down while their group has its majority.
 
 use std::hash::BuildHasher;
+use std::pin::pin;
 
+use futures::FutureExt;
 use ogv_core::api::{Call, Reply, Request, Response, Saved, Saving, no_home};
 use ogv_core::{
     Body, Code, Cut, Edit, Error, Group, Layout, NodeId, Operation, Position, PublicKey, Result, Token, error,
 };
 use rustc_hash::FxBuildHasher;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::tuning::{DRIVING, HOME_LOST, WITNESS_PAUSE};
+use super::tuning::{DRIVING, HOME_LOST, VOTES_WAIT, WITNESS_PAUSE};
 use super::{Claims, reach};
 use crate::cluster::PeerCall;
 use crate::feed::Wait;
@@ -62,9 +64,27 @@ impl Claims {
         }
     }
 
-    /// A look for an attempt that has just been saved in this pack, which takes no further round trip. Only a cluster of
-    /// one group has it, as the seats' votes for the pack then name every attempt that could have missed this one.
-    pub(super) async fn look_by_votes(&self, live: &LiveView, pack: Position) -> Option<()> {
+    /// A look for one who has just saved `pack`. Gives `None` if the votes for that were enough, and else what `whole` does.
+    pub(super) async fn look_after<T>(
+        &self,
+        live: &LiveView,
+        pack: Option<Position>,
+        whole: impl Future<Output = Result<T>>,
+    ) -> Result<Option<T>> {
+        let mut by_votes = pin!(async { self.look_by_votes(live, pack?).await }.fuse());
+        if let Ok(Some(())) = timeout(VOTES_WAIT, &mut by_votes).await {
+            return Ok(None);
+        }
+        tokio::select! {
+            biased;
+            Some(()) = by_votes => Ok(None),
+            looked = whole => looked.map(Some),
+        }
+    }
+
+    /// It takes no round trip. Only a cluster of one group has it, as the seats' votes for a pack then name every attempt
+    /// that could have missed it.
+    async fn look_by_votes(&self, live: &LiveView, pack: Position) -> Option<()> {
         let cut = self.query.store.crossing(pack).await?;
         self.feeds.losses.check_none_missing().ok()?;
         reach(live, &self.feeds.losses.without_void(cut)).await.ok()

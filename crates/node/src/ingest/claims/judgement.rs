@@ -12,7 +12,7 @@ pub enum Next {
     Publish,
     /// Wait for these attempts to end, and try it again.
     Await(Vec<OpId>),
-    /// End this attempt, since these may be waiting for it. Make another once they have ended.
+    /// Let these go first. They may be waiting for it, so it must defer to them, or end.
     GiveWay(Vec<OpId>),
     /// Stay pending while the client makes these files again.
     Linger(Obstacles),
@@ -27,11 +27,13 @@ pub struct Contest {
     remakes: bool,
     /// The rivals that were pending at its first look, and have not ended. Any other has seen this attempt.
     awaited: Option<BTreeSet<OpId>>,
+    /// Those that it has deferred to, and that were not over before the trial. They need not be its rivals any more.
+    pub promised: BTreeSet<OpId>,
 }
 
 impl Contest {
     pub fn new(age: Age, attempt: OpId, remakes: bool) -> Self {
-        Self { own: (age, attempt), remakes, awaited: None }
+        Self { own: (age, attempt), remakes, awaited: None, promised: BTreeSet::new() }
     }
 
     /// `obstacles` ascend, and lack those that the author has allowed.
@@ -48,9 +50,9 @@ impl Contest {
         }
         // One of the same age is as a rule the attempt that this replaces, and about to end.
         let is_older = |it: &&(Age, OpId)| it.0 < self.own.0 || **it < self.own && !is_first;
-        let older = Vec::from_iter(rivals.iter().filter(is_older).map(|it| it.1));
+        let older = &BTreeSet::from_iter(rivals.iter().filter(is_older).map(|it| it.1)) | &self.promised;
         match () {
-            () if !older.is_empty() => Next::GiveWay(older),
+            () if !older.is_empty() => Next::GiveWay(older.into_iter().collect()),
             () if !awaited.is_empty() => Next::Await(awaited.iter().copied().collect()),
             () if obstacles.is_empty() => Next::Publish,
             () if stale == 0 => Next::Fail(obstacles),
@@ -78,6 +80,13 @@ mod tests {
         let mut older = contest(old, false);
         assert_eq!(older.next(&[young], Vec::new()), Next::Await(vec![young.1]));
         assert_eq!(older.next(&[late], Vec::new()), Next::Publish);
+    }
+
+    #[test]
+    fn a_promise_to_wait_holds_until_the_other_is_over() {
+        let (old, mut younger) = (rival(1, 1), contest(rival(2, 2), false));
+        younger.promised.insert(old.1);
+        assert_eq!(younger.next(&[], Vec::new()), Next::GiveWay(vec![old.1]));
     }
 
     #[test]

@@ -2,8 +2,10 @@
 //!
 //! The node that is sent a change is its `driver`. It saves an attempt, looks for rivals, and asks a `witness` to publish.
 //! The two witnesses of an attempt see to it that no fault leaves it both published and voided. `judgement` says what a
-//! trial means, `home` says which node may drive, and `doubts` deals with an attempt whose witness is out of reach.
+//! trial means, `deferring` lets an older rival go first, `home` says which node may drive, and `doubts` deals with an attempt
+//! whose witness is out of reach.
 
+mod deferring;
 mod doubts;
 mod driver;
 mod home;
@@ -17,7 +19,7 @@ use std::sync::atomic::AtomicU64;
 
 pub use driver::{Landing, Request};
 pub use home::is_for_home;
-use ogv_core::{Body, Cut, OpId, Result, Step};
+use ogv_core::{Body, Cut, OpId, Position, Result, Step};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -41,6 +43,7 @@ pub struct Claims {
     signed: AtomicU64,
     book: Mutex<witness::Book>,
     doubts: Mutex<doubts::Doubts>,
+    deferrals: deferring::Deferrals,
 }
 
 /// What a driver says of an attempt that it still answers for.
@@ -59,8 +62,8 @@ impl Claims {
         feeds: Arc<Feeds>,
         gate: Gate,
     ) -> Arc<Self> {
-        let (own, abandoned, signed, book, doubts) = Default::default();
-        Arc::new(Self { signer, keys, query, feeds, gate, own, abandoned, signed, book, doubts })
+        let (own, abandoned, signed, book, doubts, deferrals) = Default::default();
+        Arc::new(Self { signer, keys, query, feeds, gate, own, abandoned, signed, book, doubts, deferrals })
     }
 
     pub fn stages(&self, attempts: &[OpId]) -> Vec<Option<Stage>> {
@@ -79,7 +82,7 @@ impl Claims {
     }
 
     /// Saves these steps in one pack, which rests on `cut`, and waits until `live` has it.
-    pub async fn take_steps(&self, live: &LiveView, steps: &[(OpId, Step)], cut: &Cut) -> Result<()> {
+    pub async fn take_steps(&self, live: &LiveView, steps: &[(OpId, Step)], cut: &Cut) -> Result<Position> {
         let mut signed = Vec::new();
         for &(claim, step) in steps {
             signed.push(self.signer.sign(live, Body::Step { claim, step }, &[]).await?.0);
@@ -87,7 +90,7 @@ impl Claims {
         let mut entrant = self.signer.entrant(live, signed.remove(0), cut.clone()).await?;
         entrant.riders.extend(signed.into_iter().map(|it| it.bytes));
         let position = self.signer.packer.enter(entrant, Instant::now()).await?;
-        reach(live, &Cut::from_iter([position])).await
+        reach(live, &Cut::from_iter([position])).await.map(|()| position)
     }
 }
 

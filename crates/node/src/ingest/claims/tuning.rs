@@ -15,6 +15,9 @@ pub const VOTES_WAIT: Duration = Duration::from_millis(50);
 pub const WIDE: usize = 64;
 /// How long rivals are waited for between two trials.
 pub const RIVAL_WAIT: Duration = Duration::from_millis(500);
+/// How long an attempt defers to older rivals before it is voided, and how often it looks for more of them meanwhile.
+pub const DEFERRING: Duration = Duration::from_millis(500);
+pub const DEFERRING_PAUSE: Duration = Duration::from_millis(100);
 /// How long the other attempts at a stale change are given to find it stale too.
 pub const TWIN_WAIT: Duration = Duration::from_secs(3);
 /// How long an attempt stays pending for its client to make it again.

@@ -163,6 +163,25 @@ def conflict(times: Timings, root: Path, path: str, rng: random.Random) -> None:
         assert (copy / path).read_text().startswith(text)
 
 
+def switch(times: Timings, root: Path, paths: list[str], repeats: int, rng: random.Random) -> None:
+    """Between two branches that each change five files."""
+    ogv, git, some = root / "ogv0", root / "git0", rng.sample(paths, 10)
+    changes = {name: {path: line(rng) for path in some[at::2]} for at, name in enumerate("ab")}
+    for name, texts in changes.items():
+        for copy, save in ((ogv, ["land"]), (git, ["commit", "-a"])):
+            program = copy.name[:3]
+            run(copy, program, "switch", "-c", name)
+            for path, text in texts.items():
+                replace_first_line(copy / path, text)
+            run(copy, program, *save, "-m", "Edit")
+            run(copy, program, "switch", "main")
+    for name in [*"ab" * repeats, "main"]:
+        for copy in (ogv, git):
+            times.time("`switch`", copy, copy.name[:3], "switch", name)
+            for each, texts in changes.items():
+                assert all((copy / it).read_text().startswith(texts[it]) == (each == name) for it in texts)
+
+
 def large_change(times: Timings, root: Path, paths: list[str], rng: random.Random) -> None:
     ogv, other, some = root / "ogv0", root / "ogv1", paths[: len(paths) // 10]
     for path in some:
@@ -191,6 +210,7 @@ def commands(scratch: Path, files: int, repeats: int, rng: random.Random) -> Non
             one_line(times, root, rng.choice(paths), rng)
         for _ in range(repeats):
             conflict(times, root, rng.choice(paths), rng)
+        switch(times, root, paths, repeats, rng)
         large_change(times, root, paths, rng)
         times.print(f"{files:,} files")
 

@@ -25,6 +25,7 @@ These replace what the pages below say on the same subjects.
 | [A change in doubt](a-change-in-doubt.md) | What the rest of a cluster does when a change's driver and a witness fail together |
 | [A held edit has no turn of its own](holds.md) | Why a stale edit needs no announcing |
 | [Notes for directory moves](notes-for-directory-moves.md) | How a late file learns of a move |
+| [Laying a branch](laying-a-branch.md) | How edits are put over main, merged three ways, and kept in a working copy |
 | [A branch is read through a lens](reading-a-branch.md) | How every reader works on a branch, and none reads main in its place |
 | [A list's entry is an edit that cannot conflict](entries.md) | Insertions that cannot conflict |
 | [A list is replayed to place its gone lines](gone-lines-in-lists.md) | Where an undo puts a line back among entries |

@@ -10,6 +10,7 @@ use ogv_client::{Client, Landed};
 use ogv_core::api::Target;
 use ogv_core::{Code, FileId, FileView, OpId, RepoPath, Result, Wanted};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 
 use crate::check;
 use crate::record::Count;
@@ -22,6 +23,8 @@ pub struct Agent {
     pub number: u32,
     pub region: usize,
     pub client: Client,
+    /// Where its tasks run.
+    pub thread: Handle,
     /// Its latest operations that were read back as applied, each with when, by the clock of stamps.
     applied: Mutex<VecDeque<(OpId, u64)>>,
 }
@@ -37,7 +40,7 @@ pub struct Sought {
 
 impl Agent {
     pub fn new(number: u32, region: usize, client: Client) -> Self {
-        Self { number, region, client, applied: Mutex::default() }
+        Self { number, region, client, thread: Handle::current(), applied: Mutex::default() }
     }
 
     pub fn grant(&self) -> OpId {

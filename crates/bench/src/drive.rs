@@ -59,9 +59,10 @@ pub async fn drive(run: &Arc<Run>) {
             tasks.spawn(overlap(run.clone(), lane.to_vec(), schedule.clone()));
         }
         for &who in lane {
+            let Agent { number, thread, .. } = &run.agents[who];
             match load.shape {
-                Shape::Simple => tasks.spawn(unpaced(run.clone(), who, seed(run.agents[who].number))),
-                _ => tasks.spawn(paced(run.clone(), who, schedule.clone())),
+                Shape::Simple => tasks.spawn_on(unpaced(run.clone(), who, seed(*number)), thread),
+                _ => tasks.spawn_on(paced(run.clone(), who, schedule.clone()), thread),
             };
         }
     }
@@ -76,7 +77,8 @@ pub async fn drive(run: &Arc<Run>) {
     }
     for (who, arbiter) in run.arbiters.agents.iter().enumerate() {
         for hand in 0..u64::from(load.in_flight) {
-            tasks.spawn(arbiters::arbitrate(run.clone(), who, seed(arbiter.number).rotate_left(8) ^ hand));
+            let seed = seed(arbiter.number).rotate_left(8) ^ hand;
+            tasks.spawn_on(arbiters::arbitrate(run.clone(), who, seed), &arbiter.thread);
         }
     }
     if run.is_first() {
@@ -122,11 +124,12 @@ async fn overlap(run: Arc<Run>, lane: Vec<usize>, schedule: Arrivals) {
             continue;
         };
         spare.pop_front();
-        let run = run.clone();
-        begun.spawn(async move {
+        let (thread, run) = (&run.agents[who].thread, run.clone());
+        let operation = async move {
             operate(&run, who, run.start + due, pair, &mut rng).await;
             who
-        });
+        };
+        begun.spawn_on(operation, thread);
         tokio::task::consume_budget().await;
     }
     begun.join_all().await;
@@ -139,11 +142,12 @@ async fn think(run: Arc<Run>, lane: Vec<usize>, schedule: Schedule) {
     for (Arrival { due, pair, mut rng }, &who) in schedule.zip(lane.iter().cycle()) {
         sleep_until(run.start + due.saturating_sub(longest)).await;
         let thought = due.min(longest).mul_f64(rng.gen_range(THOUGHT) / THOUGHT.end);
-        let run = run.clone();
-        begun.spawn(async move {
+        let (thread, run) = (&run.agents[who].thread, run.clone());
+        let operation = async move {
             sleep_until(run.start + (due - thought)).await;
             Box::pin(operate(&run, who, run.start + due, pair, &mut rng)).await;
-        });
+        };
+        begun.spawn_on(operation, thread);
         while let Some(ended) = begun.try_join_next() {
             ended.expect("a task of the benchmark does not panic");
         }

@@ -12,6 +12,7 @@ mod backlog;
 mod beside;
 mod check;
 mod checkout;
+mod crew;
 mod decide;
 mod drive;
 mod files;
@@ -145,7 +146,9 @@ impl Bench {
         };
         let mut listeners = JoinSet::new();
         for (who, run) in std::iter::repeat_n(run.clone(), run.agents.len()).enumerate() {
-            listeners.spawn(async move { run.note("hearing of conflicts", held::listen(&run, who).await) });
+            let thread = run.agents[who].thread.clone();
+            let listening = async move { run.note("hearing of conflicts", held::listen(&run, who).await) };
+            listeners.spawn_on(listening, &thread);
         }
         let load = async {
             drive::drive(run).await;

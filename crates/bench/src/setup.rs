@@ -40,8 +40,8 @@ impl Staff {
         Ok(Self { arbiters: agents.split_off(clients.len()), agents, inspector })
     }
 
-    /// Proves each key to the nodes that it will use, as a client that has been running has done long ago. In a
-    /// fleet, each first gets connections of its own.
+    /// Proves each key to the nodes that it will use, as a client that has been running has done long ago. First each
+    /// gets its thread, and that thread's connections or, in a fleet, its own.
     pub async fn connect(&mut self, sponsor: &Client, load: &Load, pin: Pin) -> Result<()> {
         let is_apart = load.shape == Shape::Fleet;
         if is_apart {
@@ -50,16 +50,32 @@ impl Staff {
             rustix::process::setrlimit(rustix::process::Resource::Nofile, limits)
                 .map_err(std::io::Error::from)?;
         }
-        let everyone = self.agents.iter_mut().chain(&mut self.arbiters).chain([&mut self.inspector]);
+        let threads = crate::crew::threads(load, self.agents.len())?;
+        let mut everyone = Vec::from_iter(self.agents.iter_mut().chain(&mut self.arbiters));
+        // A crew is of one region where it can be, and has its share of each kind of client.
+        everyone.sort_by_key(|agent| (agent.region, agent.number.reverse_bits()));
+        let size = everyone.len().div_ceil(threads.len());
+        for (crew, thread) in everyone.chunks_mut(size).zip(threads) {
+            let cluster = sponsor.cluster().with_own_connections()?;
+            for Agent { client, thread: own, .. } in crew {
+                let moved = cluster.client_for(client.key().clone(), client.signer().author);
+                *client = moved.in_region(&client.region())?.with_timeout(crate::PATIENCE);
+                own.clone_from(&thread);
+            }
+        }
+        everyone.push(&mut self.inspector);
         let connect = async |agent: &mut Agent| {
-            if is_apart {
-                agent.client = apart(agent, pin).await?;
-            }
-            agent.client.observe(&sponsor.token())?;
-            for node in agent.client.usual_nodes() {
-                // A node that is down is greeted when it is next used.
-                agent.client.on_node(node).without_retries().cut().await.ok();
-            }
+            let (client, number, token) = (agent.client.clone(), agent.number, sponsor.token());
+            let greeting = agent.thread.spawn(async move {
+                let client = if is_apart { apart(&client, number, pin).await? } else { client };
+                client.observe(&token)?;
+                for node in client.usual_nodes() {
+                    // A node that is down is greeted when it is next used.
+                    client.on_node(node).without_retries().cut().await.ok();
+                }
+                Result::<_>::Ok(client)
+            });
+            agent.client = greeting.await.expect("connecting does not panic")?;
             Ok(())
         };
         stream::iter(everyone).map(Ok).try_for_each_concurrent(GREETINGS_AT_ONCE, connect).await
@@ -67,14 +83,14 @@ impl Staff {
 }
 
 /// A client that connects as a program of its own does, through one of its region's nodes.
-async fn apart(agent: &Agent, pin: Pin) -> Result<Client> {
-    let (signed, region) = (agent.client.cluster().layout(), agent.client.region());
+async fn apart(client: &Client, number: u32, pin: Pin) -> Result<Client> {
+    let (signed, region) = (client.cluster().layout(), client.region());
     let mut addresses =
         Vec::from_iter(signed.layout.in_region(&region).map(|it| signed.layout.node(it).address.clone()));
-    let first = (agent.number / 10) as usize % addresses.len();
+    let first = (number / 10) as usize % addresses.len();
     addresses.rotate_left(first);
     let options = Options { timeout: crate::PATIENCE, ..Options::default() };
-    Client::connect(Arc::new(Tls::client(pin)), &addresses, agent.client.key().clone(), options).await
+    Client::connect(Arc::new(Tls::client(pin)), &addresses, client.key().clone(), options).await
 }
 
 pub fn name(number: u32) -> String {

@@ -172,6 +172,11 @@ impl Deref for Cluster {
 }
 
 impl Cluster {
+    /// The same cluster with the same caches, through new connections.
+    pub fn with_own_connections(&self) -> Result<Self> {
+        self.0.with_own_connections().map(Self)
+    }
+
     /// A client for another granted key.
     pub async fn client(&self, key: SecretKey) -> Result<Client> {
         Ok(self.0.client(key).await?.into())

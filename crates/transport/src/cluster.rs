@@ -65,11 +65,11 @@ pub(crate) struct Shared {
     pub(crate) lookups: AtomicUsize,
     pub(crate) random: Mutex<StdRng>,
     pub(crate) hedges: HedgeBudget,
-    pub(crate) crowd: Crowd,
-    heard: Heard,
+    pub(crate) crowd: Arc<Crowd>,
+    heard: Arc<Heard>,
     /// By the hash of a path. Only a hint.
-    shards: RwLock<FxHashMap<u64, Shard>>,
-    pub(crate) authors: KnownAuthors,
+    shards: Arc<RwLock<FxHashMap<u64, Shard>>>,
+    pub(crate) authors: Arc<KnownAuthors>,
 }
 
 impl Client {
@@ -157,11 +157,25 @@ impl Cluster {
             nonces: AtomicUsize::new(0),
             lookups: AtomicUsize::new(0),
             hedges: HedgeBudget::default(),
-            crowd: Crowd::default(),
-            heard: Heard::default(),
-            shards: RwLock::default(),
-            authors: KnownAuthors::default(),
+            crowd: Arc::default(),
+            heard: Arc::default(),
+            shards: Arc::default(),
+            authors: Arc::default(),
         })))
+    }
+
+    /// The same cluster with the same caches, through new connections. Each runs on the runtime that first uses it, so
+    /// a program with a runtime for each thread can keep all the work of a call on one.
+    pub fn with_own_connections(&self) -> Result<Self> {
+        let (routes, Shared { network, entry, crowd, shards, authors, heard, .. }) =
+            (self.routes(), &*self.0);
+        let peers = routes.peers.iter().map(|peer| Peer::new(peer.link().twin())).collect();
+        let options = Options { seed: self.0.random.lock().r#gen(), ..self.0.options.clone() };
+        let mut twin = Self::new(network.clone(), (*routes.layout).clone(), peers, *entry, options)?;
+        let own = Arc::get_mut(&mut twin.0).expect("it is new");
+        (own.crowd, own.shards, own.authors) = (crowd.clone(), shards.clone(), authors.clone());
+        own.heard = heard.clone();
+        Ok(twin)
     }
 
     /// A client for another granted key.

@@ -1,0 +1,38 @@
+//! The generator's threads. Each has a crew of clients with their connections, and no task moves between threads.
+//!
+//! A pool that shares out tasks wakes a thread for nearly every step, and runs it where its data is not. That took
+//! three tenths of the generator's time: see `journal/a-cheaper-client.md`.
+
+use ogv_core::Result;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle};
+
+use crate::load::{Load, Shape};
+
+/// So many operations a second keep a thread about half busy.
+const RATE_PER_THREAD: f64 = 1500.0;
+/// The same for writers that never pause.
+const WRITERS_PER_THREAD: f64 = 8.0;
+/// What an edit of the hot file costs more than another, with its share of decisions.
+const HOT_SURCHARGE: f64 = 2.0;
+
+/// Enough threads for so many of the load's clients, but no more than the process has workers.
+pub fn threads(load: &Load, clients: usize) -> Result<Vec<Handle>> {
+    // They are kept, as a connection that was first used on one lives there, and may serve a later run.
+    static STARTED: Mutex<Vec<Handle>> = Mutex::new(Vec::new());
+    let paced = (load.rate + HOT_SURCHARGE * load.hot_rate) / RATE_PER_THREAD;
+    let for_all = match load.shape {
+        Shape::Simple => f64::from(load.clients) / WRITERS_PER_THREAD,
+        Shape::Fleet => 2.0 * paced,
+        Shape::Peak | Shape::Append => paced,
+    };
+    let needed = (for_all * clients as f64 / f64::from(load.clients)).ceil() as usize;
+    let (count, mut started) = (needed.clamp(1, Handle::current().metrics().num_workers()), STARTED.lock());
+    while started.len() < count {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let (handle, thread) = (runtime.handle().clone(), std::thread::Builder::new().name("crew".into()));
+        thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+        started.push(handle);
+    }
+    Ok(started[..count].to_vec())
+}

@@ -48,9 +48,11 @@ where
     let mut running = Vec::new();
     let mut failure: Option<Error> = None;
     loop {
-        let outcome = match candidates.next().map(&mut attempt) {
+        // Boxed before it could take room in this future too.
+        let begun = candidates.next().map(&mut attempt).map(|(call, overdue)| (Box::pin(call), overdue));
+        let outcome = match begun {
             Some((call, overdue)) => {
-                running.push(Box::pin(call));
+                running.push(call);
                 tokio::select! {
                     biased;
                     outcome = poll_fn(|cx| next_ended(&mut running, cx)) => outcome,

@@ -249,13 +249,13 @@ impl Snapshot {
             read_back.files.retain(|file, _| kept.contains(file));
         }
         let (mut views, mut cut) = match sent {
-            None => self.read_at_one_cut(read_back.reads()).await?,
+            None => Box::pin(self.read_at_one_cut(read_back.reads())).await?,
             Some((reads, response)) => self.finish_at_one_cut(reads, Some(response?)).await?,
         };
         // The conflict over a file's path does not name those who have only edited it.
         read_back.pathless = views.iter().filter(|view| lacks_its_path(view)).map(|view| view.file).collect();
         if !read_back.pathless.is_empty() {
-            (views, cut) = self.read_at_one_cut(read_back.reads()).await?;
+            (views, cut) = Box::pin(self.read_at_one_cut(read_back.reads())).await?;
         }
         let mut landed = self.accounted(&read_back.notes.account).await?;
         (landed.op, landed.saved) = (read_back.op, true);

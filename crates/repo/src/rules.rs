@@ -121,7 +121,7 @@ impl Snapshot {
         let failed_at = &self.known.rules.failed_at;
         let has_just_failed = failed_at.lock().is_some_and(|it| it.elapsed() < FRESH);
         if plan.follows_rules() && plan.draft.depends_on_rules() && !has_just_failed {
-            match self.rules().await {
+            match Box::pin(self.rules()).await {
                 Err(error) if error.retryable() => *failed_at.lock() = Some(Instant::now()),
                 read => _ = read?,
             }

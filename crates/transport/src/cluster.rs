@@ -1,6 +1,7 @@
 //! What the clients of one process share: connections, the layout and caches.
 
 use std::hash::BuildHasher;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
@@ -110,18 +111,20 @@ async fn first_welcome(
     let is_there = &AtomicBool::new(options.wait_for_node);
     let is_trusted = &AtomicBool::new(false);
     loop {
+        let alarm = &retry.alarm;
         // Longer than usual, since a handshake takes two round trips and the first address is preferred.
         let asking = hedged(0..peers.len(), 3 * HEDGE_DELAY, |index| async move {
             let (peer, line) = (&peers[index], peers[index].line(bearer.key.public(), chain));
             let (rpc, sent) = (line.link.rpc().await?, Instant::now());
             is_there.store(true, Relaxed);
             is_trusted.store(true, Relaxed);
-            let answers = line.call(&rpc, bearer, Attempt::default(), chain, Duration::ZERO).await?;
+            let answers = line.call(&rpc, bearer, Attempt::default(), chain, Duration::ZERO, alarm).await?;
             peer.reads.note_latency(sent.elapsed());
             Ok((peer.clone(), answers, sent.elapsed()))
         });
         let is_worth_waiting = || is_there.load(Relaxed) || peers.iter().any(|peer| peer.link().is_silent());
-        match retry.bound(asking, || None).await {
+        let outcome = retry.bound(pin!(asking), || None).await;
+        match outcome {
             Err(error) if error.code == Code::Untrusted && is_trusted.load(Relaxed) => {
                 retry.pause(ogv_core::Error { code: Code::Unavailable, ..error }, random.r#gen()).await?;
             }
@@ -257,7 +260,8 @@ impl Cluster {
     }
 
     pub(crate) fn remember_shard(&self, path: &RepoPath, shard: Shard) {
-        if self.0.network.is_some() && self.shard_of(path) != Some(shard) {
+        if self.0.network.is_some() && self.0.routes.read().has_choice() && self.shard_of(path) != Some(shard)
+        {
             let mut shards = self.0.shards.write();
             if shards.len() >= ROUTED_PATHS {
                 shards.clear();

@@ -2,6 +2,7 @@
 //!
 //! A [`Cluster`] holds the connections and the layout. A [`Client`] is one key's use of it, and is cheap.
 
+mod alarm;
 mod authors;
 mod branches;
 mod calls;

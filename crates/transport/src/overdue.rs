@@ -9,6 +9,7 @@ use ogv_core::api::Pace;
 use ogv_net::{HEDGE_DELAY, Link, OVERLOAD_PATIENCE, Rpc};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::alarm::Alarm;
 use crate::health::HedgeBudget;
 use crate::peer::Peer;
 use crate::tuning::*;
@@ -31,7 +32,7 @@ pub(crate) struct Watch<'a> {
 }
 
 impl Watch<'_> {
-    pub(crate) async fn overdue(self) {
+    pub(crate) async fn overdue(self, alarm: &Alarm) {
         if self.is_detour && self.link.current().is_none() {
             sleep(NEAR).await;
             if self.link.current().is_none() {
@@ -39,7 +40,7 @@ impl Watch<'_> {
             }
         }
         if self.poll.is_none() {
-            sleep_until(self.sent + self.expected()).await;
+            alarm.until(self.sent + self.expected()).await;
         }
         Box::pin(async {
             tokio::select! {

@@ -10,8 +10,9 @@ use ogv_core::api::{Answers, Approach, Call, Chain, Envelope, Pace, Proof, Ticke
 use ogv_core::{NodeId, PublicKey, Purpose, Result, SecretKey, Token, codec};
 use ogv_net::{Link, Rpc};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
+use crate::alarm::Alarm;
 use crate::health::Health;
 use crate::tuning::{BULK_BYTES, BULK_FILES, CALL_PING, OVERLOAD_MEMORY, POLL_PING, SMALL_FRAME, WATCH_PING};
 
@@ -110,6 +111,7 @@ impl Line {
         attempt: Attempt,
         chain: &Chain,
         spacing: Duration,
+        alarm: &Alarm,
     ) -> Result<Answers> {
         let between_pings = patience_for_poll(chain).unwrap_or(CALL_PING);
         let send = async |frame| -> Result<Answers> {
@@ -121,9 +123,9 @@ impl Line {
             });
             // An unanswered ping makes the link try a new connection.
             let answer = loop {
-                match timeout(between_pings, &mut call).await {
-                    Ok(answer) => break answer?,
-                    Err(_) => rpc.ping(),
+                match alarm.before(Instant::now() + between_pings, call.as_mut()).await {
+                    Some(answer) => break answer?,
+                    None => rpc.ping(),
                 }
             };
             let answers: Answers = codec::decode::<Result<_>>(&answer)??;

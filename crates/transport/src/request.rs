@@ -1,5 +1,6 @@
 //! A chain of calls, from start to finish: routing, hedging, retries and the token.
 
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -91,7 +92,9 @@ impl Client {
                 self.refresh_layout();
             }
             let outcome = match &self.answerer {
-                Some(answerer) => retry.bound(Box::pin(answerer.answer(chain, retry)), || None).await,
+                Some(answerer) => {
+                    retry.bound(Box::pin(answerer.answer(chain, retry)).as_mut(), || None).await
+                }
                 None => self.round(chain, retry).await,
             };
             match (outcome.as_ref().ok().and_then(admission_delay), outcome) {
@@ -189,10 +192,13 @@ impl Client {
                 }
                 retry.copies.unless_overtaken(answers, copies)
             };
-            (call.inspect_err(move |_: &Error| trials.lock()[rank] = Trial::Failed), watch.overdue())
+            (
+                call.inspect_err(move |_: &Error| trials.lock()[rank] = Trial::Failed),
+                watch.overdue(&retry.alarm),
+            )
         };
         let transferred = || nodes.iter().filter_map(|&node| routes.peer(node).transferred()).max();
-        retry.bound(hedged_by(0..nodes.len(), attempt), transferred).await
+        retry.bound(pin!(hedged_by(0..nodes.len(), attempt)), transferred).await
     }
 
     /// With regional placement both sides of a cut answer, and neither could serve a token with packs of both. So if
@@ -207,7 +213,10 @@ impl Client {
         if last.is_some_and(|last| region(last) != region(node)) && !chain.token.packs.covers(&token.packs) {
             let check = Chain { token, exact: false, calls: vec![Call::Authors { grants: Vec::new() }] };
             let attempt = Attempt { approach: Approach::default(), is_repeat: false, avoid: None };
-            self.attempt(routes.peer(node), self.plan(&check), attempt, &check, &Retry::new(self.timeout))
+            let retry = Retry::new(self.timeout);
+            retry
+                .alarm
+                .waking(pin!(self.attempt(routes.peer(node), self.plan(&check), attempt, &check, &retry)))
                 .await?;
         }
         *self.session.last_node.lock() = Some(node);
@@ -228,7 +237,8 @@ impl Client {
             let rpc = line.link.rpc().await?;
             sent = Instant::now();
             let attempt = Attempt { is_repeat: retry.copies.begin(), ..attempt };
-            let outcome = line.call(&rpc, &self.session.bearer, attempt, chain, member.spacing()).await;
+            let outcome =
+                line.call(&rpc, &self.session.bearer, attempt, chain, member.spacing(), &retry.alarm).await;
             retry.copies.end(outcome, plan.bytes_saved.is_some(), attempt.is_repeat)
         };
         let outcome = outcome.await;

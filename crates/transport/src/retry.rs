@@ -1,13 +1,14 @@
 //! A call's deadline, and the pauses between its rounds.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use ogv_core::api::{Answers, Reply, Saved, no_home, too_far_behind};
 use ogv_core::{Code, Error, Result, error, fail};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::alarm::Alarm;
 use crate::tuning::{GRANT_TRAVEL, TRANSFER_GAP};
 
 /// The first and the longest pause between two rounds, on average.
@@ -23,6 +24,8 @@ pub(crate) struct Retry {
     pub(crate) rounds: usize,
     pub(crate) last: Option<Error>,
     pub(crate) copies: Copies,
+    /// For the work that is [bound](Self::bound).
+    pub(crate) alarm: Alarm,
     /// An overloaded node has failed it in this round, and the process has no quick retries left.
     is_over_budget: AtomicBool,
 }
@@ -113,6 +116,7 @@ impl Retry {
             rounds: 0,
             last: None,
             copies: Copies::default(),
+            alarm: Alarm::default(),
             is_over_budget: false.into(),
         }
     }
@@ -129,12 +133,12 @@ impl Retry {
     /// waited for. The error is then the last that a node gave, as it says more than the silence.
     pub(crate) async fn bound<T>(
         &self,
-        work: impl Future<Output = Result<T>>,
+        mut work: Pin<&mut impl Future<Output = Result<T>>>,
         transferred: impl Fn() -> Option<Instant>,
     ) -> Result<T> {
-        let (mut work, mut deadline) = (pin!(work), self.began + self.timeout);
+        let mut deadline = self.began + self.timeout;
         loop {
-            if let Ok(outcome) = timeout_at(deadline, &mut work).await {
+            if let Some(outcome) = self.alarm.waking(pin!(self.alarm.before(deadline, work.as_mut()))).await {
                 return outcome;
             }
             let later = transferred()

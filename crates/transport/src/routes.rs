@@ -115,6 +115,11 @@ impl Routes {
         self.regions[region].by_shard[usize::from(shard.0)].first().copied()
     }
 
+    /// Whether any region has several nodes.
+    pub(crate) fn has_choice(&self) -> bool {
+        self.regions.iter().any(|region| region.nodes.len() > 1)
+    }
+
     /// Whether the nodes of `region` have different shards, and have answered within `time`.
     pub(crate) fn is_split_and_within(&self, region: usize, time: Duration) -> bool {
         let Region { nodes, by_shard, quickest, .. } = &self.regions[region];

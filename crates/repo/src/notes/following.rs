@@ -122,7 +122,7 @@ impl Client {
     pub(crate) async fn heed_notes(&self, plan: &mut Plan) -> Result<()> {
         if !std::mem::replace(&mut plan.knows_notes, true) && plan.decides.is_empty() && !plan.is_undo {
             let notes = self.live().notes_over(plan.draft.paths()).await?;
-            let missed = self.missed(&notes, self.first_token().as_slice()).await?;
+            let missed = Box::pin(self.missed(&notes, self.first_token().as_slice())).await?;
             plan.draft.pass(&notes.iter().filter(|note| !missed.contains(note)).cloned().collect());
         }
         Ok(())

@@ -46,10 +46,10 @@ impl Draft {
     /// The tolerant files, and those of its others that contend with one. Either of two may be the one that waits.
     /// But a directory always wins over a file, so one that the draft does not name may not be in a directory's way.
     fn pathless(&self) -> Vec<FileId> {
-        let settles = |file: &&FileDraft| file.edits.iter().any(|edit: &Edit| !edit.settles().is_empty());
+        let settles = |file: &FileDraft| file.edits.iter().any(|edit: &Edit| !edit.settles().is_empty());
         // A file that comes back with the rest of a change must be in the tree with that.
         let keeps_a_change =
-            self.claiming.withdraws && self.changed.values().filter(settles).nth(1).is_some();
+            self.claiming.withdraws && self.changed.values().filter(|file| settles(file)).nth(1).is_some();
         let is_restored = |id: &FileId| self.changed.get(id).is_some_and(|it| it.path_before.is_none());
         let mut files =
             Vec::from_iter(self.tolerant.iter().copied().filter(|id| !(keeps_a_change && is_restored(id))));

@@ -11,7 +11,7 @@ use crate::contest::{copied_lines, ends, is_decision, only_held_again, require_s
 use crate::decide::lines_by;
 use crate::hunks::require_whole;
 use crate::line::{
-    BYTE_ORDER_MARK, Line, LineId, ids, is_opaque, is_same_text, lines_of, own_lines, unmarked,
+    BYTE_ORDER_MARK, Line, LineId, id_set, ids, is_opaque, is_same_text, lines_of, own_lines, unmarked,
 };
 use crate::line_set::LineSet;
 use crate::merge::{merge_identified, overlay};
@@ -41,7 +41,7 @@ pub(crate) struct Blend<'a> {
 impl<'a> Blend<'a> {
     pub fn new(view: &'a FileView, settled: &[&Contender]) -> Self {
         let rewrite = Rewrite::new(view);
-        let (present, edits) = (ids(&rewrite.standing).collect(), settled.iter());
+        let (present, edits) = (LineSet::of(view, &view.lines.origins), settled.iter());
         let copied = edits.clone().flat_map(|each| copied_lines(view, each)).collect();
         Self {
             view,
@@ -155,14 +155,14 @@ impl<'a> Blend<'a> {
         {
             return Ok(lines.clone());
         }
-        let [old, standing, own] = [base, now, lines].map(|lines| FxHashSet::from_iter(ids(lines)));
+        let [old, standing, own] = [base, now, lines].map(id_set);
         let (mut live, mut going, mut returning) = (Vec::new(), &old - &own, FxHashSet::default());
         for rival in rivals.iter().map(|side| Version::of(self.view, side)) {
             // What stands there after an undo is the base again, and no later work on the rival's lines.
             let (there, [added, removed]) = (self.rewrite.now(&rival.at)?, rival.difference());
             // Nor is what a decision has put in its place, for an edit under this one or beside it. And that
             // decision is no rival.
-            let had = FxHashSet::from_iter(ids(&rival.lines));
+            let had = id_set(&rival.lines);
             // A removal has no lines to lose, so it stands until one of those that it took is back, or lines that this
             // version lacks may have taken their place.
             let is_bare_removal = added.is_empty() && ids(there).all(|id| old.contains(&id));
@@ -203,7 +203,7 @@ impl<'a> Blend<'a> {
         let lines = &version.sparing_ends(now, |id| going.contains(&id) || returning.contains(&id));
         let mut merged = overlay(&contested, now, lines);
         // A later diff may have taken a line that all sides have for a new one, among the rival's, which go.
-        let [left, shared] = [&merged, &contested].map(|lines| FxHashSet::from_iter(ids(lines)));
+        let [left, shared] = [&merged, &contested].map(|lines| id_set(lines));
         let goes = |line: &&Line| line.id().is_some_and(|id| !left.contains(&id) && !shared.contains(&id));
         let mut retyped = FxHashMap::<&[u8], usize>::default();
         now.iter().filter(goes).for_each(|line| *retyped.entry(&line.text).or_default() += 1);
@@ -252,7 +252,7 @@ impl<'a> Blend<'a> {
             (versions_to_merge(view, &ends)?, draft.kept_meanwhile(view, &ends, rivals));
         spared.extend(only_held_again(view, edits));
         for Version { base, lines, .. } in versions.iter_mut().filter(|_| !spared.is_empty()) {
-            let has = FxHashSet::from_iter(ids(lines));
+            let has = id_set(lines);
             base.retain(|line| line.id().is_none_or(|id| has.contains(&id) || !spared.contains(&id)));
         }
         let is_open = |id: LineId| self.settled.contains(&id.0) || theirs.contains(&id);
@@ -385,7 +385,7 @@ impl<'a> Blend<'a> {
 
     /// The least that must be replaced, but all of a stretch in which a line comes back.
     fn set(&mut self, at: &Range<u32>, lines: &[Line<'a>]) -> Result<()> {
-        let standing = FxHashSet::from_iter(ids(self.rewrite.now(at)?));
+        let standing = LineSet::from_iter(ids(self.rewrite.now(at)?));
         ids(lines).filter(|id| !standing.contains(id)).for_each(|id| self.guard(id, at));
         self.rewrite.set(at, lines)
     }
@@ -513,10 +513,11 @@ fn keep_blocks<'a: 'v, 'v>(
     ends_file: bool,
     place: &mut impl FnMut(LineId) -> bool,
 ) -> Vec<Line<'a>> {
-    let places: FxHashMap<LineId, usize> = ids(now).zip(0..).collect();
+    let mut places = FxHashMap::<LineId, usize>::with_capacity_and_hasher(now.len(), Default::default());
+    places.extend(ids(now).zip(0..));
     let (mut blocks, mut removed) = (BTreeMap::<usize, Vec<Line>>::new(), FxHashSet::default());
     for (within, Version { base, lines, removes, .. }) in versions {
-        let (old, new) = (FxHashSet::from_iter(ids(base)), FxHashSet::from_iter(ids(lines)));
+        let (old, new) = (id_set(base), id_set(lines));
         let mut stand_ins = Vec::from_iter(base.iter().filter_map(|line| stand_in(line, lines, now)));
         let lacks = base.iter().filter(|line| stand_ins.iter().all(|(retyped, ..)| retyped != line));
         let lacks = Vec::from_iter(lacks.filter_map(Line::id).filter(|id| !new.contains(id)));
@@ -529,7 +530,9 @@ fn keep_blocks<'a: 'v, 'v>(
             let stand_in = stand_ins.extract_if(.., |(_, own, _)| *own == line).last();
             match places.get(&id).copied().or(stand_in.map(|(.., standing)| standing)) {
                 Some(standing) => {
-                    blocks.entry(standing).or_default().append(&mut block);
+                    if !block.is_empty() {
+                        blocks.entry(standing).or_default().append(&mut block);
+                    }
                     after = standing + 1;
                 }
                 None if !old.contains(&id) && place(id) => block.push(line.clone()),

@@ -371,7 +371,8 @@ impl Draft {
         cancelled.inspect(|side| rewrite.spend(side.at.clone()));
         let (removed, is_target) =
             (Vec::from_iter(rewrite.removed()?.into_iter().cloned()), rewrite.leaves_a_target());
-        let mut present: LineSet = ids(&rewrite.standing).chain(rewrite.placed()).collect();
+        let mut present = LineSet::of(view, &view.lines.origins);
+        present.extend(rewrite.placed());
         ids(&removed).for_each(|id| present.remove(&id));
         let placed = rewrite.placed();
         let replacements = if rewrite.is_empty() && !counts_on_lines && cancelled.is_none() {

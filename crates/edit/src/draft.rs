@@ -8,6 +8,7 @@ use ogv_core::{
     Blob, ConflictId, Contender, Edit, Entry, FileId, FileView, Hash, Manner, Mode, OpId, Piece, PublicKey,
     Receipt, RepoPath, Result, Source, SourceIx, Span, TrackKind, fail, limits, split_lines,
 };
+use rustc_hash::FxHashMap;
 
 use crate::copies::Copied;
 use crate::hunks::{FileDraft, require_lines, require_whole};
@@ -23,7 +24,8 @@ use crate::{Account, Change, Claiming, Targets, diff_lines, is_binary, lacks_lin
 #[derive(Clone, Debug, Default)]
 pub struct Draft {
     pub(crate) created: Vec<Edit>,
-    pub(crate) changed: BTreeMap<FileId, FileDraft>,
+    /// Boxed, as a map of even one has room for eleven.
+    pub(crate) changed: BTreeMap<FileId, Box<FileDraft>>,
     /// The bytes of blobs whose chunks are still to be cut and signed.
     pub(crate) unchunked: BTreeMap<Hash, Bytes>,
     pub(crate) receipts: BTreeMap<OpId, Receipt>,
@@ -45,7 +47,7 @@ pub struct Draft {
     /// Files that may end up in a conflict over their path, because the draft means them to.
     pub tolerant: BTreeSet<FileId>,
     /// Of a decision, the key of each grant that has written in its files.
-    pub keys: BTreeMap<OpId, PublicKey>,
+    pub keys: FxHashMap<OpId, PublicKey>,
     /// Of a decision, the held undos that [may have lost to another](crate::may_be_lost_undos), with all their operations.
     pub undos: BTreeMap<OpId, ogv_core::Signed>,
     /// Of a decision, the lines that its [later writers](crate::later_writers) have moved.

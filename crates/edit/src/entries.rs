@@ -70,7 +70,7 @@ impl Surroundings {
 impl Draft {
     /// Whether all that it does to a file's content is to add lines.
     pub fn only_inserts(&self, file: FileId) -> bool {
-        self.changed.get(&file).is_some_and(FileDraft::only_inserts)
+        self.changed.get(&file).is_some_and(|file| file.only_inserts())
     }
 
     /// Whether it lands otherwise if some of its files are lists.

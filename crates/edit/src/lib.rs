@@ -51,6 +51,7 @@ mod routine;
 mod scaffold;
 mod seal;
 mod seniority;
+mod sieve;
 mod split;
 mod struck;
 mod swaps;

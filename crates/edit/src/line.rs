@@ -1,8 +1,10 @@
 //! Lines that remember who wrote them.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use ogv_core::{Blob, EditId, FileView, Lines, Side, Source, SourceIx, Span, lacks_newline, split_lines};
+use rustc_hash::FxHashSet;
 
 use crate::is_binary;
 
@@ -138,8 +140,25 @@ pub(crate) fn line_ids<'a>(view: &'a FileView, lines: &'a Lines) -> impl Iterato
     runs.flat_map(|(writer, numbers)| numbers.map(move |number| (writer, number)))
 }
 
+/// Those at some places among the lines that the view has.
+pub(crate) fn ids_within(view: &FileView, places: Range<u32>) -> impl Iterator<Item = LineId> {
+    let mut next = 0;
+    view.lines.origins.iter().flat_map(move |run| {
+        let [start, end] =
+            [places.start, places.end].map(|at| run.start + at.saturating_sub(next).min(run.count));
+        next += run.count;
+        (start..end).map(|number| (view.source(run.edit).edit, number))
+    })
+}
+
 pub(crate) fn ids<'a>(lines: &'a [Line]) -> impl Iterator<Item = LineId> + 'a {
     lines.iter().filter_map(|line| line.id())
+}
+
+pub(crate) fn id_set(lines: &[Line]) -> FxHashSet<LineId> {
+    let mut set = FxHashSet::with_capacity_and_hasher(lines.len(), Default::default());
+    set.extend(ids(lines));
+    set
 }
 
 pub(crate) fn join(lines: &[Line]) -> Vec<u8> {

@@ -1,6 +1,6 @@
 //! A set of lines. Most of a large file is long runs by one writer, which take a bit for each line here.
 
-use ogv_core::EditId;
+use ogv_core::{EditId, FileView, SourceIx, Span};
 use rustc_hash::FxHashMap;
 
 use crate::line::LineId;
@@ -14,6 +14,24 @@ fn place((writer, number): LineId) -> ((EditId, u32), u64) {
 }
 
 impl LineSet {
+    /// The lines of some runs of a view's origins.
+    pub fn of<'a>(view: &FileView, runs: impl IntoIterator<Item = &'a Span<SourceIx>>) -> Self {
+        let (mut set, runs) = (Self::default(), runs.into_iter());
+        set.0.reserve(runs.size_hint().0);
+        runs.for_each(|run| set.add_run(view.source(run.edit).edit, run.start..run.start + run.count));
+        set
+    }
+
+    fn add_run(&mut self, writer: EditId, mut numbers: std::ops::Range<u32>) {
+        while !numbers.is_empty() {
+            let first = numbers.start % u64::BITS;
+            let count = (u64::BITS - first).min(numbers.end - numbers.start);
+            *self.0.entry(place((writer, numbers.start)).0).or_default() |=
+                u64::MAX >> (u64::BITS - count) << first;
+            numbers.start += count;
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -59,5 +77,15 @@ impl FromIterator<LineId> for LineSet {
         let mut set = Self::default();
         set.extend(ids);
         set
+    }
+}
+
+#[test]
+fn a_run_is_the_same_as_its_lines() {
+    let writer = EditId::default();
+    for (start, end) in (0..140).flat_map(|start| (start..200).map(move |end| (start, end))) {
+        let mut set = LineSet::default();
+        set.add_run(writer, start..end);
+        assert_eq!(set.0, LineSet::from_iter((start..end).map(|number| (writer, number))).0);
     }
 }

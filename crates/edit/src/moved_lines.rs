@@ -9,8 +9,10 @@ use ogv_core::{Conflict, Contender, EditId, FileView};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contest::sides;
-use crate::line::{Line, line_ids, lines_of};
+use crate::line::{Line, ids_within, lines_of};
+use crate::line_set::LineSet;
 use crate::rewrite::Rewrite;
+use crate::sieve::Sieve;
 use crate::{Draft, Left};
 
 /// For some edits, each text that they removed and wrote again, with no white space at its end.
@@ -20,15 +22,11 @@ pub type MovedLines = BTreeMap<EditId, BTreeSet<Vec<u8>>>;
 /// a decision needs them in [`Draft::moved`].
 pub fn later_writers(view: &FileView, conflict: &Conflict) -> BTreeSet<EditId> {
     let all = || conflict.contenders.iter().flat_map(sides);
-    let shown = all().flat_map(|side| side.base.origins.iter().chain(&side.lines.origins));
-    let shown = FxHashSet::from_iter(
-        shown.flat_map(|run| (run.start..run.start + run.count).map(|at| (view.source(run.edit).edit, at))),
-    );
-    let standing = Vec::from_iter(line_ids(view, &view.lines));
+    let shown = LineSet::of(view, all().flat_map(|side| side.base.origins.iter().chain(&side.lines.origins)));
     let held = conflict.contenders.iter().filter(|each| !each.in_tree).flat_map(sides);
     let stretches = BTreeSet::from_iter(held.map(|side| (side.at.start, side.at.end)));
-    let lines = stretches.into_iter().flat_map(|(start, end)| start..end);
-    let lines = lines.filter_map(|at| standing.get(at.checked_sub(view.first_line)? as usize));
+    let place = |line: u32| line.saturating_sub(view.first_line);
+    let lines = stretches.into_iter().flat_map(|(start, end)| ids_within(view, place(start)..place(end)));
     lines.filter(|id| !shown.contains(id)).map(|id| id.0).collect()
 }
 
@@ -70,8 +68,12 @@ fn lost_and_doubled(rewrite: &Rewrite) -> [Vec<usize>; 2] {
     for (line, change) in rewrite.balance().filter(|(line, _)| line.text.iter().any(is_letter)) {
         counts.entry(text(line)).or_default().0 += change;
     }
-    for (at, line) in rewrite.standing.iter().enumerate() {
-        counts.entry(text(line)).and_modify(|(_, places)| places.push(at));
+    counts.retain(|_, (change, _)| *change != 0);
+    let sieve = Sieve::of(counts.keys().copied());
+    for (at, text) in rewrite.standing.iter().map(text).enumerate().filter(|it| sieve.may_have(it.1)) {
+        if let Some((_, places)) = counts.get_mut(text).filter(|(_, places)| places.len() < 2) {
+            places.push(at);
+        }
     }
     [-1, 1].map(|wanted| {
         let found = counts.values().filter(|(change, places)| change.signum() == wanted && places.len() == 1);
@@ -116,6 +118,9 @@ impl Draft {
         rivals: &[&'a Contender],
     ) {
         let (view, [mut lost, mut doubled]) = (rewrite.view, lost_and_doubled(rewrite));
+        if lost.is_empty() && doubled.is_empty() {
+            return;
+        }
         let (own, theirs) = (shown(view, kept), shown(view, rivals));
         let [[base, side], [their_base, their_side]] =
             [&own, &theirs].map(|it| it.each_ref().map(|it| ByText::of(it)));

@@ -28,7 +28,7 @@ impl Draft {
 
     /// Whether it moves or deletes each of its files.
     pub(crate) fn only_renames(&self) -> bool {
-        self.changed.values().any(FileDraft::renames)
+        self.changed.values().any(|file| file.renames())
             && self.changed.values().all(|file| file.edits.is_empty() || file.renames())
             && self.created.iter().all(is_note)
             && self.claiming.listed.is_empty()
@@ -48,7 +48,9 @@ impl Draft {
 
     /// Whether [`Draft::seal`] makes a claim of only some of its files.
     pub fn is_parted(&self, level: Level) -> bool {
-        self.claims_renames(level) && self.changed.values().any(FileDraft::renames) && !self.is_claimed(level)
+        self.claims_renames(level)
+            && self.changed.values().any(|file| file.renames())
+            && !self.is_claimed(level)
     }
 
     /// The claim comes first. The rest is staged, and what publishes that names the claim too, so that it stands for both.

@@ -133,7 +133,7 @@ impl Draft {
         level >= Level::CLAIMS
             && (!each_file && (*always || is_wide() || names())
                 || first.is_some()
-                || self.notes().next().is_some() && !self.changed.values().any(FileDraft::renames)
+                || self.notes().next().is_some() && !self.changed.values().any(|file| file.renames())
                 || read.is_some()
                 || is_large()
                 || changed.any(|file| file.is_claimed || file.is_retyped && file.path.is_some()))
@@ -233,7 +233,7 @@ impl Draft {
     /// in [`Claiming::listed`] of the last.
     pub fn seal_parts(self, signer: &Signer, about: &About) -> Result<Sealed> {
         let is_claimed = about.level >= Level::CLAIMS && !self.claiming.each_file;
-        if !is_claimed && about.level >= Level::FORMAT_3 && self.changed.values().any(FileDraft::renames) {
+        if !is_claimed && about.level >= Level::FORMAT_3 && self.changed.values().any(|file| file.renames()) {
             fail!(Invalid, "a move or a delete cannot be staged to land alone"; "put it in the last part of the change");
         }
         self.seal_as(signer, about, if is_claimed { Kind::Claimed } else { Kind::Staged })
@@ -377,7 +377,7 @@ impl Draft {
                 (*piece, terms.credits) = (blob(text.clone())?, Vec::new());
             }
         }
-        for FileDraft { edits, receipts, whole, .. } in self.changed.values_mut() {
+        for FileDraft { edits, receipts, whole, .. } in self.changed.values_mut().map(Box::as_mut) {
             let Some(edit) = edits.iter_mut().find(|edit| is_chain(edit, receipts.len())) else { continue };
             let (Edit::Content { hunks, terms, .. }, Some((bytes, spends))) = (edit, whole.take()) else {
                 fail!(TooLarge, "an edit is too large to land without a claim"; "make it in several steps, or have an admin raise the repository's level");

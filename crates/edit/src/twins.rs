@@ -11,7 +11,7 @@ use crate::contest::contenders;
 use crate::decide::lines_by;
 use crate::diff::diff;
 use crate::line::{Line, LineId, bare, each_line, ids};
-use crate::predict::items;
+use crate::sieve::Sieve;
 use crate::version::Version;
 
 /// Its value names the held edits that a land replaces, in runs such as `0123456789ab:0-2`: the short id of an operation,
@@ -43,34 +43,31 @@ fn is_listed(edit: EditId, list: &str) -> bool {
 }
 
 /// The writers of held lines whose text another operation has written too, and those others. Each comes with whether
-/// it is held.
+/// it is held. They are in no order.
 pub fn may_have_twins<'a>(views: &[&'a FileView]) -> Vec<(&'a Source, bool)> {
-    const MARKS: usize = 2048;
     let mut held = Vec::new();
     for &view in views {
         held.extend(contenders(view).filter(|each| !each.in_tree).flat_map(|each| lines_by(view, each)));
         held.extend(each_line(view, &view.lines).take_while(|_| !view.in_tree));
     }
-    let mut writers = FxHashMap::<&[u8], BTreeMap<OpId, (&Source, bool)>>::default();
+    let mut writers = FxHashMap::<&[u8], FxHashMap<OpId, (&Source, bool)>>::default();
     for line in &held {
         let found = writers.entry(line.bare()).or_default();
         line.origin.inspect(|&(writer, _)| _ = found.entry(writer.edit.op).or_insert((writer, true)));
     }
-    // Most lines of a large file are spared a hash.
-    let mark =
-        |text: &[u8]| (31 * text.len() + usize::from(*text.get(text.len() * 3 / 4).unwrap_or(&0))) % MARKS;
-    let mut is_marked = [false; MARKS];
-    writers.keys().for_each(|text| is_marked[mark(text)] = true);
+    let sieve = Sieve::of(writers.keys().copied());
     for view in views.iter().filter(|view| view.in_tree && !held.is_empty()) {
-        for (text, (writer, _)) in split_lines(&view.lines.text).map(bare).zip(items(&view.lines.origins)) {
-            if is_marked[mark(text)]
-                && let Some(found) = writers.get_mut(text)
-            {
-                found.entry(view.source(writer).edit.op).or_insert((view.source(writer), false));
+        let mut texts = split_lines(&view.lines.text).map(bare);
+        for run in &view.lines.origins {
+            let writer = view.source(run.edit);
+            for text in texts.by_ref().take(run.count as usize).filter(|text| sieve.may_have(text)) {
+                if let Some(found) = writers.get_mut(text) {
+                    found.entry(writer.edit.op).or_insert((writer, false));
+                }
             }
         }
     }
-    writers.into_values().filter(|it| it.len() > 1).flat_map(BTreeMap::into_values).collect()
+    writers.into_values().filter(|it| it.len() > 1).flat_map(FxHashMap::into_values).collect()
 }
 
 impl Draft {

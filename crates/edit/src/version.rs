@@ -10,7 +10,8 @@ use ogv_core::{Contender, EditId, FileView, Result, Side, SourceIx};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contest::{contenders, copied_lines, ends, is_decision, require_sides, sides};
-use crate::line::{Line, LineId, ids, line_ids, lines_of, own_lines};
+use crate::line::{Line, LineId, ids, ids_within, line_ids, lines_of, own_lines};
+use crate::line_set::LineSet;
 
 /// A side, or the sides that a family has in one place, ready to be compared.
 #[derive(Clone)]
@@ -42,8 +43,11 @@ impl<'a> Version<'a> {
 
     /// The lines that it has and the base lacks, and those that it has taken out of the base.
     pub fn difference(&self) -> [FxHashSet<LineId>; 2] {
-        let [base, lines] = [&self.base, &self.lines].map(|lines| FxHashSet::from_iter(ids(lines)));
-        [&lines - &base, &base - &lines]
+        let only_in = |own: &[Line], other: &[Line]| {
+            let other = LineSet::from_iter(ids(other));
+            ids(own).filter(|id| !other.contains(id)).collect()
+        };
+        [only_in(&self.lines, &self.base), only_in(&self.base, &self.lines)]
     }
 
     /// Its lines, but with those that stand there `now` at each end of the stretch that it does not change. Such an end
@@ -64,14 +68,14 @@ impl<'a> Version<'a> {
 
     /// Whether nothing is left of its change among the lines that stand there `now`.
     pub fn is_taken_back(&self, now: impl Iterator<Item = LineId>) -> bool {
-        let ([added, removed], now) = (self.difference(), FxHashSet::from_iter(now));
-        added.is_disjoint(&now) && removed.is_subset(&now)
+        let ([added, removed], now) = (self.difference(), LineSet::from_iter(now));
+        !added.iter().any(|id| now.contains(id)) && removed.iter().all(|id| now.contains(id))
     }
 }
 
 /// Whether nothing is left in a whole file of what an applied edit did in one stretch.
 pub fn is_taken_back(view: &FileView, side: &Side) -> bool {
-    let now = line_ids(view, &view.lines).skip(side.at.start as usize).take(side.at.len());
+    let now = ids_within(view, side.at.clone());
     let version = Version::of(view, side);
     version.base != version.lines && version.is_taken_back(now)
 }

@@ -1,20 +1,20 @@
 //! Who a grant is, through a cache.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use ogv_core::api::{Author, Call};
 use ogv_core::{FileView, OpId, Result, Source, fail};
 use parking_lot::RwLock;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::tuning::NEEDLESS_AUTHORS;
 use crate::{Client, reply};
 
 /// Some grants, by id. They come from a cache, so `revoked` may be out of date.
 #[derive(Clone, Debug, Default)]
-pub struct Authors(pub BTreeMap<OpId, Arc<Author>>);
+pub struct Authors(pub FxHashMap<OpId, Arc<Author>>);
 
 impl Authors {
     /// Panics unless `grant` was asked for.
@@ -41,6 +41,20 @@ impl KnownAuthors {
         self.patience.load(Relaxed) > 0
     }
 
+    /// Adds to `found` those of `grants` that it has, and gives the others.
+    fn find(&self, grants: impl IntoIterator<Item = OpId>, found: &mut Authors) -> BTreeSet<OpId> {
+        let (grants, mut unknown) = (Vec::from_iter(grants), BTreeSet::new());
+        let known = self.by_id.read();
+        found.0.reserve(grants.len().min(known.len()));
+        for grant in grants {
+            match known.get(&grant) {
+                Some(author) => _ = found.0.entry(grant).or_insert_with(|| author.clone()),
+                None => _ = unknown.insert(grant),
+            }
+        }
+        unknown
+    }
+
     pub(crate) fn learn(&self, mut authors: Vec<Author>) {
         if authors.is_empty() {
             return;
@@ -62,23 +76,15 @@ impl Client {
 
     /// These grants. Each is fetched once for the whole [`Cluster`](crate::Cluster).
     pub async fn authors(&self, grants: impl IntoIterator<Item = OpId>) -> Result<Authors> {
-        // A busy file names each of its writers many times.
-        let mut seen = FxHashSet::default();
-        let grants = BTreeSet::from_iter(grants.into_iter().filter(|&grant| seen.insert(grant)));
-        let cache = &self.cluster.0.authors.by_id;
-        let unknown = {
-            let cache = cache.read();
-            Vec::from_iter(grants.iter().copied().filter(|grant| !cache.contains_key(grant)))
-        };
+        let (cache, mut found) = (&self.cluster.0.authors, Authors::default());
+        let unknown = cache.find(grants, &mut found);
         if !unknown.is_empty() {
-            let fetched = reply!(self.call(Call::Authors { grants: unknown }).await?.reply, Authors);
-            self.cluster.0.authors.learn(fetched);
+            let call = Box::pin(self.call(Call::Authors { grants: unknown.iter().copied().collect() }));
+            cache.learn(reply!(call.await?.reply, Authors));
+            if let Some(grant) = cache.find(unknown, &mut found).first() {
+                fail!(NotFound, "{grant} is not a grant in this repository");
+            }
         }
-        let cache = cache.read();
-        let cached = |grant| match cache.get(&grant) {
-            Some(author) => Ok((grant, author.clone())),
-            None => fail!(NotFound, "{grant} is not a grant in this repository"),
-        };
-        grants.into_iter().map(cached).collect::<Result<_>>().map(Authors)
+        Ok(found)
     }
 }

@@ -181,23 +181,22 @@ async fn operate(run: &Arc<Run>, who: usize, due: Instant, pair: bool, rng: &mut
     let (agent, now) = (&run.agents[who], Instant::now());
     let is_hot = agent.number < run.load.hot_agents;
     let (appends, mut appended) = (is_hot && run.load.shape == Shape::Append, None);
-    let work = async {
-        // The rarer kinds are boxed, to keep each client's task small.
-        match () {
-            () if appends => Box::pin(hot::append(run, who, due, rng)).await.map(|(done, landed)| {
-                appended = Some(landed);
-                done
-            }),
-            () if is_hot => Box::pin(hot::edit(run, who, due, rng)).await,
-            () if pair => Box::pin(land::pair(run, who, due, rng)).await,
-            () => land::ordinary(run, who, due, rng).await,
-        }
-    };
     let outcome = if now > run.end + TO_BEGIN {
-        drop(work);
         Outcome::Missed
     } else {
         run.time(Timing::Waiting, now - due);
+        let work = std::pin::pin!(async {
+            // The rarer kinds are boxed, to keep each client's task small.
+            match () {
+                () if appends => Box::pin(hot::append(run, who, due, rng)).await.map(|(done, landed)| {
+                    appended = Some(landed);
+                    done
+                }),
+                () if is_hot => Box::pin(hot::edit(run, who, due, rng)).await,
+                () if pair => Box::pin(land::pair(run, who, due, rng)).await,
+                () => land::ordinary(run, who, due, rng).await,
+            }
+        });
         match timeout_at(run.end + TO_LAND, work).await {
             Ok(Ok(done)) => Outcome::Landed(done),
             Ok(Err(error)) => Outcome::Failed(error),

@@ -36,6 +36,8 @@ impl Conditions {
             .as_deref()
             .map(|label| label.split_once('=').ok_or_else(|| malformed("give a label as KEY=VALUE")));
         Ok(Search {
+            grep: None,
+            ignore_case: false,
             labels: label.transpose()?.into_iter().map(|(key, value)| (key.into(), value.into())).collect(),
             author: self.author,
             stamps: Search::between(self.from, self.until),

@@ -5,8 +5,11 @@ use std::ops::Range;
 
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{By, LogFilter, OpKind, SetFacts, Summary, Target};
-use ogv_core::{FileId, Level, OpId, Position, RepoPath, Result, Step, Token};
+use ogv_core::api::{By, LogFilter, OpKind, Phrases, SetFacts, Summary, Target};
+use ogv_core::{FileId, Level, OpId, Position, RepoPath, Result, Step, Token, error};
+use regex_automata::meta::Regex;
+use regex_syntax::ParserBuilder;
+use regex_syntax::hir::literal::Extractor;
 
 use crate::log::no_lines;
 use crate::outcome::files_of;
@@ -31,6 +34,10 @@ pub struct Search {
     pub labels: BTreeMap<String, String>,
     /// Its stamp is in this range, in milliseconds since 1970.
     pub stamps: Option<Range<u64>>,
+    /// Its message matches this regular expression, in which `^` and `$` match at each line.
+    pub grep: Option<String>,
+    /// That ignores case.
+    pub ignore_case: bool,
     /// It is not in this cut.
     pub since: Option<Token>,
     /// Goes on after this operation, which an earlier page ended with.
@@ -79,7 +86,9 @@ impl Snapshot {
     }
 
     async fn start_search(self, search: Search) -> Result<Stream<Logged>> {
-        let Search { scope, mut author, labels, stamps, since, after, with_carriers } = search;
+        let Search { scope, mut author, labels, stamps, grep, ignore_case, since, after, with_carriers } =
+            search;
+        let (pattern, phrases) = grep.map(|it| message_pattern(&it, ignore_case)).transpose()?.unzip();
         let mut grants = BTreeSet::new();
         // A plain name needs no look-up, and may be one that an import vouched for.
         let is_plain = |who: &str| !who.contains('/') && !who.bytes().all(|byte| byte.is_ascii_hexdigit());
@@ -112,12 +121,16 @@ impl Snapshot {
             since,
             up_to,
             by_date: false,
+            phrases: phrases.flatten(),
         };
         let log = match self.branch_name() {
             Some(_) => Box::pin(self.branch_log(filter, after)).await?,
             None => self.log_after(filter, after).await?,
         };
-        let is_wanted = move |op: &Summary| with_carriers || op.kind != carrier && !is_scaffold(op);
+        let is_wanted = move |op: &Summary| {
+            (with_carriers || op.kind != carrier && !is_scaffold(op))
+                && pattern.as_ref().is_none_or(|it| it.is_match(&op.message))
+        };
         let credited = log.try_filter(move |op| future::ready(is_wanted(op))).map_ok(move |op| {
             // A file's own log has a claim that lists it in a part.
             let is_elsewhere =
@@ -195,6 +208,18 @@ impl Snapshot {
     }
 }
 
+/// With it come texts of which each match has one, if there are such, by which the nodes pass over most operations.
+fn message_pattern(pattern: &str, ignore_case: bool) -> Result<(Regex, Option<Phrases>)> {
+    let invalid = |cause: &dyn std::fmt::Display| error!(Invalid, "the pattern cannot be used: {cause}");
+    let parsed = ParserBuilder::new().case_insensitive(ignore_case).multi_line(true).build().parse(pattern);
+    let parsed = parsed.map_err(|cause| invalid(&cause))?;
+    let starts = Extractor::new().limit_total(Phrases::MOST).extract(&parsed);
+    let starts =
+        starts.literals().filter(|all| all.len() <= Phrases::MOST && all.iter().all(|it| !it.is_empty()));
+    let phrases = starts.map(|all| Phrases(all.iter().map(|it| it.as_bytes().to_vec().into()).collect()));
+    Ok((Regex::builder().build_from_hir(&parsed).map_err(|cause| invalid(&cause))?, phrases))
+}
+
 /// It only gives a held edit its base, and is never in the tree.
 pub(crate) fn is_scaffold(op: &Summary) -> bool {
     op.kind == OpKind::Staged && op.vouched.is_some() && op.labels.contains_key(ogv_edit::SCAFFOLD_LABEL)
@@ -210,4 +235,18 @@ async fn going_on(mut log: Stream<Summary>, op: OpId, packs: &[Position]) -> Res
         }
     }
     Ok(stream::empty().boxed())
+}
+
+#[test]
+fn nodes_pass_over_no_message_that_matches() {
+    let messages = ["", "Fix the Parser", "net: speed\n\nFixes #12", "\u{212a}elvin ÉTÉ", "revert"];
+    for pattern in
+        ["", "fix", "^Fixes #[0-9]+$", "parser|revert", "x*", ".*speed", r"\bkelvin été", "(re)?vert"]
+    {
+        for (message, ignore_case) in messages.iter().flat_map(|it| [(it, false), (it, true)]) {
+            let (regex, phrases) = message_pattern(pattern, ignore_case).unwrap();
+            assert!(!regex.is_match(message) || phrases.is_none_or(|it| it.any_in(message)), "{pattern}");
+        }
+    }
+    assert!(!message_pattern("fix the parser", true).unwrap().1.unwrap().any_in("Fixes #12"));
 }

@@ -6,7 +6,6 @@ use futures::{StreamExt, TryStreamExt, future};
 use ogv_client::{Client, Logged, Search, Telling, ToldEdit};
 use ogv_core::RepoPath;
 use ogv_core::api::{Filter, OpKind};
-use regex::RegexBuilder;
 use serde_json::{Value, json};
 
 use super::show;
@@ -83,15 +82,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             Some(from) => Some(at_cut(client, from).await?.token()),
             None => None,
         },
+        grep: args.grep,
+        ignore_case: args.ignore_case,
         ..Search::default()
     };
     let is_filtered = search.author.is_some() || !search.labels.is_empty() || search.stamps.is_some();
-    let pattern = args
-        .grep
-        .map(|it| RegexBuilder::new(&it).case_insensitive(args.ignore_case).multi_line(true).build())
-        .transpose()?;
-    let matches = |op: &Logged| future::ready(pattern.as_ref().is_none_or(|it| it.is_match(&op.message)));
-    let log = client.search_log(search).try_filter(matches).take(args.limit.unwrap_or(usize::MAX));
+    let log = client.search_log(search).take(args.limit.unwrap_or(usize::MAX));
     let mut log = log.map_ok(|op| explained(client, op, &scope, args.patch, cx.json)).try_buffered(16);
     let (mut out, mut listed, mut is_empty) = (cx.paged(), Vec::new(), true);
     while let Some((op, edits)) = log.try_next().await? {

@@ -47,7 +47,7 @@ pub enum Ask {
         limit: u32,
     },
     /// Of a store: the operations at these places in their packs.
-    Summarise(Vec<(Position, u32)>),
+    Summarise(Vec<(Position, u32)>, Option<ogv_core::api::Phrases>),
     Grep(SearchPart),
     Happened {
         subject: Subject,

@@ -35,7 +35,7 @@ impl Query {
                 reply(self.list_branches_here((filter, shards), (after, limit), &token).await)
             }
             Ask::Grep(part) => reply(self.grep_here(part, &token).await),
-            Ask::Summarise(places) => reply(self.summarise_places(places).await),
+            Ask::Summarise(places, phrases) => reply(self.summarise_places(places, phrases).await),
         }
     }
 

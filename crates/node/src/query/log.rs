@@ -1,8 +1,10 @@
 //! Pages of history, from the views' indexes. The stores have what is said of each operation.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use ogv_core::api::{By, LogCursor, LogFilter, LogPage, Summary, Target};
+use bytes::Bytes;
+use ogv_core::api::{By, LogCursor, LogFilter, LogPage, Phrases, Summary, Target};
 use ogv_core::{OpId, Position, RepoPath, Result, Shard, ShardSet, Signed, Token, fail};
 use ogv_view::{Found, Located, Snapshot, Standing};
 
@@ -18,7 +20,7 @@ use crate::views::LiveView;
 /// A page of a file's history first reads this many more patches than it needs, as some are repeats.
 const SPARE_PATCHES: usize = 32;
 
-/// Whether an operation passes all of a filter but its scope.
+/// Whether an operation passes all of a filter but its scope and its phrases.
 fn passes(summary: &Summary, LogFilter { by, labels, stamps, .. }: &LogFilter) -> bool {
     let is_by = |By { grants, vouched }: &By| {
         grants.contains(&summary.author) || vouched.is_some() && *vouched == summary.vouched
@@ -26,6 +28,21 @@ fn passes(summary: &Summary, LogFilter { by, labels, stamps, .. }: &LogFilter) -
     by.as_ref().is_none_or(is_by)
         && stamps.as_ref().is_none_or(|stamps| stamps.contains(&summary.stamp))
         && labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
+}
+
+/// `None` unless its message has one of `phrases`.
+fn summary_if(op: Bytes, position: Position, phrases: &Option<Phrases>) -> Result<Option<Summary>> {
+    // Working out its id hashes every line, which costs many times more than all the rest.
+    if let Some(phrases) = phrases
+        && !phrases.any_in(&Signed::decode_known(op.clone(), Some(OpId::default()))?.op.message)
+    {
+        return Ok(None);
+    }
+    Ok(Some(summary(&Signed::decode(op)?, position)))
+}
+
+fn bytes_if_any(summary: &Option<Summary>) -> usize {
+    summary.as_ref().map_or(1, summary_bytes)
 }
 
 impl Query {
@@ -54,12 +71,13 @@ impl Query {
         let places = Vec::from_iter(
             found.iter().take(limit).map(|entry| (entry.stored.unwrap_or(entry.position), entry.place)),
         );
-        let mut items = self.summaries_at(&places).await?;
+        let items = self.summaries_at(&places, &filter.phrases).await?;
         if items.len() < found.len() {
             next = Some(found[items.len() - 1]);
         }
-        items.iter_mut().zip(&found).for_each(|(item, at)| item.listed = *at);
-        items.retain(|item| passes(item, &filter));
+        let items =
+            items.into_iter().zip(found).filter_map(|(item, listed)| Some(Summary { listed, ..item? }));
+        let items = Vec::from_iter(items.filter(|item| passes(item, &filter)));
         // A late retry of an operation is stored again, and only its first copy counts.
         let located = self.locate_all(&Vec::from_iter(items.iter().map(|item| item.id)), token).await?;
         let mut seen = BTreeSet::new();
@@ -116,31 +134,44 @@ impl Query {
     }
 
     /// Asks the stores that hold them about a prefix of some operations.
-    async fn summaries_at(&self, places: &[(Position, u32)]) -> Result<Vec<Summary>> {
+    async fn summaries_at(
+        &self,
+        places: &[(Position, u32)],
+        phrases: &Option<Phrases>,
+    ) -> Result<Vec<Option<Summary>>> {
         let topology = self.peers.topology();
         let route = |at: Position| {
             if at.number == 0 { Ok(&topology.nearest) } else { topology.holding_stream(at.stream) }
         };
         let routes = places.iter().map(|&(position, _)| route(position)).collect::<Result<Vec<_>>>()?;
         let ask = |items: &[usize]| {
-            PeerCall::Ask(Token::default(), Ask::Summarise(items.iter().map(|&at| places[at]).collect()))
+            PeerCall::Ask(
+                Token::default(),
+                Ask::Summarise(items.iter().map(|&at| places[at]).collect(), phrases.clone()),
+            )
         };
-        Ok(in_order(all_of(self.peers.scatter(routes, SLOW_HEDGE_DELAY, &ask).await)?, summary_bytes))
+        Ok(in_order(all_of(self.peers.scatter(routes, SLOW_HEDGE_DELAY, &ask).await)?, bytes_if_any))
     }
 
-    pub(super) async fn summarise_places(&self, places: Vec<(Position, u32)>) -> Result<Vec<Summary>> {
+    pub(super) async fn summarise_places(
+        &self,
+        places: Vec<(Position, u32)>,
+        phrases: Option<Phrases>,
+    ) -> Result<Vec<Option<Summary>>> {
+        let phrases = Arc::new(phrases);
         let (mut answer, mut packs) =
-            (Filling::new(summary_bytes), Picker::new(self, places.iter().map(|it| it.0)));
+            (Filling::new(bytes_if_any), Picker::new(self, places.iter().map(|it| it.0)));
         for (position, place) in places {
-            let signed = if position.number == 0 {
-                Signed::clone(&self.genesis)
+            let op = if position.number == 0 {
+                self.genesis.bytes.clone()
             } else {
                 let Some(op) = packs.pack(position).await?.ops.get(place as usize).cloned() else {
                     fail!(Corrupt, "an operation is not where the index says"; "verify the repository");
                 };
-                crate::work::sized(op.len(), move || Signed::decode(op)).await?
+                op
             };
-            if !answer.add(summary(&signed, position)) {
+            let phrases = phrases.clone();
+            if !answer.add(crate::work::sized(op.len(), move || summary_if(op, position, &phrases)).await?) {
                 break;
             }
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Summary;
@@ -28,6 +29,25 @@ pub struct LogFilter {
     pub by_date: bool,
     /// Finds the operations on branches, and no others. It does not go with a scope, a file or `by_date`.
     pub on_branches: bool,
+    /// Its message has one of these.
+    pub phrases: Option<Phrases>,
+}
+
+/// Some texts to look for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Phrases(
+    #[serde(deserialize_with = "codec::cut_short::<{ Phrases::MOST }, _, _, _>")] pub Vec<Bytes>,
+);
+
+impl Phrases {
+    /// A node passes over any more.
+    pub const MOST: usize = 64;
+
+    pub fn any_in(&self, text: &str) -> bool {
+        let is_in =
+            |it: &Bytes| it.len() <= text.len() && memchr::memmem::find(text.as_bytes(), it).is_some();
+        self.0.iter().any(is_in)
+    }
 }
 
 /// An operation is on time if its stamp is within so many milliseconds of its pack's time. Imported ones are not.

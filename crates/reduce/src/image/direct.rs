@@ -1,12 +1,13 @@
 //! The patches that an image takes without its track, and the questions that it can answer about edits.
 
-use alloc::{vec, vec::Vec};
+use alloc::{borrow::Cow, vec, vec::Vec};
 use core::ops::Range;
 
 use ogv_core::{
     Age, ConflictId, ConflictKind, Edit, EditId, Fate, Hunk, Manner, OpId, Patch, Piece, Receipt, Role,
     Source, Span, TrackKind,
 };
+use smallvec::SmallVec;
 
 use super::list::Listed;
 use super::step::{Known, Splice, Step, known_at};
@@ -20,6 +21,9 @@ const MOST_PENDING: usize = 16;
 const MOST_SEARCHING: usize = 1 << 18;
 /// The file, the deepest edit, and the makers of two gaps. Most are among the recent entries, and need no search.
 const PARENTS_OF_AN_ENTRY: usize = 4;
+
+/// Most edits have one hunk.
+type Places = SmallVec<[Range<u32>; 2]>;
 
 /// A patch's one edit on the content track, if that has hunks, and settles, keeps and credits nothing.
 fn plain_edit(patch: &Patch) -> Option<(u32, &Edit)> {
@@ -194,13 +198,13 @@ impl Image {
         (knows_all && is_quick || depth == most).then_some(depth)
     }
 
-    fn places_of_pending(&self, pending: &Pending) -> Option<Vec<Range<u32>>> {
+    fn places_of_pending(&self, pending: &Pending) -> Option<Places> {
         self.places_of(pending.id(), pending.edit(), pending.turn)
     }
 
     /// The numbers in the file of the gaps that each hunk spends, if they are well formed, write only text, and meet
     /// no other edit, applied or held. For an entry, which needs its `turn`, it is the gap that its lines go before.
-    fn places_of(&self, id: EditId, edit: &Edit, turn: Option<u64>) -> Option<Vec<Range<u32>>> {
+    fn places_of(&self, id: EditId, edit: &Edit, turn: Option<u64>) -> Option<Places> {
         let (hunks, is_entry) = (edit.hunks(), edit.is_entry());
         let contest = self.contest.as_ref().filter(|_| !is_entry);
         let watched = contest.map_or(Some(&[][..]), |contest| contest.watched.as_deref())?;
@@ -215,7 +219,7 @@ impl Image {
             return None;
         }
         let (total, mut size, mut places) =
-            (self.gaps.iter().map(|run| run.count).sum::<u32>(), self.size, Vec::new());
+            (self.gaps.iter().map(|run| run.count).sum::<u32>(), self.size, Places::new());
         for hunk in hunks {
             let place = match is_entry {
                 true => self.place_of_entry(turn?, id, &hunk.spends[0]).map(|at| at..at + 1)?,
@@ -270,8 +274,8 @@ impl Image {
     }
 
     fn apply(&mut self, known: Known, edit: &Edit, places: &[Range<u32>]) {
-        let (hunks, mut sources) = (edit.hunks(), vec![known]);
-        let (mut numbered, mut first_line) = (Vec::with_capacity(hunks.len()), 0);
+        let (hunks, mut sources) = (edit.hunks(), SmallVec::from_buf([known]));
+        let (mut numbered, mut first_line) = (SmallVec::<[_; 2]>::with_capacity(hunks.len()), 0);
         for ((index, hunk), place) in (0..).zip(hunks).zip(places) {
             let lines = hunk.lines.iter().map(Piece::line_count).sum();
             numbered.push((
@@ -284,12 +288,17 @@ impl Image {
         }
         // In the order of the file, so that a line without its newline comes last in the text.
         numbered.sort_unstable_by_key(|(place, _, first_gap, _)| (place.start, *first_gap));
-        let (mut splices, mut text, mut grown) = (Vec::with_capacity(hunks.len()), Vec::new(), 0u32);
+        let (mut splices, mut text, mut grown) =
+            (Vec::with_capacity(hunks.len()), Cow::Borrowed(&[][..]), 0u32);
         let total = self.gaps.iter().map(|run| run.count).sum::<u32>();
         for (place, hunk, first_gap, lines) in numbered {
             for piece in &hunk.lines {
                 let Piece::Text(bytes) = piece else { unreachable!("its places were found") };
-                text.extend_from_slice(bytes);
+                if text.is_empty() {
+                    text = Cow::Borrowed(&bytes[..])
+                } else {
+                    text.to_mut().extend_from_slice(bytes)
+                }
             }
             if place.end == total && (lines.count > 0 || place.len() > 1) {
                 self.ending = if lines.count > 0 { ending_of(&text) } else { Ending::Whole };
@@ -311,7 +320,7 @@ impl Image {
             });
             grown = grown.wrapping_add(lines.count + 1).wrapping_sub(spent);
         }
-        self.push(&Step { sources: sources.into(), splices, text: text.into(), ..Step::default() });
+        self.push(&Step { sources: Cow::Borrowed(&sources), splices, text, ..Step::default() });
     }
 
     /// The last gap has the number 1.

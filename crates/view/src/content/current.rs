@@ -17,8 +17,9 @@ const QUICK_LINKS: usize = 16;
 const QUICK_LOAD_LINKS: usize = 8;
 /// With so many conflicts open, a file's track is needed again at once, so it takes every patch as that comes.
 const CROWDED: u32 = 4;
-/// A file is stashed once loading it has taken so many links, each of which may be a read of the disk.
-const STASHED_LINKS: usize = 3;
+/// A file is stashed once loading it has taken so many links, each of which may be a read of the disk. One change
+/// brings four, and must not cost a page.
+const STASHED_LINKS: usize = 5;
 
 impl Contents {
     /// Brings `loaded` to the ends of the chains of `file`, unless that takes more than `effort`.

@@ -163,8 +163,9 @@ fn a_backup_keeps_branches_reviews_and_rules_and_an_import_does_not_get_round_th
             [first, restored].map(|ogv| ogv.json(question)).map(|mut it| (it["token"].take(), it).1);
         assert_eq!(was, is);
     }
-    restored.write("in/src/direct", "true\n");
-    assert!(restored.run(&["import", "in"]).stderr.contains("is protected"));
+    restored.ok(&["clone", &cluster.nodes[0].url, "copy"]);
+    restored.write("copy/src/direct", "true\n");
+    assert!(restored.cd("copy").run(&["land", "-m", "Direct"]).stderr.contains("is protected"));
     restored.ok(&["submit", "open"]);
     restored.ok(&["verify"]);
 

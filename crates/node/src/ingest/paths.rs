@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use ogv_core::api::{Reading, Target};
 use ogv_core::branch::scope_in_words;
 use ogv_core::{
-    Body, Code, Cut, Edit, EditId, Fate, FileId, Limits, Listing, OpId, RepoPath, Result, Signed, Wanted,
-    fail,
+    Body, Code, Cut, Edit, EditId, Fate, FileId, Limits, Listing, Manner, OpId, RepoPath, Result, Signed,
+    Wanted, fail,
 };
 use ogv_view::{Catalog, Guard, Snapshot};
 
@@ -163,7 +163,7 @@ impl PathCheck<'_> {
     async fn is_an_admins_drop(&self, file: FileId, edit: &Edit) -> Result<bool> {
         let live = self.context.live;
         let is_admin = live.view.catalog().author(self.author).is_some_and(|it| it.grant.admin);
-        if !(is_admin && edit.hunks().is_empty() && edit.entry().is_none()) {
+        if !(is_admin && edit.hunks().is_empty()) || matches!(edit, Edit::Create { .. }) {
             return Ok(false);
         }
         let fates = edit.settles().iter().chain(edit.keeps()).map(|it| it.op).collect();
@@ -176,6 +176,10 @@ impl PathCheck<'_> {
                 || *edit == view.source(view.named_by).edit && view.entry.is_some()
         };
         Ok(match edit {
+            // A decision over a path names its holder again.
+            Edit::Name { change: Some(change), terms, .. } if change.entry.is_some() => {
+                view.in_tree && change.entry == view.entry && terms.manner == Manner::Plain
+            }
             Edit::Name { change: Some(_), .. } => !view.in_tree && !view.last_entry.is_note(),
             _ => edit.keeps().iter().all(is_applied) && !edit.settles().iter().any(is_applied),
         })

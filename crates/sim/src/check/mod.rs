@@ -274,8 +274,10 @@ impl<'a> Truth<'a> {
             };
             let own = self.signed(edit.op).map(|signed| &signed.op).filter(|op| !op.is_claimed());
             let is_entry = own.is_some_and(|op| op.edits()[edit.index as usize].is_entry());
+            let has_met_delete = view.entry.is_none()
+                && matches!(fate, Fate::Open(id) if view.conflict(*id).is_some_and(|it| it.kind == ogv_core::ConflictKind::DeletedAndEdited));
             ensure!(
-                !is_entry || *fate == Fate::Applied,
+                !is_entry || *fate == Fate::Applied || has_met_delete,
                 "Lists: the entry {edit:?} is {fate:?}, in {:?}",
                 view.entry
             );

@@ -27,6 +27,7 @@ These replace what the pages below say on the same subjects.
 | [Notes for directory moves](notes-for-directory-moves.md) | How a late file learns of a move |
 | [Laying a branch](laying-a-branch.md) | How edits are put over main, merged three ways, and kept in a working copy |
 | [A branch is read through a lens](reading-a-branch.md) | How every reader works on a branch, and none reads main in its place |
+| [The gate and the queue](the-gate-and-the-queue.md) | How nodes keep unreviewed lines out of protected paths |
 | [A list's entry is an edit that cannot conflict](entries.md) | Insertions that cannot conflict |
 | [A list is replayed to place its gone lines](gone-lines-in-lists.md) | Where an undo puts a line back among entries |
 | [A line with no newline keeps its place](a-lent-newline.md) | Why no two lines of a list change their order |

@@ -25,6 +25,7 @@ mod queries;
 mod request;
 mod retry;
 mod routes;
+mod spread;
 mod submit;
 mod tuning;
 

@@ -14,7 +14,8 @@ use tokio::time::Instant;
 
 use crate::alarm::Alarm;
 use crate::health::Health;
-use crate::tuning::{BULK_BYTES, BULK_FILES, CALL_PING, OVERLOAD_MEMORY, POLL_PING, SMALL_FRAME, WATCH_PING};
+use crate::spread::Spread;
+use crate::tuning::*;
 
 /// A key, and the ticket that it has been given.
 pub(crate) struct Bearer {
@@ -34,6 +35,9 @@ pub(crate) struct Peer {
     usual: Line,
     /// Where several keys share the connection, megabytes travel on a second, so that no small call waits behind them.
     bulk: Line,
+    /// Where they make many calls, they are also spread over these.
+    more: OnceLock<Box<[Line]>>,
+    spread: Spread,
     first_key: OnceLock<PublicKey>,
     is_shared: AtomicBool,
     /// Kept apart from writes, because a node with a stalled disk or group still answers reads.
@@ -63,11 +67,12 @@ impl Bearer {
 
 impl Peer {
     pub(crate) fn new(link: Link) -> Arc<Self> {
-        let line = |link| Line { link, proved: Mutex::default() };
-        let (first_key, is_shared, reads, writes, overloaded) = Default::default();
+        let (more, spread, first_key, is_shared, reads, writes, overloaded) = Default::default();
         Arc::new(Self {
-            bulk: line(link.twin()),
-            usual: line(link),
+            bulk: Line::new(link.twin()),
+            usual: Line::new(link),
+            more,
+            spread,
             first_key,
             is_shared,
             reads,
@@ -90,19 +95,38 @@ impl Peer {
 
     /// When a large call or answer last made progress.
     pub(crate) fn transferred(&self) -> Option<Instant> {
-        [&self.usual, &self.bulk].iter().filter_map(|line| line.proved.lock().as_ref()?.transferred()).max()
+        let lines = [&self.usual, &self.bulk].into_iter().chain(self.more.get().into_iter().flatten());
+        lines.filter_map(|line| line.proved.lock().as_ref()?.transferred()).max()
     }
 
     /// The connection for `key` to send `chain` on.
     pub(crate) fn line(&self, key: PublicKey, chain: &Chain) -> &Line {
-        if *self.first_key.get_or_init(|| key) != key {
+        if *self.first_key.get_or_init(|| key) != key && !self.is_shared.load(Relaxed) {
             self.is_shared.store(true, Relaxed);
         }
-        if self.is_shared.load(Relaxed) && is_bulky(chain) { &self.bulk } else { &self.usual }
+        if self.is_shared.load(Relaxed) && is_bulky(chain) {
+            return &self.bulk;
+        }
+        self.numbered(usize::from(key.0[0]) % self.spread.lines())
+    }
+
+    fn numbered(&self, number: usize) -> &Line {
+        let more = || (1..LINES).map(|_| Line::new(self.link().twin())).collect();
+        number.checked_sub(1).map_or(&self.usual, |at| &self.more.get_or_init(more)[at])
+    }
+
+    pub(crate) fn note_answer(&self) {
+        if self.is_shared.load(Relaxed) {
+            self.spread.note_answer(|number| self.numbered(number).link.ready().is_some());
+        }
     }
 }
 
 impl Line {
+    fn new(link: Link) -> Self {
+        Self { link, proved: Mutex::default() }
+    }
+
     /// Sends `chain` on `rpc`, which is this line's connection.
     pub(crate) async fn call(
         &self,

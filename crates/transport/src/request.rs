@@ -7,14 +7,14 @@ use std::time::Duration;
 use futures::future::{BoxFuture, TryFutureExt};
 use ogv_core::api::{Aim, Answers, Approach, Call, Chain, Pace, Query, Reply, Request, Response};
 use ogv_core::{Code, Error, NodeId, Placement, Result, Token, fail};
-use ogv_net::hedged_by;
+use ogv_net::{Link, hedged_by};
 use parking_lot::Mutex;
 use rand::Rng;
 use smallvec::{SmallVec, smallvec};
 use tokio::time::{Instant, sleep};
 
 use crate::overdue::Watch;
-use crate::peer::{Attempt, Peer, bytes_saved, patience_for_poll};
+use crate::peer::{Attempt, Line, Peer, bytes_saved, patience_for_poll};
 use crate::retry::Retry;
 use crate::routes::{Purpose, Route, Routes, Turn};
 use crate::tuning::{LAYOUT_AGE, SMALL_WRITE, WATCH};
@@ -31,9 +31,9 @@ struct Plan {
 
 /// What has become of one node in a round.
 #[derive(Clone, Copy)]
-enum Trial {
+enum Trial<'a> {
     Unasked,
-    Asked,
+    Asked(&'a Link),
     Failed,
 }
 
@@ -129,11 +129,11 @@ impl Client {
         let (nodes, hedges) = (&nodes, &self.cluster.0.hedges);
         let is_home = |node| routes.is_in(node, self.turn.region);
         let trials = &Mutex::new(SmallVec::<[_; 8]>::from_elem(Trial::Unasked, nodes.len()));
-        let link_to = |node| &routes.peer(node).line(self.key().public(), chain).link;
+        let line_to = |node| routes.peer(node).line(self.key().public(), chain);
         let may_answer = move |(&node, trial): (&NodeId, &Trial)| match trial {
             _ if !is_home(node) => false,
-            Trial::Unasked => link_to(node).current().is_some(),
-            Trial::Asked => !link_to(node).is_silent(),
+            Trial::Unasked => line_to(node).link.current().is_some(),
+            Trial::Asked(link) => !link.is_silent(),
             Trial::Failed => false,
         };
         let is_regional = routes.layout.layout.placement == Placement::Regional;
@@ -142,11 +142,11 @@ impl Client {
         }
         let attempt = |rank: usize| {
             let (node, sent) = (nodes[rank], Instant::now());
-            let peer = routes.peer(node);
-            trials.lock()[rank] = Trial::Asked;
+            let (peer, line) = (routes.peer(node), line_to(node));
+            trials.lock()[rank] = Trial::Asked(&line.link);
             let watch = Watch {
                 peer,
-                link: link_to(node),
+                link: &line.link,
                 hedges,
                 pace: plan.pace,
                 bytes_saved: plan.bytes_saved,
@@ -163,18 +163,18 @@ impl Client {
             let call = async move {
                 // Both sides of a cut would save it, and the other would never hear what became of it.
                 let is_in_hand = |(other, (&id, trial)): (usize, (&NodeId, &Trial))| {
-                    matches!(trial, Trial::Asked) && (is_home(id) || other < rank) && !link_to(id).is_silent()
+                    matches!(trial, Trial::Asked(link) if !link.is_silent()) && (is_home(id) || other < rank)
                 };
                 let is_bound = is_regional && plan.bytes_saved.is_some() && !is_home(node);
                 while is_bound && nodes.iter().zip(&*trials.lock()).enumerate().any(is_in_hand) {
                     sleep(WATCH).await;
                 }
                 let attempt = Attempt { approach, is_repeat: false, avoid };
-                let answers = self.attempt(peer, plan, attempt, chain, retry).await?;
+                let answers = self.attempt((peer, line), plan, attempt, chain, retry).await?;
                 let copies = retry.copies.count();
                 if let Some(delay) = admission_delay(&answers) {
                     // An earlier node may still answer in that time.
-                    let is_asked = |trial: &Trial| matches!(trial, Trial::Asked);
+                    let is_asked = |trial: &Trial| matches!(trial, Trial::Asked(_));
                     while retry.began.elapsed() < delay && trials.lock()[..rank].iter().any(is_asked) {
                         sleep(WATCH).await;
                     }
@@ -213,11 +213,9 @@ impl Client {
         if last.is_some_and(|last| region(last) != region(node)) && !chain.token.packs.covers(&token.packs) {
             let check = Chain { token, exact: false, calls: vec![Call::Authors { grants: Vec::new() }] };
             let attempt = Attempt { approach: Approach::default(), is_repeat: false, avoid: None };
-            let retry = Retry::new(self.timeout);
-            retry
-                .alarm
-                .waking(pin!(self.attempt(routes.peer(node), self.plan(&check), attempt, &check, &retry)))
-                .await?;
+            let (retry, peer) = (Retry::new(self.timeout), routes.peer(node));
+            let to = (peer, peer.line(self.key().public(), &check));
+            retry.alarm.waking(pin!(self.attempt(to, self.plan(&check), attempt, &check, &retry))).await?;
         }
         *self.session.last_node.lock() = Some(node);
         Ok(())
@@ -225,13 +223,13 @@ impl Client {
 
     async fn attempt(
         &self,
-        peer: &Peer,
+        (peer, line): (&Peer, &Line),
         plan: Plan,
         attempt: Attempt,
         chain: &Chain,
         retry: &Retry,
     ) -> Result<Answers> {
-        let (line, member) = (peer.line(self.key().public(), chain), self.cluster.0.crowd.join());
+        let member = self.cluster.0.crowd.join();
         let mut sent = Instant::now();
         let outcome = async {
             let rpc = line.link.rpc().await?;
@@ -277,6 +275,7 @@ impl Client {
             _ => health.note_answer(),
         }
         let (mut answers, took) = (outcome?, sent.elapsed());
+        peer.note_answer();
         self.cluster.0.authors.learn(std::mem::take(&mut answers.authors));
         match (admission_delay(&answers), plan.bytes_saved) {
             // It may have waited to get in, which says nothing of how soon a ping is answered.

@@ -47,6 +47,11 @@ pub const CLOCK_SLACK: u64 = 10;
 /// Where keys share a connection, a call for so many files or with so many bytes travels on a second.
 pub const BULK_FILES: usize = 16;
 pub const BULK_BYTES: usize = 256 << 10;
+/// They are spread over one more connection for every so many answers a second, up to this many in all.
+pub const CALLS_PER_LINE: f64 = 5000.0;
+pub const LINES: usize = 8;
+/// That rate is measured over so many answers.
+pub const SPREAD_SAMPLE: usize = 1024;
 /// A node takes a frame of this size from a stranger.
 pub const SMALL_FRAME: usize = 1000;
 /// What goes in one write, unless one operation is larger.

@@ -166,6 +166,24 @@ async fn a_checkout_gets_a_connection_of_its_own_only_where_keys_share_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn busy_keys_are_spread_over_connections_and_still_leave_a_frozen_node_at_once() {
+    let (script, client) = Script::start().await;
+    let keys = (0..64).map(|n| client.cluster().client_for(SecretKey::from_seed([n; 32]), OpId::default()));
+    let keys = Vec::from_iter(keys);
+    let all_read = || join_all(keys.iter().map(async |each| each.call(read_in(0)).await.unwrap()));
+    for _ in 0..200 {
+        all_read().await;
+    }
+    let dialled = script.dialled.lock().clone();
+    assert!(dialled.len() > 3 && dialled.iter().all(|&node| node == 1), "{dialled:?}");
+
+    script.moods.lock()[1] = Mood::Frozen;
+    let began = Instant::now();
+    all_read().await;
+    assert!(began.elapsed() < Duration::from_millis(300), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_that_reaches_both_sides_of_a_cut_stays_on_its_own() {
     let (script, client) = Script::start().await;
     let after = |millis| Mood::CutOff(Instant::now() + Duration::from_millis(millis));

@@ -138,7 +138,7 @@ impl Sender {
     /// Queues `head` and `body` as one message.
     pub(crate) async fn feed(&mut self, head: &[u8], body: Bytes) -> Result<()> {
         match &mut self.0 {
-            Outlet::Socket(writer) => writer.feed(head, &body).await.map_err(|_| closed()),
+            Outlet::Socket(writer) => writer.feed(head, body).await.map_err(|_| closed()),
             Outlet::Memory(channel) => {
                 let message = if head.is_empty() { body } else { [head, &body].concat().into() };
                 channel.send(message).await.map_err(|_| closed())

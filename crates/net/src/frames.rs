@@ -5,6 +5,7 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, BufRead, IoSlice, Write};
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -42,7 +43,7 @@ pub(crate) fn split(stream: TlsStream) -> (FrameReader, FrameWriter) {
     let unread = decrypt(&mut session, &[]).unwrap_or_default();
     let (session, (read, write)) = (Arc::new(Mutex::new(session)), socket.into_split());
     let reader = FrameReader { socket: read, session: session.clone(), unread, part: Vec::new() };
-    (reader, FrameWriter { socket: write, session, pending: Vec::new() })
+    (reader, FrameWriter { socket: write, session, pending: Vec::new(), heads: Vec::new(), bytes: 0 })
 }
 
 pub(crate) struct FrameReader {
@@ -142,35 +143,42 @@ fn decrypt(session: &mut rustls::Connection, mut sealed: &[u8]) -> Option<Bytes>
 pub(crate) struct FrameWriter {
     socket: OwnedWriteHalf,
     session: Session,
-    /// Small messages are encrypted together.
-    pending: Vec<u8>,
+    /// Small messages are encrypted together. Each piece of a body follows its own part of `heads`.
+    pending: Vec<(Range<usize>, Bytes)>,
+    heads: Vec<u8>,
+    bytes: usize,
 }
 
 impl FrameWriter {
-    pub(crate) async fn feed(&mut self, head: &[u8], mut body: &[u8]) -> io::Result<()> {
+    pub(crate) async fn feed(&mut self, head: &[u8], mut body: Bytes) -> io::Result<()> {
         let length = u32::try_from(head.len() + body.len()).map_err(io::Error::other)?;
-        self.pending.reserve(4 + head.len() + body.len().min(WRITE_BYTES));
-        self.pending.extend_from_slice(&length.to_le_bytes());
-        self.pending.extend_from_slice(head);
-        while self.pending.len() + body.len() >= WRITE_BYTES {
-            let piece;
-            (piece, body) = body.split_at(WRITE_BYTES.saturating_sub(self.pending.len()));
-            self.send(piece).await?;
+        let start = self.heads.len();
+        self.heads.extend(length.to_le_bytes().iter().chain(head));
+        let mut head = start..self.heads.len();
+        self.bytes += head.len();
+        while self.bytes + body.len() >= WRITE_BYTES {
+            let piece = body.split_to(WRITE_BYTES.saturating_sub(self.bytes));
+            self.pending.push((std::mem::take(&mut head), piece));
+            self.flush().await?;
         }
-        self.pending.extend_from_slice(body);
+        self.bytes += body.len();
+        self.pending.push((head, body));
+        Ok(())
+    }
+
+    /// Encrypts what is pending, which is the only copy that is made of it.
+    fn seal(&mut self) -> io::Result<()> {
+        let (pending, heads) = (std::mem::take(&mut self.pending), std::mem::take(&mut self.heads));
+        self.bytes = 0;
+        let pieces = pending.iter().flat_map(|(head, body)| [&heads[head.clone()], &body[..]]);
+        let pieces = Vec::from_iter(pieces.map(IoSlice::new));
+        let taken = self.session.lock().writer().write_vectored(&pieces)?;
+        assert_eq!(taken, pieces.iter().map(|it| it.len()).sum(), "the session's buffer has no limit");
         Ok(())
     }
 
     pub(crate) async fn flush(&mut self) -> io::Result<()> {
-        self.send(&[]).await
-    }
-
-    /// Sends what is pending, and then `more`.
-    async fn send(&mut self, more: &[u8]) -> io::Result<()> {
-        let pending = std::mem::take(&mut self.pending);
-        let taken = self.session.lock().writer().write_vectored(&[&pending, more].map(IoSlice::new))?;
-        assert_eq!(taken, pending.len() + more.len(), "the session's buffer has no limit");
-        drop(pending);
+        self.seal()?;
         while self.session.lock().wants_write() {
             let written = self.session.lock().write_tls(&mut Unblocked(&self.socket));
             match written {

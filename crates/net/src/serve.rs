@@ -1,6 +1,7 @@
 //! The answering end of a connection.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -131,47 +132,60 @@ where
                 shared.budget.clone().acquire_many_owned(charge).await.ok()?
             }
         };
-        let (work, debt) =
-            (handler(request, Caller { shared, number }), Debt { shared: shared.clone(), paid: false });
-        waiting.0.push_back(Box::pin(async move { debt.pay(number, work.await, permit) }));
+        let debt = Debt { shared: shared.clone(), number, permit: Some(permit), paid: false };
+        let work = Box::pin(handler(request, Caller { shared, number }));
+        waiting.0.push_back(Request { work, answer: Poll::Pending, debt });
     }
+}
+
+struct Request {
+    work: BoxFuture<'static, Bytes>,
+    answer: Poll<Bytes>,
+    debt: Debt,
 }
 
 /// Requests that have been read and not started. Bounded by the budget.
-struct Waiting(VecDeque<BoxFuture<'static, ()>>);
+struct Waiting(VecDeque<Request>);
 
 impl Waiting {
+    /// None runs on the connection's task, where one that waited for a lock would hold up all others. The last task that
+    /// is spawned runs next on this thread, so a few requests wake no other.
     fn start(&mut self, most: usize) {
         let mut left = most.min(self.0.len());
-        // A busy connection's task has enough to do with reading and writing.
-        let is_busy = left > BATCH;
-        while is_busy && left > 0 {
+        while left > 0 {
             let batch = Vec::from_iter(self.0.drain(..BATCH.min(left)));
             left -= batch.len();
-            tokio::spawn(async move { batch.into_iter().for_each(begin) });
+            tokio::spawn(answer_together(batch));
         }
-        self.0.drain(..left).for_each(begin);
     }
 }
 
-/// Most answers are ready at once. A task for each would wake another thread, which costs more.
-fn begin(mut request: BoxFuture<'static, ()>) {
-    if (&mut request).now_or_never().is_none() {
-        tokio::spawn(request);
-    }
+/// Requests that came together mostly wait for the same things, so they share a task and its wake-ups.
+async fn answer_together(mut batch: Vec<Request>) {
+    poll_fn(|cx| {
+        batch.iter_mut().for_each(|request| request.answer = request.work.as_mut().poll(cx));
+        // Only now, since no other thread can take a task that this one wakes until this one rests.
+        for Request { answer, debt, .. } in batch.extract_if(.., |request| request.answer.is_ready()) {
+            _ = answer.map(|answer| debt.pay(answer));
+        }
+        if batch.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await
 }
 
 /// An answer that is owed. If it cannot be given the connection closes, so that no caller waits for ever.
 struct Debt {
     shared: Arc<Shared>,
+    number: u64,
+    permit: Option<OwnedSemaphorePermit>,
     paid: bool,
 }
 
 impl Debt {
-    fn pay(mut self, number: u64, answer: Bytes, permit: OwnedSemaphorePermit) {
+    fn pay(mut self, answer: Bytes) {
         self.paid = answer.len() <= BODY_BYTES
             && self.shared.unread.fetch_add(answer.len(), Relaxed) <= UNREAD_BYTES
-            && self.shared.answers.send((number, answer, Some(permit))).is_ok();
+            && self.shared.answers.send((self.number, answer, self.permit.take())).is_ok();
     }
 }
 

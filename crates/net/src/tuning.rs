@@ -44,7 +44,7 @@ pub const CONNECTION_BYTES: usize = 2 * FRAME_BYTES;
 pub const REQUESTS: usize = 8192;
 /// Requests started in one turn, so that the node's own tasks never stand behind a long queue of them.
 pub const STARTS: usize = 64;
-/// Requests that one task begins. The rest go to other tasks, or a busy connection could use only one core.
+/// Requests that share a task. The rest go to other tasks, or a busy connection could use only one core.
 pub const BATCH: usize = 8;
 /// A caller that leaves this many bytes of answers unread loses its connection.
 pub const UNREAD_BYTES: usize = 4 * FRAME_BYTES;

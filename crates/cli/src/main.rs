@@ -1,5 +1,6 @@
 //! The `ogv` command. This is the only crate that prints.
 
+mod allocator;
 mod commands;
 mod context;
 mod describe;
@@ -21,9 +22,6 @@ use clap::parser::ValueSource;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::context::Context;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Version control for fleets of coding agents.
 #[derive(Parser)]
@@ -81,11 +79,14 @@ fn parse() -> Result<Cli, clap::Error> {
 }
 
 fn main() -> ExitCode {
-    startup::refuse_huge_pages();
+    let huge_pages = allocator::refuse_huge_pages();
     let Cli { command, context } = match parse() {
         Ok(cli) => cli,
         Err(usage) => return failure::report_usage(&usage),
     };
+    if command.serves_load() {
+        huge_pages.restore();
+    }
     let runtime = startup::runtime(command.network_threads()).map_err(Into::into);
     let outcome = runtime.and_then(|runtime| runtime.block_on(command.run(&context)));
     // A command may have failed for a token that was mistyped, which no later one must wait for.

@@ -141,4 +141,9 @@ impl Command {
             _ => None,
         }
     }
+
+    /// Whether it runs a node or a load, or starts processes that do.
+    pub fn serves_load(&self) -> bool {
+        matches!(self, Self::Bench(_) | Self::Demo(_) | Self::Serve(_) | Self::Cluster(_) | Self::Node(_))
+    }
 }

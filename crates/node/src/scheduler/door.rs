@@ -333,6 +333,27 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_view_that_stalls_is_no_overload_while_threads_are_idle_but_one_that_stays_behind_is() {
+        for (catches_up, occupancy, is_overloaded) in
+            [(true, 0.2, false), (true, 0.95, true), (false, 0.2, true)]
+        {
+            let door = Door::new(1);
+            let _places = Vec::from_iter((0..100).map(|_| door.place()));
+            door.note_occupancy(occupancy);
+            for probe in 0..600 {
+                sleep(PROBE).await;
+                match probe % 60 {
+                    ..20 => door.note(Queue::View, Duration::from_millis(400)),
+                    _ if catches_up => door.note(Queue::View, Duration::from_millis(5)),
+                    _ => {}
+                }
+                _ = (door.enter_to_write(Duration::ZERO), door.tick());
+            }
+            assert_eq!(door.has_window(), is_overloaded, "{catches_up} at {occupancy}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_wait_for_a_thread_is_overload_unless_calls_are_too_few_to_be_its_cause() {
         for (in_hand, is_overloaded, takes_writes) in
             [(5, false, true), (100, true, true), (5000, true, false)]

@@ -58,6 +58,10 @@ pub const LONGEST_SAMPLE: Duration = Duration::from_millis(100);
 pub const FEWEST_SAMPLES: f64 = 3.0;
 /// A read that follows a write waits for the feed. Past this, that is taken to be a queue.
 pub const FEED_TIME: Duration = Duration::from_millis(150);
+/// With idle threads, a shorter queue for the view or for a turn is taken for a stall, which passes by itself.
+pub const STALL: Duration = Duration::from_millis(400);
+/// A tick in which no more than this share of the calls in hand is read back says as little about that queue.
+pub const FEW_ENDED: f64 = 0.05;
 /// New work counts in the window for this long after it is let in. A read ends at once, and its write is yet to come.
 pub const FOLLOW_UP: Duration = Duration::from_millis(25);
 /// Writes are put off once so many windows are in hand, and at least so many calls.

@@ -4,7 +4,8 @@
 //! longer than the target, and grows while they do not. Calls that only wait, as for another region, make it grow.
 //!
 //! When other programs have the cores, even an idle thread is slow to start. Fewer calls would not shorten that wait, so
-//! it counts only as far as the node's threads have work.
+//! it counts only as far as the node's threads have work. Nor would they shorten a stall of the view or of slow work, so
+//! with idle threads a queue for those counts only once it has lasted.
 
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ pub struct Window {
     steered: Instant,
     /// The seconds that calls and jobs have queued since then, and their number.
     queued: [(f64, f64); QUEUES],
+    /// For how long the queue for the view or for a turn has been above the target, without a break.
+    backed_up: Duration,
     /// The seconds that work spends in all the queues, smoothed.
     delay: f64,
     /// For how long that has mostly been above the target.
@@ -48,8 +51,8 @@ pub enum Queue {
 
 impl Window {
     pub fn new(now: Instant) -> Self {
-        let (size, queued, delay, standing, peak) = Default::default();
-        Self { size, steered: now, queued, delay, standing, peak, filled: now, occupancy: 1.0 }
+        let (size, queued, backed_up, delay, standing, peak) = Default::default();
+        Self { size, steered: now, queued, backed_up, delay, standing, peak, filled: now, occupancy: 1.0 }
     }
 
     /// `None` unless the node is overloaded.
@@ -62,15 +65,9 @@ impl Window {
     }
 
     pub fn note(&mut self, queue: Queue, time: Duration) {
-        let (time, weight) = match queue {
-            Queue::View => (time.saturating_sub(FEED_TIME), 1.0),
-            Queue::Turn => (time, 1.0),
-            Queue::Connection | Queue::Thread | Queue::Job => {
-                (time, ((self.occupancy - BUSY.start()) / (BUSY.end() - BUSY.start())).clamp(0.0, 1.0))
-            }
-        };
+        let time = if matches!(queue, Queue::View) { time.saturating_sub(FEED_TIME) } else { time };
         let (seconds, count) = &mut self.queued[queue as usize];
-        (*seconds, *count) = (*seconds + weight * time.min(LONGEST_SAMPLE).as_secs_f64(), *count + 1.0);
+        (*seconds, *count) = (*seconds + time.min(LONGEST_SAMPLE).as_secs_f64(), *count + 1.0);
     }
 
     pub fn has_room(&mut self, in_hand: usize, now: Instant) -> bool {
@@ -86,7 +83,19 @@ impl Window {
     pub fn steer(&mut self, now: Instant) -> Option<Duration> {
         let span = Some(now - self.steered).filter(|&span| span >= TICK)?;
         let (queued, peak) = (std::mem::take(&mut self.queued), std::mem::take(&mut self.peak) as f64);
-        let delay: f64 = queued.iter().map(|(seconds, count)| seconds / count.max(FEWEST_SAMPLES)).sum();
+        let [connection, thread, view, turn, job] =
+            queued.map(|(seconds, count)| seconds / count.max(FEWEST_SAMPLES));
+        // A view that is far behind applies long batches, and few reads end between them.
+        let is_mid_batch = queued[Queue::View as usize].1 < peak * FEW_ENDED;
+        let is_backed_up = view + turn > TARGET;
+        self.backed_up = match is_backed_up {
+            true => (self.backed_up + span.min(2 * TICK)).min(2 * STALL),
+            false if is_mid_batch => self.backed_up.saturating_sub(span.mul_f64(FEW_ENDED)),
+            false => Duration::ZERO,
+        };
+        let busy = ((self.occupancy - BUSY.start()) / (BUSY.end() - BUSY.start())).clamp(0.0, 1.0);
+        let lasting = if self.backed_up >= STALL { 1.0 } else { busy };
+        let delay = busy * (connection + thread + job) + lasting * (view + turn);
         let kept = SMOOTHING / (SMOOTHING + span.as_secs_f64());
         (self.steered, self.delay) = (now, kept * self.delay + (1.0 - kept) * delay);
         // A pause of the whole process is not a long time of overload.
@@ -98,12 +107,22 @@ impl Window {
         self.size = match self.size {
             None if self.standing < ONSET => None,
             None => {
+                tracing::info!(
+                    in_hand = peak,
+                    self.occupancy,
+                    connection,
+                    thread,
+                    view,
+                    turn,
+                    job,
+                    "overloaded"
+                );
                 self.filled = now;
                 Some(peak)
             }
             Some(_) if now - self.filled > CALM && self.standing.is_zero() => None,
             Some(size) if factor < 1.0 => Some((size.min(peak) * factor).max(LEAST_WINDOW)),
-            Some(size) if now - self.filled <= span => Some(size * factor),
+            Some(size) if now - self.filled <= span && !is_backed_up => Some(size * factor),
             size => size,
         };
         Some(span)

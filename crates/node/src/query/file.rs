@@ -135,12 +135,26 @@ impl Query {
     ) -> Result<Files> {
         let snapshot = any.snapshot(&request.token, request.exact).await?;
         let asked = if exact { &*snapshot.token } else { &request.token };
+        if any.shards == ShardSet::ALL {
+            return self.files_here(any, readings, asked, exact).await;
+        }
+        Box::pin(self.scattered_files(any, readings, &snapshot, asked, exact)).await
+    }
+
+    async fn scattered_files(
+        &self,
+        any: &LiveView,
+        readings: &[Reading],
+        snapshot: &Snapshot,
+        asked: &Token,
+        exact: bool,
+    ) -> Result<Files> {
         let (mut token, mut answers, mut elsewhere) = (Token::clone(&snapshot.token), Vec::new(), Vec::new());
         let mut own = Vec::new();
         for (place, reading) in readings.iter().enumerate() {
             let file = match &reading.target {
                 Target::File(file) => Ok(*file),
-                path => about_file(any.watch(any.view.resolve(path, &snapshot)))?,
+                path => about_file(any.watch(any.view.resolve(path, snapshot)))?,
             };
             match file {
                 Ok(file) if any.view.serves(file) => own.push(place),

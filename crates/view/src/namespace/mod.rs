@@ -7,6 +7,7 @@ mod list;
 mod notes;
 mod paths;
 mod sites;
+mod sole;
 mod tree;
 mod walk;
 

@@ -11,26 +11,24 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::sites::Sites;
+use super::sole::SoleClaimants;
 use crate::storage::keys::path_and_file;
 use crate::storage::{FileIx, Key, Rows};
 use crate::timeline::Tick;
 
 const CACHED_DIRECTORIES: usize = 1 << 14;
-const CACHED_PATHS: usize = 1 << 16;
-const LONGEST_CACHED: usize = 256;
 
 /// A file that has claimed some path, and the serial number of the row that says so.
 pub type Claimant = (FileIx, u32);
 
-type Claimants = SmallVec<[Claimant; 2]>;
+pub type Claimants = SmallVec<[Claimant; 2]>;
 
 pub struct Paths {
     rows: Rows,
     serials: AtomicU32,
     /// Some of the directories that have a row.
     directories: Cache<RepoPath, ()>,
-    /// The claimants of paths that were looked up lately. It is filled while shared, and a claim has it to itself.
-    recent: RwLock<Cache<RepoPath, Claimants>>,
+    sole: SoleClaimants,
     clashes: RwLock<Clashes>,
     sites: RwLock<Sites>,
 }
@@ -73,13 +71,13 @@ impl Paths {
             let (path, ix) = path_and_file(key);
             clashes.add(&RepoPath::new(path), ix, tick);
         })?;
-        let (directories, recent) = (Cache::new(CACHED_DIRECTORIES), RwLock::new(Cache::new(CACHED_PATHS)));
+        let (directories, sole) = (Cache::new(CACHED_DIRECTORIES), SoleClaimants::new());
         let (clashes, sites, mut notes) = (RwLock::new(clashes), RwLock::default(), Vec::new());
         rows.each(&Key::Note(&RepoPath::default(), 0).kind(), |key, ()| {
             let (path, ix) = path_and_file(key);
             notes.push((ix, RepoPath::new(path)));
         })?;
-        let paths = Paths { rows, serials: serials.into(), directories, recent, clashes, sites };
+        let paths = Paths { rows, serials: serials.into(), directories, sole, clashes, sites };
         notes.iter().try_for_each(|(ix, path)| paths.add_site(*ix, path))?;
         paths.sites.write().stir(&Vec::from_iter(notes.iter().map(|(ix, _)| *ix)), tick);
         Ok(paths)
@@ -117,7 +115,7 @@ impl Paths {
         }
         let serial = self.serials.fetch_add(1, Relaxed);
         self.rows.put(Key::Path(&path.0, ix), &serial);
-        self.recent.write().remove(path);
+        self.sole.set(path, (!is_taken).then_some((ix, serial)));
         self.sites.write().add_file(ix, path);
         let mut clashing = Vec::from_iter((is_taken || self.is_directory(path)?).then(|| path.clone()));
         for directory in Vec::from_iter(path.directories()).into_iter().rev() {
@@ -171,18 +169,14 @@ impl Paths {
     }
 
     pub fn claimants(&self, path: &RepoPath) -> Result<Claimants> {
-        let (recent, mut claimants) = (self.recent.read(), Claimants::new());
-        if let Some(known) = recent.get(path) {
-            return Ok(known);
-        }
-        if !path.0.contains(&0) {
-            let note = |key: &[u8], serial| claimants.push((path_and_file(key).1, serial));
-            self.rows.each(&Key::Path(&path.0, 0).family(), note)?;
-        }
-        if !claimants.is_empty() && !claimants.spilled() && path.0.len() <= LONGEST_CACHED {
-            recent.insert(RepoPath::new(&path.0), claimants.clone());
-        }
-        Ok(claimants)
+        self.sole.get_or(path, || {
+            let mut claimants = Claimants::new();
+            if !path.0.contains(&0) {
+                let note = |key: &[u8], serial| claimants.push((path_and_file(key).1, serial));
+                self.rows.each(&Key::Path(&path.0, 0).family(), note)?;
+            }
+            Ok(claimants)
+        })
     }
 
     /// Visits the paths ever claimed that start with `prefix`, from `first` on, each with its claimants.

@@ -12,7 +12,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use crate::activity::Activity;
-use crate::tuning::{CALL_QUEUE, PING_SPACING, TICK};
+use crate::tuning::{CALL_QUEUE, FEW_CALLS, PING_SPACING, TICK};
 use crate::{Connection, Receiver, Sender, closed, pause_until};
 
 /// The most that a call or its answer may hold.
@@ -236,7 +236,7 @@ async fn write_calls(
         if !first.2.is_zero() {
             pause_until(wrote + first.2).await;
         }
-        if calls.lock().waiting.len() > 1 {
+        if calls.lock().waiting.len() > 1 + FEW_CALLS {
             sender.gather().await;
         }
         wrote = Instant::now();

@@ -17,7 +17,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::activity::Activity;
 use crate::rpc::{ALIVE, BODY_BYTES, HEARTBEAT, RECEIVING};
-use crate::tuning::{BATCH, CONNECTION_BYTES, REQUESTS, STARTS, TICK, UNREAD_BYTES};
+use crate::tuning::{BATCH, CONNECTION_BYTES, FEW_CALLS, REQUESTS, STARTS, TICK, UNREAD_BYTES};
 use crate::{Connection, Gate, Receiver, Sender};
 
 /// An answer, which holds its request's part of the budget until it is written.
@@ -204,7 +204,9 @@ async fn write_answers(
 ) -> Result<()> {
     while let Some(first) = queue.recv().await {
         let own = first.2.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
-        if shared.budget.available_permits() + own < CONNECTION_BYTES {
+        if shared.budget.available_permits() + own + FEW_CALLS * (CONNECTION_BYTES / REQUESTS)
+            < CONNECTION_BYTES
+        {
             sender.gather().await;
         }
         let ready = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));

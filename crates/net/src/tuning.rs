@@ -25,6 +25,8 @@ pub const TICK: Duration = Duration::from_millis(250);
 pub const PING_SPACING: Duration = Duration::from_millis(10);
 /// Calls that wait to be written. Further callers wait their turn.
 pub const CALL_QUEUE: usize = 1024;
+/// With no more other calls in flight than this, such as a watch, a message does not wait for company.
+pub const FEW_CALLS: usize = 2;
 /// The silence after which a call is also sent elsewhere.
 pub const HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// How much longer a call is left to a node that shows life, if overload explains why it is late.

@@ -11,10 +11,9 @@ use ogv_disk::Account;
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
 
-/// Reading a thread's clock is a system call. So past the first calls of a kind, only one in `SAMPLED` is charged,
-/// and stands for that many.
-const ALL_CHARGED: u64 = 1024;
-const SAMPLED: u64 = 7;
+/// Reading a thread's clock is a system call. So past the first calls of a kind, only one in so many is charged,
+/// and stands for that many. Each pair is a number of calls, and the share from then on.
+const SAMPLED: [(u64, u64); 3] = [(8192, 31), (1024, 7), (0, 1)];
 
 #[derive(Default)]
 pub struct Census(RwLock<BTreeMap<&'static str, Arc<Kind>>>);
@@ -48,11 +47,9 @@ impl Census {
     pub fn begin(&self, name: &'static str, arrived: Instant) -> Entry {
         let known = self.0.read().get(name).cloned();
         let kind = known.unwrap_or_else(|| self.0.write().entry(name).or_default().clone());
-        let weight = match kind.begun.fetch_add(1, Relaxed) {
-            _ if ogv_disk::is_repeatable() => None,
-            ..ALL_CHARGED => Some(1),
-            number => number.is_multiple_of(SAMPLED).then_some(SAMPLED),
-        };
+        let number = kind.begun.fetch_add(1, Relaxed);
+        let weight = SAMPLED.iter().find(|(from, _)| number >= *from).map(|&(_, weight)| weight);
+        let weight = weight.filter(|&weight| number.is_multiple_of(weight) && !ogv_disk::is_repeatable());
         Entry {
             kind,
             arrived,

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::task::Poll;
+use std::task::{Context, Poll, Waker};
 
 use bytes::{Buf, Bytes};
 use futures::FutureExt;
@@ -17,7 +17,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::activity::Activity;
 use crate::rpc::{ALIVE, BODY_BYTES, HEARTBEAT, RECEIVING};
-use crate::tuning::{BATCH, CONNECTION_BYTES, FEW_CALLS, REQUESTS, STARTS, TICK, UNREAD_BYTES};
+use crate::tuning::*;
 use crate::{Connection, Gate, Receiver, Sender};
 
 /// An answer, which holds its request's part of the budget until it is written.
@@ -93,7 +93,7 @@ where
         _ = run_requests(receiver, handler, &mut waiting, &shared) => {}
     }
     shared.callers.lock().clear();
-    waiting.start(REQUESTS);
+    waiting.start(REQUESTS, &shared);
 }
 
 async fn run_requests<F>(
@@ -113,7 +113,7 @@ where
             } else if let Poll::Ready(request) = futures::poll!(pin!(receiver.recv())) {
                 break request?;
             }
-            waiting.start(STARTS);
+            waiting.start(STARTS, shared);
             if !waiting.0.is_empty() {
                 tokio::task::yield_now().await;
             }
@@ -128,7 +128,7 @@ where
         let permit = match shared.budget.clone().try_acquire_many_owned(charge) {
             Ok(permit) => permit,
             Err(_) => {
-                waiting.start(REQUESTS);
+                waiting.start(REQUESTS, shared);
                 shared.budget.clone().acquire_many_owned(charge).await.ok()?
             }
         };
@@ -148,29 +148,29 @@ struct Request {
 struct Waiting(VecDeque<Request>);
 
 impl Waiting {
-    /// None runs on the connection's task, where one that waited for a lock would hold up all others. The last task that
-    /// is spawned runs next on this thread, so a few requests wake no other.
-    fn start(&mut self, most: usize) {
+    fn start(&mut self, most: usize, shared: &Shared) {
         let mut left = most.min(self.0.len());
+        // A busy connection's task has enough to do, and a request that waited for a lock there would hold up all others.
+        // On a quiet one, requests begin in order, and most end with no task of their own.
+        let is_busy = left > BATCH || shared.in_hand() > BUSY_CALLS;
         while left > 0 {
-            let batch = Vec::from_iter(self.0.drain(..BATCH.min(left)));
+            let mut batch = Vec::from_iter(self.0.drain(..BATCH.min(left)));
             left -= batch.len();
-            tokio::spawn(answer_together(batch));
+            if is_busy || poll_together(&mut batch, &mut Context::from_waker(Waker::noop())).is_pending() {
+                tokio::spawn(poll_fn(move |cx| poll_together(&mut batch, cx)));
+            }
         }
     }
 }
 
 /// Requests that came together mostly wait for the same things, so they share a task and its wake-ups.
-async fn answer_together(mut batch: Vec<Request>) {
-    poll_fn(|cx| {
-        batch.iter_mut().for_each(|request| request.answer = request.work.as_mut().poll(cx));
-        // Only now, since no other thread can take a task that this one wakes until this one rests.
-        for Request { answer, debt, .. } in batch.extract_if(.., |request| request.answer.is_ready()) {
-            _ = answer.map(|answer| debt.pay(answer));
-        }
-        if batch.is_empty() { Poll::Ready(()) } else { Poll::Pending }
-    })
-    .await
+fn poll_together(batch: &mut Vec<Request>, cx: &mut Context) -> Poll<()> {
+    batch.iter_mut().for_each(|request| request.answer = request.work.as_mut().poll(cx));
+    // Only now, since no other thread can take a task that this one wakes until this one rests.
+    for Request { answer, debt, .. } in batch.extract_if(.., |request| request.answer.is_ready()) {
+        _ = answer.map(|answer| debt.pay(answer));
+    }
+    if batch.is_empty() { Poll::Ready(()) } else { Poll::Pending }
 }
 
 /// An answer that is owed. If it cannot be given the connection closes, so that no caller waits for ever.
@@ -203,10 +203,7 @@ async fn write_answers(
     shared: &Shared,
 ) -> Result<()> {
     while let Some(first) = queue.recv().await {
-        let own = first.2.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
-        if shared.budget.available_permits() + own + FEW_CALLS * (CONNECTION_BYTES / REQUESTS)
-            < CONNECTION_BYTES
-        {
+        if shared.in_hand() > 1 + FEW_CALLS {
             sender.gather().await;
         }
         let ready = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
@@ -244,6 +241,11 @@ async fn beat(activity: &Activity, gate: &Gate, shared: &Shared) {
 }
 
 impl Shared {
+    /// The requests whose answers are not yet written. A large one counts as several.
+    fn in_hand(&self) -> usize {
+        (CONNECTION_BYTES - self.budget.available_permits()) / (CONNECTION_BYTES / REQUESTS)
+    }
+
     /// Its one unread byte keeps these from piling up behind a write that is stuck.
     fn show_life(&self, sign: &'static [u8]) {
         if self.unread.compare_exchange(0, sign.len(), Relaxed, Relaxed).is_ok() {

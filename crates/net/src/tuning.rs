@@ -48,5 +48,7 @@ pub const REQUESTS: usize = 8192;
 pub const STARTS: usize = 64;
 /// Requests that share a task. The rest go to other tasks, or a busy connection could use only one core.
 pub const BATCH: usize = 8;
+/// With more in hand than this, no request begins on the connection's own task.
+pub const BUSY_CALLS: usize = 32;
 /// A caller that leaves this many bytes of answers unread loses its connection.
 pub const UNREAD_BYTES: usize = 4 * FRAME_BYTES;

@@ -46,6 +46,7 @@ These replace what the pages below say on the same subjects.
 | [One release at a time](one-release-at-a-time.md) | What old releases are owed |
 | [The promises at level 5](promises-at-level-5.md) | Every run of the check of promises |
 | [The main job on real input](real-input.md) | The main job on a public repository, under faults |
+| [Serving a request](serving-a-request.md) | The allocator, busy connections, and finding a path |
 | [What level 5 costs](what-level-5-costs.md) | This version and 0.3.0 in turn |
 | [What cheaper conflicts gain](what-cheaper-conflicts-gain.md) | The rate on one machine, and where it stops |
 | [The plain edit on the node](plain-edit-on-the-node.md) | Local changes that gained nothing |

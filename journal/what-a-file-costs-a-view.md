@@ -17,7 +17,8 @@ Such a run meets about as many cold files for each operation as a minute does wi
 | Keep a name that claims have only kept without a track: loading and moving it on | 5.0% | 2.0% |
 | The same: reading it | 2.7% | 1.3% |
 
-The shares after are of a smaller whole.
+The shares after are of a smaller whole. With other parts made cheaper too, this work was then 31% of 1,000 µs: about 310 µs, from 570. The aim was a third.
+The last two changes below were not timed by themselves.
 
 **Hashing ahead** went on for 150 s after any digest, with a quarter of a core on each node. The files that it hashed had mostly changed again before anyone asked.
 Now a digest under load does all of its own work, and so takes longer.

@@ -11,7 +11,7 @@ edits = [file.write("wide\n") for file in ann.read_many([f"f{n}" for n in range(
 
 
 def pause():
-    time.sleep(0.6)  # It has begun its look.
+    # The vote that is its look is on its way to it.
     c.signal(signal.SIGSTOP, "east-1")
     time.sleep(3)
     for name in (f"f{n}" for n in range(1, 70)):

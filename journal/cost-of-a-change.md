@@ -60,6 +60,10 @@ attempts at all. They have now, and they found that too, and that a search liste
 | Trials without tracks | An image answers them already, unless the file is contested. Trials are 2 to 3% in all. |
 | Claims and steps only to their files' shards | A driver, its witnesses and its rivals' drivers wait on their own views for an attempt to end, whatever their shards. Not measured on more than three nodes. |
 
+In a later profile of `peak`, all that is particular to changes was about an eighth of the nodes' time: the driver with its trials 3.7%, the rows of sets 1.9%, name tracks about 2%, and signing 0.6%.
+Their files are a third of all that are changed. An edit that keeps a name cannot go only to its file's shard, since every node needs to know whether a file is firm to say who has a path.
+An attempt's row could borrow its change's members, for about 10 bytes an operation. But those name the links of one copy of the change, and a second copy would lead its step to the wrong attempt.
+
 ## How far it is from the roofline
 
 Six files at the floor of about 100 µs an edit, and two more signatures, make about 800 µs. A change takes twelve times that at this low rate, where little is batched. What is its own is small: trials 2%,

@@ -153,7 +153,7 @@ fn of_two_rivals_one_is_held_whichever_messages_are_late() {
         for (_, (from, to)) in links.filter(|(bit, _)| blocked >> bit & 1 == 1) {
             world.block(NodeId(from), NodeId(to));
         }
-        let landings = rivals.map(|(at, change)| {
+        let landings = rivals.clone().map(|(at, change)| {
             let client = clients[at].clone();
             let landing = world.spawn(at, async move { Ok(client.deliver(&change).await?.held) });
             world.run_for(delay);
@@ -163,6 +163,12 @@ fn of_two_rivals_one_is_held_whichever_messages_are_late() {
         world.network.blocked.clear();
         let are_held = landings.map(|landing| world.finish("a rival", landing).unwrap());
         assert_ne!(are_held[0], are_held[1], "links {blocked:06b}, {delay} ms apart");
+        let steps = rivals.map(|(at, change)| world.attempts(at, &clients[at], change.op()).concat());
+        assert_eq!(
+            steps.map(|it| !it.contains(&Step::Publish)),
+            are_held,
+            "links {blocked:06b}, {delay} ms apart"
+        );
         assert_eq!(world.text(1, &clients[1], "g"), if are_held[0] { "two\n" } else { "zero\n" });
     }
 }

@@ -371,9 +371,6 @@ impl Draft {
         cancelled.inspect(|side| rewrite.spend(side.at.clone()));
         let (removed, is_target) =
             (Vec::from_iter(rewrite.removed()?.into_iter().cloned()), rewrite.leaves_a_target());
-        let mut present = LineSet::of(view, &view.lines.origins);
-        present.extend(rewrite.placed());
-        ids(&removed).for_each(|id| present.remove(&id));
         let placed = rewrite.placed();
         let replacements = if rewrite.is_empty() && !counts_on_lines && cancelled.is_none() {
             Vec::new()
@@ -384,15 +381,18 @@ impl Draft {
         let is_agreed =
             replacements.is_empty() && matches!(treatment, Treatment::Take(_) | Treatment::Combine { .. });
         self.settle_by(view, replacements, &settled, &rivals.repeat(1 + usize::from(is_agreed)))?;
-        self.file(view).placed.extend(placed);
+        self.file(view).placed.extend(&placed);
         self.account.remove(view, &removed);
-        if matches!(treatment, Treatment::Write { .. } | Treatment::Revert) {
-            self.account.drop(view, &settled, &present);
-        } else if matches!(treatment, Treatment::Take(_)) {
+        if matches!(treatment, Treatment::Take(_)) {
             // A lost merge that is taken settles what it had left out, too.
             let merges = carried.iter().filter(|each| is_decision(view, each)).flat_map(|each| &each.settles);
             let subjects = BTreeSet::from_iter(merges.map(|(subject, _)| *subject));
             settled.retain(|each| subjects.contains(&each.source));
+        }
+        if !settled.is_empty() && !matches!(treatment, Treatment::Combine { .. }) {
+            let mut present = LineSet::of(view, &view.lines.origins);
+            present.extend(placed);
+            ids(&removed).for_each(|id| present.remove(&id));
             self.account.drop(view, &settled, &present);
         }
         for line in passed {

@@ -10,11 +10,11 @@ use tokio::runtime::{Builder, Handle};
 use crate::load::{Load, Shape};
 
 /// So many operations a second keep a thread about half busy.
-const RATE_PER_THREAD: f64 = 1500.0;
+const RATE_PER_THREAD: f64 = 1200.0;
 /// The same for writers that never pause.
 const WRITERS_PER_THREAD: f64 = 8.0;
 /// What an edit of the hot file costs more than another, with its share of decisions.
-const HOT_SURCHARGE: f64 = 2.0;
+const HOT_SURCHARGE: f64 = 4.0;
 
 /// Enough threads for so many of the load's clients, but no more than the process has workers.
 pub fn threads(load: &Load, clients: usize) -> Result<Vec<Handle>> {

@@ -8,6 +8,7 @@ import signal
 import ssl
 import subprocess
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -76,13 +77,21 @@ class Api:
             answer=answer,
         )
 
-    def insist(self, urls: list[str], call: str, query: Json, body: Json | None, patience: float) -> Any:
-        """Tries the nodes in turn, until one gives an answer."""
+    def insist(
+        self,
+        urls: list[str],
+        call: str,
+        query: Json,
+        body: Json | None,
+        patience: float,
+        is_final: Callable[[Json], bool] = lambda _: False,
+    ) -> Any:
+        """Tries the nodes in turn, until one gives an answer, or a refusal that `is_final`."""
         deadline = time.monotonic() + patience
         while True:
             for url in urls:
                 event = self.call(url, call, query, body, timeout=min(patience, 30))
-                if event["status"] == 200:
+                if event["status"] == 200 or is_final(event["answer"]):
                     return event["answer"]
             if time.monotonic() > deadline:
                 raise GaveUp(f"{call} at {url} still gets {event['answer']} after {patience:.0f} s")

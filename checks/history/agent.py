@@ -90,7 +90,9 @@ class Agent:
 
     def finish(self, patience: float) -> None:
         for operations in self.unconfirmed:
-            self.api.insist(self.api.target.urls, "operations", {}, {"operations": operations}, patience)
+            self.api.insist(
+                self.api.target.urls, "operations", {}, {"operations": operations}, patience, is_withdrawal
+            )
         self.api.close()
 
     # Writing

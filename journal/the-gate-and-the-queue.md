@@ -28,6 +28,18 @@ It also found that submitting a branch whose edits cancel out gave an error abou
 Two checks were wrong. That of lists took for granted that no list is deleted: an entry that races a delete waits in that conflict.
 And a refused write may be an earlier one that was not confirmed, so the check goes by the path that the refusal names.
 
+## What a user's trial found
+
+About 60 writes were aimed at a protected path or made with a key for branches: lands, decisions, undos, moves, imports, and changes signed before the rule. None got in. These did go wrong:
+
+| What | Fix |
+|---|---|
+| An agent that may grant keys wrote a branch under a key of its own making, approved it and merged it. | Where a rule names no reviewers, keys that one agent may hold do not approve for each other. A person still approves their agents' work, as that is the usual review. |
+| `branch` said that nothing was needed where the gate refused a move into a rule's paths, or room for a file that waits. | Both are needs, of the kind `path`. Code that made the second a conflict of the branch was never called, and is deleted: that conflict is main's to decide. |
+| A repeated `submit` failed if the first had landed with no answer, in every client that keeps no outbox. | The client remembers which work that was. Answering every repeat with the merge would hide that someone submits a branch on which they have landed nothing new. |
+
+[`fleet-merges-through-faults.py`](../checks/bugs/tests/branches/fleet-merges-through-faults.py) found no fault. Its first two full runs merged 365 and 247 branches, with global and regional placement.
+
 ## The queue's rate
 
 `benches/branches.py queue --branches 6000`, on three nodes with round trips of 60 to 150 ms, 20 protected directories, tests of 1 s, and 6 branches at fault.

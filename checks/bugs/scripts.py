@@ -19,6 +19,7 @@ AREAS = {
     "backups": "Backups",
     "feed": "The feed and the layout",
     "whole": "Whole changes",
+    "branches": "Branches and review",
     "watches": "Watches and history",
     "page": "The web page",
 }

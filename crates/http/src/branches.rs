@@ -128,7 +128,7 @@ struct Test {
 
 #[derive(Serialize, ToSchema)]
 struct Need {
-    /// `conflict`, `approval`, `rejected`, `test`, `failed_test`, `right` or `release_line`.
+    /// `conflict`, `approval`, `rejected`, `test`, `failed_test`, `path`, `right` or `release_line`.
     kind: &'static str,
     message: String,
     /// What supplies it.

@@ -37,6 +37,7 @@ pub(crate) struct Session {
     pub(crate) notes: Arc<crate::notes::OwnNotes>,
     /// For each list that it decides in, the line above which no conflict reached last time.
     pub(crate) lists: Mutex<BTreeMap<FileId, u32>>,
+    pub(crate) submitted: Arc<crate::branch::Submitted>,
     /// It drafts for a caller who signs once and posts.
     pub(crate) is_proxy: bool,
 }
@@ -62,7 +63,15 @@ impl Client {
             Signer { repository: snapshot.cluster().repository(), author, key: snapshot.key().clone() };
         let signers = Arc::new(Signers::new(signer));
         let (previous, outbox, notes, lists) = Default::default();
-        let session = Arc::new(Session { signers, previous, outbox, notes, lists, is_proxy });
+        let session = Arc::new(Session {
+            signers,
+            previous,
+            outbox,
+            notes,
+            lists,
+            submitted: Arc::default(),
+            is_proxy,
+        });
         Self { snapshot, session, labels: Arc::default(), outbox: None }
     }
 
@@ -76,6 +85,7 @@ impl Client {
             outbox: Outbox::default(),
             notes: shared.notes.clone(),
             lists: Mutex::default(),
+            submitted: shared.submitted.clone(),
             is_proxy: shared.is_proxy,
         });
         Client { session, outbox: None, ..self.clone() }

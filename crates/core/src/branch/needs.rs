@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Protect, Review, Test};
 use crate::api::{OpenBranch, Said, Signatory};
-use crate::{Code, Error, Hash, OpId, RepoPath};
+use crate::{Code, Error, Hash, OpId, PublicKey, RepoPath};
 
 /// Something that keeps a branch from being merged. `path` is a protected path that asks for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,15 @@ pub enum Need {
     /// An author's key may not change this path.
     Right {
         author: String,
+        path: RepoPath,
+    },
+    /// It moves a file into protected paths.
+    MovesIn {
+        from: RepoPath,
+        to: RepoPath,
+    },
+    /// It makes room for a file that waits for this path on main, which would then enter the tree unreviewed.
+    MakesRoom {
         path: RepoPath,
     },
     /// `stale` are those whose approvals are of an earlier state.
@@ -52,6 +61,10 @@ impl Need {
             Need::KeyInForce { .. } | Need::Right { .. } => {
                 format!("land that work on another branch under a key that may, and run `ogv close {branch}`")
             }
+            Need::MovesIn { .. } => {
+                "on the branch, move that file out of there, land, and move it in again".into()
+            }
+            Need::MakesRoom { .. } => "see `ogv conflicts --branch main`, and decide that first".into(),
             Need::Approvals { .. } => {
                 format!("ask a reviewer who wrote none of it to run `ogv approve {branch}`")
             }
@@ -80,10 +93,9 @@ impl Need {
     pub fn refusal(needs: &[Need], branch: &str) -> Option<Error> {
         let all = Vec::from_iter(needs.iter().map(Need::to_string)).join(", and ");
         let hint = needs.first()?.hint(branch);
-        Some(
-            Error::new(Code::Forbidden, format!("the branch {branch} cannot be merged: {all}"))
-                .with_hint(hint),
-        )
+        // No right would help with that.
+        let code = if matches!(needs, [Need::MakesRoom { .. }]) { Code::Invalid } else { Code::Forbidden };
+        Some(Error::new(code, format!("the branch {branch} cannot be merged: {all}")).with_hint(hint))
     }
 }
 
@@ -101,6 +113,8 @@ impl fmt::Display for Need {
                 write!(out, "the key of its author {author:?} is no longer in force")
             }
             Need::Right { author, path } => write!(out, "its author {author:?} may not change {path:?}"),
+            Need::MovesIn { from, to } => write!(out, "it moves {from:?} to {to:?}, which is protected"),
+            Need::MakesRoom { path } => write!(out, "it makes room for a file that waits for {path:?}"),
             Need::Approvals { path, missing, stale } => {
                 let plural = if *missing == 1 { "" } else { "s" };
                 write!(out, "it needs {missing} more approval{plural} for {}", scope_in_words(path))?;
@@ -121,8 +135,16 @@ impl fmt::Display for Need {
 impl Signatory {
     /// Whether this is `other`, under any of its grants, or an agent that goes back to it.
     fn acts_for(&self, other: &Signatory) -> bool {
-        let is_other = |key, name: &String| key == other.key || *name == other.name;
-        is_other(self.key, &self.name) || self.sponsors.iter().any(|(key, name)| is_other(*key, name))
+        self.goes_back_to(other.key, &other.name)
+    }
+
+    fn goes_back_to(&self, key: PublicKey, name: &str) -> bool {
+        self.key == key || self.name == name || self.sponsors.iter().any(|it| it.0 == key || it.1 == name)
+    }
+
+    /// Whether one agent may hold both keys, as it is behind `other`'s grant, and is this or behind this one's too.
+    fn shares_an_agent_with(&self, other: &Signatory) -> bool {
+        other.sponsors.iter().rev().skip(1).any(|(key, name)| self.goes_back_to(*key, name))
     }
 }
 
@@ -130,6 +152,12 @@ impl Protect {
     /// The first of its paths that one of these changed paths meets. With `None`, it asks nothing of that change.
     pub fn met_by<'a>(&self, changed: impl IntoIterator<Item = &'a RepoPath>) -> Option<&RepoPath> {
         changed.into_iter().find_map(|path| self.paths.iter().find(|protected| protected.clashes_with(path)))
+    }
+
+    /// Edits that were made where a file had been would follow it into its paths. `moves` has old and new paths.
+    pub fn move_refused(&self, moves: &[(RepoPath, RepoPath)]) -> Option<Need> {
+        let (from, to) = moves.iter().find(|(from, to)| self.covers(to) && !self.covers(from))?.clone();
+        Some(Need::MovesIn { from, to })
     }
 
     pub fn takes_tests_of(&self, tester: &Signatory) -> bool {
@@ -219,8 +247,11 @@ impl OpenBranch {
 
     fn reviews_needed(&self, rule: &Protect, path: &RepoPath, changed: &BTreeSet<RepoPath>) -> Vec<Need> {
         let counts = |review: &&Said<Review>| {
-            rule.takes_reviews_of(&review.by, changed)
-                && !self.authors.iter().any(|it| review.by.acts_for(it))
+            let is_own = |author: &Signatory| {
+                review.by.acts_for(author)
+                    || rule.reviewers.is_empty() && review.by.shares_an_agent_with(author)
+            };
+            rule.takes_reviews_of(&review.by, changed) && !self.authors.iter().any(is_own)
         };
         let (approvals, rejections): (Vec<_>, Vec<_>) =
             self.verdicts().filter(counts).partition(|it| it.what.approves);

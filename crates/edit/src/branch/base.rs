@@ -17,7 +17,6 @@ pub struct Base {
     sites: BTreeMap<RepoPath, bool>,
     /// Those whose files are all among the occupants.
     directories: BTreeSet<RepoPath>,
-    pub(super) waiting: BTreeSet<RepoPath>,
     /// The files that are no longer as the cut has them.
     changed: BTreeSet<FileId>,
 }
@@ -98,11 +97,6 @@ impl Base {
     pub fn add_directory(&mut self, directory: RepoPath, files: Vec<(FileId, RepoPath)>) {
         self.directories.insert(directory);
         self.add_occupants(files);
-    }
-
-    /// Says that a file waits for this path. It would enter the tree if a branch made room, so that is a conflict.
-    pub fn add_waiting(&mut self, path: RepoPath) {
-        self.waiting.insert(path);
     }
 
     fn add_occupants(&mut self, files: Vec<(FileId, RepoPath)>) {

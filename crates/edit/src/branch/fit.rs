@@ -15,7 +15,7 @@ pub struct LaidFile {
     pub view: Option<FileView>,
     /// The edits that do not fit, in order.
     pub stuck: Vec<EditId>,
-    /// Its new path clashes with another file's, or its old path with one that a file waits for on main.
+    /// Its new path clashes with another file's.
     pub is_pathless: bool,
     /// Its lines are changed by more than entries of a list.
     pub(super) is_rewritten: bool,

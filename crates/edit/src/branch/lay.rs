@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{ConflictId, Edit, EditId, FileId, FileView, Hash, NoteSet, OpId, RepoPath, codec};
+use ogv_core::{ConflictId, Edit, EditId, Entry, FileId, FileView, Hash, NoteSet, OpId, RepoPath, codec};
 
 use super::base::{Occupants, note_of, path_of};
 use super::fit::Moves;
@@ -111,14 +111,12 @@ impl Laid {
             let Some(LaidFile { view: Some(view), is_pathless, .. }) = self.files.get_mut(&id) else {
                 continue;
             };
-            let is_awaited = |path: &RepoPath| base.waiting.iter().any(|it| it.clashes_with(path));
             if let Some(path) = path_of(view).cloned() {
                 view.in_tree = base.occupants.clashing(&path).all(|other| have_left.contains(&other))
                     && taken.clashing(&path).next().is_none();
                 *is_pathless = !view.in_tree;
                 taken.0.extend(view.in_tree.then_some((path, id)));
             }
-            *is_pathless |= base.file(id).and_then(path_of).is_some_and(is_awaited);
             view.open_conflicts |= u32::from(*is_pathless);
         }
     }
@@ -178,10 +176,17 @@ impl Laid {
         paths.filter(|(from, to)| from != to).map(|(from, to)| (from.clone(), to.clone())).collect()
     }
 
-    /// The paths that it moves or deletes a file from. See [`Base::add_waiting`].
-    pub fn vacated(&self, base: &Base) -> Vec<RepoPath> {
-        let paths = self.changes(base).filter_map(|(old, new)| Some((path_of(old?)?, path_of(new))));
-        paths.filter(|(from, to)| Some(*from) != *to).map(|(from, _)| from.clone()).collect()
+    /// The files that it moves or deletes, each with the path that it had.
+    pub fn vacated(&self, base: &Base) -> BTreeMap<FileId, RepoPath> {
+        let had = self.changes(base).filter_map(|(old, new)| Some((&old?.entry.as_ref()?.path, new)));
+        had.filter(|(had, new)| new.entry.as_ref().is_none_or(|has| has.path != **had))
+            .map(|(had, new)| (new.file, had.clone()))
+            .collect()
+    }
+
+    /// Whether a file that has this entry in the base still has it.
+    pub fn leaves(&self, file: FileId, entry: &Entry) -> bool {
+        self.view(file).is_none_or(|it| it.entry.as_ref() == Some(entry))
     }
 }
 

@@ -79,7 +79,6 @@ impl Passage<'_> {
             changed.extend(notes.map(|(_, note)| ogv_core::RepoPath(note.lines.text.clone())));
             let met = Vec::from_iter(rules.iter().filter(|it| it.rule.met_by(&changed).is_some()));
             for Protection { op, rule, .. } in &met {
-                check_moves(&merge.name, rule, &laid, &base)?;
                 if !passed.contains_key(op) {
                     passed.insert(*op, self.passed(rule, &states, &tests).await?);
                 }
@@ -89,8 +88,9 @@ impl Passage<'_> {
             };
             let mut needs = open.needs(met.iter().map(|it| &it.rule), &changed, has_passed);
             needs.extend(open.rights_needed(&laid.paths_by_author(&branch, &base)));
+            needs.extend(met.iter().find_map(|it| it.rule.move_refused(&laid.moves(&base))));
+            needs.extend(self.room_made(&laid, &base)?);
             Need::refusal(&needs, &merge.name).map_or(Ok(()), Err)?;
-            self.check_none_waits(&merge.name, &laid, &base)?;
 
             let (own, made) =
                 (Vec::from_iter(merge.parts.iter().filter_map(|op| parts.remove(op))), merge.made.clone());
@@ -190,38 +190,17 @@ impl Passage<'_> {
         Ok(passed)
     }
 
-    /// A file that waits for a path would enter the tree unreviewed, once the branch made room.
-    fn check_none_waits(&self, name: &str, laid: &Laid, base: &Base) -> Result<()> {
-        for (old, new) in laid.changes(base) {
-            let Some(had) = old.and_then(|old| old.entry.as_ref()) else { continue };
-            if new.entry.as_ref().is_some_and(|has| has.path == had.path) {
-                continue;
-            }
-            let waiting = self.live.watch(self.live.view.waiting_behind(new.file, &self.at))?;
-            let stays =
-                |(file, entry): &&(_, _)| laid.view(*file).is_none_or(|it| it.entry.as_ref() == Some(entry));
-            if let Some((_, entry)) = waiting.iter().find(stays) {
-                fail!(
-                    Invalid, "the branch {name} cannot be merged: it makes room for a file that waits for {:?}", entry.path;
-                    "see `ogv conflicts`, and decide that first"
-                );
+    fn room_made(&self, laid: &Laid, base: &Base) -> Result<Option<Need>> {
+        for file in laid.vacated(base).into_keys() {
+            let waiting = self.live.watch(self.live.view.waiting_behind(file, &self.at))?;
+            if let Some((_, entry)) = waiting.into_iter().find(|(file, entry)| laid.leaves(*file, entry)) {
+                return Ok(Some(Need::MakesRoom { path: entry.path }));
             }
         }
-        Ok(())
+        Ok(None)
     }
 }
 
 fn asking(merge: &Merge, known: Vec<OpId>) -> (BranchReading, Option<Vec<OpId>>) {
     (BranchReading { name: merge.name.clone(), known, all_merges: false }, Some(merge.works.clone()))
-}
-
-/// Edits that were made where a file had been would follow it into the rule's paths.
-fn check_moves(name: &str, rule: &Protect, laid: &Laid, base: &Base) -> Result<()> {
-    match laid.moves(base).into_iter().find(|(from, to)| rule.covers(to) && !rule.covers(from)) {
-        Some((from, to)) => fail!(
-            Forbidden, "the branch {name} cannot be merged: it moves {from:?} to {to:?}, which is protected";
-            "on the branch, move that file out of there, land, and move it in again"
-        ),
-        None => Ok(()),
-    }
 }

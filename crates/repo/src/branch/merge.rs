@@ -1,11 +1,13 @@
 //! Putting branches' work into main, as one change that the nodes check against the rules.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ogv_core::branch::{Merge, Merging, Need};
 use ogv_core::{Basis, Body, Claim, OpId, Result, fail};
 use ogv_edit::branch::{Base, Laid, Netted};
 use ogv_edit::{About, Left, Sealed};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::BranchAt;
@@ -14,6 +16,9 @@ use crate::{Client, Landed, Parcel};
 
 /// After losing a race it waits for a random part of this, and twice as long each time, up to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)];
+
+/// For each branch and state whose submit has had no answer, the last work that was to be merged.
+pub(crate) type Submitted = Mutex<BTreeMap<(String, Option<String>), OpId>>;
 
 /// One branch's share of a merge that is being put together.
 #[derive(Clone)]
@@ -92,7 +97,11 @@ impl Client {
     /// Merges a branch into main, whole or not at all, or says what it lacks. With `state`, only that is merged.
     /// After `NotConfirmed`, call it again.
     pub async fn submit_branch(&self, name: &str, state: Option<&str>, message: &str) -> Result<Landed> {
-        let mut landed = Box::pin(self.keep_submitting(name, state, message)).await?;
+        let sent = Box::pin(self.keep_submitting(name, state, message)).await;
+        if !sent.as_ref().is_err_and(|error| error.retryable()) {
+            self.session.submitted.lock().remove(&(name.into(), state.map(Into::into)));
+        }
+        let mut landed = sent?;
         // It is merged, so nothing may fail now.
         let rest = async { self.live().branch_named(name).await?.changes().await };
         let reason = format!("work that has landed meanwhile is still on the branch {name}");
@@ -105,20 +114,28 @@ impl Client {
         let (main, began, mut pause) = (self.live().on_main(), Instant::now(), PAUSES[0]);
         // Every attempt is at the state that the first one found.
         let mut first: Option<BranchAt> = None;
+        let request = (name.to_owned(), state.map(str::to_owned));
+        let unanswered = self.session.submitted.lock().get(&request).copied();
         loop {
             let mut is_signed = false;
             let signing = async {
                 let at = main.latest_of(name).await?;
                 let meant = first.get_or_insert(at.clone()).open().await?.state.to_string();
                 require_state(at.open().await?, state.or(Some(&meant)))?;
-                main.sign_submission(&at, message).await.inspect(|_| is_signed = true)
+                let sealed = main.sign_submission(&at, message).await?;
+                self.session.submitted.lock().extend(last_work(&at).map(|work| (request.clone(), work)));
+                is_signed = true;
+                Ok(sealed)
             };
             let sent = Box::pin(main.once_signed(&("submit", name, state), signing)).await;
             if sent.as_ref().map_or_else(|error| error.retryable(), |landed| landed.saved) {
                 return sent;
             }
-            // Someone else may have merged it meanwhile, which is what was asked for.
-            if let Some(&work) = first.as_ref().and_then(|at| at.facts().open.as_ref()?.works.last())
+            // Someone else may have merged it meanwhile, or an earlier call that had no answer. That is what was asked for.
+            let found = first
+                .as_ref()
+                .filter(|at| at.facts().open.as_ref().is_some_and(|it| require_state(it, state).is_ok()));
+            if let Some(work) = found.and_then(last_work).or(unanswered)
                 && let Some(merge) = main.branch_named(name).await?.merge_of(work).await?
             {
                 return Box::pin(main.outcome(merge)).await;
@@ -156,6 +173,10 @@ impl Client {
         let message = if message.is_empty() { &title } else { message };
         Ok(self.sign_merge(std::slice::from_ref(at), tests, read, message).await?.sealed)
     }
+}
+
+fn last_work(at: &BranchAt) -> Option<OpId> {
+    at.facts().open.as_ref()?.works.last().copied()
 }
 
 fn title_of(at: &BranchAt) -> String {

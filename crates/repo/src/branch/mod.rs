@@ -25,6 +25,7 @@ mod work;
 
 use std::sync::Arc;
 
+pub(crate) use self::merge::Submitted;
 pub use acts::{Acted, Deed};
 pub use at::BranchAt;
 use lens::Overlay;

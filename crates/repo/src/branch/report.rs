@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{BranchFilter, Call, OpenBranch, Protection, Query};
+use ogv_core::api::{BranchFilter, Call, ConflictFilter, OpenBranch, Protection, Query};
 use ogv_core::branch::{Need, Protect};
 use ogv_core::{
-    Body, ConflictId, Entry, Error, FileId, FileView, Hash, OpId, RepoPath, Result, Token, error,
+    Body, ConflictId, ConflictKind, Entry, Error, FileId, FileView, Hash, OpId, RepoPath, Result, Token,
+    error,
 };
 use ogv_edit::branch::conflict_id;
 use ogv_transport::answer;
@@ -132,7 +133,7 @@ pub struct TestRun {
 /// Something that keeps a branch from being submitted.
 #[derive(Clone, Debug, Serialize)]
 pub struct Lack {
-    /// For programs: `conflict`, `approval`, `rejected`, `test`, `failed_test`, `right` or `release_line`.
+    /// For programs: `conflict`, `approval`, `rejected`, `test`, `failed_test`, `path`, `right` or `release_line`.
     pub kind: &'static str,
     /// What is missing.
     pub message: String,
@@ -163,6 +164,7 @@ impl Lack {
         let kind = match need {
             Need::ReleaseLine => "release_line",
             Need::KeyInForce { .. } | Need::Right { .. } => "right",
+            Need::MovesIn { .. } | Need::MakesRoom { .. } => "path",
             Need::Approvals { .. } => "approval",
             Need::Rejected { .. } => "rejected",
             Need::Test { .. } => "test",
@@ -259,14 +261,33 @@ impl BranchAt {
                 }
             }
         }
-        let mut needs = open.needs(met, &changed, |rule, name| passed.contains(&(rule, name)));
-        let written = laid.paths_by_author(self.branch(), base);
-        for author in &open.authors {
-            let path =
-                written.get(&author.grant).into_iter().flatten().find(|path| !author.limits.may_write(path));
-            needs.extend(path.map(|path| Need::Right { author: author.name.clone(), path: path.clone() }));
-        }
+        let mut needs =
+            open.needs(met.iter().copied(), &changed, |rule, name| passed.contains(&(rule, name)));
+        needs.extend(open.rights_needed(&laid.paths_by_author(self.branch(), base)));
+        needs.extend(met.iter().find_map(|rule| rule.move_refused(&laid.moves(base))));
         Ok(Judged { needs, tests, tested })
+    }
+
+    /// It takes a list of main's conflicts, so a merge leaves this to the gate, which has an index for it.
+    async fn room_made(&self) -> Result<Option<Need>> {
+        let (base, laid) = self.laid().await?;
+        let vacated = laid.vacated(base);
+        let Some(first) = vacated.values().next() else { return Ok(None) };
+        let top = first.directories().min().unwrap_or_else(|| first.clone());
+        let scope = Some(top).filter(|top| vacated.values().all(|it| it.is_within(top))).unwrap_or_default();
+        let mut conflicts = self.base.open_conflicts(ConflictFilter { scope, ..ConflictFilter::default() });
+        while let Some(open) = conflicts.try_next().await? {
+            for view in open.files {
+                let taken = view.conflicts.iter().filter(|it| it.kind == ConflictKind::PathTaken);
+                let is_freed = taken
+                    .flat_map(|it| &it.contenders)
+                    .any(|it| it.in_tree && vacated.contains_key(&it.file));
+                if let Some(entry) = view.entry.filter(|entry| is_freed && laid.leaves(view.file, entry)) {
+                    return Ok(Some(Need::MakesRoom { path: entry.path }));
+                }
+            }
+        }
+        Ok(None)
     }
 
     async fn is_unchanged(&self, since: Token, paths: &[RepoPath]) -> Result<bool> {
@@ -309,7 +330,11 @@ impl BranchAt {
                 Body::Tag(tag) => (tag.name, vec![Need::ReleaseLine]),
                 _ => return Err(wrong_reply()),
             },
-            None => (MAIN.into(), self.judge(&self.main().protections().await?).await?.needs),
+            None => {
+                let mut needs = self.judge(&self.main().protections().await?).await?.needs;
+                needs.extend(self.room_made().await?);
+                (MAIN.into(), needs)
+            }
         };
         needs.extend(more.iter().map(|need| Lack::of(need, self.name())));
         let current = BTreeSet::from_iter(open.verdicts().map(|it| it.op));

@@ -198,6 +198,7 @@ impl Queue {
         let asked = met.iter().copied().chain(met.iter().all(|rule| rule.approvals == 0).then_some(&own));
         let mut needs = open.needs(asked, &changed, |_, name| name == self.test);
         needs.extend(open.rights_needed(&laid.paths_by_author(at.branch(), base)));
+        needs.extend(met.iter().find_map(|rule| rule.move_refused(&laid.moves(base))));
         if let Some(why) =
             needs.first().map(Need::to_string).or(changed.is_empty().then(|| "it changes nothing".into()))
         {

@@ -37,6 +37,7 @@ About 60 writes were aimed at a protected path or made with a key for branches: 
 | An agent that may grant keys wrote a branch under a key of its own making, approved it and merged it. | Where a rule names no reviewers, keys that one agent may hold do not approve for each other. A person still approves their agents' work, as that is the usual review. |
 | `branch` said that nothing was needed where the gate refused a move into a rule's paths, or room for a file that waits. | Both are needs, of the kind `path`. Code that made the second a conflict of the branch was never called, and is deleted: that conflict is main's to decide. |
 | A repeated `submit` failed if the first had landed with no answer, in every client that keeps no outbox. | The client remembers which work that was. Answering every repeat with the merge would hide that someone submits a branch on which they have landed nothing new. |
+| For HTTP, a node laid and searched branches on the threads that answer requests. | For a search, and above 128 KiB, the thread first hands its tasks to another. The gain was not measured. |
 
 [`fleet-merges-through-faults.py`](../checks/bugs/tests/branches/fleet-merges-through-faults.py) found no fault. Its first two full runs merged 365 and 247 branches, with global and regional placement.
 

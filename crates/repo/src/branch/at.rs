@@ -7,16 +7,19 @@ use futures::TryStreamExt;
 use ogv_core::api::{BranchFacts, BranchReading, Call, Listed, OpenBranch, Query, Response, Target};
 use ogv_core::branch::check_name;
 use ogv_core::{
-    Code, Edit, EditId, Error, FileId, OpId, Receipt, Result, Signed, Token, Wanted, error, fail,
+    Code, Edit, EditId, Error, FileId, FileView, OpId, Receipt, Result, Signed, Token, Wanted, error, fail,
 };
 use ogv_edit::branch::{Base, Branch, Laid, LaidFile, Needs};
 use ogv_transport::answer;
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::OnceCell;
 
 use crate::{Snapshot, wrong_reply};
 
 /// The most work that a node reads in order to lay a branch for one of its callers.
 const EMBEDDED_BYTES: usize = 64 << 20;
+/// In a node, work on more bytes than this leaves the threads that answer requests.
+const INLINE_BYTES: usize = 128 << 10;
 
 /// A branch's name at one cut. If it is not open there, it has no work, and so is the same as main.
 #[derive(Clone)]
@@ -168,6 +171,12 @@ impl BranchAt {
         self.state.names.get_or_try_init(lay).await
     }
 
+    /// Lays its edits over one whole file of its base, whose name it leaves alone.
+    pub(super) fn lay_lines(&self, view: &FileView) -> LaidFile {
+        let works: usize = self.branch().edits(view.file).map(|it| it.work.bytes.len()).sum();
+        self.base.sized(works + view.lines.text.len(), || self.branch().lay_lines(view))
+    }
+
     /// One whole file, whether the branch changes it or not.
     pub async fn file(&self, file: FileId) -> Result<LaidFile> {
         Ok(self.files(&[file]).await?.remove(0))
@@ -194,7 +203,7 @@ impl BranchAt {
         let each = |file: &FileId| match known(file) {
             Some(known) => Ok(known.clone()),
             None => Ok(match if_found(bases.next().ok_or_else(wrong_reply)?)? {
-                Some(view) => self.branch().lay_lines(&view),
+                Some(view) => self.lay_lines(&view),
                 None => {
                     let mut absent = LaidFile::default();
                     absent.stuck.extend(self.branch().edits(*file).map(|edit| edit.id));
@@ -265,7 +274,7 @@ impl Snapshot {
                         return Err(wrong_reply());
                     }
                     for stored in page.items {
-                        let work = Signed::decode(stored.op)?;
+                        let work = self.sized(stored.op.len(), || Signed::decode(stored.op))?;
                         signed.insert(work.id, (Arc::new(work), stored.receipt));
                     }
                     if self.is_embedded()
@@ -305,11 +314,24 @@ impl Snapshot {
         base: &mut Base,
         is_wanted: fn(FileId) -> bool,
     ) -> Result<Laid> {
+        let mut bytes: usize = branch.works().iter().map(|work| work.bytes.len()).sum();
         loop {
-            match branch.lay_some(base, is_wanted) {
+            let needs = match self.sized(bytes, || branch.lay_some(base, is_wanted)) {
                 Ok(laid) => return Ok(laid),
-                Err(needs) => self.supply(needs, base).await?,
-            }
+                Err(needs) => needs,
+            };
+            let files = needs.files.clone();
+            self.supply(needs, base).await?;
+            bytes += files.into_iter().filter_map(|it| Some(base.file(it)?.lines.text.len())).sum::<usize>();
+        }
+    }
+
+    /// Runs work that is about so many `bytes`. If it may be long, a node first gives this thread's tasks to another.
+    pub(super) fn sized<T>(&self, bytes: usize, work: impl FnOnce() -> T) -> T {
+        let has_threads = || Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
+        match bytes > INLINE_BYTES && self.is_embedded() && has_threads() {
+            true => tokio::task::block_in_place(work),
+            false => work(),
         }
     }
 

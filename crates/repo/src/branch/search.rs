@@ -2,6 +2,7 @@
 
 use ogv_core::api::{Call, FileHits, Query, SearchCursor, SearchPage, Searching, Unsearched};
 use ogv_core::{FileView, Mode, RepoPath, Result, limits};
+use ogv_edit::branch::Laid;
 use ogv_transport::answer;
 use tokio::time::Instant;
 
@@ -18,39 +19,51 @@ impl BranchAt {
     ) -> Result<SearchPage> {
         let query = Query::Search { searching: searching.clone(), from: from.clone(), limit };
         let (response, (_, laid)) = futures::try_join!(self.base.call(Call::Query(query)), self.laid())?;
-        let mut page = answer!(response.reply, Search);
-        page.files.retain(|it| !laid.files.contains_key(&it.file));
-        let pattern = searching.pattern.as_ref().map(|text| Pattern::new(text, &searching)).transpose()?;
-        let fits = pattern::names(&searching)?;
-        let is_wanted = |path: &RepoPath| {
-            (searching.paths.is_empty() || searching.paths.iter().any(|scope| path.is_within(scope)))
-                && !from.is_past(&path.0)
-                && page.next.as_ref().is_none_or(|next| *path <= next.path)
-                && fits(&path.0)
-        };
-        let own = laid.files.values().filter_map(|it| it.view.as_ref());
-        let mut own =
-            Vec::from_iter(own.filter(|view| place_of(Some(view)).is_some_and(|it| is_wanted(&it.path))));
-        own.sort_by_key(|view| &view.last_entry.path);
-        let (due, mut count) = (Instant::now() + PAGE_TIME, 0);
-        for view in own {
-            let path = &view.last_entry.path;
-            let first = if *path == from.path { from.line } else { 0 };
-            let (found, line) = search_file(view, pattern.as_ref(), &searching, first, limit, due);
-            count += found.as_ref().map_or(0, FileHits::count);
-            page.files.extend(found);
-            // The base's page may end within its own file at this path, whose lines are others.
-            let is_last = page.next.as_ref().is_some_and(|next| next.path == *path);
-            if line.is_some() || is_last || count > limit as usize || Instant::now() >= due {
-                page.files.retain(|it| it.path <= *path);
-                page.next = Some(SearchCursor { path: path.clone(), line: line.unwrap_or(u32::MAX) });
-                break;
-            }
-        }
-        page.files.sort_by(|a, b| a.path.cmp(&b.path));
-        page.trim(limit as usize, limits::PAGE_BYTES);
-        Ok(page)
+        let page = answer!(response.reply, Search);
+        // A pattern can be slow on any text.
+        self.base.sized(usize::MAX, || search_laid(laid, page, &searching, &from, limit))
     }
+}
+
+/// Makes a page of the branch from one of its base.
+fn search_laid(
+    laid: &Laid,
+    mut page: SearchPage,
+    searching: &Searching,
+    from: &SearchCursor,
+    limit: u32,
+) -> Result<SearchPage> {
+    page.files.retain(|it| !laid.files.contains_key(&it.file));
+    let pattern = searching.pattern.as_ref().map(|text| Pattern::new(text, searching)).transpose()?;
+    let fits = pattern::names(searching)?;
+    let is_wanted = |path: &RepoPath| {
+        (searching.paths.is_empty() || searching.paths.iter().any(|scope| path.is_within(scope)))
+            && !from.is_past(&path.0)
+            && page.next.as_ref().is_none_or(|next| *path <= next.path)
+            && fits(&path.0)
+    };
+    let own = laid.files.values().filter_map(|it| it.view.as_ref());
+    let mut own =
+        Vec::from_iter(own.filter(|view| place_of(Some(view)).is_some_and(|it| is_wanted(&it.path))));
+    own.sort_by_key(|view| &view.last_entry.path);
+    let (due, mut count) = (Instant::now() + PAGE_TIME, 0);
+    for view in own {
+        let path = &view.last_entry.path;
+        let first = if *path == from.path { from.line } else { 0 };
+        let (found, line) = search_file(view, pattern.as_ref(), searching, first, limit, due);
+        count += found.as_ref().map_or(0, FileHits::count);
+        page.files.extend(found);
+        // The base's page may end within its own file at this path, whose lines are others.
+        let is_last = page.next.as_ref().is_some_and(|next| next.path == *path);
+        if line.is_some() || is_last || count > limit as usize || Instant::now() >= due {
+            page.files.retain(|it| it.path <= *path);
+            page.next = Some(SearchCursor { path: path.clone(), line: line.unwrap_or(u32::MAX) });
+            break;
+        }
+    }
+    page.files.sort_by(|a, b| a.path.cmp(&b.path));
+    page.trim(limit as usize, limits::PAGE_BYTES);
+    Ok(page)
 }
 
 /// Also gives the line to go on from, if it stopped early.

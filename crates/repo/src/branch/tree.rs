@@ -67,7 +67,7 @@ impl BranchAt {
                 Ok(Ok(view))
                     if is_whole(&view) && !works.moves_directories && !works.named.contains(&view.file) =>
                 {
-                    self.branch().lay_lines(&view).view.map(Ok)
+                    self.lay_lines(&view).view.map(Ok)
                 }
                 Ok(Ok(FileView { file, .. })) | Err(file) => {
                     rest.push((place, file));

@@ -36,12 +36,18 @@ struct Batch<'a> {
     rows: Rows,
     /// The steps that this pack has had.
     steps: BTreeSet<(OpId, Step)>,
-    touched: BTreeMap<FileIx, Touched>,
+    touched: FxHashMap<FileIx, Touched>,
     /// The members of the sets whose patches have just come.
     gathered: FxHashMap<OpId, Vec<Member>>,
     /// Those of the last claim that came. Its first attempt may come next.
     last_members: Vec<Member>,
     events: Vec<Event>,
+}
+
+fn ascending(touched: &FxHashMap<FileIx, Touched>) -> Vec<(FileIx, &Touched)> {
+    let mut all = Vec::from_iter(touched.iter().map(|(&ix, it)| (ix, it)));
+    all.sort_unstable_by_key(|&(ix, _)| ix);
+    all
 }
 
 impl View {
@@ -61,6 +67,7 @@ impl View {
         let _one_at_a_time = self.applying.lock();
         self.storage.check()?;
         let (mut batch, mut advance) = (Batch::new(self, self.shards(), false), self.timeline.begin());
+        batch.touched.reserve(slices.iter().map(|slice| slice.pieces.len()).sum::<usize>() / 2);
         let add = |slice: Slice| {
             batch.add(
                 self.timeline.add(&mut advance, slice.position, &slice.rests_on, slice.time)?,
@@ -83,9 +90,9 @@ impl View {
             if pieces.is_empty() { Ok(()) } else { batch.add(self.timeline.applied(position)?, pieces) }
         };
         slices.into_iter().try_for_each(add).inspect_err(|_| self.storage.break_off())?;
-        let edited =
-            Vec::from_iter(batch.touched.iter().filter(|(_, it)| it.may_conflict).map(|(&ix, _)| ix));
-        for (ix, Touched { file, .. }) in batch.touched {
+        let touched = ascending(&batch.touched);
+        let edited = Vec::from_iter(touched.iter().filter(|(_, it)| it.may_conflict).map(|&(ix, _)| ix));
+        for (ix, Touched { file, .. }) in touched {
             let mut table = self.files.write();
             let content = &mut table.change(ix).content;
             *content = Chain { head: content.head, ..file.content };
@@ -409,15 +416,16 @@ impl<'a> Batch<'a> {
     fn publish(self, advance: Advance) {
         let Batch { view, pack, touched, events, .. } = self;
         let (before, tick) = (view.timeline.tick(), pack.tick);
-        let was_named = |(&ix, it): (&FileIx, &Touched)| (it.file.names.tick > before).then_some(ix);
+        let touched = ascending(&touched);
+        let was_named = |&(ix, it): &(FileIx, &Touched)| (it.file.names.tick > before).then_some(ix);
         let stirred = view.namespace.paths.stir(Vec::from_iter(touched.iter().filter_map(was_named)), tick);
         let mut catalog = (!events.is_empty()).then(|| view.catalog.write());
         if let Some(catalog) = &mut catalog {
             events.into_iter().for_each(|event| catalog.record(event, &view.storage.rows));
         }
         let (mut table, mut index) = (view.files.write(), view.conflicts.index.lock());
-        for (ix, Touched { file: new, may_conflict, has_content }) in touched {
-            table.change(ix).move_on(&new);
+        for (ix, &Touched { file: ref new, may_conflict, has_content }) in touched {
+            table.change(ix).move_on(new);
             if view.serves(new.id) {
                 table.note_change(ix, tick);
                 if may_conflict {

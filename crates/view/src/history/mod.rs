@@ -43,12 +43,12 @@ fn hashed(kind: u8, text: &impl serde::Serialize) -> Term {
     term(kind, &Hash::of(&codec::encode(text)).0[..8])
 }
 
-/// How an operation's stamp lies to its pack's time. It is kept in a term's kind, whose letter has these bits spare.
+/// How an operation's stamp lies to its pack's time. It is kept in a term's kind, whose byte has these bits spare.
 #[derive(Clone, Copy, PartialEq)]
 enum Timing {
     OnTime = 0,
-    Older = 0x20,
-    Newer = 0x80,
+    Older = 1,
+    Newer = 2,
 }
 
 impl Timing {
@@ -63,7 +63,7 @@ impl Timing {
     }
 
     fn mark(self, mut term: Term) -> Term {
-        term[1] ^= self as u8;
+        term[0] |= self as u8;
         term
     }
 
@@ -211,8 +211,7 @@ impl History {
     pub fn add_work(&self, work: Work, author: OpId, ix: FileIx) {
         let mut key = worked_on(work, self.storage.authors.number(author));
         key.extend(ix.to_be_bytes());
-        // A search passes over it, and takes its value for a row.
-        self.storage.rows.put_raw(key, &Row::default());
+        self.storage.rows.put_raw(key, &());
     }
 
     /// Those of `files` that the author has ever worked on so. It costs what there are of those or of the author's,
@@ -221,7 +220,7 @@ impl History {
         let Some(author) = self.storage.authors.find(author)? else { return Ok(Vec::new()) };
         let (term, mut found, mut left) =
             (worked_on(work, author), Vec::new(), ROWS_PER_LOOKUP * files.len());
-        let stopped = self.storage.rows.scan(&term, &term, |key, _: Row| {
+        let stopped = self.storage.rows.scan(&term, &term, |key, ()| {
             let ix = FileIx::from_be_bytes(*key.last_chunk().expect("it ends with a file"));
             let Some(less) = left.checked_sub(1) else { return Ok(ControlFlow::Break(ix)) };
             left = less;
@@ -352,9 +351,7 @@ impl History {
                         ControlFlow::Continue(())
                     })
                 })?;
-            if stopped.is_none() {
-                break;
-            }
+            while terms.next_if(|(term, ..)| stopped.is_none() && term.starts_with(prefix)).is_some() {}
         }
         Ok(newest.into_iter().rev().collect())
     }

@@ -42,7 +42,8 @@ pub enum Key<'a> {
     Grant(OpId),
     /// A key's grants, and whether it is revoked.
     Holder(PublicKey),
-    /// The start of the history index's rows for a term of some kind.
+    /// The start of the history index's rows for a term of some kind, which is a small letter. Each is a kind of row, so
+    /// that a search sorts no others. The two lowest bits of its first byte are spare.
     History(u8, &'a [u8]),
     /// That a grant is an agent's, by the hash of its sponsor's name and then by when it expires.
     Lasting([u8; 16], u64, OpId),
@@ -105,7 +106,7 @@ impl Key<'_> {
             Key::Listed(kind, name, op) => join(&[&[b'G', kind], &name, &op.0]),
             Key::Number(kind, id) => join(&[b"N", &kind, id]),
             Key::Revocations => join(&[b"R"]),
-            Key::History(kind, term) => join(&[&[b'h', kind], term]),
+            Key::History(kind, term) => join(&[&[0x80 | (kind - b'a') << 2], term]),
             Key::Lasting(sponsor, end, op) => join(&[b"E", &sponsor, &end.to_be_bytes(), &op.0]),
             Key::Landing(op) => join(&[b"L", &op.0[..SET_ID]]),
             Key::Leaves(ix) => join(&[b"l", &ix.to_be_bytes()]),

@@ -123,7 +123,9 @@ impl Storage {
 
     /// Adds rows to what was set aside. They must be ones that are only read when the view is opened.
     pub fn freeze_also<'a, T: Serialize>(&self, rows: impl Iterator<Item = (Key<'a>, T)>) {
-        self.rows.0.freeze_also(rows.map(|(key, row)| (key.bytes(), rows::value(&row))).collect());
+        self.rows.0.freeze_also(|put| {
+            rows.for_each(|(key, row)| rows::with_value(&row, |value| put(&key.bytes(), value)))
+        });
     }
 
     /// Makes the logs durable. Nothing is known of a file whose sync has failed, so that breaks the storage.

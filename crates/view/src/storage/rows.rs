@@ -7,14 +7,18 @@ use ogv_core::Result;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::table::{KeyBytes, Table, Value};
+use super::table::{KeyBytes, Table};
 use super::{Key, decode};
 
 #[derive(Clone)]
 pub struct Rows(pub(super) Arc<Table>);
 
-pub fn value(value: &impl Serialize) -> Value {
-    postcard::to_extend(value, Value::new()).expect("every row is made of types that Postcard supports")
+/// Shows `take` a row's encoding. Most are short, and need no allocation.
+pub fn with_value(row: &impl Serialize, take: impl FnOnce(&[u8])) {
+    match postcard::to_slice(row, &mut [0; 256]) {
+        Ok(value) => take(value),
+        Err(_) => take(&ogv_core::codec::encode(row)),
+    }
 }
 
 impl Rows {
@@ -23,11 +27,11 @@ impl Rows {
     }
 
     pub fn put_raw(&self, key: KeyBytes, row: &impl Serialize) {
-        self.0.put(key, Some(value(row)));
+        with_value(row, |value| self.0.put(&key, Some(value)));
     }
 
     pub fn remove(&self, key: Key) {
-        self.0.put(key.bytes(), None);
+        self.0.put(&key.bytes(), None);
     }
 
     pub fn has(&self, key: &[u8]) -> Result<bool> {

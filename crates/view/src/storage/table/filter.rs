@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 const LINE_BYTES: usize = 64;
-/// With these, about one absent key in a hundred passes.
-const BITS_PER_KEY: u64 = 10;
+/// With these, about one absent key in four hundred passes.
+const BITS_PER_KEY: u64 = 14;
 const PROBES: u32 = 6;
 
 #[derive(Serialize, Deserialize)]

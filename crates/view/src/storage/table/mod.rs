@@ -3,17 +3,18 @@
 //! It has no journal, as a view pulls again whatever it had not committed. No read ever waits for the disk's syncs.
 
 mod filter;
+mod layer;
 mod merge;
 mod run;
 mod saving;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound::{Included, Unbounded};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use layer::Layer;
 use merge::{Merge, Source};
 use ogv_core::Result;
 use ogv_disk::Disk;
@@ -27,10 +28,8 @@ pub type KeyBytes = SmallVec<[u8; 40]>;
 pub type Value = SmallVec<[u8; 16]>;
 /// The start of a key by which rows are looked up, if they are. No such start may be the start of another.
 pub type Filtered = fn(&[u8]) -> Option<&[u8]>;
-/// `None` deletes a row.
-type Layer = BTreeMap<KeyBytes, Option<Value>>;
 /// A layer for each kind of row that it has. A row's kind is the first byte of its key.
-type Frozen = BTreeMap<u8, Layer>;
+type Frozen = BTreeMap<u8, Arc<Layer>>;
 
 /// A scan first copies this many rows of each layer out of memory, and then ever more.
 const ROWS_PER_LOCK: std::ops::Range<usize> = 64..4096;
@@ -40,7 +39,7 @@ pub struct Table {
     filtered: Filtered,
     /// The newest rows, by kind, so that a stream of one kind holds up no reader of another. Rows move from here to
     /// `layers`, so a reader looks here first.
-    fresh: Vec<RwLock<Layer>>,
+    fresh: Vec<RwLock<Arc<Layer>>>,
     layers: RwLock<Layers>,
 }
 
@@ -62,22 +61,27 @@ impl Table {
         Ok(Table { directory, filtered, fresh, layers: RwLock::new(Layers { runs, ..Layers::default() }) })
     }
 
-    fn fresh(&self, kind: u8) -> &RwLock<Layer> {
+    fn fresh(&self, kind: u8) -> &RwLock<Arc<Layer>> {
         &self.fresh[usize::from(kind)]
     }
 
-    pub fn put(&self, key: KeyBytes, value: Option<Value>) {
-        self.fresh(kind_of(&key)).write().insert(key, value);
+    /// `None` deletes the row.
+    pub fn put(&self, key: &[u8], value: Option<&[u8]>) {
+        self.fresh(kind_of(key)).read().put(key, value);
     }
 
     pub fn get<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> Result<T>) -> Result<Option<T>> {
         let kind = kind_of(key);
-        if let Some(value) = self.fresh(kind).read().get(key) {
-            return value.as_deref().map(read).transpose();
-        }
+        let mut read = match self.fresh(kind).read().get(key, read) {
+            Ok(value) => return value.transpose(),
+            Err(read) => read,
+        };
         let layers = self.layers.read();
-        if let Some(value) = layers.frozen.iter().find_map(|frozen| frozen.get(&kind)?.get(key)) {
-            return value.as_deref().map(read).transpose();
+        for layer in layers.frozen.iter().filter_map(|frozen| frozen.get(&kind)) {
+            read = match layer.get(key, read) {
+                Ok(value) => return value.transpose(),
+                Err(read) => read,
+            };
         }
         let runs = layers.runs.clone();
         drop(layers);
@@ -127,25 +131,20 @@ impl Table {
     fn merge_from(&self, prefix: &[u8], first: &[u8], most: usize) -> Result<(Merge, Option<KeyBytes>)> {
         let (mut sources, mut end) = (Vec::new(), None::<KeyBytes>);
         let mut copy = |layer: &Layer| {
-            let rows = layer.range::<[u8], _>((Included(first), Unbounded));
-            let mut rows = rows.take_while(|(key, _)| key.starts_with(prefix));
-            let copied = VecDeque::from_iter(
-                rows.by_ref().take(most).map(|(key, value)| (key.clone(), value.clone())),
-            );
-            let left = if copied.len() == most { rows.next().map(|(key, _)| key.clone()) } else { None };
+            let (copied, left) = layer.copy(prefix, first, most);
             end = end.take().into_iter().chain(left).min();
             sources.extend((!copied.is_empty()).then_some(Source::Memory(copied)));
         };
         let kinds = prefix.first().map_or(0..=u8::MAX, |&kind| kind..=kind);
-        kinds.clone().for_each(|kind| copy(&self.fresh(kind).read()));
+        // A copy may have to sort, and must then hold up no commit.
+        for kind in kinds.clone() {
+            let layer = self.fresh(kind).read().clone();
+            copy(&layer);
+        }
         let layers = self.layers.read();
-        layers
-            .frozen
-            .iter()
-            .flat_map(|frozen| frozen.range(kinds.clone()))
-            .for_each(|(_, layer)| copy(layer));
-        let runs = layers.runs.clone();
+        let (frozen, runs) = (layers.frozen.clone(), layers.runs.clone());
         drop(layers);
+        frozen.iter().flat_map(|frozen| frozen.range(kinds.clone())).for_each(|(_, layer)| copy(layer));
         for run in self.may_hold(&runs, prefix) {
             sources.extend(Cursor::seek(run, first)?.map(Source::Run));
         }
@@ -155,7 +154,7 @@ impl Table {
     /// How many rows are not committed.
     pub fn rows_in_memory(&self) -> usize {
         let fresh: usize = self.fresh.iter().map(|layer| layer.read().len()).sum();
-        fresh + self.layers.read().frozen.iter().flat_map(|it| it.values()).map(Layer::len).sum::<usize>()
+        fresh + self.layers.read().frozen.iter().flat_map(|it| it.values()).map(|it| it.len()).sum::<usize>()
     }
 
     pub fn stored_bytes(&self) -> u64 {

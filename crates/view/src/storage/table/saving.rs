@@ -8,9 +8,10 @@ use ogv_core::{Hash, Result, codec, fail};
 use ogv_disk::{Disk, File, background, blocking};
 use parking_lot::Mutex;
 
+use super::layer::in_order;
 use super::merge::{Merge, Source};
 use super::run::{Cursor, Listing, Run, Writer};
-use super::{Frozen, KeyBytes, Table, Value, kind_of};
+use super::{Frozen, Table, kind_of};
 use crate::storage::decode;
 
 const LIST: &str = "runs";
@@ -113,17 +114,15 @@ impl Table {
     pub fn freeze(&self) {
         // All are locked at once, so that a commit which has a row has every row that was put before it.
         let mut fresh = Vec::from_iter(self.fresh.iter().map(|layer| layer.write()));
-        let taken = (0..=u8::MAX).zip(&mut fresh).map(|(kind, layer)| (kind, std::mem::take(&mut **layer)));
-        let frozen = Frozen::from_iter(taken.filter(|(_, layer)| !layer.is_empty()));
+        let used = (0..=u8::MAX).zip(&mut fresh).filter(|(_, layer)| layer.len() > 0);
+        let frozen = Frozen::from_iter(used.map(|(kind, layer)| (kind, std::mem::take(&mut **layer))));
         self.layers.write().frozen.insert(0, Arc::new(frozen));
     }
 
-    /// Adds rows to those that were last set aside.
-    pub fn freeze_also(&self, rows: Vec<(KeyBytes, Value)>) {
+    /// Adds the rows that `give` puts to those that were last set aside.
+    pub fn freeze_also(&self, give: impl FnOnce(&mut dyn FnMut(&[u8], &[u8]))) {
         let mut frozen = Frozen::new();
-        for (key, value) in rows {
-            frozen.entry(kind_of(&key)).or_default().insert(key, Some(value));
-        }
+        give(&mut |key, value| frozen.entry(kind_of(key)).or_default().put(key, Some(value)));
         self.layers.write().frozen.insert(0, Arc::new(frozen));
     }
 
@@ -132,12 +131,13 @@ impl Table {
         let (table, frozen) = (self.clone(), self.layers.read().frozen.clone());
         let layers = frozen.len();
         let write = move || -> Result<_> {
-            let mut rows = Vec::from_iter(frozen.iter().flat_map(|kinds| kinds.values()).flatten());
-            rows.sort_by_key(|(key, _)| *key);
-            rows.dedup_by_key(|(key, _)| *key);
-            let filtered_keys = rows.iter().filter(|(key, _)| (table.filtered)(key).is_some()).count();
-            let (draft, mut writer) = Draft::begin(&table, filtered_keys as u64)?;
-            rows.into_iter().for_each(|(key, value)| writer.add(key, value.as_deref()));
+            let layers = frozen.iter().flat_map(|kinds| kinds.values());
+            let filtered_keys = layers.map(|layer| layer.count_keys(|key| (table.filtered)(key).is_some()));
+            let (draft, mut writer) = Draft::begin(&table, filtered_keys.sum::<usize>() as u64)?;
+            for kind in 0..=u8::MAX {
+                let layers = Vec::from_iter(frozen.iter().filter_map(|kinds| Some(&**kinds.get(&kind)?)));
+                in_order(&layers, |key, value| writer.add(key, value));
+            }
             Ok((draft, writer.finish()?))
         };
         let (draft, run) = background(write).await?;

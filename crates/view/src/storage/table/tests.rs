@@ -10,8 +10,10 @@ fn open(disk: &MemoryDisk) -> Arc<Table> {
     Arc::new(Table::open(Arc::new(disk.clone()), "table".into(), filtered).unwrap())
 }
 
+/// Some share a long start.
 fn key(random: &mut StdRng) -> Vec<u8> {
-    (0..random.gen_range(1..7)).map(|_| random.gen_range(0..4)).collect()
+    let start = vec![1; if random.gen_bool(0.1) { 15 } else { 0 }];
+    start.into_iter().chain((0..random.gen_range(1..7)).map(|_| random.gen_range(0..4))).collect()
 }
 
 fn scan(table: &Table, prefix: &[u8], first: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
@@ -43,7 +45,7 @@ async fn a_table_is_a_map_through_commits_compactions_full_disks_and_power_losse
             for _ in 0..random.gen_range(0..300) {
                 let (key, value) = (key(random), vec![random.r#gen(); random.gen_range(0..40)]);
                 let value = random.gen_bool(0.8).then_some(value);
-                table.put(key[..].into(), value.as_deref().map(Value::from));
+                table.put(&key, value.as_deref());
                 _ = value.map(|value| model.insert(key.clone(), value)).or_else(|| Some(model.remove(&key)));
             }
             let full = random.gen_bool(0.3);
@@ -71,7 +73,7 @@ async fn a_table_opens_and_recovers_however_many_compactions_it_has_missed() {
     let disk = MemoryDisk::new(1);
     let table = open(&disk);
     for number in 0..300_u16 {
-        table.put([0; 3][..].into(), Some(number.to_be_bytes()[..].into()));
+        table.put(&[0; 3], Some(&number.to_be_bytes()));
         table.freeze();
         table.commit().await.unwrap();
     }

@@ -1,0 +1,174 @@
+//! The rows of one kind that are in memory.
+//!
+//! Most are never scanned before they are committed. So a row is only appended and hashed, and whoever first needs the
+//! rows in order sorts them, under a lock that no writer takes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Included, Unbounded};
+
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use super::{KeyBytes, Value, filter};
+
+/// Keys are copied for sorting so many at a time, as writers wait meanwhile.
+const KEYS_PER_LOCK: usize = 1024;
+
+#[derive(Default)]
+pub struct Layer {
+    rows: RwLock<Rows>,
+    /// The numbers of the oldest rows, by their keys.
+    order: RwLock<BTreeMap<KeyBytes, u32>>,
+}
+
+#[derive(Default)]
+struct Rows {
+    /// Each key, and then its value.
+    bytes: Vec<u8>,
+    /// By number, which is the order in which keys first came.
+    slots: Vec<Slot>,
+    /// Each row's [`short_hash`], so that this grows without a look at any key, and its number.
+    numbers: HashTable<(u32, u32)>,
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    start: usize,
+    key: u32,
+    /// One more than the length of the value, or 0 for a deleted row.
+    tag: u32,
+}
+
+fn short_hash(key: &[u8]) -> u32 {
+    filter::hash(key) as u32
+}
+
+/// The hash table uses both ends of a hash.
+fn spread(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+impl Slot {
+    fn key(self, bytes: &[u8]) -> &[u8] {
+        &bytes[self.start..][..self.key as usize]
+    }
+
+    fn value(self, bytes: &[u8]) -> Option<&[u8]> {
+        Some(&bytes[self.start + self.key as usize..][..self.tag.checked_sub(1)? as usize])
+    }
+}
+
+impl Rows {
+    fn key(&self, number: u32) -> &[u8] {
+        self.slots[number as usize].key(&self.bytes)
+    }
+
+    fn value(&self, number: u32) -> Option<&[u8]> {
+        self.slots[number as usize].value(&self.bytes)
+    }
+}
+
+impl Layer {
+    pub fn len(&self) -> usize {
+        self.rows.read().slots.len()
+    }
+
+    /// `None` deletes the row.
+    pub fn put(&self, key: &[u8], value: Option<&[u8]>) {
+        let (hash, tag) = (short_hash(key), value.map_or(0, |value| value.len() as u32 + 1));
+        let (Rows { bytes, slots, numbers }, value) = (&mut *self.rows.write(), value.unwrap_or_default());
+        let is_it = |&(other, number): &(u32, u32)| other == hash && slots[number as usize].key(bytes) == key;
+        let new = Slot { start: bytes.len(), key: key.len() as u32, tag };
+        match numbers.entry(spread(hash), is_it, |&(hash, _)| spread(hash)) {
+            Entry::Vacant(place) => {
+                place.insert((hash, slots.len() as u32));
+                slots.push(new);
+            }
+            Entry::Occupied(place) => match &mut slots[place.get().1 as usize] {
+                old if old.tag < tag => *old = new,
+                old => {
+                    old.tag = tag;
+                    return bytes[old.start + key.len()..][..value.len()].copy_from_slice(value);
+                }
+            },
+        }
+        bytes.extend_from_slice(key);
+        bytes.extend_from_slice(value);
+    }
+
+    /// Shows `look` the row's value, or gives `look` back if the layer says nothing of that row.
+    pub fn get<T, F: FnOnce(&[u8]) -> T>(&self, key: &[u8], look: F) -> Result<Option<T>, F> {
+        let (hash, rows) = (short_hash(key), self.rows.read());
+        match rows.numbers.find(spread(hash), |&(other, number)| other == hash && rows.key(number) == key) {
+            Some(&(_, number)) => Ok(rows.value(number).map(look)),
+            None => Err(look),
+        }
+    }
+
+    /// With every row that was put before this call.
+    fn order(&self) -> RwLockReadGuard<'_, BTreeMap<KeyBytes, u32>> {
+        let (count, order) = (self.len(), self.order.read());
+        if order.len() >= count {
+            return order;
+        }
+        drop(order);
+        let mut order = self.order.write();
+        let mut new = Vec::with_capacity(count.saturating_sub(order.len()));
+        for first in (order.len()..count).step_by(KEYS_PER_LOCK) {
+            let (rows, numbers) = (self.rows.read(), first as u32..count.min(first + KEYS_PER_LOCK) as u32);
+            new.extend(numbers.map(|number| (KeyBytes::from_slice(rows.key(number)), number)));
+        }
+        if new.len() > order.len() {
+            order.append(&mut BTreeMap::from_iter(new));
+        } else {
+            order.extend(new);
+        }
+        RwLockWriteGuard::downgrade(order)
+    }
+
+    /// Up to `most` of the rows that start with `prefix`, from `first` on, and the key of the next if there is one.
+    pub fn copy(
+        &self,
+        prefix: &[u8],
+        first: &[u8],
+        most: usize,
+    ) -> (VecDeque<(KeyBytes, Option<Value>)>, Option<KeyBytes>) {
+        let order = self.order();
+        let keys = order.range::<[u8], _>((Included(first), Unbounded));
+        let (mut keys, mut rows) = (keys.take_while(|(key, _)| key.starts_with(prefix)).fuse(), None);
+        let copied = VecDeque::from_iter(keys.by_ref().take(most).map(|(key, &number)| {
+            (key.clone(), rows.get_or_insert_with(|| self.rows.read()).value(number).map(Value::from_slice))
+        }));
+        (copied, keys.next().map(|(key, _)| key.clone()))
+    }
+
+    pub fn count_keys(&self, is_counted: impl Fn(&[u8]) -> bool) -> usize {
+        let rows = self.rows.read();
+        rows.slots.iter().filter(|slot| is_counted(slot.key(&rows.bytes))).count()
+    }
+}
+
+/// Visits the rows of some layers of one kind by ascending key. The first layer that has a key decides. Nothing may be
+/// put in them meanwhile.
+pub fn in_order(layers: &[&Layer], mut visit: impl FnMut(&[u8], Option<&[u8]>)) {
+    let layers = Vec::from_iter(layers.iter().map(|layer| layer.rows.read()));
+    // Nearly all keys differ in these bytes, so sorting seldom has to look at one.
+    let start_of = |key: &[u8]| {
+        let (mut start, rest) = ([0; 16], key.get(1..key.len().min(17)).unwrap_or_default());
+        start[..rest.len()].copy_from_slice(rest);
+        u128::from_be_bytes(start)
+    };
+    let mut all = Vec::with_capacity(layers.iter().map(|rows| rows.slots.len()).sum());
+    for (layer, rows) in layers.iter().enumerate() {
+        all.extend((0..rows.slots.len() as u32).map(|number| (start_of(rows.key(number)), layer, number)));
+    }
+    all.sort_unstable_by_key(|&(start, ..)| start);
+    let key = |&(_, layer, number): &(u128, usize, u32)| layers[layer].key(number);
+    for alike in all.chunk_by_mut(|a, b| a.0 == b.0) {
+        alike.sort_unstable_by_key(|row| (key(row), row.1));
+        for same in alike.chunk_by(|a, b| key(a) == key(b)) {
+            visit(key(&same[0]), layers[same[0].1].value(same[0].2));
+        }
+    }
+}

@@ -40,19 +40,36 @@ type Queued = (Entrant, Origin);
 /// Who waits to hear where an operation is sealed.
 enum Origin {
     /// With when its checks began.
-    Here(oneshot::Sender<Result<Position>>, Instant),
+    Here(Caller, Until, Instant),
     /// By the link that it came on and its number at the other end, with when it was sent.
     Handed(LinkId, u64, Instant),
 }
 
-/// What one pack has to tell other nodes.
-type Outcomes = BTreeMap<LinkId, Vec<(u64, Result<Position>)>>;
+type Caller = oneshot::Sender<Result<Position>>;
+
+/// What a caller on this node waits for.
+enum Until {
+    Sealed,
+    Saved,
+}
+
+/// What one pack has to tell.
+#[derive(Default)]
+struct Outcomes {
+    for_links: BTreeMap<LinkId, Vec<(u64, Result<Position>)>>,
+    once_saved: BTreeMap<Position, Vec<Caller>>,
+}
 
 impl Origin {
     fn tell(self, outcome: Result<Position>, outcomes: &mut Outcomes) {
-        match self {
-            Origin::Here(waiting, _) => _ = waiting.send(outcome),
-            Origin::Handed(link, number, _) => outcomes.entry(link).or_default().push((number, outcome)),
+        match (self, outcome) {
+            (Origin::Here(caller, Until::Saved, _), Ok(at)) => {
+                outcomes.once_saved.entry(at).or_default().push(caller)
+            }
+            (Origin::Here(caller, ..), outcome) => _ = caller.send(outcome),
+            (Origin::Handed(link, number, _), outcome) => {
+                outcomes.for_links.entry(link).or_default().push((number, outcome))
+            }
         }
     }
 }
@@ -230,17 +247,19 @@ impl Packer {
             }
             _ => {}
         }
-        let position = self.seal_here(entrant, checked).await?;
-        self.store.saved(position).await?;
-        Ok(position)
+        self.wait(Until::Saved, entrant, checked).await
     }
 
     /// Seals the operation in this node's own stream, where it may yet be unsaved. After an error it is not sealed.
     pub async fn seal_here(&self, entrant: Entrant, checked: Instant) -> Result<Position> {
+        self.wait(Until::Sealed, entrant, checked).await
+    }
+
+    async fn wait(&self, until: Until, entrant: Entrant, checked: Instant) -> Result<Position> {
         let stopped = || Error::new(Code::Unavailable, "this node is stopping; send it to another");
         let (outcome, sealed) = oneshot::channel();
         let turn = self.queue.reserve().await.map_err(|_| stopped())?;
-        self.announce(entrant, |entrant| turn.send((entrant, Origin::Here(outcome, checked))));
+        self.announce(entrant, |entrant| turn.send((entrant, Origin::Here(outcome, until, checked))));
         sealed.await.map_err(|_| stopped())?
     }
 
@@ -296,10 +315,10 @@ impl Packer {
             let random = StdRng::from_rng(&mut random).expect("a seeded generator cannot fail");
             // Checking one signature takes as long as handling some kilobytes.
             let verdicts = sized(signatures.len() * 2048, move || verify_batch(&signatures, random)).await;
-            let (mut good, mut outcomes) = (Vec::with_capacity(batch.len()), Outcomes::new());
+            let (mut good, mut outcomes) = (Vec::with_capacity(batch.len()), Outcomes::default());
             for (queued, is_signed) in batch.into_iter().zip(verdicts) {
                 let op = queued.0.op;
-                let (Origin::Here(_, checked) | Origin::Handed(.., checked)) = queued.1;
+                let (Origin::Here(.., checked) | Origin::Handed(.., checked)) = queued.1;
                 let is_awake = self.check_awake_since(checked);
                 match (is_signed, writable.clone().and(self.check_sound(&queued.0.seen)).and(is_awake)) {
                     (false, _) => self.refuse(queued, bad_signature(op), &mut outcomes),
@@ -308,7 +327,19 @@ impl Packer {
                 }
             }
             self.seal(good, &mut base, &mut outcomes).await;
-            outcomes.into_iter().for_each(|(link, outcomes)| self.feeds.sealed(link, outcomes));
+            self.tell(outcomes);
+        }
+    }
+
+    /// One task waits for a pack on behalf of all its callers, so that each of those is woken only once.
+    fn tell(&self, Outcomes { for_links, once_saved }: Outcomes) {
+        for_links.into_iter().for_each(|(link, outcomes)| self.feeds.sealed(link, outcomes));
+        for (position, callers) in once_saved {
+            let store = self.store.clone();
+            tokio::spawn(async move {
+                let outcome = store.saved(position).await.map(|()| position);
+                callers.into_iter().for_each(|caller| _ = caller.send(outcome.clone()));
+            });
         }
     }
 

@@ -66,7 +66,18 @@ impl Cut {
         if self.is_empty() {
             return self.0.clone_from(&other.0);
         }
-        other.beyond(self).iter().for_each(|position| self.add(position));
+        // Two cuts mostly list the same streams, so each is first looked for just after the last.
+        let mut next = 0;
+        for position in other.iter() {
+            if self.0.get(next).is_none_or(|own| own.stream != position.stream) {
+                next += self.0[next..].partition_point(|own| own.stream < position.stream);
+            }
+            match self.0.get_mut(next) {
+                Some(own) if own.stream == position.stream => own.number = own.number.max(position.number),
+                _ => self.0.insert(next, position),
+            }
+            next += 1;
+        }
     }
 
     /// What both cuts hold.

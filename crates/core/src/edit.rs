@@ -258,13 +258,36 @@ impl Edit {
         found
     }
 
-    /// Reports every edit that this one names, with repeats.
+    /// Reports every edit that this one names, with repeats, in the order in which they are encoded.
     pub(crate) fn each_named(&self, mut note: impl FnMut(&EditId)) {
-        let refer = |edit: &EditId| {
-            note(edit);
-            Ok(())
-        };
-        self.convert(&mut Recast(refer, |_: &Bytes| ())).expect("noting a reference cannot fail");
+        fn copied(piece: &Piece) -> Option<&EditId> {
+            if let Piece::Copy(span) = piece { Some(&span.edit) } else { None }
+        }
+        match self {
+            Edit::Create { entry: _, content, terms: _ } => {
+                content.iter().filter_map(copied).for_each(&mut note)
+            }
+            Edit::Content { file, hunks, settles, keeps, terms: _ } => {
+                note(file);
+                for Hunk { spends, lines } in hunks {
+                    spends
+                        .iter()
+                        .map(|it| &it.edit)
+                        .chain(lines.iter().filter_map(copied))
+                        .for_each(&mut note);
+                }
+                settles.iter().chain(keeps).for_each(&mut note);
+            }
+            Edit::Name { file, change, settles, keeps, terms: _ } => {
+                note(file);
+                if let Some(Rename { spends, entry: _, seen, seen_short: _ }) = change {
+                    [spends].into_iter().chain(seen).for_each(&mut note);
+                }
+                settles.iter().chain(keeps).for_each(&mut note);
+            }
+        }
+        let Terms { manner: _, after, credits, passes: _ } = self.terms();
+        after.iter().chain(credits.iter().map(|credit| &credit.lines.edit)).for_each(note);
     }
 }
 

@@ -47,44 +47,46 @@ impl Signed {
     /// What its own edits and holds do to each file. What a claim lists of other operations, and what a step does,
     /// takes those operations too: see [`Patch::listing`] and [`Patch::step`].
     pub fn patches(&self) -> BTreeMap<FileId, Patch> {
-        self.patches_where(|_, _| true)
+        self.patches_of(self.op.edits().to_vec()).into_iter().collect()
     }
 
-    /// The patches that the `wanted` edits make up, and all of a hold's.
-    pub fn patches_where(&self, wanted: impl Fn(FileId, &Edit) -> bool) -> BTreeMap<FileId, Patch> {
+    /// The same, by ascending file. It moves the edits, and so leaves the operation without them.
+    pub fn take_patches(&mut self) -> Vec<(FileId, Patch)> {
+        let edits = match &mut self.op.body {
+            Body::Edits(edits) | Body::Staged(edits) | Body::Part(edits) => std::mem::take(edits),
+            Body::Claim(claim) => std::mem::take(&mut claim.edits),
+            other => other.edits().to_vec(),
+        };
+        self.patches_of(edits)
+    }
+
+    fn patches_of(&self, edits: Vec<Edit>) -> Vec<(FileId, Patch)> {
         let role = match &self.op.body {
-            Body::Hold(held) => return self.holds(held),
+            Body::Hold(held) => return self.holds(held).into_iter().collect(),
             Body::Part(_) => Role::Part,
             Body::Claim(claim) if claim.driver.kind() == crate::ClaimKind::Change => Role::Part,
             Body::Claim(claim) => Role::Claim(claim.age(self.op.stamp, self.id)),
             _ => Role::Edits,
         };
-        let edits = (0..)
-            .zip(self.op.edits())
-            .map(|(index, edit)| (edit.file(EditId { op: self.id, index }), index, edit));
-        let mut patches = BTreeMap::new();
-        for (file, index, edit) in edits.clone().filter(|(file, _, edit)| wanted(*file, edit)) {
-            let patch = patches.entry(file).or_insert_with(|| {
-                let has_all = self.op.format == Format::One && !matches!(edit, Edit::Create { .. });
-                Patch {
-                    parents: if has_all { self.op.parents.clone() } else { Vec::new() },
-                    ..self.patch(role.clone())
-                }
-            });
-            patch.edits.push((index, edit.clone()));
-        }
-        if self.op.format != Format::One {
-            for (file, _, edit) in edits {
-                patches
-                    .get_mut(&file)
-                    .into_iter()
-                    .for_each(|patch| edit.each_named(|it| patch.parents.push(it.op)));
+        let file_of = |(index, edit): &(u32, Edit)| edit.file(EditId { op: self.id, index: *index });
+        let (mut edits, mut patches) = (Vec::from_iter((0..).zip(edits)), Vec::with_capacity(1));
+        edits.sort_by_cached_key(file_of);
+        while let Some(file) = edits.last().map(file_of) {
+            let own = match edits.iter().rposition(|other| file_of(other) != file) {
+                Some(before) => edits.split_off(before + 1),
+                None => std::mem::take(&mut edits),
+            };
+            let mut parents = Vec::new();
+            if self.op.format != Format::One {
+                own.iter().for_each(|(_, edit)| edit.each_named(|it| parents.push(it.op)));
+                parents.sort_unstable();
+                parents.dedup();
+            } else if !matches!(own[0].1, Edit::Create { .. }) {
+                parents.clone_from(&self.op.parents);
             }
-            for patch in patches.values_mut() {
-                patch.parents.sort_unstable();
-                patch.parents.dedup();
-            }
+            patches.push((file, Patch { parents, edits: own, ..self.patch(role.clone()) }));
         }
+        patches.reverse();
         patches
     }
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ogv_core::{
-    Age, Basis, Body, Claimant, Cut, Driver, FileId, Listing, OpId, Patch, Position, Shard, ShardSet, Signed,
-    Step, TrackKind,
+    Age, Basis, Body, Claimant, Cut, Driver, EditId, FileId, Listing, OpId, Patch, Position, Shard, ShardSet,
+    Signed, Step, TrackKind,
 };
 use serde::{Deserialize, Serialize};
 
@@ -111,14 +111,14 @@ pub(crate) struct ClaimOutline {
 /// `None` if it is for every view.
 pub fn pieces(
     position: Position,
-    pack: &[Signed],
+    pack: Vec<Signed>,
     shards: ShardSet,
     mut take: impl FnMut(Option<Shard>, Piece),
 ) {
     let mut give = |shard: Option<Shard>, item: Item| take(shard, Piece(item));
-    let mut attempted = None;
-    for (place, signed) in (0..).zip(pack) {
-        let next = pack.get(place as usize + 1).and_then(|next| signed.attempted_by(next));
+    let (mut attempted, mut of_last, mut pack) = (None, ShardSet::default(), (0..).zip(pack).peekable());
+    while let Some((place, mut signed)) = pack.next() {
+        let next = pack.peek().and_then(|(_, next)| signed.attempted_by(next));
         let is_with_change = std::mem::replace(&mut attempted, next).is_some();
         let (id, op, is_staged) = (signed.id, &signed.op, matches!(signed.op.body, Body::Staged(_)));
         if shards.contains(Shard::of_op(id)) {
@@ -131,23 +131,30 @@ pub fn pieces(
             });
             give(Some(Shard::of_op(id)), Item::Operation(Sighting { id, place, is_staged, about }));
         }
-        if let Some((shard, deed)) = Deed::of(signed).filter(|(shard, _)| shards.contains(*shard)) {
+        if let Some((shard, deed)) = Deed::of(&signed).filter(|(shard, _)| shards.contains(*shard)) {
             give(Some(shard), Item::Deed(Box::new(deed)));
         }
-        let has_content = |file: FileId| shards.contains(Shard::of_file(file));
-        for (file, mut patch) in
-            signed.patches_where(|file, edit| has_content(file) || edit.is_on(TrackKind::Name))
-        {
+        let files = (0..).zip(op.edits()).map(|(index, edit)| edit.file(EditId { op: id, index }));
+        let own = ShardSet::from_iter(files.map(Shard::of_file));
+        let edited = if is_with_change { own.union(&of_last) } else { own };
+        of_last = own;
+        for (file, mut patch) in signed.take_patches() {
             patch.role = attempted.clone().unwrap_or(patch.role);
             let item =
                 |track, patch| Item::Patch(Box::new(TrackPatch::new(file, track, place, is_staged, patch)));
-            if patch.touches(TrackKind::Name) {
+            let [has_content, has_name] = TrackKind::BOTH.map(|track| patch.touches(track));
+            if has_name && !has_content {
+                give(None, item(TrackKind::Name, patch));
+                continue;
+            }
+            if has_name {
                 give(None, item(TrackKind::Name, patch.names_only()));
             }
-            if patch.touches(TrackKind::Content) && has_content(file) {
+            if has_content && shards.contains(Shard::of_file(file)) {
                 give(Some(Shard::of_file(file)), item(TrackKind::Content, patch));
             }
         }
+        let op = &signed.op;
         let item = match &op.body {
             Body::Staged(_) | Body::Part(_) => Some(Item::Part(id, op.claimant())),
             Body::Claim(claim) => Some(Item::Claim(Box::new(ClaimOutline {
@@ -157,7 +164,7 @@ pub fn pieces(
                 stamp: op.stamp,
                 first: claim.first,
                 driver: claim.driver.clone(),
-                shards: shards_of(&pack[place as usize - usize::from(is_with_change)..=place as usize]),
+                shards: edited.iter().collect(),
                 lists: claim.lists.clone(),
                 is_with_change,
                 read: claim.read.clone(),
@@ -165,15 +172,10 @@ pub fn pieces(
             Body::Publish(parts) => Some(Item::Publish(id, parts.clone())),
             &Body::Step { claim, step } => Some(Item::Step { op: id, claim, step }),
             &Body::Refuse { attempt, seat } => Some(Item::Refuse(attempt, seat)),
-            _ => Event::of(signed, position).map(Box::new).map(Item::Event),
+            _ => Event::of(&signed, position).map(Box::new).map(Item::Event),
         };
         item.into_iter().for_each(|item| give(None, item));
     }
-}
-
-fn shards_of(ops: &[Signed]) -> Vec<Shard> {
-    let files = ops.iter().flat_map(|signed| signed.op.files(signed.id));
-    ShardSet::from_iter(files.map(Shard::of_file)).iter().collect()
 }
 
 impl ClaimOutline {
@@ -216,7 +218,7 @@ impl Slice {
 
     pub fn new(position: Position, rests_on: Cut, pack: &[Signed], shards: ShardSet) -> Slice {
         let mut wanted = Vec::new();
-        pieces(position, pack, shards, |_, piece| wanted.push(piece));
+        pieces(position, pack.to_vec(), shards, |_, piece| wanted.push(piece));
         Slice::of(position, Self::time_by_stamps(pack), rests_on, wanted)
     }
 

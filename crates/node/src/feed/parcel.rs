@@ -5,6 +5,9 @@ use ogv_core::{Cut, Pack, Position, Result, Shard, ShardSet, Signed, codec};
 use ogv_view::Slice;
 use serde::{Deserialize, Serialize};
 
+/// An operation's pieces seldom take more than this beyond its own bytes.
+const ROOM_PER_OPERATION: usize = 256;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parcel {
     pub position: Position,
@@ -18,14 +21,15 @@ type Entry<'a> = (Option<Shard>, &'a [u8]);
 impl Parcel {
     /// What views of `shards` need of a pack.
     pub fn cut(pack: &Pack, shards: ShardSet) -> Result<Parcel> {
-        Ok(Self::of(pack, &super::places::decode(pack)?, shards))
+        Ok(Self::of(pack, super::places::decode(pack)?, shards))
     }
 
     /// The same, given its operations.
-    pub fn of(pack: &Pack, ops: &[Signed], shards: ShardSet) -> Parcel {
+    pub fn of(pack: &Pack, ops: Vec<Signed>, shards: ShardSet) -> Parcel {
         let mut encoded =
-            codec::encode(&(pack.time.unwrap_or_else(|| Slice::time_by_stamps(ops)), &pack.rests_on));
-        let mut entries = Vec::with_capacity(encoded.len() + super::bytes_of(pack));
+            codec::encode(&(pack.time.unwrap_or_else(|| Slice::time_by_stamps(&ops)), &pack.rests_on));
+        let mut entries =
+            Vec::with_capacity(encoded.len() + super::bytes_of(pack) + ROOM_PER_OPERATION * ops.len());
         let mut put = |audience: Option<Shard>, encoded: &[u8]| {
             entries = codec::append(&(audience, encoded.len()), std::mem::take(&mut entries));
             entries.extend_from_slice(encoded);

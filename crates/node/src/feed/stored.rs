@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use ogv_core::{Cut, Position, Result, ShardSet};
 use tokio::time::timeout;
 
@@ -32,13 +33,16 @@ impl Feeds {
             let (new, mut has_more) = (frontier.beyond(&passed_on), false);
             for ogv_store::Currency { group, is_started, as_of } in groups {
                 let mut batch = Batch::default();
-                for last in
-                    new.iter().filter(|last| topology.layout().group_of(last.stream) == Some(group.into()))
-                {
+                let lasts =
+                    new.iter().filter(|last| topology.layout().group_of(last.stream) == Some(group.into()));
+                let cut = async |last: Position| {
                     // History is no news. Views that lack it fetch it, each at its own pace.
                     let first = passed_on.get(last.stream) + 1;
                     let is_news = is_started && started.contains(&group) && last.number < first + FAR_BEHIND;
-                    let parcels = if is_news { self.cut_new(first, last).await } else { Vec::new() };
+                    (last, if is_news { self.cut_new(first, last).await } else { Vec::new() })
+                };
+                let streams = Vec::from_iter(lasts.map(cut));
+                for (last, parcels) in join_all(streams).await {
                     let reached = parcels.last().map_or(last, |parcel| parcel.position);
                     batch.skipped.extend(parcels.is_empty().then_some(last));
                     batch.coming.extend((reached != last).then_some(last));
@@ -75,7 +79,7 @@ impl Feeds {
             packs
                 .iter()
                 .map(|pack| {
-                    Ok(Parcel::of(pack, &places.decode(pack, &store.label(pack.position))?, ShardSet::ALL))
+                    Ok(Parcel::of(pack, places.decode(pack, &store.label(pack.position))?, ShardSet::ALL))
                 })
                 .collect::<Result<_>>()
         };

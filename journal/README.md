@@ -30,6 +30,7 @@ These replace what the pages below say on the same subjects.
 | [The gate and the queue](the-gate-and-the-queue.md) | How nodes keep unreviewed lines out of protected paths |
 | [A list's entry is an edit that cannot conflict](entries.md) | Insertions that cannot conflict |
 | [A list is replayed to place its gone lines](gone-lines-in-lists.md) | Where an undo puts a line back among entries |
+| [A gone line sticks only while its replacement stands](gone-line-sticks-only-to-what-stands.md) | Why a redone entry keeps its place |
 | [A line with no newline keeps its place](a-lent-newline.md) | Why no two lines of a list change their order |
 | [Git has one held edit in each file](one-held-edit-of-gits.md) | Imports beside people's work |
 | [A decision judges each moved line](moved-lines-in-a-decision.md) | Keeping a side without losing a moved line |

@@ -1,6 +1,12 @@
 # What the fixes of 0.3.0 cost
 
-Two builds took turns on an idle machine of 32 cores, three times each, with the two loads of [the manual](../docs/performance.md#one-machine-with-030).
+Two builds took turns on an idle machine of 32 cores, three times each, with two loads:
+
+```sh
+benches/local-cluster.py --round-trips 60,100,150 --files 50000 loads "--rate 5000 --seconds 8 --no-digests"
+benches/hot-file.py overwrite --agents 300 --open 1000 --seconds 10 --ordinary-seconds 3
+```
+
 Every run is here. `e1c6ebc` has about four fifths of the fixes.
 
 | Commit | `ogv bench`: server µs an operation | p99, ms | Calls an operation | Hot file: server µs an edit | p99, ms |

@@ -10,6 +10,6 @@ Area: Whole changes
 
 The first attempt had the node move the file afterwards. Admission refused that, as a node's key may write no names, and that limit is worth more than this.
 
-**Test.** [`http-move-takes-a-new-file-along.py`](../../checks/bugs/tests/whole/http-move-takes-a-new-file-along.py), [`http-undo-of-a-move-takes-a-new-file-along.py`](../checks/bugs/tests/whole/http-undo-of-a-move-lands-beside-a-new-file.py).
+**Test.** [`http-move-takes-a-new-file-along.py`](../../checks/bugs/tests/whole/http-move-takes-a-new-file-along.py), `http-undo-of-a-move-takes-a-new-file-along.py`.
 
 **Cost.** The outcome of such a move takes a few more reads. Not measured.

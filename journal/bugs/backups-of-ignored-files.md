@@ -14,4 +14,4 @@ seen.
 **Cost.** Such a file must be named to land.
 
 **Test.** [`ignored-file-stays-out-if-moved-unseen.sh`](../../checks/bugs/tests/copies/ignored-file-stays-out-if-moved-unseen.sh).
-What is still open is in [`ignored-file-moved-to-another-name-stays-out.sh`](../checks/bugs/tests/copies/ignored-file-moved-to-another-name-stays-out.sh).
+What is still open is in `ignored-file-moved-to-another-name-stays-out.sh`.

@@ -12,4 +12,4 @@ Area: Watches and history
   so a node that starts while another is down would keep asking for its version, and hold up new connections meanwhile.
 - Work the answer out from the old calls. That is the list at an old cut which made clusters collapse, and it misses what opens and closes between two looks.
 
-**Test.** [`http-watch-answers-during-an-upgrade.py`](../checks/bugs/tests/watches/http-watch-answers-during-an-upgrade.py), which is expected to fail.
+**Test.** `http-watch-answers-during-an-upgrade.py`, which is expected to fail.

@@ -11,5 +11,5 @@ copy.
 
 **Cost.** Until its first sync, a converted copy may name files as changed that it has.
 
-**Test.** [`if-unchanged-after-conversion.sh`](../checks/bugs/tests/copies/if-unchanged-after-conversion.sh),
+**Test.** [`if-unchanged-after-conversion.py`](../../checks/bugs/tests/copies/if-unchanged-after-conversion.py),
 [`if-unchanged-after-killed-sync.sh`](../../checks/bugs/tests/copies/if-unchanged-after-killed-sync.sh).

@@ -14,4 +14,4 @@ Area: Backups
 
 The command now [holds the imported change whole](import-after-a-loss-splits-a-change.md), so the script also takes that for its scene, and asks the same of what follows.
 
-That no longer reaches this fix. [`older-commands-import-leaves-no-void-for-later.py`](../checks/bugs/tests/whole/older-commands-import-leaves-no-void-for-later.py) does, by importing with the command of 0.2. It fails without the fix.
+That no longer reaches this fix. `older-commands-import-leaves-no-void-for-later.py` does, by importing with the command of 0.2. It fails without the fix.

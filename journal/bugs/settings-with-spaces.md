@@ -11,4 +11,4 @@ Found by a tester who read the code. An `.npmrc` with `_authToken = abc` landed.
 **Cost.** None that is known; not measured.
 
 **Test.** [`npmrc-token-with-spaces-stays-out.py`](../../checks/bugs/tests/copies/npmrc-token-with-spaces-stays-out.py),
-[`secrets.rs`](../crates/workdir/src/secrets.rs).
+`secrets.rs`.

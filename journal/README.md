@@ -23,6 +23,7 @@ These replace what the pages below say on the same subjects.
 |---|---|
 | [Nodes drive claims, and a witness publishes](witnesses.md) | How nodes land a change, so that no fault takes it back |
 | [A change in doubt](a-change-in-doubt.md) | What the rest of a cluster does when a change's driver and a witness fail together |
+| [From a pack to a view](from-pack-to-view.md) | What applying an operation costs, and where its disk goes |
 | [A held edit has no turn of its own](holds.md) | Why a stale edit needs no announcing |
 | [Notes for directory moves](notes-for-directory-moves.md) | How a late file learns of a move |
 | [Laying a branch](laying-a-branch.md) | How edits are put over main, merged three ways, and kept in a working copy |

@@ -538,9 +538,18 @@ impl Play {
                 require!(is_new, "a listed conflict cannot be decided: {error}");
                 return Ok(());
             }
+            Err(error) if error.message.starts_with("the change is built on") => {
+                let then = self.states.iter().find(|it| it.token == conflict.seen.token).unwrap_or(&before);
+                let is_named = |it: &&Conflict| {
+                    let mut held = it.contenders.iter().filter(|each| !each.in_tree);
+                    held.any(|each| error.message.contains(&format!("built on {}", each.edit.op.short())))
+                };
+                let lower = then.conflicts.iter().filter(|it| it.id != conflict.id).find(is_named).cloned();
+                let lower = lower.ok_or_else(|| format!("a listed conflict cannot be decided: {error}"))?;
+                return if is_fresh { Box::pin(self.decide(step, &lower, &How::Drop)).await } else { Ok(()) };
+            }
             Err(error)
                 if error.message.starts_with("the change needs the path")
-                    || error.message.starts_with("the change is built on")
                     || error.message.starts_with("the change edits a file that has lost the path") =>
             {
                 return if is_fresh { self.decide_first(step, &error).await } else { Ok(()) };
@@ -592,17 +601,12 @@ impl Play {
         Ok(())
     }
 
-    /// Decides the conflict over a path, or the held change, that a refusal names. The other must still drain.
+    /// Decides the conflict over a path that a refusal names. The other must still drain.
     async fn decide_first(&mut self, step: &Step, refusal: &Error) -> Verdict {
         let state = self.state();
         let mut over_paths = state.conflicts.iter().filter(|it| it.kind == ConflictKind::PathTaken);
         let names = |it: &Conflict| [it.id.short(), format!("has lost the path {:?}", it.path)];
-        let is_under = |it: &&Conflict| {
-            let mut held = it.contenders.iter().filter(|each| !each.in_tree).map(|each| each.edit.op.short());
-            held.any(|op| refusal.message.contains(&format!("built on {op}")))
-        };
-        let over_path = over_paths.find(|it| names(it).iter().any(|name| refusal.message.contains(name)));
-        match over_path.or_else(|| state.conflicts.iter().find(is_under)) {
+        match over_paths.find(|it| names(it).iter().any(|name| refusal.message.contains(name))) {
             Some(named) => Box::pin(self.decide(step, named, &How::Drop)).await,
             None => Err(format!("a listed conflict cannot be decided: {refusal}")),
         }

@@ -108,14 +108,14 @@ impl Trial {
             }
             let mut lines =
                 Vec::from_iter(String::from_utf8_lossy(&view.lines.text).lines().map(String::from));
-            let is_list = view.last_entry.path == "list".into();
+            let (is_list, mut removed) = (view.last_entry.path == "list".into(), Vec::new());
             for _ in 0..self.any(&[1, 1, 2]) {
                 let at =
                     if self.chance(0.2, 0.3) { lines.len() } else { self.random.gen_range(0..=lines.len()) };
                 let [old, new] =
                     [self.any(if is_list { &[0, 0, 0, 1] } else { &[0, 1, 1, 2] }), self.any(&[0, 1, 1, 2])];
                 let new = self.lines(author, new);
-                self.given_up.extend(lines.splice(at..lines.len().min(at + old), new));
+                removed.extend(lines.splice(at..lines.len().min(at + old), new));
             }
             let ending = if lines.is_empty() || !is_list && self.chance(0.02, 0.15) { "" } else { "\n" };
             let mut own = Draft::new();
@@ -124,8 +124,11 @@ impl Trial {
             let again = own.edits().flat_map(written).filter(|it| texts_of([view]).contains_key(&it.0));
             let credited = own.edits().flat_map(|it| &it.terms().credits).map(|it| it.lines.count as usize);
             if again.map(|it| it.1).sum::<usize>() > credited.sum() {
+                self.count("edits skipped");
                 continue;
             }
+            self.count("edits");
+            self.given_up.extend(removed);
             draft.write(view, lines.join("\n") + ending).unwrap();
             meant.push((view.file, lines.join("\n") + ending));
         }
@@ -348,5 +351,7 @@ fn no_history_of_branches_loses_doubles_or_misattributes_a_line() {
     }
     println!("{done:?}");
     assert_eq!(failed, [0_u64; 0], "these seeds fail");
-    assert_eq!(done.len(), 5, "some kind of step never happens");
+    let skipped = done.remove("edits skipped").unwrap_or(0);
+    assert!(50 * skipped < done["edits"], "too many edits are skipped");
+    assert_eq!(done.len(), 6, "some kind of step never happens");
 }

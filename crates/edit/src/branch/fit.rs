@@ -36,8 +36,9 @@ pub(super) struct Moves<'a> {
 }
 
 impl Moves<'_> {
-    /// The path that a file was given, and each that a move has taken it to since.
-    pub fn route(&self, view: &FileView, naming: Option<WorkEdit>) -> Vec<RepoPath> {
+    /// The path that a file was given, and each that a move has taken it to since. The branch's own moves count only
+    /// `until` that edit, whose author has seen no later one.
+    pub fn route(&self, view: &FileView, naming: Option<WorkEdit>, until: Option<WorkEdit>) -> Vec<RepoPath> {
         let mut route = Vec::from_iter(path_of(view).cloned());
         if self.notes.is_empty() || !view.in_tree {
             return route;
@@ -52,10 +53,14 @@ impl Moves<'_> {
             };
             !(is_mains && is_where_main_has_it || naming.is_some_and(passes))
         };
-        let mut next = self.notes.above(&route[0]).filter(is_missed).min();
+        let counts = |note: &&Note| {
+            let own = self.branch.edits(note.file).next().filter(|_| !self.base.notes.contains(note));
+            own.zip(until).is_none_or(|(own, until)| own.order() < until.order())
+        };
+        let mut next = self.notes.above(&route[0]).filter(counts).filter(is_missed).min();
         while let Some(note) = next {
             let path = route[route.len() - 1].moved(&note.from, &note.to);
-            next = self.notes.above(&path).filter(|later| later.stamp > note.stamp).min();
+            next = self.notes.above(&path).filter(counts).filter(|later| later.stamp > note.stamp).min();
             route.push(path);
         }
         route
@@ -180,7 +185,9 @@ impl<'e> Fitting<'e> {
         let (view, entry) = (&self.view, each.edit.entry());
         let is_as_it_was = match (&view.entry, &each.anchor.was) {
             (Some(now), Some(was)) if !now.is_note() => {
-                view.in_tree && now.mode == was.mode && moves.route(view, self.naming).contains(&was.path)
+                view.in_tree
+                    && now.mode == was.mode
+                    && moves.route(view, self.naming, Some(each)).contains(&was.path)
             }
             (now, was) => now == was,
         };

@@ -85,7 +85,7 @@ impl Branch {
         for (id, edits) in files {
             let (mut file, naming) = moves.lay_file(base.file(id), &edits);
             if let Some(view) = &mut file.view {
-                if let Some((path, entry)) = moves.route(view, naming).pop().zip(view.entry.as_mut()) {
+                if let Some((path, entry)) = moves.route(view, naming, None).pop().zip(view.entry.as_mut()) {
                     (entry.path, view.last_entry.path) = (path.clone(), path);
                 }
                 if path_of(view) != base.file(id).and_then(path_of) {

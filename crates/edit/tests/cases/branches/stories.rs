@@ -150,6 +150,18 @@ fn a_move_on_a_branch_takes_along_what_main_and_other_branches_add() {
 }
 
 #[test]
+fn moving_a_directory_back_lets_no_earlier_stuck_delete_in() {
+    let mut world = World::with(&[("old/f", "a")]);
+    world.change("A", "x", "old/f", |draft, view| draft.delete(view));
+    world.save("M", "", move_directory(&world.now.views(""), "old", "new"));
+    let stuck = |world: &World| Vec::from_iter(world.now.laid("x").conflicts().map(|it| it.1.stuck.clone()));
+    let before = stuck(&world);
+    world.save("B", "x", move_directory(&world.now.views("x"), "new", "old"));
+    assert_eq!((&*world.paths("x"), before.len()), ("old/f", 1));
+    assert_eq!(stuck(&world), before);
+}
+
+#[test]
 fn a_large_file_is_replaced_whole_and_keeps_its_writer() {
     let (mut world, bytes) = (World::with(&[("f", "a b")]), vec![0; 100_000]);
     world.change("A", "x", "f", |draft, view| draft.write(view, bytes.clone()));

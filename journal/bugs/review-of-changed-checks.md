@@ -76,13 +76,14 @@ No fault was planted to show that the two narrower rules of the account catch wh
 | Three tests of a list's order were renamed, and expect other text | Yes. They follow the new rule that a line with no newline keeps its place, and still compare whole files. |
 | The account accepts "the change is built on" another held change | No. After a stale read it asked for no cause, and after a fresh one the change could name itself. Now another conflict must hold the named change, at the cut that the decider read. |
 | The test of lists on three replicas passes over a state in which an edit that stays was displaced | Stricter, as gone lines were not checked at all. But it passes over that whole state, and not only the lines of that edit. Nor does it notice a gone line that the trace lacks. |
-| The random test of branches skips an edit whose diff writes an old line again | The test is new. The lines that a skipped edit would have removed could be lost unnoticed, and any number of edits could be skipped. Now they count, and at most one in 50 may be. A line that one branch removes is still excused on all, and a refused merge or decision needs no cause. |
+| The random test of branches skips an edit whose diff writes an old line again | The test is new. The lines that a skipped edit would have removed could be lost unnoticed, and any number of edits could be skipped. Now they count, and at most one in 50 may be. In 1,000 histories, 6 of 30,347 were. A line that one branch removes is still excused on all, and a refused merge or decision needs no cause. |
 | That of working copies on branches lets most commands be refused, and makes no plain sync or decision on main | The test is new. Its last steps must succeed, and main must then have exactly the expected lines and authors. It ignores their order. |
 | A held edit may reduce 50 patches, and not 44.8 | No. That is a real cost: a name is now replayed when its file is first contested. Four budgets of allocations were lowered with it. |
 | The story of a late `Void` freezes the driver after 50, 60 and 70 ms on three nodes, and keeps 50, 90 and 110 ms for four | Yes. It still requires a witness's `Void`, so it cannot pass without its scene. |
 | `paused-wide-change-displaces-nothing` freezes its driver 0.6 s sooner | Yes. With the old wait it cannot set its scene, and its verdict is the same. |
 | The simulator lets an entry be held by the delete of its list | No, by just the case that [the manual](../../docs/conflicts.md) names. The file must be deleted, and the entry must be a contender in that open conflict. |
 | It takes no merge for a decision | Yes. That keeps two allowances from spreading to merges. |
+| The history check's last repeat of an unconfirmed decision may end with its withdrawal | Yes. Every earlier repeat could, and the refusal is still recorded and judged. |
 | The test of images uses a name with no track wherever it can | Nearly. It no longer pairs an image with the track of a name that was only created or kept. |
 | `checks/second` lets a line with no newline stand above another | Yes. It follows the specification, and only entries, which are of format 3, lead there. |
 

@@ -48,6 +48,7 @@ One test runs the rule against the real reducer, and the other runs two working 
 |---|---|---|
 | A note of main that a branch touched counted as a file of its tree | 2 of 700 histories | A laid note is never in the tree. |
 | Two branches that moved one directory back and forth merged to another tree than was shown | 1 of 700 | The tested tree treats notes as the merge does. |
+| Moving a directory back let an earlier stuck delete or rename fit, and was stuck itself | 1 of 1,000 | An edit's old path follows only those of the branch's moves that come before it. |
 | A line that changed places in a merge by hand got the merger as its author | 1 of 40 stories | What a diff leaves over is matched by its text. |
 | A conflict was decided while a copy was merging it, and the two merges, joined by their text, doubled lines or changed an author | 4 of 100 | The copy's version gives way, and is kept beside the file. |
 | A switch to main took a held land out of the files, as a plain sync does | 4 of 100 | It is refused. |

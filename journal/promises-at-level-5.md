@@ -117,7 +117,25 @@ A *storm* is a throwaway variant that plays only `claims` and `sides`, with more
 | Promises | 9402 | `regional` | `7a033ec8` | All 6,215 | Nothing |
 | Promises | 9403 | `global` | `8b2790e5` | 6,611 | Nothing |
 | Promises | 9404 | `regional` | `8b2790e5` | 5,768 | Nothing |
+| Promises | 9500 | `global` | `320d1e60` | 5,219 | Nothing |
+| Promises | 9501 | `regional` | `3c0e5ce8`, with the three commits up to `d98c1afd` | 4,038 | Nothing |
+| Promises | 9503 | `global` | `8b03a050`, with those three | 3,945 | Nothing |
+| Promises | 9504 | `regional` | The same | 4,073 | Nothing |
 
 Storms 3 and 4 ran at once, and nearly stopped for four minutes after their last fault, as the machine's load rose to 200. Clients were told `overloaded`, or got no answer. [Pages of the log that nobody waited for](busy-nodes.md#the-four-minutes) stopped a cluster in the same way.
 
 The throwaway test still reports about one scene in a thousand. In that one, a line that had been undone came back with a kept move of its deleted file, and a later undo took it out again. The judge would probably report that too.
+
+## A cluster of one group
+
+The check of promises needs nine nodes, so none of its changes [looks by votes](look-by-votes.md). These runs cover that, with the builds of seeds 9500 to 9504.
+
+| Run | Reported |
+|---|---|
+| The history check on three nodes, seeds 9502 and 9505 | Nothing |
+| The simulator from seeds 950000, 960000 and 970000, with every cast: 900 seeds with `global` placement, and 600 with `regional` | Nothing |
+| Six throwaway runs on three nodes. Each change raises the counters in two or three of 30 files, under kills, wipes, pauses or cuts. Each held change is listed at once. | Every count and notice was right. Of 4,260 lists, 5 lacked the change. |
+| Three more, one on six nodes, in which nearly all held changes were sent 2.1 s after they were signed | Nothing, in 2,297 lists |
+
+Those five are what the manual allows: a list leaves out a pending change that is under 2 s old, and a held change is pending again when a second node's attempt at it is saved late.
+Four were looked at, and all were that young. Three were pending at the client's token after the list. For the other two, the cause is inferred from the last row.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::body::HttpBody;
 use axum::extract::{Request, State};
+use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::middleware::Next;
@@ -83,11 +84,12 @@ pub async fn admit(
         answer(own.node.clone(), key, request).inspect(move |_| guard.clients.hear(guard.node.news()))
     });
     let (client, mut stopped) = (client.without_retries(), None);
+    let check_grant = || Box::pin(client.call(Call::Authors { grants: vec![OpId::default()] }));
     let is_write = head.uri.path() == "/v1/operations";
     let is_ordinary = head.extensions.get::<Proved>().is_some() && body.is_small();
     if !body.0.is_end_stream() && !is_ordinary {
         // Only a granted key gets room for a body. One that has stopped working may ask whether its last writes were saved.
-        match Box::pin(client.call(Call::Authors { grants: vec![OpId::default()] })).await {
+        match check_grant().await {
             Err(error) if is_write && matches!(error.code, Code::RevokedKey | Code::Forbidden) => {
                 stopped = Some(error)
             }
@@ -98,10 +100,17 @@ pub async fn admit(
     if hex::encode(sha256(&bytes)) != body_hash {
         fail!(BadSignature, "the body does not have the SHA-256 that was signed; sign just what is sent");
     }
-    head.extensions.insert(Client::from(client));
+    head.extensions.insert(Client::from(client.clone()));
     let hang_up: HangUp = head.extensions.remove().expect("every request has a connection");
     let mut response = contained(next.run(Request::from_parts(head, bytes.into()))).await?;
     if !is_write {
+        // A handler may find fault with a request before it has made any call.
+        if response.status() == StatusCode::BAD_REQUEST
+            && let Err(error) = check_grant().await
+            && matches!(error.code, Code::UnknownKey | Code::RevokedKey)
+        {
+            return Err(error.into());
+        }
         response = counted(response, &guard.node.budget(), hang_up)?;
     }
     if response.status().is_success() {

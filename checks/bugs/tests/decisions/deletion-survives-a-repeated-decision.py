@@ -19,10 +19,12 @@ c.admin("cut", "west")
 until_apart(eve, wes)
 deletions = {}
 for path in hows:
-    for who in (wes,) if CONTROL else (eve, wes):
-        who.decide(who.conflicts(path)[0], keep_all=True)
+    wes.decide(wes.conflicts(path)[0], keep_all=True)
     deletions[path] = wes.land(wes.read(path).replace("b\n", ""), message="delete b")
     deletions[path].held and unset("the deletion was held")
+time.sleep(1.1)  # Of equally deep rivals, the one from the later second wins.
+for path in () if CONTROL else hows:
+    eve.decide(eve.conflicts(path)[0], keep_all=True)
 c.admin("heal")
 until_healed(eve)
 CONTROL or len(eve.conflicts()) == 2 or unset("west's decisions have won")

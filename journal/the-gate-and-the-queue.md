@@ -52,3 +52,12 @@ Each is one run that empties a backlog, on a machine with two to three times as 
 | 1, with 8 jobs | 91 | 22 | 2.1 ms |
 
 One queue takes three to four rounds to find each branch at fault, and merges little meanwhile. A round also reads, tests and merges in turn. Neither has been profiled.
+
+## What trying it as a user found
+
+| Find | Outcome |
+|---|---|
+| A pass still counted after a failure on the same states, as the gate read only the tests that a merge names | The gate also reads the failures of the last branch. The latest run counts, and a failure wins a tie, as a rejection does. A queue numbers its pass above all that it has seen. |
+| A key that is only for branches could close anyone's | Admission looks up who signed each work that the `Close` lists. |
+| In a copy on a branch, `digest`, `watch`, `resolve`, both imports and `git export` used main | They are refused. |
+| An approval outlives a move of the directory | Kept. The gate judges the paths where the files end up, and a move into a protected path is itself refused or reviewed. |

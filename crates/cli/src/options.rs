@@ -60,6 +60,25 @@ impl BranchArgs {
     }
 }
 
+/// For a command that is only for main.
+#[derive(clap::Args)]
+pub struct MainArgs {
+    /// Use main, although the working copy is on a branch
+    #[arg(long, value_name = "main", value_parser = ["main"], hide_possible_values = true)]
+    branch: Option<String>,
+}
+
+impl MainArgs {
+    pub fn require(&self, command: &str, cx: &Context) -> ogv_core::Result<()> {
+        match self.branch {
+            Some(_) => Ok(()),
+            None => {
+                cx.require_main(command).map_err(|it| it.with_hint("give `--branch main` if you mean main"))
+            }
+        }
+    }
+}
+
 /// The tree to read.
 #[derive(clap::Args, Default)]
 pub struct TreeArgs {

@@ -231,6 +231,15 @@ impl Context {
         self.session.branch.get_or_init(|| ogv_workdir::branch_of(home)).as_deref().filter(|_| is_own(&home))
     }
 
+    /// Refuses a `command` that is only for main in a working copy that is on a branch. Connect first.
+    pub fn require_main(&self, command: &str) -> ogv_core::Result<()> {
+        let Some(name) = self.own_branch() else { return Ok(()) };
+        fail!(
+            Invalid, "`ogv {command}` is only for main, and this working copy is on the branch {name}";
+            "run `ogv switch main` first, or run it outside this copy with --url"
+        )
+    }
+
     /// Aims at `cut`, or else at the one that was chosen for the working copy.
     pub async fn at_pin(&self, client: Client, cut: &ReadArgs) -> Result<Client> {
         match self.pin(cut)?.filter(|pin| pin.cluster == client.cluster().layout().layout.cluster) {

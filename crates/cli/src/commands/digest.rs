@@ -5,7 +5,7 @@ use ogv_core::{Digests, Token};
 use serde_json::json;
 
 use crate::context::Context;
-use crate::options::ReadArgs;
+use crate::options::{MainArgs, ReadArgs};
 
 /// Show the four digests and the count of operations
 ///
@@ -16,10 +16,14 @@ use crate::options::ReadArgs;
 pub struct Args {
     #[command(flatten)]
     read: ReadArgs,
+    #[command(flatten)]
+    main: MainArgs,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let (digests, token) = cx.at_pin(cx.connect().await?, &args.read).await?.digest().await?;
+    let client = cx.connect().await?;
+    args.main.require("digest", cx)?;
+    let (digests, token) = cx.at_pin(client, &args.read).await?.digest().await?;
     print(&digests, Some(&token), cx)
 }
 

@@ -112,6 +112,7 @@ fn take_turn(client: &Client) -> Result<File> {
 
 async fn import(cx: &Context, git: &Git, revision: &str, tags: bool) -> Result<()> {
     let (tip, client) = (git.resolve(revision)?, cx.connect().await?);
+    cx.require_main("git import")?;
     let _turn = take_turn(&client)?;
     let done = ogv_git::import(&client, git, &Import { tip, tags }, counting("Importing commits")).await?;
     let signer = client.welcome().await?.caller.grant.name;
@@ -198,6 +199,7 @@ fn list_files(out: &mut Out, done: &Imported) -> Result<()> {
 
 async fn export(cx: &Context, to: &Export<'_>, cut: &ReadArgs) -> Result<()> {
     let client = cx.read_whole_tree(cut).await?.snapshot().await?;
+    cx.require_main("git export")?;
     let done = ogv_git::export(&client, to, counting("Writing files")).await?;
     print_exported(cx, to.branch, &done)?;
     if let Ok(Some(_)) = client.conflicted(RepoPath::default(), None).try_next().await {
@@ -209,6 +211,7 @@ async fn export(cx: &Context, to: &Export<'_>, cut: &ReadArgs) -> Result<()> {
 /// Only a failure of the first round ends it. What stops a later one may well be put right while it runs.
 async fn keep_up(cx: &Context, to: Export<'_>, cut: &ReadArgs) -> Result<()> {
     let (client, branch, mut mirror) = (cx.read_everything(cut).await?, to.branch, Mirror::new(to));
+    cx.require_main("git export")?;
     let done = mirror.catch_up(&client).await?;
     print_exported(cx, branch, &done)?;
     let (patient, mut seen, mut trouble) = (client.with_timeout(Duration::MAX), done.token, None);

@@ -32,6 +32,7 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = cx.connect_latest().await?.with_labels(args.labels.map());
+    cx.require_main("import")?;
     let patience = cx.client_options().timeout;
     let ask_git = |directory: &Path| {
         let in_git =

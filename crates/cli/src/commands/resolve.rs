@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::context::Context;
 use crate::failure::is_closed_pipe;
 use crate::merge_tool;
-use crate::options::LabelArgs;
+use crate::options::{LabelArgs, MainArgs};
 use crate::output::{Safe, style, to_stderr};
 
 /// Decide routine conflicts, by a rule for each path
@@ -31,6 +31,8 @@ pub struct Args {
     #[arg(long)]
     once: bool,
     #[command(flatten)]
+    main: MainArgs,
+    #[command(flatten)]
     labels: LabelArgs,
 }
 
@@ -49,6 +51,7 @@ fn rule(text: &str) -> Result<Rule> {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = cx.connect_latest().await?.with_labels(args.labels.map());
+    args.main.require("resolve", cx)?;
     let (mut resolver, mut decisions, mut failure) = (Resolver::new(&client, args.rules), 0_u64, None);
     let mut stopped = std::pin::pin!(tokio::signal::ctrl_c());
     let mut open = 0;

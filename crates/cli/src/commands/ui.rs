@@ -28,5 +28,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let ui = Ui::bind(args.port.unwrap_or(0), next_link).await?;
     let link = ui.link();
     cx.print(&json!({"url": link}), |out| Ok(writeln!(out, "Open {link}")?))?;
+    if let Some(name) = cx.own_branch() {
+        hint(format!("the page opens on main; {name} is under Branches"));
+    }
     Ok(ui.serve(client).await?)
 }

@@ -9,6 +9,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe::{self, Names, Who};
+use crate::options::MainArgs;
 use crate::output::{Out, Safe, hint, style};
 
 /// Print changes and conflicts as they happen, until stopped or until --timeout
@@ -28,11 +29,14 @@ pub struct Args {
     /// Stop after this many updates
     #[arg(short = 'n', long, value_name = "N")]
     limit: Option<usize>,
+    #[command(flatten)]
+    main: MainArgs,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scope = cx.scope(args.path.as_deref())?;
     let client = cx.connect_latest().await?;
+    args.main.require("watch", cx)?;
     let mut since =
         if let Some(after) = &args.after { client.at_named(after).await?.token() } else { client.token() };
     hint(format!("watching from {since}"));

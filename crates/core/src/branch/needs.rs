@@ -174,16 +174,18 @@ impl Protect {
             }
     }
 
-    /// Those of `tests` that say that its test `name` has passed on just these states. One counts only if this rule's
-    /// paths are as they were at its cut.
+    /// Those of `tests` that say that its test `name` has passed on just these states, and that no failure among
+    /// them follows or ties with. One counts only if this rule's paths are as they were at its cut.
     pub fn passes<'a>(
         &self,
         name: &str,
         states: &[Hash],
         tests: &'a [Said<Test>],
     ) -> impl Iterator<Item = &'a Said<Test>> {
-        let is_it = move |test: &Test| test.passed && test.name == name && test.states == states;
-        tests.iter().filter(move |said| is_it(&said.what) && self.takes_tests_of(&said.by))
+        let is_it = move |test: &Test| test.name == name && test.states == states;
+        let runs = tests.iter().filter(move |said| is_it(&said.what) && self.takes_tests_of(&said.by));
+        let failed = runs.clone().filter(|said| !said.what.passed).map(|said| said.number).max();
+        runs.filter(move |said| said.what.passed && Some(said.number) > failed)
     }
 }
 

@@ -61,8 +61,11 @@ impl Passage<'_> {
     async fn check(&self) -> Result<()> {
         let merges = &self.merging.merges;
         let parts = Vec::from_iter(merges.iter().flat_map(|merge| &merge.parts).copied());
-        let ((branches, mut base), mut parts, tests) =
+        let ((branches, mut base), mut parts, mut tests) =
             futures::try_join!(self.branches(), self.operations(&parts), self.tests())?;
+        // A merge names only passes. A failure of the same states is kept with the last of them.
+        let recorded = branches.last().map_or(&[][..], |(open, _)| &open.tests);
+        tests.extend(recorded.iter().filter(|it| !it.what.passed).cloned());
         let (rules, states) =
             (self.live.view.catalog().rules(&self.at), Vec::from_iter(merges.iter().map(Merge::state)));
         let mut passed = BTreeMap::<OpId, BTreeSet<&str>>::new();

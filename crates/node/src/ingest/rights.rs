@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, StreamExt};
 use ogv_core::api::{Health, NodeStatus, SetFacts};
+use ogv_core::branch::Act;
 use ogv_core::{Age, Body, ClaimKind, Claimant, Code, Credited, Error, Level, OpId, Position};
 use ogv_core::{PublicKey, Raise, Result, Signed, Step, Token, error, fail};
 
@@ -72,6 +73,7 @@ impl Rights {
         let names_others = match &signed.op.body {
             Body::Level(_) | Body::Tag(_) | Body::Step { .. } => true,
             Body::Claim(claim) => claim.first.is_some() || !claim.lists.is_empty(),
+            Body::Branch(branch) => matches!(branch.act, Act::Close(_)),
             _ => false,
         };
         names_others || signed.op.body.written().iter().any(|edit| !edit.terms().credits.is_empty())
@@ -88,6 +90,15 @@ impl Rights {
                 let drives = claimant.driver != Some(ClaimKind::Node) && author.id == claimant.author;
                 if matches!(step, Step::Void | Step::Withdraw) && !context.is_import {
                     self.check_void(*claim, drives, context).await?;
+                }
+            }
+            Body::Branch(branch) => {
+                let is_limited = context.live.view.catalog().limits(signed.op.author).branches_only;
+                if let Act::Close(works) = &branch.act
+                    && is_limited
+                    && !context.is_import
+                {
+                    self.check_own_work(&branch.name, works, author.grant.key, context).await?;
                 }
             }
             Body::Tag(tag) => {
@@ -128,6 +139,30 @@ impl Rights {
             _ => {}
         }
         self.check_credits(signed, context).await
+    }
+
+    /// A key that is only for branches closes only what it has signed, under any of its grants.
+    async fn check_own_work(
+        &self,
+        name: &str,
+        works: &[OpId],
+        key: PublicKey,
+        context: Context<'_>,
+    ) -> Result<()> {
+        for some in works.chunks(LOOKS_AT_ONCE) {
+            let signers =
+                try_join_all(Vec::from_iter(some.iter().map(|&op| self.claimant(op, context)))).await?;
+            let catalog = context.live.view.catalog();
+            let is_foreign = |it: &&Claimant| catalog.author(it.author).is_none_or(|it| it.grant.key != key);
+            if let Some(other) = signers.iter().find(is_foreign) {
+                let other = catalog.name(other.author).unwrap_or_default();
+                fail!(
+                    Forbidden, "the branch {name} has work of {other:?}, and this key may close only its own";
+                    "ask someone whose key is not only for branches to run `ogv close {name}`"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// A node tells its clients of a level once that is saved, which may be before it is acknowledged. So the refusal

@@ -132,6 +132,20 @@ async fn a_test_counts_only_from_a_tester_and_while_its_paths_are_as_it_found_th
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pass_that_a_merge_names_does_not_count_after_a_failure() {
+    let scene =
+        Scene::new(Protect { approvals: 0, tests: vec!["unit".into()], ..one_approval("safe") }).await;
+    let by = &scene.reviewer;
+    let test = async |passed| {
+        by.record_test("fix", by.latest().await.unwrap(), "unit", passed, "").await.unwrap().op
+    };
+    let merge = async |test| scene.deliver(&scene.sign("fix", &[test], &["safe"]).await).await;
+    let (early, _) = (test(true).await, test(false).await);
+    assert_refused(merge(early).await, Code::Forbidden, "has failed the test");
+    assert_eq!(merge(test(true).await).await, Ok(true));
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_merge_moves_a_file_in_or_lands_the_work_of_a_revoked_key() {
     let scene = Scene::new(one_approval("safe")).await;
     scene.work("move", "free", Wish::Move("later/free".into())).await;

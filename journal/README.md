@@ -52,6 +52,8 @@ These replace what the pages below say on the same subjects.
 | [Serving a request](serving-a-request.md) | The allocator, busy connections, and finding a path |
 | [What level 5 costs](what-level-5-costs.md) | This version and 0.3.0 in turn |
 | [What cheaper conflicts gain](what-cheaper-conflicts-gain.md) | The rate on one machine, and where it stops |
+| [The rate on one machine, after the lean path](rate-on-one-machine.md) | This version and 0.3.0 in turn, and huge pages |
+| [The first run of 0.4 on separate machines](first-run-on-separate-machines.md) | Six large nodes against 24 small ones, and a freeze |
 | [The plain edit on the node](plain-edit-on-the-node.md) | Local changes that gained nothing |
 | [What a file costs a view](what-a-file-costs-a-view.md) | Cheap loads, names without tracks, and why cold files are still loaded |
 

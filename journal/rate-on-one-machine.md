@@ -1,0 +1,23 @@
+# The rate on one machine, after the lean path
+
+0.3.0 (`78913fd`) and `6bff29e8` took turns on an otherwise idle machine of 32 cores, with three nodes, round trips of 60, 100 and 150 ms and new seeds. Each run took 12 s, and none had a wrong answer.
+Each version ran its own generator. The new one keeps a client on one thread, which is [most of the client's gain](a-cheaper-client.md) since the last figures.
+
+| Load; files | Version | Landed a second | p99, ms | Nodes' µs | Client's µs | GiB | Disk, bytes |
+|---|---|---|---|---|---|---|---|
+| `peak` at 6,000; 100,000 | 0.3.0 | 5,523; 5,685; 5,511 | 2,261; 1,753; 2,327 | 2,594; 2,429; 2,401 | 812; 769; 811 | 4.7 | 1,332; 1,322; 1,234 |
+| | Now | 5,972; 5,982; 5,959 | 252; 252; 254 | 925; 853; 950 | 408; 370; 414 | 2.2 | 1,474; 1,545; 1,516 |
+| `fleet` at 3,000; 50,000 | 0.3.0 | 2,959; 2,961; 2,971 | 360; 362; 362 | 2,820; 3,064; 3,425 | 1,215; 1,225; 1,228 | 3.3 | 1,432; 1,533; 1,563 |
+| | Now | 2,975; 3,001; 2,971 | 241; 239; 243 | 1,697; 1,541; 1,908 | 747; 692; 773 | 1.9 | 1,735; 1,763; 1,861 |
+| `peak` at 12,000; 200,000 | Now | 11,862; 11,928; 11,888 | 276; 264; 268 | 1,049; 913; 952 | 449; 421; 436 | 4.0 | 1,511; 1,582; 1,489 |
+| | Without huge pages | 11,908; 11,844; 11,883 | 272; 276; 274 | 1,095; 1,162; 1,069 | 482; 511; 480 | 3.9 | 1,521; 1,524; 1,498 |
+| `fleet` at 6,000, on that cluster afterwards | Now | 5,951; 5,943; 5,914 | 253; 248; 249 | 1,668; 1,523; 1,583 | 726; 705; 721 | 5.8 | 1,787; 1,737; 1,667 |
+
+Huge pages save 13% of the nodes' time at the median, and cost the p99 nothing, so they stay. An operation still takes 15% more disk than with 0.3.0.
+
+## Single runs on the way
+
+| Build | Load | What happened |
+|---|---|---|
+| `7836a9cb`, before | `peak` at 12,000 on 400,000 files | 8,148 landed with one generator, and 9,811 with nine. With one, the busiest node's shared connection took a whole core. |
+| Nearly the present one | `peak` at 20,000, then 6,000; `fleet` at 10,000 | 5,756, 5,805 and 2,782 landed, and none held. The host kept that machine's cores waiting for 40 to 50% as long as they ran, against under 1% above. So a crowded host more than halves the rate. |

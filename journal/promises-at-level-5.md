@@ -121,6 +121,11 @@ A *storm* is a throwaway variant that plays only `claims` and `sides`, with more
 | Promises | 9501 | `regional` | `3c0e5ce8`, with the three commits up to `d98c1afd` | 4,038 | Nothing |
 | Promises | 9503 | `global` | `8b03a050`, with those three | 3,945 | Nothing |
 | Promises | 9504 | `regional` | The same | 4,073 | Nothing |
+| Promises | 9601 | `global` | `57ffe1d7` | Not noted | `nothing_dropped`, once |
+| Promises | 9602 | `regional` | The same | Not noted | Nothing |
+
+In 9601, a working copy's change to two files was held. The copy then took back its line in one file, and landed. As the manual says, that sent the rest of the change again, which replaced a line of the other file.
+The judge called that line dropped, since the second land's own intent did not name that file. By our reading of the record the tree is right. The judge is unchanged, and nobody else has checked that reading.
 
 Storms 3 and 4 ran at once, and nearly stopped for four minutes after their last fault, as the machine's load rose to 200. Clients were told `overloaded`, or got no answer. [Pages of the log that nobody waited for](busy-nodes.md#the-four-minutes) stopped a cluster in the same way.
 

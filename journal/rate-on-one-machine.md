@@ -15,6 +15,18 @@ Each version ran its own generator. The new one keeps a client on one thread, wh
 
 Huge pages save 13% of the nodes' time at the median, and cost the p99 nothing, so they stay. An operation still takes 15% more disk than with 0.3.0.
 
+## Higher rates, on more files
+
+One run each of `769c3fe0`. None held, and none had a wrong answer.
+
+| Offered | Files; seconds | Landed a second | Nodes' µs | Client's µs | Busy cores | Held edits | Cores kept waiting by the host |
+|---|---|---|---|---|---|---|---|
+| `peak` at 16,000 | 800,000; 60 | 10,192 | 1,810 | 644 | 26 | 6% | 0.2% |
+| `peak` at 20,000 | 400,000; 20 | 10,036 | 1,607 | 679 | 25 | 10% | 3% |
+| `fleet` at 10,000 | 500,000; 60 | 5,437 | 3,043 | 1,257 | 24 | 9% | 5% |
+
+Each landed less than the rate that held above, at nearly twice the cost. We do not know how much of that is the overload, and how much the larger tree and the longer run. So 12,000 is not shown to hold for a minute, or on 600,000 files.
+
 ## Single runs on the way
 
 | Build | Load | What happened |

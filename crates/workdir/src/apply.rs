@@ -12,38 +12,16 @@ use std::os::fd::OwnedFd;
 
 use ogv_client::Setback;
 use ogv_core::{FileId, Hash, Mode, RepoPath, Result};
-use ogv_edit::Versions;
 use rayon::prelude::*;
 use rustix::fs;
-use serde::{Deserialize, Serialize};
 
-use crate::index::{Tracked, Updates};
+use crate::index::Updates;
+use crate::loose_ends::Settles;
 use crate::state::State;
-use crate::stuck::Settles;
-use crate::tree::{self, Local, Tree, failed, join, split};
-use crate::{STAGING, Skipped, WorkingCopy, ignores};
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Step {
-    pub file: FileId,
-    pub old: Option<Old>,
-    /// Its bytes are staged under [`staged_name`]. They may have local edits, which the record has not.
-    pub new: Option<(RepoPath, Tracked)>,
-    /// The hash of those staged bytes.
-    pub staged: Option<Hash>,
-    /// An `ogv mv` that still stands afterwards.
-    pub moved_from: Option<RepoPath>,
-}
-
-/// The file on the disk that a step replaces. If it is any different by then, the step is not taken.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Old {
-    pub path: RepoPath,
-    pub mode: Mode,
-    pub hash: Hash,
-    /// Whether it holds bytes that are nowhere else.
-    pub edited: bool,
-}
+use crate::step::{Old, Step, staged_name};
+use crate::tracked::Tracked;
+use crate::tree::{self, GITIGNORE, Local, Tree, failed, join, split};
+use crate::{STAGING, Skipped, WorkingCopy};
 
 /// What a sync did.
 #[derive(Default)]
@@ -80,38 +58,8 @@ enum Progress {
     Blocked,
 }
 
-pub fn staged_name(file: FileId) -> Vec<u8> {
-    file.to_string().into_bytes()
-}
-
 fn parked_name(file: FileId) -> Vec<u8> {
     format!("{file}.old").into_bytes()
-}
-
-impl Step {
-    pub fn paths(&self) -> impl Iterator<Item = &RepoPath> {
-        self.new.iter().map(|new| &new.0).chain(self.old.iter().map(|old| &old.path))
-    }
-
-    /// The path that it fills, unless the file is there already.
-    pub fn arriving(&self) -> Option<&RepoPath> {
-        self.new
-            .as_ref()
-            .map(|new| &new.0)
-            .filter(|path| self.old.as_ref().is_none_or(|old| old.path != **path))
-    }
-
-    /// Makes it the step that puts a merge of `versions` in place. It must check for the very bytes that went into that.
-    pub fn put_merge(&mut self, versions: &Versions, merged: &[u8]) {
-        // A file that has no local edits may be merged from the version of a stuck edit.
-        self.old.iter_mut().filter(|old| old.edited).for_each(|old| old.hash = Hash::of(&versions.ours));
-        self.staged = Some(Hash::of(merged));
-    }
-
-    /// The old file, if it has to leave its path.
-    pub fn leaving(&self) -> Option<&Old> {
-        self.old.as_ref().filter(|old| self.new.as_ref().is_none_or(|new| new.0 != old.path))
-    }
 }
 
 struct Stage<'a> {
@@ -240,7 +188,7 @@ impl WorkingCopy {
     /// Records `state`, whose steps are staged, and takes those steps.
     pub(crate) fn carry_out(&mut self, updates: &Updates, mut state: State) -> Result<Synced> {
         let rules_change = state.outer_ignores != self.state.outer_ignores
-            || state.steps.iter().flat_map(Step::paths).any(|path| split(path).1 == ignores::FILE);
+            || state.steps.iter().flat_map(Step::paths).any(|path| split(path).1 == GITIGNORE);
         if rules_change {
             self.withhold_ignored(RepoPath::clone)?;
         }

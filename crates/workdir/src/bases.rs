@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Home;
-use crate::changes::hash_of;
+use crate::tracked::hash_of;
 
 /// Contents are compressed together, up to about this size.
 const BLOCK_BYTES: usize = 256 << 10;

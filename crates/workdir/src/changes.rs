@@ -10,13 +10,13 @@ use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
 use crate::ignores::Ignores;
-use crate::index::Tracked;
-use crate::merging::LOST;
+use crate::loose_ends::Why;
 use crate::scan::{Found, Scan, Wanted};
 use crate::stamp::DiskTime;
+use crate::state::LOST;
+use crate::tracked::{Tracked, hash_of};
 use crate::tree::{Local, split};
 use crate::upload::is_large;
-use crate::withheld::Why;
 use crate::{Skipped, WorkingCopy};
 
 const SECRET: &str =
@@ -292,11 +292,4 @@ impl WorkingCopy {
 /// The client, for a file of which the working copy has no earlier version.
 pub fn online<'a>(client: Option<&'a Client>, path: &RepoPath) -> Result<&'a Client> {
     client.ok_or_else(|| error!(Unavailable, "only the cluster has the earlier version of {path:?}"))
-}
-
-pub fn hash_of(content: &Content) -> Hash {
-    match content {
-        Content::Text(text) => Hash::of(text),
-        Content::Blob(blob) => blob.hash,
-    }
 }

@@ -19,14 +19,15 @@ use rustix::io::Errno;
 
 use crate::apply::IN_THE_WAY;
 use crate::bases::Bases;
-use crate::changes::{Survey, hash_of};
-use crate::flush::{self, WriteBehind, joined};
-use crate::index::{Index, Tracked, Updates};
+use crate::changes::Survey;
+use crate::flush::{WriteBehind, joined};
+use crate::index::{Index, Updates};
 use crate::resume::{Earlier, Goal, JOURNAL, Journal};
 use crate::stamp::{DiskTime, Stamp};
 use crate::state::{Branching, State};
-use crate::tree::{self, Tree, failed, join, split};
-use crate::{Home, LOCK, Progress, Skipped, SyncTo, WorkingCopy, blocking, ignores};
+use crate::tracked::{Tracked, hash_of};
+use crate::tree::{self, GITIGNORE, Tree, failed, join, split};
+use crate::{Home, LOCK, Progress, Skipped, SyncTo, WorkingCopy, blocking, linux};
 
 const INCOMING: &str = ".ogv/incoming";
 const BLOBS_AT_ONCE: usize = 4;
@@ -329,7 +330,7 @@ pub async fn write_blob(
             }
             chunk => file.write_all(&chunk?)?,
         }
-        flush::prepare(&file);
+        linux::prepare_flush(&file);
     }
     Ok(rustix::fs::fstat(file).map(|stat| Stamp::of(&stat)).map_err(Into::into))
 }
@@ -339,7 +340,7 @@ pub async fn outer_ignores(exact: &Client, scopes: &[RepoPath]) -> Result<BTreeM
     let partial = scopes.iter().filter(|scope| !scope.0.is_empty());
     let directories = partial.flat_map(|scope| scope.directories().chain([RepoPath::default()]));
     let paths =
-        std::collections::BTreeSet::from_iter(directories.map(|directory| join(&directory, ignores::FILE)));
+        std::collections::BTreeSet::from_iter(directories.map(|directory| join(&directory, GITIGNORE)));
     let reads = stream::iter(paths).map(|path| async move {
         match exact.cat(path.clone()).await {
             Err(error) if matches!(error.code, Code::NotFound | Code::Invalid) => Ok(None),

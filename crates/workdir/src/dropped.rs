@@ -9,20 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use ogv_client::{Client, HeldEdits};
 use ogv_core::api::Target;
 use ogv_core::{EditId, FileId, Hash, RepoPath, Result, Token, Wanted, split_lines};
-use serde::{Deserialize, Serialize};
 
 use crate::WorkingCopy;
 use crate::changes::Change;
+use crate::loose_ends::Dropped;
 use crate::stage::Candidate;
 use crate::upload::is_large;
-
-/// What is left of dropped edits in one file.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Dropped {
-    edits: BTreeSet<EditId>,
-    /// The hashes of a line and the one below it, wherever the tree lacked that pair.
-    pairs: BTreeSet<[Hash; 2]>,
-}
 
 fn pairs(text: &[u8]) -> BTreeSet<[Hash; 2]> {
     let lines = Vec::from_iter([&b""[..]].into_iter().chain(split_lines(text)).map(Hash::of));

@@ -5,14 +5,14 @@
 //! programs have written. So it is done only where they have written next to nothing.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, LazyLock};
 use std::thread::{self, JoinHandle};
 
 use ogv_core::{RepoPath, Result};
 
 use crate::linux;
+use crate::linux::IS_QUIET;
 use crate::tree::{self, Tree, failed, join, split};
 
 /// So many files are always flushed one by one.
@@ -22,19 +22,8 @@ const AT_ONCE: usize = 64;
 /// The files that one thread takes at a time.
 const SHARE: usize = 8;
 
-/// As it was before this command wrote its first file.
-static IS_QUIET: LazyLock<bool> =
-    LazyLock::new(|| linux::unwritten_bytes().is_some_and(|bytes| bytes < 32 << 20));
-
 fn is_wholesale(files: usize) -> bool {
     files > FEW && *IS_QUIET
-}
-
-/// Call it for each file that has just been written, and will be flushed.
-pub fn prepare(file: &File) {
-    if !*IS_QUIET {
-        linux::start_writing(file);
-    }
 }
 
 impl Tree {

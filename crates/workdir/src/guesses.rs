@@ -8,8 +8,9 @@ use ogv_core::{FileId, Result};
 use crate::WorkingCopy;
 use crate::changes::Change;
 use crate::index::Updates;
-use crate::merging::{Merging, arrivals, clashes};
+use crate::merging::{arrivals, clashes};
 use crate::stage::Candidate;
+use crate::sync_to::Merging;
 
 impl WorkingCopy {
     /// Records the plain moves that a sync must know of, and returns whether there were any.

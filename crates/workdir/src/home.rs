@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 use ogv_core::{RepoPath, Result, Token, fail};
 use serde::{Deserialize, Serialize};
 
-use crate::ignores;
-use crate::tree::{failed, split};
+use crate::tree::{GITIGNORE, failed, split};
 
 /// The version of everything in `.ogv`.
 const FORMAT: u64 = 2;
@@ -79,7 +78,7 @@ impl Home {
     pub(crate) fn mark_for_tools<'p>(&self, written: impl Iterator<Item = &'p RepoPath>) {
         let (mut has_ignores, mut has_go) = (false, false);
         for name in written.map(|path| split(path).1) {
-            has_ignores |= name == ignores::FILE;
+            has_ignores |= name == GITIGNORE;
             has_go |= name == b"go.mod";
         }
         if has_go {

@@ -11,15 +11,9 @@ use ogv_client::secrets::Rules;
 use ogv_core::{Mode, RepoPath, Result};
 use rustc_hash::FxHashSet;
 
-use crate::tree::{Tree, join};
-use crate::withheld::Withheld;
-use crate::{Home, WorkingCopy};
-
-pub const FILE: &[u8] = b".gitignore";
-
-/// Finds the files of rules, besides `.gitignore`, that Git would obey in a working tree with this top directory:
-/// the user's own and the repository's, weakest first. It is asked only when needed.
-pub type GitRules = fn(&Path) -> Result<Vec<PathBuf>>;
+use crate::loose_ends::Withheld;
+use crate::tree::{GITIGNORE, Tree, join};
+use crate::{GitRules, Home, WorkingCopy};
 
 /// For an import, what Git says of a directory in one of its working trees.
 pub struct InGit {
@@ -176,7 +170,7 @@ impl<'a> Ignores<'a> {
     }
 
     fn read(&self) -> Result<Rules> {
-        let path = join(&self.directory, FILE);
+        let path = join(&self.directory, GITIGNORE);
         let own = match self.tree.look(&path)? {
             Some(local) if local.mode != Mode::Symlink => self.tree.read(&path)?.map(Bytes::from),
             _ => self.outer.get(&path).cloned(),

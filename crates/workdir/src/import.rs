@@ -13,11 +13,11 @@ use ogv_core::{Entry, RepoPath, Result, fail, limits};
 use ogv_edit::Draft;
 use rustc_hash::FxHashSet;
 
-use crate::ignores::{GitRules, Ignores, InGit};
+use crate::ignores::{Ignores, InGit};
 use crate::scan::{AskGit, Scan};
 use crate::tree::{Local, Tree};
 use crate::upload::{self, unsent};
-use crate::{Progress, Skipped};
+use crate::{GitRules, Progress, Skipped};
 
 /// What one task reads and signs, and how many such tasks run.
 const BATCH_BYTES: u64 = 4 << 20;

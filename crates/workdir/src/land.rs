@@ -7,10 +7,10 @@ use ogv_client::{Client, Footing, Landed, Local, Recall, Succession};
 use ogv_core::api::Content;
 use ogv_core::{Entry, RepoPath, Result, Token, fail};
 
-use crate::changes::{Change, Changes, Now, hash_of};
-use crate::index::Tracked;
+use crate::changes::{Change, Changes, Now};
 use crate::pending::{Outcome, Pending};
 use crate::stamp::DiskTime;
+use crate::tracked::{Tracked, hash_of};
 use crate::upload::{self, unsent};
 use crate::{Progress, Skipped, WorkingCopy};
 

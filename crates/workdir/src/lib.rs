@@ -19,10 +19,12 @@ mod import;
 mod index;
 mod land;
 mod linux;
+mod loose_ends;
 mod merging;
 mod missed;
 mod moves;
 mod obstacles;
+mod open;
 mod overlap;
 mod pending;
 mod recall;
@@ -37,12 +39,15 @@ mod sealed;
 mod stage;
 mod stamp;
 mod state;
+mod step;
 mod strays;
 mod stuck;
 mod switch;
 mod sync;
+mod sync_to;
 mod together;
 mod tool;
+mod tracked;
 mod tree;
 mod upload;
 mod v1;
@@ -50,25 +55,23 @@ mod withheld;
 
 use std::fs::{self, File};
 use std::os::fd::OwnedFd;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
 
-use ogv_core::{FileId, RepoPath, Result, Token, fail};
+use ogv_core::{FileId, RepoPath, Result, Token};
 
 pub use crate::apply::Synced;
 use crate::bases::Bases;
 pub use crate::changes::{Change, Changes, Now, Survey, Was};
 pub use crate::checkout::{Checkout, Cloned, clone};
 pub use crate::home::{Home, Settings, from_root};
-pub use crate::ignores::{GitRules, InGit};
+pub use crate::ignores::InGit;
 pub use crate::import::{Imported, import};
 use crate::index::{Index, Updates};
 pub use crate::land::{Land, Landing};
-pub use crate::merging::Merging;
 pub use crate::merging::own_markers;
 pub use crate::scratch::Scratch;
 use crate::state::State;
-pub use crate::sync::SyncTo;
-pub use crate::tool::MergeTool;
+pub use crate::sync_to::{MergeTool, Merging, SyncTo};
 use crate::tree::{Tree, failed};
 
 /// A file that a command did not handle, and why.
@@ -101,28 +104,6 @@ pub struct WorkingCopy {
 }
 
 impl WorkingCopy {
-    /// Waits up to `patience` for any other command here, and finishes the work of one that was killed.
-    pub fn open(home: Home, patience: Duration, git_rules: GitRules) -> Result<Self> {
-        let lock = home.lock(LOCK, patience)?;
-        if !home.file("index").exists() && home.file(resume::JOURNAL).exists() {
-            fail!(Invalid, "the clone into {:?} did not finish", home.root; "run the same `ogv clone` again to finish it");
-        }
-        if v1::is_old(&home) {
-            v1::migrate(&home)?;
-        }
-        let index = Index::open(&home.file("index"))?;
-        let mut copy = Self::of(home, index, lock, git_rules)?;
-        if copy.home.file(resume::JOURNAL).exists() {
-            copy.move_in()?;
-        }
-        if !copy.state.steps.is_empty() {
-            copy.take_steps()?;
-        }
-        copy.check_replaced()?;
-        copy.show_cut();
-        Ok(copy)
-    }
-
     fn of(home: Home, index: Index, lock: File, git_rules: GitRules) -> Result<Self> {
         let (tree, state, bases) = (Tree::open(&home.root)?, index.state()?, Bases::of(&home));
         Ok(Self { home, tree, index, state, bases, git_rules, lock })
@@ -211,3 +192,7 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
     let finished = tokio::task::spawn_blocking(work).await;
     finished.unwrap_or_else(|failure| std::panic::resume_unwind(failure.into_panic()))
 }
+
+/// Finds the files of rules, besides `.gitignore`, that Git would obey in a working tree with this top directory:
+/// the user's own and the repository's, weakest first. It is asked only when needed.
+pub type GitRules = fn(&Path) -> Result<Vec<PathBuf>>;

@@ -4,6 +4,7 @@
 
 use std::fs::File;
 use std::os::fd::OwnedFd;
+use std::sync::LazyLock;
 
 /// What all programs have written, and no disk has yet.
 pub fn unwritten_bytes() -> Option<u64> {
@@ -61,4 +62,15 @@ pub fn has_writer(file: File) -> Option<bool> {
 #[cfg(not(target_os = "linux"))]
 pub fn has_writer(_: File) -> Option<bool> {
     Some(false)
+}
+
+/// As it was before this command wrote its first file.
+pub(crate) static IS_QUIET: LazyLock<bool> =
+    LazyLock::new(|| unwritten_bytes().is_some_and(|bytes| bytes < 32 << 20));
+
+/// Call it for each file that has just been written, and will be flushed.
+pub fn prepare_flush(file: &File) {
+    if !*IS_QUIET {
+        start_writing(file);
+    }
 }

@@ -5,17 +5,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::Content;
-use ogv_core::{EditId, FileId, Mode, OpId, RepoPath, Result, fail, split_lines};
+use ogv_core::{FileId, Mode, RepoPath, Result, fail, split_lines};
 use ogv_edit::has_markers;
 
 use crate::changes::{Change, Changes};
 use crate::index::Updates;
+use crate::loose_ends::Why;
 use crate::obstacles::Obstacles;
 use crate::stage::{Candidate, Trouble, Verdict, copy};
-use crate::state::State;
+use crate::state::{LOST, State};
 use crate::tree::{self, failed, join, split};
-use crate::withheld::Why;
-use crate::{MergeTool, STAGING, Skipped, WorkingCopy};
+use crate::{STAGING, Skipped, WorkingCopy};
 
 /// Ends the name of a version that is set aside.
 pub const YOURS: &str = ".yours";
@@ -23,19 +23,6 @@ pub const YOURS: &str = ".yours";
 const NAME_BYTES: usize = 255;
 /// Where a version that is set aside is written, until it is whole.
 const STAGED_ASIDE: &[u8] = b"aside";
-
-/// In [`State::marked`], stands for the marked files that were missing when a sync replaced or forgot them.
-pub const LOST: FileId = FileId(EditId { op: OpId([0; 32]), index: 0 });
-
-#[derive(Default)]
-pub enum Merging {
-    /// The file stays as it is.
-    #[default]
-    Never,
-    Markers,
-    /// With markers where it gives up.
-    Tool(MergeTool),
-}
 
 /// The paths at which the tree has these files, apart from those that the copy has there or has moved from there.
 pub fn arrivals(candidates: &BTreeMap<FileId, Candidate>) -> BTreeSet<RepoPath> {

@@ -1,32 +1,22 @@
 //! Where the tree differs from the working copy, apart from local changes: the files that a sync had to leave, those
 //! whose edits are held, and those that lands have noticed others changing.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_client::Client;
 use ogv_core::api::Changed;
 use ogv_core::{Basis, Entry, FileId, RepoPath, Result, Token};
-use serde::{Deserialize, Serialize};
 
-use crate::changes::hash_of;
+use crate::loose_ends::Missed;
 use crate::state::State;
+use crate::tracked::hash_of;
 use crate::{IN_FLIGHT, WorkingCopy};
 
 /// Enough to tell the user that the tree has moved on.
 const MOST: usize = 100;
 /// A land does not wait longer to say so.
 const PATIENCE: Duration = Duration::from_millis(300);
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Missed {
-    pub paths: BTreeSet<RepoPath>,
-    /// Every path that others changed between the last sync and this cut is among them.
-    pub up_to: Option<Token>,
-    /// There may be more since, and no land looks again.
-    pub is_cut_short: bool,
-}
 
 impl State {
     fn checked(&self) -> &Token {

@@ -6,8 +6,9 @@ use ogv_core::{RepoPath, Result};
 use rayon::prelude::*;
 
 use crate::WorkingCopy;
-use crate::apply::{IN_THE_WAY, Step};
+use crate::apply::IN_THE_WAY;
 use crate::stage::{Candidate, Verdict};
+use crate::step::Step;
 use crate::tree::split;
 
 const HAS_WRITER: &str =

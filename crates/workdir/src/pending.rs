@@ -10,9 +10,10 @@ use ogv_core::api::{Ack, Target};
 use ogv_core::{EditId, Entry, Error, FileId, FileView, Hash, OpId, RepoPath, Result, Token, Wanted, error};
 use serde::{Deserialize, Serialize};
 
-use crate::index::{Tracked, Updates};
+use crate::index::Updates;
 use crate::sealed::{seal, unseal};
 use crate::state::{Apart, State};
+use crate::tracked::Tracked;
 use crate::tree::failed;
 use crate::{Home, WorkingCopy};
 

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_client::{Client, HeldEdits, Recall, Withdrawal};
 use ogv_core::{Code, Entry, Error, FileId, RepoPath, Result, fail};
-use serde::{Deserialize, Serialize};
 
-use crate::changes::{Change, hash_of};
-use crate::index::{Tracked, Updates};
+use crate::changes::Change;
+use crate::index::Updates;
+use crate::loose_ends::Recalled;
 use crate::stage::Candidate;
 use crate::state::State;
+use crate::tracked::{Tracked, hash_of};
 use crate::tree::split;
 use crate::{Skipped, WorkingCopy};
 
@@ -17,17 +18,6 @@ use crate::{Skipped, WorkingCopy};
 const BATCH: usize = 1024;
 /// How many paths a refusal names.
 const NAMED: usize = 8;
-
-/// Held edits that are among the local changes again. The land that says them again withdraws them.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Recalled {
-    pub edits: HeldEdits,
-    /// Where their files were and are, apart from those whose changes have been discarded.
-    pub paths: BTreeSet<RepoPath>,
-    /// Those at which a sync has put the tree's version in place of the change, with where it set the user's aside.
-    #[serde(skip)]
-    pub yielded: BTreeMap<RepoPath, Option<RepoPath>>,
-}
 
 impl WorkingCopy {
     /// The edits that were landed from here since the last sync, and are held.
@@ -222,36 +212,5 @@ impl WorkingCopy {
             Recalled { edits: open, ..self.state.recalled.clone() }
         };
         self.commit(&Updates::new(), State { recalled, dropped, ..self.state.clone() })
-    }
-}
-
-impl Recalled {
-    /// Once all their changes are discarded, the edits are left to be decided.
-    pub fn discard(&mut self, is_discarded: impl Fn(&RepoPath) -> bool) {
-        self.paths.retain(|path| !is_discarded(path));
-        self.yielded.retain(|path, _| !is_discarded(path));
-        if self.paths.is_empty() {
-            *self = Self::default();
-        }
-    }
-
-    /// Takes in the moves of a sync, each from and to.
-    pub fn follow(&mut self, mut moves: Vec<(&RepoPath, &RepoPath)>) {
-        moves.retain(|(from, _)| self.paths.remove(*from));
-        let yielded = Vec::from_iter(
-            moves.iter().filter_map(|(from, to)| Some(((*to).clone(), self.yielded.remove(*from)?))),
-        );
-        self.yielded.extend(yielded);
-        self.paths.extend(moves.into_iter().map(|(_, to)| to.clone()));
-    }
-
-    /// Notes that the tree's version takes the place of the user's at `path`, if that is part of the recalled edits.
-    pub fn give_way(&mut self, file: Option<FileId>, path: &RepoPath, aside: Option<RepoPath>) {
-        if file.is_some_and(|file| self.edits.contains_key(&file))
-            || self.paths.iter().any(|it| it.is_within(path))
-        {
-            self.paths.insert(path.clone());
-            self.yielded.insert(path.clone(), aside);
-        }
     }
 }

@@ -2,9 +2,9 @@
 
 use ogv_core::{Code, Error, RepoPath, Result, fail};
 
+use crate::WorkingCopy;
 use crate::index::Updates;
-use crate::tree::{self, failed, join, split};
-use crate::{WorkingCopy, ignores};
+use crate::tree::{self, GITIGNORE, failed, join, split};
 
 impl WorkingCopy {
     /// Moves a file or a directory to `to`, or into it if it is a directory. Returns the new path.
@@ -53,7 +53,7 @@ impl WorkingCopy {
             return Err(exists());
         }
         // Only these can part an untracked file from its rule.
-        if updates.is_empty() || self.tree.directory(from, false)?.is_some() || name == ignores::FILE {
+        if updates.is_empty() || self.tree.directory(from, false)?.is_some() || name == GITIGNORE {
             self.withhold_ignored(|path| if path.is_within(from) { moved(path) } else { path.clone() })?;
         }
         if respelled {

@@ -11,11 +11,11 @@ use rustix::fs::AtFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::WorkingCopy;
-use crate::apply::Old;
+use crate::loose_ends::Why;
 use crate::merging::YOURS;
 use crate::sealed::{damaged, seal, unseal};
+use crate::step::Old;
 use crate::tree::{self, failed};
-use crate::withheld::Why;
 
 const DIRECTORY: &str = ".ogv/replaced";
 const LIST: &str = "replaced/list";

@@ -15,8 +15,8 @@ use rustix::fs::AtFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::Home;
-use crate::index::Tracked;
 use crate::sealed::{seal, unseal};
+use crate::tracked::Tracked;
 use crate::tree::{Tree, failed, split};
 
 pub const JOURNAL: &str = "cloning";

@@ -11,10 +11,11 @@ use rayon::prelude::*;
 
 use crate::Skipped;
 use crate::ignores::{Ignores, InGit};
-use crate::index::{Directory, Index, Pointer, Tracked, Untracked};
+use crate::index::{Directory, Index, Pointer, Untracked};
+use crate::loose_ends::{Why, Withheld};
 use crate::stamp::{DiskTime, Stamp};
+use crate::tracked::Tracked;
 use crate::tree::{self, Listed, Local, failed, join};
-use crate::withheld::{Why, Withheld};
 
 /// The first four lists are sorted by path.
 #[derive(Default)]

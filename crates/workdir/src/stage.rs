@@ -8,17 +8,16 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::Client;
 use ogv_core::api::Content;
-use ogv_core::{Entry, FileId, Hash, Mode, RepoPath, Result};
+use ogv_core::{EditId, Entry, FileId, Hash, Mode, RepoPath, Result};
 use ogv_edit::{Grain, Versions, merge, merge_with_markers, outlives_a_removal};
 use rayon::prelude::*;
 
 use crate::access::OTHER_GROUP;
-use crate::apply::{Old, Step, staged_name};
-use crate::changes::{Was, hash_of, online};
+use crate::changes::{Was, online};
 use crate::checkout::{excuse, write_blob};
-use crate::index::Tracked;
-use crate::merging::Merging;
-use crate::stuck::Stuck;
+use crate::step::{Old, Step, staged_name};
+use crate::sync_to::Merging;
+use crate::tracked::{Tracked, hash_of};
 use crate::upload::is_large;
 use crate::{SyncTo, WorkingCopy, overlap, tree};
 
@@ -413,4 +412,27 @@ pub fn copy(mut from: tree::Reader, parent: &OwnedFd, name: &[u8], mode: Mode) -
         io::copy(&mut from, &mut tree::create(parent, name, mode)?)?;
     }
     tree::hash(tree::reader(parent, name, mode)?)
+}
+
+/// What a sync is to do about a file's stuck edits.
+pub enum Stuck {
+    /// The file stays as it is, for this reason.
+    Stays(String),
+    /// The copy's version has the edits, and this is that without them. So they count as local changes.
+    Kept(Vec<EditId>, bytes::Bytes),
+    /// It lacks them. These are the versions without them and with them that their author had.
+    Brought(Vec<EditId>, [bytes::Bytes; 2]),
+    /// They are local changes, and the tree may have their lines by now. A merge could double those, so the file gives way.
+    Overtaken,
+}
+
+impl Stuck {
+    /// The versions to merge, in place of those of a file with no stuck edit.
+    pub fn amend(&self, versions: &mut Versions) {
+        match self {
+            Self::Stays(_) | Self::Overtaken => {}
+            Self::Kept(_, base) => versions.base = base.clone(),
+            Self::Brought(_, sides) => [versions.base, versions.ours] = sides.clone(),
+        }
+    }
 }

@@ -5,16 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use ogv_client::Trail;
 use ogv_core::api::Ack;
-use ogv_core::{EditId, FileId, Hash, RepoPath, Result, Token, codec};
+use ogv_core::{EditId, FileId, Hash, OpId, RepoPath, Result, Token, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::apply::Step;
-use crate::dropped::Dropped;
-use crate::missed::Missed;
-use crate::recall::Recalled;
-use crate::stuck::Settles;
-use crate::withheld::Withheld;
+use crate::loose_ends::{Dropped, Missed, Recalled, Settles, Withheld};
+use crate::step::Step;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct State {
@@ -203,3 +199,6 @@ impl State {
         }
     }
 }
+
+/// In [`State::marked`], stands for the marked files that were missing when a sync replaced or forgot them.
+pub const LOST: FileId = FileId(EditId { op: OpId([0; 32]), index: 0 });

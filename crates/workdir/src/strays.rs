@@ -11,13 +11,13 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::changes::Change;
-use crate::ignores::{self, Ignores};
+use crate::ignores::Ignores;
 use crate::index::Updates;
 use crate::merging::arrivals;
 use crate::scan;
 use crate::sealed::{seal, unseal};
 use crate::stage::Candidate;
-use crate::tree::{failed, split};
+use crate::tree::{GITIGNORE, failed, split};
 use crate::{Skipped, WorkingCopy};
 
 /// Holds the cut that a sync is going to and its strays, until they have moved.
@@ -197,7 +197,7 @@ impl WorkingCopy {
             .retain(|it| it.neighbours.iter().all(|file| self.state.seen(*file) == Some(&self.state.token)));
         let landing = self.would_land(strays.iter().map(|it| it.from.clone()).collect())?;
         strays.retain(|it| landing.contains(&it.from));
-        if strays.iter().any(|it| split(&it.from).1 == ignores::FILE) {
+        if strays.iter().any(|it| split(&it.from).1 == GITIGNORE) {
             self.withhold_ignored(RepoPath::clone)?;
         }
         let (mut targets, mut hidden) =

@@ -8,47 +8,16 @@ use std::collections::BTreeMap;
 use ogv_client::{Client, Succession};
 use ogv_core::{EditId, Entry, FileId, FileView, Hash, Mode, RepoPath, Result, fail};
 use ogv_edit::branch::{Sides, conflict_id};
-use ogv_edit::{Versions, is_binary};
-use serde::{Deserialize, Serialize};
+use ogv_edit::is_binary;
 
 use crate::changes::Change;
 use crate::index::Updates;
-use crate::stage::{Candidate, Trouble, Verdict};
+use crate::loose_ends::Settles;
+use crate::stage::{Candidate, Stuck, Trouble, Verdict};
 use crate::{Merging, Skipped, SyncTo, WorkingCopy};
 
 const OVERTAKEN: &str = "the conflict that you are merging has been closed meanwhile";
 const START_AGAIN: &str = "`ogv sync --merge` brings the branch's version, and keeps yours beside it";
-
-/// Stuck edits that are among a file's local changes.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Settles {
-    pub edits: Vec<EditId>,
-    /// Where the last sync has left the file.
-    pub path: RepoPath,
-}
-
-/// What a sync is to do about a file's stuck edits.
-pub enum Stuck {
-    /// The file stays as it is, for this reason.
-    Stays(String),
-    /// The copy's version has the edits, and this is that without them. So they count as local changes.
-    Kept(Vec<EditId>, bytes::Bytes),
-    /// It lacks them. These are the versions without them and with them that their author had.
-    Brought(Vec<EditId>, [bytes::Bytes; 2]),
-    /// They are local changes, and the tree may have their lines by now. A merge could double those, so the file gives way.
-    Overtaken,
-}
-
-impl Stuck {
-    /// The versions to merge, in place of those of a file with no stuck edit.
-    pub fn amend(&self, versions: &mut Versions) {
-        match self {
-            Self::Stays(_) | Self::Overtaken => {}
-            Self::Kept(_, base) => versions.base = base.clone(),
-            Self::Brought(_, sides) => [versions.base, versions.ours] = sides.clone(),
-        }
-    }
-}
 
 /// The text of a file in the tree that can be merged by lines.
 fn text(view: &Option<FileView>) -> Option<bytes::Bytes> {

@@ -8,30 +8,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Client, Landed, Recall, is_version};
 use ogv_core::api::{Listed, Target};
-use ogv_core::{Code, EditId, Entry, FileId, FileView, RepoPath, Result, Token, Wanted, fail};
+use ogv_core::{Code, EditId, Entry, FileId, FileView, RepoPath, Result, Wanted, fail};
 use rayon::prelude::*;
 
 use crate::apply::IN_THE_WAY;
 use crate::checkout::outer_ignores;
-use crate::index::{Tracked, Updates};
-use crate::merging::Merging;
+use crate::index::Updates;
 use crate::stage::{Candidate, Trouble, Verdict};
 use crate::state::{Apart, State};
 use crate::stuck::merged_by;
+use crate::sync_to::{Merging, SyncTo};
 use crate::together::Together;
 use crate::tool::with_kept;
+use crate::tracked::Tracked;
 use crate::{IN_FLIGHT, Progress, Skipped, Synced, WorkingCopy};
 
 const RETRIES: usize = 3;
-
-#[derive(Default)]
-pub struct SyncTo {
-    /// `None` is the newest. From any other, nothing lands until the next sync.
-    pub cut: Option<Token>,
-    pub merging: Merging,
-    /// Goes to the branch that the client is on, or to main. Otherwise the copy stays on its own.
-    pub switches: bool,
-}
 
 impl WorkingCopy {
     /// Also returns an earlier land, if it had to be sent again.

@@ -11,15 +11,13 @@ use ogv_edit::Versions;
 use rustix::fs::AtFlags;
 
 use crate::access::Access;
-use crate::apply::{Step, staged_name};
 use crate::stage::{Candidate, Verdict};
+use crate::step::{Step, staged_name};
+use crate::sync_to::MergeTool;
 use crate::tree::{self, Local, failed};
 use crate::{Skipped, WorkingCopy};
 
 const DIRECTORY: &str = "merged";
-
-/// Gives the merged file, or `None` if it gives up.
-pub type MergeTool = Box<dyn Fn(&RepoPath, &Versions) -> Result<Option<Bytes>> + Sync>;
 
 /// A result of the tool's, and its name in `.ogv`.
 pub struct Kept {

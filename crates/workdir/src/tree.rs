@@ -13,8 +13,8 @@ use rustc_hash::FxHashSet;
 use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, Stat};
 use rustix::io::Errno;
 
+use crate::linux;
 use crate::stamp::Stamp;
-use crate::{flush, linux};
 
 /// A regular file or a link, as it is on the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -349,7 +349,7 @@ pub fn write(parent: impl AsFd, name: &[u8], mode: Mode, bytes: &[u8]) -> io::Re
     }
     let mut file = create(parent, name, mode)?;
     io::Write::write_all(&mut file, bytes)?;
-    flush::prepare(&file);
+    linux::prepare_flush(&file);
     Ok(Stamp::of(&fs::fstat(file)?))
 }
 
@@ -370,3 +370,5 @@ pub fn join(directory: &RepoPath, name: &[u8]) -> RepoPath {
 pub fn failed<E: Into<io::Error>>(verb: &str, path: impl std::fmt::Display) -> impl FnOnce(E) -> Error {
     move |cause| Error::new(Code::Io, format!("cannot {verb} {:?}: {}", path.to_string(), cause.into()))
 }
+
+pub const GITIGNORE: &[u8] = b".gitignore";

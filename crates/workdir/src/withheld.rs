@@ -8,60 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use ogv_core::api::Content;
 use ogv_core::{Hash, RepoPath, Result};
-use serde::{Deserialize, Serialize};
 
 use crate::changes::{Change, Was};
-use crate::ignores::{self, Ignores};
+use crate::ignores::Ignores;
 use crate::index::Updates;
+use crate::loose_ends::{Why, Withheld};
 use crate::scan::{Found, Wanted};
 use crate::stamp::DiskTime;
-use crate::tree::{join, split};
+use crate::tree::{GITIGNORE, join, split};
 use crate::{WorkingCopy, moves};
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Why {
-    WasIgnored,
-    SetAside,
-}
-
-impl Why {
-    pub fn reason(self) -> &'static str {
-        match self {
-            Self::WasIgnored => {
-                "it was ignored until a sync or a move; ignore it again, or name it in `ogv land`"
-            }
-            Self::SetAside => {
-                "it is your version of a file that could not be merged; take what you need, and remove it"
-            }
-        }
-    }
-}
-
-/// Files and whole directories.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Withheld(BTreeMap<RepoPath, Why>);
-
-impl Withheld {
-    pub fn add(&mut self, paths: impl IntoIterator<Item = RepoPath>, why: Why) {
-        paths.into_iter().for_each(|path| _ = self.0.entry(path).or_insert(why));
-    }
-
-    pub fn remove_within(&mut self, scope: &RepoPath) {
-        self.0.retain(|path, _| !path.is_within(scope));
-    }
-
-    pub fn set_aside(&self) -> impl Iterator<Item = &RepoPath> {
-        self.0.iter().filter(|(_, why)| **why == Why::SetAside).map(|(path, _)| path)
-    }
-
-    /// The entry that `path` is or lies in.
-    pub fn covering(&self, path: &RepoPath) -> Option<(RepoPath, Why)> {
-        if self.0.is_empty() {
-            return None;
-        }
-        path.directories().chain([path.clone()]).find_map(|above| Some((above.clone(), *self.0.get(&above)?)))
-    }
-}
 
 impl WorkingCopy {
     pub(crate) fn withhold(&mut self, paths: impl IntoIterator<Item = RepoPath>, why: Why) -> Result<()> {
@@ -157,7 +112,7 @@ impl WorkingCopy {
 
         let mut emptied = BTreeMap::new();
         for old in BTreeSet::from_iter(hidden.iter().filter_map(|((_, old), _)| *old)) {
-            let has_left = |path: &RepoPath| departed.contains_key(path) || split(path).1 == ignores::FILE;
+            let has_left = |path: &RepoPath| departed.contains_key(path) || split(path).1 == GITIGNORE;
             emptied.insert(old, self.index.within(old)?.keys().all(has_left));
         }
         let in_use = BTreeSet::from_iter(arrived.iter().flat_map(|[_, to]| to.directories()));
@@ -172,7 +127,7 @@ impl WorkingCopy {
     /// The `.gitignore` files that have left their paths, and whose earlier versions are not kept here.
     pub(crate) fn unknown_rules<'c>(&self, changes: &'c [Change]) -> Vec<&'c Was> {
         let left = changes.iter().filter_map(|it| it.was.as_ref().filter(|was| it.has_left(&was.entry.path)));
-        let mut rules = Vec::from_iter(left.filter(|was| split(&was.entry.path).1 == ignores::FILE));
+        let mut rules = Vec::from_iter(left.filter(|was| split(&was.entry.path).1 == GITIGNORE));
         if rules.is_empty() || changes.iter().all(|it| it.was.is_some() && !it.is_guess()) {
             return Vec::new();
         }
@@ -187,7 +142,7 @@ impl WorkingCopy {
         departed: &BTreeMap<&RepoPath, &Change>,
         fetched: &BTreeMap<Hash, Content>,
     ) -> Result<Vec<(RepoPath, Bytes)>> {
-        let lost = departed.iter().filter(|(path, _)| split(path).1 == ignores::FILE);
+        let lost = departed.iter().filter(|(path, _)| split(path).1 == GITIGNORE);
         let lost = Vec::from_iter(
             lost.filter_map(|(&path, it)| Some((path, it.was.as_ref()?.tracked.hash, &it.now))),
         );

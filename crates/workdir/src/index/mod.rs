@@ -7,24 +7,15 @@ mod records;
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use ogv_core::{FileId, Hash, Mode, RepoPath, Result, codec};
+use ogv_core::{RepoPath, Result, codec};
 use serde::{Deserialize, Serialize};
 
 pub use self::records::Pointer;
 use self::records::{Batch, Records, Roots};
 use crate::stamp::{DiskTime, Stamp};
 use crate::state::State;
+use crate::tracked::Tracked;
 use crate::tree::{join, split};
-
-/// A file as it was last seen or landed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tracked {
-    pub file: FileId,
-    pub mode: Mode,
-    pub hash: Hash,
-    /// While the file on the disk has this stamp, it has that hash.
-    pub stamp: Option<Stamp>,
-}
 
 /// Every list is sorted by name.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -239,6 +230,8 @@ fn rewrite(
 #[cfg(test)]
 mod tests {
     use ogv_core::Code;
+
+    use ogv_core::{FileId, Hash, Mode};
 
     use super::*;
 

@@ -14,13 +14,14 @@ use ogv_core::{Hash, OpId, RepoPath, Result, Token};
 use ogv_edit::Sealed;
 
 use crate::Home;
-use crate::index::{Index, Tracked, Updates};
+use crate::index::{Index, Updates};
+use crate::loose_ends::Why;
 use crate::pending::Pending;
 use crate::sealed::{damaged, unseal};
 use crate::stamp::Stamp;
 use crate::state::State;
+use crate::tracked::Tracked;
 use crate::tree::join;
-use crate::withheld::Why;
 
 const PENDING: &str = "pending";
 const WITHHELD: &str = "withheld";

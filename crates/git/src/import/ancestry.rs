@@ -3,96 +3,24 @@
 //! A side branch's versions of a file are never in the tree. But each of their lines was written by some operation,
 //! so a merge only has to keep, drop, copy or credit them.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use gix::ObjectId;
-use ogv_core::{Body, Edit, Piece, RepoPath, Result, split_lines};
+use ogv_core::{Body, Edit, Piece, Result, split_lines};
 use ogv_edit::{About, Sketch, likeliest_sources};
-use rpds::HashTrieMap;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
-use super::Importer;
 use super::blame::{Blame, Line, Text, Writer, is_text, reuse, trace};
-use super::stretch::path_of;
+use super::blames::{Blames, Parent, Tracing};
+use super::importer::Importer;
+use super::touched::path_of;
 use crate::source::{Change, Commit, Version};
 
 /// Text in one operation that is in no tree.
 const ASIDE_BYTES: usize = 2 << 20;
 
-/// For some files of one commit: the blob, and its writers. A file that this import has not come across is missing.
-/// Copies share what they have in common.
-pub(super) type Blames = HashTrieMap<RepoPath, (ObjectId, Blame)>;
-
-/// The blames of the commits that are still needed, each with how often.
-#[derive(Default)]
-pub(super) struct Ancestry(FxHashMap<ObjectId, (Blames, usize)>);
-
-impl Ancestry {
-    pub fn need(&mut self, commit: ObjectId) {
-        self.0.entry(commit).or_default().1 += 1;
-    }
-
-    pub fn release(&mut self, commit: ObjectId) {
-        if self.0.get_mut(&commit).is_some_and(|(_, needs)| std::mem::replace(needs, *needs - 1) == 1) {
-            self.0.remove(&commit);
-        }
-    }
-
-    pub fn blames(&self, commit: Option<ObjectId>) -> Blames {
-        commit.and_then(|commit| self.0.get(&commit)).map(|(blames, _)| blames.clone()).unwrap_or_default()
-    }
-
-    pub fn get_mut(&mut self, commit: ObjectId) -> Option<&mut Blames> {
-        self.0.get_mut(&commit).map(|(blames, _)| blames)
-    }
-}
-
 fn look_up(blames: &Blames, version: &Version) -> Option<Blame> {
     blames.get(&version.entry.path).filter(|(blob, _)| *blob == version.blob).map(|(_, blame)| blame.clone())
-}
-
-/// The commit in hand.
-#[derive(Default)]
-pub(super) struct Tracing {
-    /// Its first parent's, without the files that it changes, until those are traced.
-    blames: Blames,
-    /// The files that differ from its first parent's, and are not traced yet, with the versions that they come from.
-    open: BTreeMap<RepoPath, (Version, Vec<Parent>)>,
-    /// Those that have lines of its own.
-    written: Vec<Version>,
-}
-
-/// One parent's version of a file.
-#[derive(Clone)]
-struct Parent {
-    version: Version,
-    blame: Option<Blame>,
-}
-
-impl Tracing {
-    /// For a commit whose lines are all known.
-    pub fn of(blames: Blames) -> Self {
-        Self { blames, ..Self::default() }
-    }
-
-    /// Notes the operations that have written its new lines at `path`.
-    pub fn learn(&mut self, path: &RepoPath, written: &FxHashMap<u32, Line>) {
-        if let Some((_, blame)) = self.blames.get_mut(path).filter(|_| !written.is_empty()) {
-            *blame = blame.with_new(|place| written.get(&place).cloned());
-        }
-    }
-
-    /// The same for a file that is not followed line by line.
-    pub fn learn_whole(&mut self, path: &RepoPath, written: &Blame) {
-        self.blames.get_mut(path).into_iter().for_each(|(_, blame)| blame.clone_from(written));
-    }
-
-    /// For a file whose bytes in ogv are the commit's.
-    pub fn set(&mut self, version: &Version, blame: Blame) {
-        self.open.remove(&version.entry.path);
-        self.blames.insert_mut(path_of(version), (version.blob, blame));
-    }
 }
 
 impl Importer<'_> {

@@ -12,9 +12,10 @@ use sha2::{Digest, Sha256};
 use super::blame::{Blame, Line, Text, has_lost, has_text, is_text, recall, trace};
 use super::combine::{Outcome, Snapshot, combine, holds};
 use super::files::Known;
+use super::importer::{DRAFT_BYTES, Importer};
 use super::outbox::unclaim;
-use super::stretch::{Touched, path_of};
-use super::{DRAFT_BYTES, Importer, rival};
+use super::rival;
+use super::touched::{Touched, path_of};
 use crate::source::{Change, Commit, Version};
 use crate::{lfs, record, remote};
 

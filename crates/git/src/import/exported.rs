@@ -11,22 +11,13 @@ use ogv_core::api::Target;
 use ogv_core::{Code, FileView, OpId, RepoPath, Result, Token, Wanted, split_lines};
 use ogv_edit::{Grain, diff_lines, is_binary, merge};
 
-use super::Importer;
 use super::combine::{Snapshot, pick};
+use super::importer::Importer;
 use super::owners::{has_had, holder_by, last_holder};
-use super::stretch::{Touched, path_of};
+use super::touched::{Exported, Touched, path_of};
 use crate::export::trailers::{cut_of_export, exports_in, operations_of};
-use crate::source::{Change, Commit, Git, Version};
+use crate::source::{Change, Commit, Git};
 use crate::{record, remote};
-
-/// One file in an export, and in the imported commit that the export was built on.
-pub(super) struct Exported {
-    pub commit: ObjectId,
-    pub base: Option<Version>,
-    pub version: Option<Version>,
-    /// It is no export, but a side commit that an interrupted import has brought, and that people have built on.
-    pub is_left_over: bool,
-}
 
 impl Importer<'_> {
     /// Notes this commit if it is an export from this repository, whose changes are here. Returns whether so.

@@ -6,11 +6,13 @@
 
 mod ancestry;
 mod blame;
+mod blames;
 mod combine;
 mod exact;
 mod exported;
 mod files;
 mod identify;
+mod importer;
 mod lines;
 mod meeting;
 pub(crate) mod order;
@@ -19,6 +21,7 @@ mod owners;
 mod past;
 mod regions;
 mod repeats;
+mod report;
 mod resume;
 mod rival;
 mod side;
@@ -26,30 +29,29 @@ mod squashes;
 mod strays;
 mod stretch;
 mod tags;
+mod touched;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use gix::ObjectId;
 use ogv_client::{Client, Listing};
-use ogv_core::{Cut, Error, RepoPath, Result, Token, fail};
+use ogv_core::{Error, Result, fail};
 use rustc_hash::FxHashMap;
 
-use self::ancestry::{Ancestry, Tracing};
+use self::blames::{Ancestry, Tracing};
 use self::files::Files;
+use self::importer::{Doubts, Importer, Unmerged};
 use self::order::Step;
 use self::outbox::Outbox;
-use self::owners::Doubts;
-use self::squashes::Unmerged;
+pub use self::report::Imported;
 use self::strays::Run;
-use self::stretch::Stretch;
 use self::tags::{Tags, TreeDigests};
+use self::touched::Stretch;
 use crate::record::{self, Record};
-use crate::source::{Changes, Git};
+use crate::source::Git;
 
-/// Content in one draft. A larger commit is signed and sent in parts.
-const DRAFT_BYTES: usize = 16 << 20;
 /// Views kept between stretches.
 const CACHE_BYTES: usize = 256 << 20;
 
@@ -62,80 +64,6 @@ pub struct Import {
     pub tip: ObjectId,
     /// Whether to bring the tags that it contains.
     pub tags: bool,
-}
-
-/// What one import did.
-#[derive(Debug, Default)]
-pub struct Imported {
-    pub commits: u64,
-    /// Those of `commits` that have a token of their own.
-    pub exact: u64,
-    pub authors: BTreeSet<String>,
-    pub token: Token,
-    /// Files that were changed both in Git and in ogv, in ways that clash.
-    pub clashes: BTreeSet<RepoPath>,
-    /// Files that Git deleted, and that were kept because people have other content there.
-    pub not_deleted: BTreeSet<RepoPath>,
-    /// The new paths of files that one side had added to a directory which the other has moved.
-    pub followed: BTreeSet<RepoPath>,
-    /// Such files that are still in the old directory, as when the new path is taken.
-    pub not_followed: BTreeSet<RepoPath>,
-    /// Files in which a commit had an export's change, as after a squash. Only the rest came in.
-    pub squashed: BTreeSet<RepoPath>,
-    pub submodules: BTreeSet<RepoPath>,
-    /// Paths that no ogv tree may hold.
-    pub refused: BTreeMap<RepoPath, Error>,
-    /// The Git repository lacks the start of its history.
-    pub shallow: bool,
-    /// Some files are in Git LFS, and only their pointers came in.
-    pub lfs: bool,
-    pub tags: Vec<String>,
-    /// Tags that could not be made, and why.
-    pub not_tagged: BTreeMap<String, String>,
-}
-
-impl Imported {
-    fn note(&mut self, changes: &Changes) {
-        self.submodules.extend(changes.submodules.iter().map(|(path, _)| path.clone()));
-        self.refused.extend(changes.refused.iter().map(|it| (it.path.clone(), it.cause.clone())));
-    }
-
-    fn note_content(&mut self, bytes: &[u8]) {
-        self.lfs |= crate::lfs::is_pointer(bytes);
-    }
-}
-
-struct Importer<'a> {
-    git: &'a Git,
-    client: &'a Client,
-    /// All that the repository held at the start.
-    cut: Cut,
-    tip: ObjectId,
-    /// The exports among its ancestors, once they have been needed.
-    exports: Option<BTreeSet<ObjectId>>,
-    doubts: Doubts,
-    /// The last commit of earlier imports.
-    since: Option<ObjectId>,
-    /// The last exact commit, and its tree.
-    last: Option<ObjectId>,
-    tree: ObjectId,
-    /// Of the last commit, or the last visit to one.
-    number: u64,
-    /// Those of all commits, if any is to be visited. One that an interrupted import brought too has several.
-    numbers: FxHashMap<ObjectId, Vec<u64>>,
-    /// The exports that have been passed over, until the next commit that is imported. None descends from another.
-    passed: Vec<(ObjectId, Option<Token>)>,
-    /// The cut of the newest export that this import has met.
-    export: Option<Token>,
-    /// The last export whose cut was needed, with all of that cut.
-    export_cut: Option<(Token, Cut)>,
-    unmerged: Unmerged,
-    files: Files,
-    stretch: Stretch,
-    ancestry: Ancestry,
-    tracing: Tracing,
-    outbox: Outbox,
-    report: Imported,
 }
 
 /// Brings in the commits that no import has brought yet. `progress` is told how many are done, of how many.

@@ -12,34 +12,17 @@ use ogv_core::api::{Filter, Summary, Target};
 use ogv_core::{
     Code, Cut, Edit, EditId, Fate, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted,
 };
-use rustc_hash::FxHashSet;
 
-use super::Importer;
 use super::combine::holds;
+use super::importer::Importer;
 use super::resume::TAKE_BACK;
-use super::stretch::path_of;
+use super::touched::path_of;
 use crate::export::trailers::exports_in;
 use crate::source::{Change, Version};
 use crate::{record, remote};
 
 /// Operations that are fetched at a time, in a search of history.
 const PAGE: usize = 64;
-
-#[derive(Default)]
-pub(super) struct Doubts {
-    /// The last commit of earlier imports, and its cut.
-    resumed: Option<(ObjectId, Token)>,
-    /// The paths that have been looked into.
-    settled: FxHashSet<RepoPath>,
-    /// The cut of the newest export that the commit descends from, once that has been needed.
-    export: Option<Option<Token>>,
-}
-
-impl Doubts {
-    pub fn of(resumed: Option<(ObjectId, Token)>) -> Self {
-        Self { resumed, ..Self::default() }
-    }
-}
 
 impl Importer<'_> {
     /// The file that has one of Git's paths, or was the last to have it.

@@ -12,11 +12,12 @@ use ogv_edit::{About, Draft, predict};
 
 use super::blame::{has_text, is_text};
 use super::combine::holds;
+use super::importer::Importer;
 use super::owners::last_holder;
 use super::past::{LineId, Past};
 use super::regions::{Comparison, Region, bare, is_telling};
-use super::stretch::path_of;
-use super::{Importer, rival};
+use super::rival;
+use super::touched::path_of;
 use crate::source::Version;
 
 /// New files whose paths are looked up at a time.

@@ -11,10 +11,9 @@ use ogv_core::api::Target;
 use ogv_core::{Code, Entry, FileId, FileView, RepoPath, Result, Wanted, WantedConflicts};
 use ogv_edit::{About, Draft};
 
-use super::Importer;
-use super::exported::Exported;
+use super::importer::Importer;
 use super::outbox::Outbox;
-use super::stretch::path_of;
+use super::touched::{Exported, path_of};
 use crate::record::{self, Record};
 use crate::remote;
 use crate::source::Change;

@@ -5,8 +5,9 @@ use ogv_core::{Entry, FileId, FileView, Result};
 use ogv_edit::{About, Draft};
 
 use super::blame::{Blame, has_text, is_text};
-use super::stretch::{Touched, path_of};
-use super::{DRAFT_BYTES, Importer, lines};
+use super::importer::{DRAFT_BYTES, Importer};
+use super::lines;
+use super::touched::{Touched, path_of};
 use crate::source::{Change, Commit, Version};
 
 impl Importer<'_> {

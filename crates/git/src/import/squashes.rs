@@ -6,31 +6,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
-use ogv_core::{OpId, RepoPath, Result, Token, split_lines};
+use ogv_core::{OpId, RepoPath, Result, split_lines};
 use ogv_edit::{Grain, diff_lines, merge};
 
-use super::Importer;
 use super::blame::is_text;
 use super::combine::Snapshot;
-use super::exported::Exported;
+use super::importer::{Importer, Unmerged};
 use super::order;
 use super::regions::is_telling;
+use super::touched::Exported;
 use crate::export::trailers::cut_of_export;
-use crate::source::{Change, Commit, Git, Version};
+use crate::source::{Change, Commit, Git};
 
 /// How many of the newest commits of each branch are searched for exports.
 const COMMITS: usize = 10_000;
 /// How many of a file's newest exported versions a commit is compared with.
 const VERSIONS: usize = 256;
-
-/// The exports on any branch, that earlier imports have not met.
-#[derive(Default)]
-pub(super) struct Unmerged {
-    /// Each with its cut. Those of one branch are oldest first.
-    exports: Vec<(ObjectId, Token)>,
-    /// What they have made of each path, with their places among `exports`.
-    versions: BTreeMap<RepoPath, Vec<(usize, Option<Version>)>>,
-}
 
 impl Unmerged {
     pub fn find(git: &Git, repository: OpId, imported: Option<ObjectId>) -> Result<Self> {

@@ -12,8 +12,9 @@ use ogv_edit::Draft;
 
 use super::combine::{Outcome, Snapshot, combine};
 use super::files::Files;
-use super::stretch::path_of;
-use super::{Imported, Importer};
+use super::importer::Importer;
+use super::report::Imported;
+use super::touched::path_of;
 use crate::record::{self, Record};
 use crate::remote;
 use crate::source::{Change, Git};

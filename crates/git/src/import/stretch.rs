@@ -1,6 +1,6 @@
 //! The commits from one exact commit to the next, and the files that they touch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use ogv_core::api::Target;
@@ -8,70 +8,13 @@ use ogv_core::{Edit, EditId, FileId, FileView, RepoPath, Result, Wanted};
 use ogv_edit::{Draft, Sealed, predict};
 use rustc_hash::FxHashMap;
 
-use super::Importer;
 use super::blame::{Blame, Line, Text, Writer, has_text, is_text};
 use super::combine::holds;
-use super::exported::Exported;
 use super::files::Known;
+use super::importer::Importer;
 use super::lines;
+use super::touched::{Drafted, Touched, path_of};
 use crate::source::Version;
-
-#[derive(Default)]
-pub(super) struct Stretch {
-    pub files: BTreeMap<FileId, Touched>,
-    /// The paths that side commits have given to files.
-    pub named: BTreeMap<RepoPath, FileId>,
-    /// The last version that a side commit has put at each path.
-    pub versions: BTreeMap<RepoPath, Version>,
-    /// The paths at which Git has made an export's change a second time, and so has meant it.
-    pub repeated: BTreeSet<RepoPath>,
-    /// What the open draft gives each file that it creates.
-    creating: BTreeMap<RepoPath, Drafted>,
-}
-
-pub(super) struct Touched {
-    pub known: Known,
-    /// As the stretch found it.
-    pub start: Known,
-    /// The file in the last exact commit.
-    pub before: Option<Version>,
-    /// Its path in Git's terms, after the side commits so far.
-    pub path: Option<RepoPath>,
-    /// Whether people had made `start` differ from `before`.
-    pub is_diverged: bool,
-    /// Whether an edit of Git's is held in it, or was. Only the cluster can then say what its view is.
-    pub is_contested: bool,
-    /// What the exports among the stretch's commits have done to it. None of them descends from another.
-    pub exported: Vec<Exported>,
-    drafted: Option<Drafted>,
-}
-
-/// What a file will hold once the open draft is signed.
-struct Drafted {
-    text: Text,
-    /// The path, in the commit in hand, of the version whose new lines it has.
-    from: Option<RepoPath>,
-}
-
-impl Touched {
-    pub fn new(known: Known, before: Option<Version>, path: Option<RepoPath>) -> Self {
-        Self {
-            start: known.clone(),
-            known,
-            before,
-            path,
-            is_diverged: false,
-            is_contested: false,
-            exported: Vec::new(),
-            drafted: None,
-        }
-    }
-
-    /// Whether the stretch has signed an edit of it.
-    pub fn is_edited(&self) -> bool {
-        self.known.view.sources.len() > self.start.view.sources.len()
-    }
-}
 
 impl Importer<'_> {
     pub(super) fn touched_at(&self, path: &RepoPath) -> Option<&Touched> {
@@ -183,7 +126,7 @@ impl Importer<'_> {
 }
 
 /// The writers of a file that has just been signed. Those of its new lines are noted for their commit too.
-fn learn(tracing: &mut super::ancestry::Tracing, view: &FileView, Drafted { text, from }: Drafted) -> Blame {
+fn learn(tracing: &mut super::blames::Tracing, view: &FileView, Drafted { text, from }: Drafted) -> Blame {
     let (mut lines, mut written) = (text.blame.lines(), FxHashMap::default());
     if !has_text(view) || lines.len() != view.total_lines as usize {
         let is_credited = lines.iter().all(|line| line.key().is_some()) && !lines::credits(&text).is_empty();
@@ -203,8 +146,4 @@ fn learn(tracing: &mut super::ancestry::Tracing, view: &FileView, Drafted { text
     }
     from.iter().for_each(|path| tracing.learn(path, &written));
     Blame::of(&lines)
-}
-
-pub(super) fn path_of(version: &Version) -> RepoPath {
-    version.entry.path.clone()
 }

@@ -11,8 +11,9 @@ use ogv_client::Client;
 use ogv_core::{Code, Hash, LtHash, Result, Token};
 use rustc_hash::FxHashMap;
 
-use super::ancestry::Tracing;
-use super::{Imported, Importer};
+use super::blames::Tracing;
+use super::importer::Importer;
+use super::report::Imported;
 use crate::record::{self, Progress, Record};
 use crate::source::Git;
 

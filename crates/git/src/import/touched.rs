@@ -1,0 +1,80 @@
+//! What is known of the files that a stretch of commits touches.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gix::ObjectId;
+use ogv_core::{FileId, RepoPath};
+
+use super::blame::Text;
+use super::files::Known;
+use crate::source::Version;
+
+#[derive(Default)]
+pub(super) struct Stretch {
+    pub files: BTreeMap<FileId, Touched>,
+    /// The paths that side commits have given to files.
+    pub named: BTreeMap<RepoPath, FileId>,
+    /// The last version that a side commit has put at each path.
+    pub versions: BTreeMap<RepoPath, Version>,
+    /// The paths at which Git has made an export's change a second time, and so has meant it.
+    pub repeated: BTreeSet<RepoPath>,
+    /// What the open draft gives each file that it creates.
+    pub creating: BTreeMap<RepoPath, Drafted>,
+}
+
+pub(super) struct Touched {
+    pub known: Known,
+    /// As the stretch found it.
+    pub start: Known,
+    /// The file in the last exact commit.
+    pub before: Option<Version>,
+    /// Its path in Git's terms, after the side commits so far.
+    pub path: Option<RepoPath>,
+    /// Whether people had made `start` differ from `before`.
+    pub is_diverged: bool,
+    /// Whether an edit of Git's is held in it, or was. Only the cluster can then say what its view is.
+    pub is_contested: bool,
+    /// What the exports among the stretch's commits have done to it. None of them descends from another.
+    pub exported: Vec<Exported>,
+    pub drafted: Option<Drafted>,
+}
+
+impl Touched {
+    pub fn new(known: Known, before: Option<Version>, path: Option<RepoPath>) -> Self {
+        Self {
+            start: known.clone(),
+            known,
+            before,
+            path,
+            is_diverged: false,
+            is_contested: false,
+            exported: Vec::new(),
+            drafted: None,
+        }
+    }
+
+    /// Whether the stretch has signed an edit of it.
+    pub fn is_edited(&self) -> bool {
+        self.known.view.sources.len() > self.start.view.sources.len()
+    }
+}
+
+/// What a file will hold once the open draft is signed.
+pub(super) struct Drafted {
+    pub text: Text,
+    /// The path, in the commit in hand, of the version whose new lines it has.
+    pub from: Option<RepoPath>,
+}
+
+pub(super) fn path_of(version: &Version) -> RepoPath {
+    version.entry.path.clone()
+}
+
+/// One file in an export, and in the imported commit that the export was built on.
+pub(super) struct Exported {
+    pub commit: ObjectId,
+    pub base: Option<Version>,
+    pub version: Option<Version>,
+    /// It is no export, but a side commit that an interrupted import has brought, and that people have built on.
+    pub is_left_over: bool,
+}

@@ -6,8 +6,7 @@ use ogv_core::{Contender, FileView, Proposal, RepoPath, Source};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::contest::sides;
-use crate::decide::lines_by;
+use crate::contest::{lines_by, sides};
 use crate::line::{Line, line_ids};
 use crate::line_set::LineSet;
 

@@ -7,8 +7,7 @@ use std::ops::Range;
 use ogv_core::{Contender, EditId, Error, FileView, Proposal, Result, Side, error, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::contest::{copied_lines, ends, is_decision, only_held_again, require_sides, sides};
-use crate::decide::lines_by;
+use crate::contest::{copied_lines, ends, is_decision, lines_by, only_held_again, require_sides, sides};
 use crate::hunks::require_whole;
 use crate::line::{
     BYTE_ORDER_MARK, Line, LineId, id_set, ids, is_opaque, is_same_text, lines_of, own_lines, unmarked,

@@ -8,7 +8,7 @@ use ogv_core::{
 };
 
 use crate::contest::{Contest, ends, has_rivals, in_tree, is_change, is_disturbed};
-use crate::decide::Treatment;
+use crate::decision::Treatment;
 use crate::{Decision, TargetPage, UNDO_LABEL};
 
 /// All the views are of whole files, at one cut.

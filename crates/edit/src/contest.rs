@@ -11,7 +11,7 @@ use ogv_core::{
 };
 
 use crate::hunks::FileDraft;
-use crate::line::{LineId, is_opaque, is_same_text, line_ids, lines_of, own_lines};
+use crate::line::{Line, LineId, is_opaque, is_same_text, line_ids, lines_of, own_lines};
 
 pub(crate) struct Contest<'a> {
     pub view: &'a FileView,
@@ -260,4 +260,9 @@ pub(crate) fn with_sides(mut edits: Vec<&Contender>) -> Vec<&Contender> {
     }
     edits.retain(|each| known.contains(&each.source));
     edits
+}
+
+/// The lines that a held edit puts in the file.
+pub(crate) fn lines_by<'a>(view: &'a FileView, edit: &'a Contender) -> impl Iterator<Item = Line<'a>> {
+    sides(edit).iter().flat_map(|side| own_lines(view, side))
 }

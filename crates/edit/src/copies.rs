@@ -5,36 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use ogv_core::{Edit, EditId, Level, OpId, Piece, Signed, Span, limits, split_lines};
 
 use crate::Draft;
-
-/// What one operation of format 2 may copy into one file, shared equally by its edits that have hunks.
-pub(crate) const COPY_BYTES: usize = 64 << 20;
+use crate::split::COPY_BYTES;
 
 /// An edit that has all of that to itself is weighed only if it copies more lines than this. Fewer would be of over
 /// 16 KiB each, in a file past the limit for text.
 const FEW_LINES: u32 = 4096;
-
-/// The size of each run of lines that is copied, by its first line, where that is known.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Copied(BTreeMap<(EditId, u32), usize>);
-
-impl Copied {
-    pub fn note(&mut self, lines: Span, bytes: usize) {
-        let known = self.0.entry((lines.edit, lines.start)).or_default();
-        *known = bytes.max(*known);
-    }
-
-    pub fn join(&mut self, other: &Copied) {
-        for (&(edit, start), &bytes) in &other.0 {
-            self.note(Span { edit, start, count: 0 }, bytes);
-        }
-    }
-
-    /// Its share of [`COPY_BYTES`]. Format 1 allows an eighth as much.
-    pub fn weight(&self, lines: &Span, level: Level) -> usize {
-        let bytes = self.0.get(&(lines.edit, lines.start)).copied().unwrap_or(0);
-        if level >= Level::FORMAT_2 { bytes } else { 8 * bytes }
-    }
-}
 
 fn copies(edit: &Edit) -> impl Iterator<Item = &Span> {
     edit.pieces().filter_map(|piece| if let Piece::Copy(span) = piece { Some(span) } else { None })

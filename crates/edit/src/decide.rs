@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
-    Conflict, ConflictId, ConflictKind, Contender, EditId, Entry, FileId, FileView, Mode, Proposal, RepoPath,
-    Result, Side, SourceIx, TrackKind, fail, split_lines,
+    Conflict, ConflictId, ConflictKind, Contender, EditId, Entry, FileView, Mode, Proposal, Result, Side,
+    SourceIx, TrackKind, fail, split_lines,
 };
 use rustc_hash::FxHashSet;
 
@@ -15,33 +15,16 @@ use crate::contest::{
     Contest, chosen_by, contenders, copied_lines, ends, find_conflict, has_hunks, in_tree, is_decision,
     sides, with_sides,
 };
+use crate::decision::{Decision, Treatment};
 use crate::draft::has_lines;
 use crate::given::Given;
 use crate::hunks::require_whole;
-use crate::line::{Line, ids, join, lines_of, own_lines};
+use crate::line::{ids, join, lines_of};
 use crate::line_set::LineSet;
 use crate::replacement::Replacement;
 use crate::rewrite::Rewrite;
 use crate::version::{Version, families, versions_to_merge};
-use crate::{Case, Draft, Grain, Left, is_written_merge};
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Decision {
-    /// Keeps this contender, with what it is built on, and drops the others.
-    Keep(EditId),
-    /// Keeps every contender's lines, each block whole.
-    All,
-    /// Records these bytes as the merged file.
-    File(Bytes),
-    /// Merges every contender three ways.
-    Merge(Grain),
-    /// Drops every held contender.
-    Drop,
-    /// As `File`, but what the held contenders change away from the contest is taken too.
-    Amend(FileId, Bytes),
-    /// As `File`, for some files of a held change. Its others are taken as they are.
-    Files(BTreeMap<RepoPath, Bytes>),
-}
+use crate::{Case, Draft, Left, is_written_merge};
 
 /// The whole file three ways, for a merge tool.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -153,24 +136,6 @@ pub fn lines_needed(view: &FileView) -> Range<u32> {
     }
     let stretches = held().flat_map(sides).map(|side| side.at.start.saturating_sub(1)..side.at.end);
     stretches.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or(0..0)
-}
-
-/// What to do with the held edits of one file's content.
-#[derive(Clone)]
-pub(crate) enum Treatment<'a> {
-    /// Takes these, and drops the others.
-    Take(Vec<&'a Contender>),
-    /// Drops them all, and puts back what stood before their rivals.
-    Revert,
-    /// With `revives`, a lost decision also brings the lines of subjects that another has settled.
-    Combine {
-        grain: Option<Grain>,
-        revives: bool,
-    },
-    Write {
-        merged: &'a Bytes,
-        takes_the_rest: bool,
-    },
 }
 
 impl Draft {
@@ -549,11 +514,6 @@ pub(crate) fn with_text<'a>(view: &FileView, edits: &[&'a Contender], revives: b
         .copied()
         .filter(|each| has_hunks(each) && adds(each) && !remade.contains(&each.source))
         .collect()
-}
-
-/// The lines that a held edit puts in the file.
-pub(crate) fn lines_by<'a>(view: &'a FileView, edit: &'a Contender) -> impl Iterator<Item = Line<'a>> {
-    sides(edit).iter().flat_map(|side| own_lines(view, side))
 }
 
 pub(crate) fn find_contender<'a>(

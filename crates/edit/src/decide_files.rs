@@ -10,12 +10,13 @@ use rustc_hash::FxHashSet;
 
 use crate::blend::Blend;
 use crate::case::{Implied, held_name};
-use crate::contest::{Contest, ends, has_hunks, has_rivals, in_tree, is_decision, only_adds};
-use crate::decide::{Treatment, find_contender, lines_by};
+use crate::contest::{Contest, ends, has_hunks, has_rivals, in_tree, is_decision, lines_by, only_adds};
+use crate::decide::find_contender;
+use crate::decision::Treatment;
 use crate::draft::has_lines;
-use crate::hunks::{FileDraft, require_whole};
+use crate::hunks::{FileDraft, replacement, require_whole};
 use crate::line::{Line, ids, join, lines_of};
-use crate::rewrite::{Rewrite, replacement};
+use crate::rewrite::Rewrite;
 use crate::version::{Version, versions_of};
 use crate::{Case, Decision, Draft, Left};
 

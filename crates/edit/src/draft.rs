@@ -5,19 +5,19 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
-    Blob, ConflictId, Contender, Edit, Entry, FileId, FileView, Hash, Manner, Mode, OpId, Piece, PublicKey,
-    Receipt, RepoPath, Result, Source, SourceIx, Span, TrackKind, fail, limits, split_lines,
+    Age, Basis, Blob, ConflictId, Contender, Edit, EditId, Entry, FileId, FileView, Hash, Manner, Mode, OpId,
+    Piece, PublicKey, Receipt, RepoPath, Result, Source, SourceIx, Span, TrackKind, fail, limits,
+    split_lines,
 };
 use rustc_hash::FxHashMap;
 
-use crate::copies::Copied;
-use crate::hunks::{FileDraft, require_lines, require_whole};
+use crate::hunks::{Copied, FileDraft, replacement, require_lines, require_whole};
 use crate::line::{Line, ending, finished, is_same_text, lines_of};
 use crate::replacement::Replacement;
-use crate::rewrite::{Rewrite, replacement};
+use crate::rewrite::Rewrite;
 use crate::split::outgrows_an_edit;
 use crate::swaps::{moved_records, spending};
-use crate::{Account, Change, Claiming, Targets, diff_lines, is_binary, lacks_lines, substituted};
+use crate::{Account, Change, diff_lines, is_binary, lacks_lines, substituted};
 
 /// What will become one visible change. Calls about one file's content must share one view of it.
 /// A call that changes nothing adds nothing.
@@ -51,9 +51,9 @@ pub struct Draft {
     /// Of a decision, the held undos that [may have lost to another](crate::may_be_lost_undos), with all their operations.
     pub undos: BTreeMap<OpId, ogv_core::Signed>,
     /// Of a decision, the lines that its [later writers](crate::later_writers) have moved.
-    pub moved: crate::MovedLines,
+    pub moved: MovedLines,
     /// Of a decision, what the writers that [may have twins](crate::may_have_twins) replace.
-    pub replaces: crate::Replaces,
+    pub replaces: Replaces,
     /// The least stamp that it should be signed with.
     pub not_before: u64,
     pub claiming: Claiming,
@@ -486,3 +486,34 @@ fn with_ending_credited(view: &FileView, draft: &mut FileDraft, plain: Replaceme
 fn text_piece(text: Bytes) -> Option<Piece> {
     (!text.is_empty()).then_some(Piece::Text(text))
 }
+
+/// Whether and how a draft is claimed.
+#[derive(Clone, Debug, Default)]
+pub struct Claiming {
+    /// Each file applies or waits alone, so there is no claim but for its moves and deletes, unless one cannot be avoided.
+    pub each_file: bool,
+    /// With `each_file`, not even moves and deletes are claimed. An import builds on each commit before that is saved.
+    pub is_import: bool,
+    /// It is claimed even if it has only one edit, so that it and a rival decision cannot both land.
+    pub always: bool,
+    /// It is a decision, which leaves no conflict if it cannot land. Nor does a change with a condition.
+    pub withdraws: bool,
+    /// It is held if it cannot land, even if it has a condition.
+    pub holds: bool,
+    /// It is signed in order to be held, and its author will void it.
+    pub is_held: bool,
+    /// The change's first attempt, unless this is it.
+    pub first: Option<Age>,
+    /// Edits of the change that are saved already: those of its parts, and of earlier attempts.
+    pub listed: Vec<EditId>,
+    pub read: Option<Basis>,
+}
+
+/// The operations that are taken back in each file, and whether their lines are.
+pub type Targets = BTreeMap<FileId, (BTreeSet<OpId>, bool)>;
+
+/// For some edits, each text that they removed and wrote again, with no white space at its end.
+pub type MovedLines = BTreeMap<EditId, BTreeSet<Vec<u8>>>;
+
+/// The value of that label on each of some operations.
+pub type Replaces = BTreeMap<OpId, String>;

@@ -8,8 +8,7 @@ use std::ops::Range;
 use ogv_core::FileView;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::contest::{contenders, copied_lines};
-use crate::decide::lines_by;
+use crate::contest::{contenders, copied_lines, lines_by};
 use crate::diff::diff;
 use crate::line::{Line, LineId, ids, line_ids};
 use crate::version::{Version, weave};

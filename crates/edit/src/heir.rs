@@ -13,7 +13,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::blend::Blend;
 use crate::contest::{in_tree, require_sides, sides};
-use crate::decide::{Treatment, with_text};
+use crate::decide::with_text;
+use crate::decision::Treatment;
 use crate::hunks::require_whole;
 use crate::line::{Line, ids, lines_of};
 use crate::rewrite::Rewrite;

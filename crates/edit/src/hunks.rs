@@ -5,17 +5,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
-    Credit, Edit, EditId, Entry, FileView, Hunk, Mode, OpId, Piece, Receipt, Rename, RepoPath, Result,
-    Source, SourceIx, Span, Terms, TrackKind, fail,
+    ConflictKind, Credit, Edit, EditId, Entry, FileView, Hunk, Level, Mode, OpId, Piece, Receipt, Rename,
+    RepoPath, Result, Source, SourceIx, Span, Terms, TrackKind, fail,
 };
 use rustc_hash::FxHashSet;
 
-use crate::copies::Copied;
-use crate::entries::Surroundings;
-use crate::line::{LineId, each_line};
+use crate::line::{Line, LineId, each_line, join};
 use crate::replacement::{Replacement, window};
-use crate::rewrite::replacement;
-use crate::undo::unseen_by_delete;
+use crate::surroundings::Surroundings;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct FileDraft {
@@ -346,4 +343,70 @@ fn require_within(view: &FileView, read: &Range<u32>, at: &Range<u32>) -> Result
 
 pub(crate) fn require_whole(view: &FileView) -> Result<()> {
     require_lines(view, &(0..view.total_lines))
+}
+
+/// The size of each run of lines that is copied, by its first line, where that is known.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Copied(BTreeMap<(EditId, u32), usize>);
+
+impl Copied {
+    pub fn note(&mut self, lines: Span, bytes: usize) {
+        let known = self.0.entry((lines.edit, lines.start)).or_default();
+        *known = bytes.max(*known);
+    }
+
+    pub fn join(&mut self, other: &Copied) {
+        for (&(edit, start), &bytes) in &other.0 {
+            self.note(Span { edit, start, count: 0 }, bytes);
+        }
+    }
+
+    /// Its share of [`COPY_BYTES`]. Format 1 allows an eighth as much.
+    pub fn weight(&self, lines: &Span, level: Level) -> usize {
+        let bytes = self.0.get(&(lines.edit, lines.start)).copied().unwrap_or(0);
+        if level >= Level::FORMAT_2 { bytes } else { 8 * bytes }
+    }
+}
+
+/// Copies each line that this file has had, and credits each other one to its writer.
+pub(crate) fn replacement(
+    view: &FileView,
+    draft: &mut FileDraft,
+    at: Range<u32>,
+    lines: &[Line],
+) -> Replacement {
+    let follows = |a: &Line, b: &Line| match (a.copy, b.copy) {
+        (None, None) => a.id().map(|(writer, number)| (writer, number + 1)) == b.id(),
+        (last, next) => last.map(|(edit, number)| (edit, number + 1)) == next,
+    };
+    let (mut made, mut first) = (Replacement::new(at, Vec::new()), 0);
+    for run in lines.chunk_by(follows) {
+        let (line, count) = (&run[0], run.len() as u32);
+        made.pieces.push(match (line.copy, line.blob) {
+            (Some((edit, start)), _) => {
+                let span = Span { edit: draft.refer(view, edit), start, count };
+                draft.copied.note(span, run.iter().map(|line| line.text.len()).sum());
+                Piece::Copy(span)
+            }
+            (None, Some(blob)) => Piece::Blob(blob.clone()),
+            (None, None) => Piece::Text(Bytes::from(join(run))),
+        });
+        if let (None, Some((writer, start))) = (line.copy, line.origin) {
+            draft.note(writer);
+            made.credits.push(Credit::new(first, writer, start, count));
+        }
+        first += count;
+    }
+    made
+}
+
+/// The edits of a deleted file that its delete had not seen. A change that restores the file names them, so that
+/// its undo can tell them from those made since.
+pub(crate) fn unseen_by_delete(view: &FileView) -> impl Iterator<Item = SourceIx> + use<> {
+    // Each becomes a parent. With more, that undo leaves the file, and says so.
+    const NAMED: usize = 32;
+    let edited = view.conflicts.iter().filter(|it| it.kind == ConflictKind::DeletedAndEdited);
+    let editors = edited.flat_map(|it| &it.contenders).filter(|each| !each.in_tree).map(|each| each.source);
+    let traced = view.trace.iter().filter_map(|trace| trace.names.last()).flat_map(|named| &named.unseen);
+    BTreeSet::from_iter(editors.chain(traced.copied())).into_iter().take(NAMED)
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{EditId, FileView, OpId, SourceIx, Span, Trace, Traced, TrackKind};
+use ogv_core::{EditId, FileView, OpId, Signed, SourceIx, Span, Trace, Traced, TrackKind};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::line::LineId;
@@ -454,4 +454,21 @@ impl<'a> Ledger<'a> {
 fn void<'l>(tally: &mut Tally<'l>, step: &'l Step<'l>, hunk: &'l Net, applied: &Step) {
     tally.pass_on(hunk);
     tally.void.push(Void { step, hunk, by: applied.edit.source });
+}
+
+/// What is to be taken back in one file, and all that is known about it.
+#[derive(Clone, Copy)]
+pub(crate) struct Request<'a> {
+    pub view: &'a FileView,
+    pub trace: &'a Trace,
+    pub targets: &'a BTreeSet<OpId>,
+    pub earlier: &'a [Earlier],
+    pub copiers: &'a BTreeSet<SourceIx>,
+    pub originals: &'a BTreeMap<SourceIx, OpId>,
+    pub operations: &'a BTreeMap<OpId, Signed>,
+}
+
+/// The edit that made each of the file's gaps.
+pub(crate) fn gap_makers(view: &FileView) -> Vec<SourceIx> {
+    view.gaps.iter().flat_map(|run| std::iter::repeat_n(run.edit, run.count as usize)).collect()
 }

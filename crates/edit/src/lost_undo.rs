@@ -8,8 +8,7 @@ use std::iter::successors;
 use ogv_core::{Contender, Edit, EditId, FileView, Manner, OpId, Piece};
 use rustc_hash::FxHashSet;
 
-use crate::contest::{contenders, copied_lines, in_tree, sides};
-use crate::decide::lines_by;
+use crate::contest::{contenders, copied_lines, in_tree, lines_by, sides};
 use crate::line::{LineId, line_ids};
 use crate::version::Version;
 use crate::{Draft, UNDO_LABEL};

@@ -3,7 +3,7 @@
 //! A move is stored as a removal and an insertion, and only their text ties the two. So a line counts only if its text
 //! is in the file once, and has a letter or a digit. The lines that moved along with it share its fate.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ogv_core::{Conflict, Contender, EditId, FileView};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,9 +14,6 @@ use crate::line_set::LineSet;
 use crate::rewrite::Rewrite;
 use crate::sieve::Sieve;
 use crate::{Draft, Left};
-
-/// For some edits, each text that they removed and wrote again, with no white space at its end.
-pub type MovedLines = BTreeMap<EditId, BTreeSet<Vec<u8>>>;
 
 /// Those who have written since in the stretches that keeping a held side would replace. Their moves are on no side, so
 /// a decision needs them in [`Draft::moved`].

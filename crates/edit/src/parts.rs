@@ -4,14 +4,14 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    Age, Basis, Body, Claim, Driver, Edit, EditId, FileId, Hunk, Level, Listing, Manner, OpId, Piece,
-    Receipt, Result, Step, TrackKind, fail, limits,
+    Body, Claim, Driver, Edit, EditId, FileId, Hunk, Level, Listing, Manner, OpId, Piece, Receipt, Result,
+    Step, TrackKind, fail, limits,
 };
 
-use crate::copies::{COPY_BYTES, Copied};
-use crate::hunks::FileDraft;
+use crate::draft::Claiming;
+use crate::hunks::{Copied, FileDraft};
 use crate::reopen::{Copies, copies_in, original};
-use crate::split::{Link, Scale, Size, split};
+use crate::split::{COPY_BYTES, Link, Scale, Size, split};
 use crate::{About, Draft, Outgoing, Sealed, Signer};
 
 /// The label that the operations of one undo share, where there are several.
@@ -21,28 +21,6 @@ const PART_BYTES: usize = 1 << 20;
 const PART_EDITS: usize = 16_384;
 /// Existing files in one operation of format 1. Each is told all of its parents, so their cost is quadratic.
 const FORMAT_1_FILES: usize = 16;
-
-/// Whether and how a draft is claimed.
-#[derive(Clone, Debug, Default)]
-pub struct Claiming {
-    /// Each file applies or waits alone, so there is no claim but for its moves and deletes, unless one cannot be avoided.
-    pub each_file: bool,
-    /// With `each_file`, not even moves and deletes are claimed. An import builds on each commit before that is saved.
-    pub is_import: bool,
-    /// It is claimed even if it has only one edit, so that it and a rival decision cannot both land.
-    pub always: bool,
-    /// It is a decision, which leaves no conflict if it cannot land. Nor does a change with a condition.
-    pub withdraws: bool,
-    /// It is held if it cannot land, even if it has a condition.
-    pub holds: bool,
-    /// It is signed in order to be held, and its author will void it.
-    pub is_held: bool,
-    /// The change's first attempt, unless this is it.
-    pub first: Option<Age>,
-    /// Edits of the change that are saved already: those of its parts, and of earlier attempts.
-    pub listed: Vec<EditId>,
-    pub read: Option<Basis>,
-}
 
 /// The edits of one operation.
 #[derive(Default)]

@@ -3,53 +3,15 @@
 //! A move is stored as a removal and an insertion, and only their text ties the two. Whoever takes one half without the
 //! other has the line twice, or not at all.
 
-use ogv_core::{Contender, FileView, Result, split_lines};
+use ogv_core::{Contender, Result, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::changed_texts::{Texts, changed, changed_texts};
 use crate::contest::sides;
 use crate::line::{Line, LineId, ids};
 use crate::merge::{Equal, merge_by};
 use crate::rewrite::Rewrite;
 use crate::version::Version;
-
-/// How often each text is among some lines.
-struct Texts<'l>(FxHashMap<&'l [u8], usize>);
-
-impl<'l> Texts<'l> {
-    fn of<'a: 'l>(lines: impl IntoIterator<Item = &'l Line<'a>>) -> Self {
-        let mut counts = FxHashMap::default();
-        lines.into_iter().for_each(|line| *counts.entry(line.text.trim_ascii_end()).or_default() += 1);
-        Self(counts)
-    }
-
-    fn count(&self, text: &[u8]) -> usize {
-        self.0.get(text).copied().unwrap_or(0)
-    }
-
-    fn covers(&self, other: &Texts) -> bool {
-        other.0.iter().all(|(text, count)| self.count(text) >= *count)
-    }
-
-    /// Those that can only mean one line of `file`. A `}` or a blank line never does.
-    fn telling(&self, file: &Texts) -> impl Iterator<Item = &'l [u8]> {
-        let texts = self.0.keys().copied();
-        texts.filter(|text| file.count(text) == 1 && text.iter().any(u8::is_ascii_alphanumeric))
-    }
-}
-
-/// The lines that a version adds, and those that it removes.
-fn changed<'l, 'a>(version: &'l Version<'a>) -> [Vec<&'l Line<'a>>; 2] {
-    let [added, removed] = version.difference();
-    [(&version.lines, added), (&version.base, removed)].map(|(lines, among)| {
-        lines.iter().filter(|line| line.id().is_some_and(|id| among.contains(&id))).collect()
-    })
-}
-
-/// The texts that some versions add, and those that they remove.
-fn changed_texts<'l, 'a: 'l>(versions: impl IntoIterator<Item = &'l Version<'a>>) -> [Texts<'l>; 2] {
-    let changes = Vec::from_iter(versions.into_iter().map(changed));
-    [0, 1].map(|which| Texts::of(changes.iter().flat_map(|change| &change[which]).copied()))
-}
 
 /// `rewrite` has put `kept` in place of some stretches of a `rival`, in a whole file. For each other stretch of the
 /// rival's that does nothing but move lines into or out of those, a version that takes it back.
@@ -115,13 +77,4 @@ pub(crate) fn outliving(texts: [&[u8]; 4]) -> FxHashSet<Vec<u8>> {
         matches!([&ours, &theirs, &merged].map(|it| it.count(text)), [1, 0, 1] | [0, 1, 1] | [1, 1, 2])
     };
     old.telling(&old).filter(outlives).map(Vec::from).collect()
-}
-
-/// The lines that an edit has removed in one stretch and written again in another.
-pub(crate) fn moved_by(view: &FileView, edit: &Contender) -> Vec<LineId> {
-    let versions = Vec::from_iter(sides(edit).iter().map(|side| Version::of(view, side)));
-    let [added, removed] = changed_texts(&versions);
-    let moved = FxHashSet::from_iter(added.telling(&removed));
-    let gone = versions.iter().map(changed).flat_map(|[_, removed]| removed);
-    gone.filter(|line| moved.contains(line.text.trim_ascii_end())).filter_map(Line::id).collect()
 }

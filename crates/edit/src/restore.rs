@@ -2,18 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{
-    EditId, FileView, Gone, Mode, OpId, Piece, Signed, Source, SourceIx, Span, Trace, split_lines,
-};
+use ogv_core::{EditId, Gone, Mode, Piece, Source, SourceIx, Span, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::anchors::anchors;
-use crate::ledger::{Ledger, Net, Tally, Void};
+use crate::ledger::{Ledger, Net, Request, Tally, Void, gap_makers};
 use crate::line::{Line, LineId, ending, finished, ids, is_same_text, join, run_of};
 use crate::order::{Order, Place};
 use crate::rewrite::Rewrite;
 use crate::struck::with_struck;
-use crate::voids::{Earlier, Voids};
+use crate::voids::Voids;
 use crate::witnesses::disturbed;
 use crate::{Left, is_binary};
 
@@ -34,18 +32,6 @@ pub(crate) struct Restored<'a> {
     pub beside_spared: Vec<SourceIx>,
 }
 
-/// What is to be taken back in one file, and all that is known about it.
-#[derive(Clone, Copy)]
-pub(crate) struct Request<'a> {
-    pub view: &'a FileView,
-    pub trace: &'a Trace,
-    pub targets: &'a BTreeSet<OpId>,
-    pub earlier: &'a [Earlier],
-    pub copiers: &'a BTreeSet<SourceIx>,
-    pub originals: &'a BTreeMap<SourceIx, OpId>,
-    pub operations: &'a BTreeMap<OpId, Signed>,
-}
-
 impl<'a> Request<'a> {
     /// The bytes of an edit's lines, if its operation is at hand. Those of a copy or a blob are empty.
     pub fn lines_of(&self, source: SourceIx) -> Option<Vec<&'a [u8]>> {
@@ -57,11 +43,6 @@ impl<'a> Request<'a> {
         });
         Some(lines.collect())
     }
-}
-
-/// The edit that made each of the file's gaps.
-pub(crate) fn gap_makers(view: &FileView) -> Vec<SourceIx> {
-    view.gaps.iter().flat_map(|run| std::iter::repeat_n(run.edit, run.count as usize)).collect()
 }
 
 /// A line, what is left there, and the edit that stood in the way.

@@ -2,13 +2,12 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use ogv_core::{Credit, FileView, Piece, Result, Span, fail};
+use ogv_core::{FileView, Result, fail};
 use rustc_hash::FxHashSet;
 
 use crate::diff::diff;
-use crate::hunks::{FileDraft, require_lines};
-use crate::line::{Line, LineId, ending, finished, ids, join, lines_of};
+use crate::hunks::{FileDraft, replacement, require_lines};
+use crate::line::{Line, LineId, ending, finished, ids, lines_of};
 use crate::replacement::Replacement;
 
 pub(crate) struct Rewrite<'a> {
@@ -219,36 +218,4 @@ impl<'a> Rewrite<'a> {
             }
         }
     }
-}
-
-/// Copies each line that this file has had, and credits each other one to its writer.
-pub(crate) fn replacement(
-    view: &FileView,
-    draft: &mut FileDraft,
-    at: Range<u32>,
-    lines: &[Line],
-) -> Replacement {
-    let follows = |a: &Line, b: &Line| match (a.copy, b.copy) {
-        (None, None) => a.id().map(|(writer, number)| (writer, number + 1)) == b.id(),
-        (last, next) => last.map(|(edit, number)| (edit, number + 1)) == next,
-    };
-    let (mut made, mut first) = (Replacement::new(at, Vec::new()), 0);
-    for run in lines.chunk_by(follows) {
-        let (line, count) = (&run[0], run.len() as u32);
-        made.pieces.push(match (line.copy, line.blob) {
-            (Some((edit, start)), _) => {
-                let span = Span { edit: draft.refer(view, edit), start, count };
-                draft.copied.note(span, run.iter().map(|line| line.text.len()).sum());
-                Piece::Copy(span)
-            }
-            (None, Some(blob)) => Piece::Blob(blob.clone()),
-            (None, None) => Piece::Text(Bytes::from(join(run))),
-        });
-        if let (None, Some((writer, start))) = (line.copy, line.origin) {
-            draft.note(writer);
-            made.credits.push(Credit::new(first, writer, start, count));
-        }
-        first += count;
-    }
-    made
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ogv_core::{Cause, Conflict, ConflictKind, Contender, FileView, Proposal, Result, SourceIx, TrackKind};
 
 use crate::contest::{Contest, in_tree, is_written_merge, only_adds, with_sides};
-use crate::decide::Treatment;
+use crate::decision::Treatment;
 use crate::{Draft, Grain};
 
 /// Which held edits a bot settles, and how.

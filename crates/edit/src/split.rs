@@ -2,8 +2,6 @@
 
 use ogv_core::{Credit, Edit, EditId, Hunk, Piece, Span, Terms, count_lines, limits};
 
-use crate::copies::COPY_BYTES;
-
 /// What one edit may hold: bytes, roughly as encoded; lines of text; runs, each of which may need a parent; gaps
 /// spent and lines copied; and the weight of those lines.
 const ROOM: Size =
@@ -222,3 +220,6 @@ fn pieces(piece: &Piece) -> Vec<Piece> {
         }
     }
 }
+
+/// What one operation of format 2 may copy into one file, shared equally by its edits that have hunks.
+pub(crate) const COPY_BYTES: usize = 64 << 20;

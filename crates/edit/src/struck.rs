@@ -8,9 +8,8 @@ use ogv_core::{Gone, SourceIx, Span};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::anchors::{Anchor, anchors};
-use crate::ledger::{Ledger, Step, Void, ids_of};
+use crate::ledger::{Ledger, Request, Step, Void, ids_of};
 use crate::line::LineId;
-use crate::restore::Request;
 
 /// The lines that are gone, and among them those of this kind that `voids` had struck out and that are wanted.
 pub(crate) fn with_struck<'a>(

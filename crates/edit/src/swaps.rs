@@ -11,13 +11,12 @@ use ogv_core::{Contender, FileView, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Change;
+use crate::changed_texts::moved_by;
 use crate::contest::sides;
 use crate::diff::diff;
-use crate::hunks::FileDraft;
+use crate::hunks::{FileDraft, replacement};
 use crate::line::{Line, LineId, ids, lines_of, own_lines};
-use crate::reorder::moved_by;
 use crate::replacement::Replacement;
-use crate::rewrite::replacement;
 
 /// The runs of old lines that the diff leaves in place, although they stand beside a line that is there once and
 /// has moved, just as they did before. In order, and apart from the changes and each other.

@@ -2,8 +2,6 @@
 //!
 //! The list can be of any length and must fit both formats, so it is saved in chunks, which a label names.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use ogv_core::api::Ack;
 use ogv_core::{Body, FileId, Hash, OpId, Result, Signed, codec, limits};
 use serde::{Deserialize, Serialize};
@@ -17,9 +15,6 @@ pub const TARGETS_LABEL: &str = "ogv.targets";
 
 const PAGE_TARGETS: usize = 50_000;
 const FORMAT: u8 = 1;
-
-/// The operations that are taken back in each file, and whether their lines are.
-pub type Targets = BTreeMap<FileId, (BTreeSet<OpId>, bool)>;
 
 /// One chunk of an undo's list.
 #[derive(Clone, Debug, Serialize, Deserialize)]

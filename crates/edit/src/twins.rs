@@ -7,8 +7,7 @@ use ogv_core::{EditId, FileView, OpId, Source, limits, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Draft;
-use crate::contest::contenders;
-use crate::decide::lines_by;
+use crate::contest::{contenders, lines_by};
 use crate::diff::diff;
 use crate::line::{Line, LineId, bare, each_line, ids};
 use crate::sieve::Sieve;
@@ -17,9 +16,6 @@ use crate::version::Version;
 /// Its value names the held edits that a land replaces, in runs such as `0123456789ab:0-2`: the short id of an operation,
 /// and the first and the last index.
 pub const REPLACES_LABEL: &str = "ogv.replaces";
-
-/// The value of that label on each of some operations.
-pub type Replaces = BTreeMap<OpId, String>;
 
 /// The value of the label, with as many runs as fit.
 pub fn list_replaced(edits: BTreeSet<EditId>) -> String {

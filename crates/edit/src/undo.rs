@@ -12,15 +12,13 @@ use ogv_core::{
 use crate::adopt::{adopter, as_never_created};
 use crate::contest::Contest;
 use crate::hunks::require_whole;
+use crate::ledger::Request;
 use crate::reopen::{self, first_original, is_copy, reopened};
-use crate::restore::{Request, Restored, restore};
-use crate::unsettled::undone_anew;
-use crate::voids::{Voids, with_finished};
+use crate::restore::{Restored, restore};
+use crate::unsettled::{restorers, undone_anew};
+use crate::voids::{Undone, Voids, with_finished};
 use crate::witnesses::disturbed;
 use crate::{Draft, Earlier, Left, UNDO_LABEL};
-
-/// The operations to take back, each with the change that it is a part of.
-pub type Undone = BTreeMap<OpId, OpId>;
 
 /// What to take back in one file.
 struct Undo<'a> {
@@ -119,28 +117,10 @@ fn settled<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = (
     chosen.filter_map(|(edit, fate)| if let Fate::Settled(by) = fate { Some((*edit, *by)) } else { None })
 }
 
-/// The traced operations that restored the file.
-pub(crate) fn restorers(view: &FileView) -> BTreeSet<OpId> {
-    let pairs = view.trace.iter().flat_map(|trace| trace.names.windows(2));
-    let returns = pairs.filter(|pair| pair[0].deletes && !pair[1].deletes);
-    returns.map(|pair| view.source(pair[1].source).edit.op).collect()
-}
-
 /// The traced edit that last restored the file.
 fn last_return(view: &FileView) -> Option<SourceIx> {
     let mut pairs = view.trace.as_ref()?.names.windows(2);
     pairs.rfind(|pair| pair[0].deletes && !pair[1].deletes).map(|pair| pair[1].source)
-}
-
-/// The edits of a deleted file that its delete had not seen. A change that restores the file names them, so that
-/// its undo can tell them from those made since.
-pub(crate) fn unseen_by_delete(view: &FileView) -> impl Iterator<Item = SourceIx> + use<> {
-    // Each becomes a parent. With more, that undo leaves the file, and says so.
-    const NAMED: usize = 32;
-    let edited = view.conflicts.iter().filter(|it| it.kind == ConflictKind::DeletedAndEdited);
-    let editors = edited.flat_map(|it| &it.contenders).filter(|each| !each.in_tree).map(|each| each.source);
-    let traced = view.trace.iter().filter_map(|trace| trace.names.last()).flat_map(|named| &named.unseen);
-    BTreeSet::from_iter(editors.chain(traced.copied())).into_iter().take(NAMED)
 }
 
 /// Of a file that a decision made of held lines, the operations that wrote them.

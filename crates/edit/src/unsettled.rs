@@ -6,7 +6,6 @@ use ogv_core::{EditId, Fate, FileView, OpId, Result, Signed};
 
 use crate::adopt::{adopter, as_never_created};
 use crate::reopen::reopened;
-use crate::undo::restorers;
 use crate::voids::{Voids, with_finished};
 use crate::{Draft, Earlier, Undone};
 
@@ -103,4 +102,11 @@ impl Draft {
     pub fn held_again(&self) -> impl Iterator<Item = EditId> {
         self.reopened.values().flatten().filter_map(crate::reopen::original)
     }
+}
+
+/// The traced operations that restored the file.
+pub(crate) fn restorers(view: &FileView) -> BTreeSet<OpId> {
+    let pairs = view.trace.iter().flat_map(|trace| trace.names.windows(2));
+    let returns = pairs.filter(|pair| pair[0].deletes && !pair[1].deletes);
+    returns.map(|pair| view.source(pair[1].source).edit.op).collect()
 }

@@ -1,6 +1,6 @@
 //! Which operations stand undone. An undo counts until it is undone itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::OpId;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -122,3 +122,6 @@ impl Voids {
         self.undos.contains(&op)
     }
 }
+
+/// The operations to take back, each with the change that it is a part of.
+pub type Undone = BTreeMap<OpId, OpId>;

@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use ogv_core::{FileView, Gone, OpId, TrackKind};
 use rustc_hash::FxHashSet;
 
-use crate::ledger::{Ledger, ids_of};
-use crate::restore::gap_makers;
+use crate::ledger::{Ledger, gap_makers, ids_of};
 
 /// The operations that a file's trace should also have: those that last worked where `is_target` ones took lines out or
 /// brought them back, and the held edits that the decisions among all these settled. A fuller trace may name more.

@@ -5,8 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use ogv_core::api::Sites;
 use ogv_core::{FileId, FileView, Note, NoteSet, RepoPath};
 
-use super::Laid;
-
 /// Some of main at one cut, with the branches that have been put in since. Whatever is added is as it was at that cut.
 #[derive(Clone, Debug, Default)]
 pub struct Base {
@@ -106,17 +104,6 @@ impl Base {
 
     pub fn file(&self, file: FileId) -> Option<&FileView> {
         self.files.get(&file)?.as_ref()
-    }
-
-    /// Puts a laid branch in, so that the next can be laid over both. Its new files keep the ids that they have there.
-    pub fn absorb(&mut self, laid: &Laid) {
-        for mut view in laid.views().cloned() {
-            if self.file(view.file).is_none() && view.last_entry.is_note() {
-                let Some(to) = laid.target_of(&view) else { continue };
-                view.lines.text = to.0;
-            }
-            self.put(view);
-        }
     }
 
     /// The files of the branches that have been put in.

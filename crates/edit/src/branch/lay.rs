@@ -195,3 +195,16 @@ pub(super) fn have_same_lines(a: &FileView, b: &FileView) -> bool {
     (&a.lines.text, &a.lines.blob) == (&b.lines.text, &b.lines.blob)
         && line_ids(a, &a.lines).eq(line_ids(b, &b.lines))
 }
+
+impl Base {
+    /// Puts a laid branch in, so that the next can be laid over both. Its new files keep the ids that they have there.
+    pub fn absorb(&mut self, laid: &Laid) {
+        for mut view in laid.views().cloned() {
+            if self.file(view.file).is_none() && view.last_entry.is_note() {
+                let Some(to) = laid.target_of(&view) else { continue };
+                view.lines.text = to.0;
+            }
+            self.put(view);
+        }
+    }
+}

@@ -10,11 +10,10 @@ use ogv_core::{
 use super::base::{note_of, path_of};
 use super::lay::have_same_lines;
 use super::{Base, Laid};
-use crate::hunks::FileDraft;
+use crate::hunks::{FileDraft, replacement};
 use crate::line::{Line, join, lines_of};
 use crate::predict::{created_by, items};
 use crate::replacement::Replacement;
-use crate::rewrite::replacement;
 use crate::split::Size;
 use crate::{About, Change, Draft, Sealed, Signer, apply_signed, diff};
 

@@ -13,11 +13,10 @@ use rustc_hash::FxHashMap;
 
 use super::sheet::Sheet;
 use crate::draft::blob_of;
-use crate::hunks::{FileDraft, require_whole};
+use crate::hunks::{FileDraft, replacement, require_whole};
 use crate::line::{Line, each_line, line_ids, lines_of};
 use crate::predict::places;
 use crate::replacement::{Replacement, window};
-use crate::rewrite::replacement;
 use crate::split::Size;
 use crate::{About, Draft, Sealed, Signer};
 

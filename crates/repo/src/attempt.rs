@@ -107,7 +107,7 @@ impl<'a> Attempts<'a> {
             draft.seal(client.signer(), &About { labels, after, ..client.about(&first.op.message) })?;
         for signed in sealed.operations() {
             self.list(signed, true);
-            self.added.extend(crate::outcome::files_of(signed).map(|file| (signed.id, file)));
+            self.added.extend(crate::files::files_of(signed).map(|file| (signed.id, file)));
         }
         self.added.extend(self.listed.keys().next().map(|&file| (sealed.op, file)));
         self.left.extend(left);

@@ -7,14 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::{Request, Response};
-use ogv_core::{FileId, NodeId, OpId, Result, SecretKey, SignedLayout, Token};
+use ogv_core::{NodeId, OpId, Result, SecretKey, SignedLayout, Token};
 use ogv_edit::Signer;
 use ogv_net::Network;
 use parking_lot::Mutex;
 
-use crate::land::Previous;
-use crate::outbox::Outbox;
-use crate::renewal::Signers;
+use crate::session::{Outbox, Session, Signers};
+use crate::snapshot::Cluster;
 use crate::{Options, Snapshot};
 
 /// Plans, signs and lands changes for one key. The calls that only read are those of [`Snapshot`], through `Deref`.
@@ -28,18 +27,6 @@ pub struct Client {
     pub(crate) labels: Arc<BTreeMap<String, String>>,
     /// Where unconfirmed changes are kept too.
     pub(crate) outbox: Option<Arc<Path>>,
-}
-
-pub(crate) struct Session {
-    pub(crate) signers: Arc<Signers>,
-    pub(crate) previous: Arc<Mutex<Previous>>,
-    pub(crate) outbox: Outbox,
-    pub(crate) notes: Arc<crate::notes::OwnNotes>,
-    /// For each list that it decides in, the line above which no conflict reached last time.
-    pub(crate) lists: Mutex<BTreeMap<FileId, u32>>,
-    pub(crate) submitted: Arc<crate::branch::Submitted>,
-    /// It drafts for a caller who signs once and posts.
-    pub(crate) is_proxy: bool,
 }
 
 impl From<ogv_transport::Client> for Client {
@@ -166,18 +153,6 @@ impl Client {
     /// Puts these labels, such as model and run, on the operations that it signs.
     pub fn with_labels(&self, labels: BTreeMap<String, String>) -> Client {
         Client { labels: Arc::new(labels), ..self.clone() }
-    }
-}
-
-/// A connection or two to each node that is used, however many keys use it. Clones share everything.
-#[derive(Clone)]
-pub struct Cluster(pub(crate) ogv_transport::Cluster);
-
-impl Deref for Cluster {
-    type Target = ogv_transport::Cluster;
-
-    fn deref(&self) -> &Self::Target {
-        &self.0
     }
 }
 

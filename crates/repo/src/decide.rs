@@ -12,14 +12,14 @@ use ogv_core::{
 };
 use ogv_edit::predict::items;
 use ogv_edit::{
-    Case, Decision, Draft, Grain, MovedLines, UNDO_LABEL, Versions, Why, edits_to_merge, held_name,
+    Case, Decision, Draft, Grain, Implied, MovedLines, UNDO_LABEL, Versions, Why, edits_to_merge, held_name,
     later_writers, versions,
 };
 
 use crate::landed::lacks_its_path;
+use crate::plan::{Deciding, Since};
 use crate::reading::{HOLDERS, Reading, open};
 use crate::trace::Tracer;
-use crate::unseen::parties;
 use crate::{Client, Landed, Plan, Seen, Sight, Tool, Wish, rewritten};
 
 /// How to close a conflict.
@@ -47,27 +47,6 @@ pub enum Choice {
     Tool(Tool),
     /// Drops every held contender, and leaves the tree as it is.
     Drop,
-}
-
-/// One decision of a plan.
-#[derive(Clone)]
-pub(crate) struct Deciding {
-    /// As its decider saw it.
-    reading: Arc<Reading>,
-    decision: Decision,
-    /// Some contenders' lines did not fit in the read, so it takes more than one operation.
-    is_partial: bool,
-    /// How many edits the draft had with it. Any more are its caller's own.
-    edits: usize,
-    /// What became of the conflict, if the decision has been found stale.
-    since: Since,
-}
-
-#[derive(Clone)]
-enum Since {
-    Unread,
-    Closed,
-    Open(Arc<Reading>),
 }
 
 impl Client {
@@ -707,4 +686,11 @@ pub(crate) fn sides_to_merge(view: &FileView, conflict: &Conflict) -> Result<Vec
         fail!(Invalid, "this conflict has no lines for a tool to merge"; "keep a side, or give the file");
     }
     versions(view, &held)
+}
+
+/// The contenders, and whatever else stands in their way.
+pub(crate) fn parties(reading: &Reading) -> BTreeMap<EditId, &Source> {
+    let case = reading.case();
+    let implied = case.files().flat_map(|(view, _)| case.implied(view)).map(Implied::source);
+    contenders(reading).map(|(source, _)| source).chain(implied).map(|source| (source.edit, source)).collect()
 }

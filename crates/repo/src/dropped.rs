@@ -9,7 +9,7 @@ use ogv_core::{
 };
 use ogv_edit::Why;
 
-use crate::outcome::files_of;
+use crate::files::files_of;
 use crate::undos::Undos;
 use crate::{Landed, Outcome, Snapshot, Standing};
 

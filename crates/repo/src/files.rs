@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ogv_core::api::Target;
-use ogv_core::{FileView, RepoPath, Result, Wanted};
+use ogv_core::{EditId, FileId, FileView, RepoPath, Result, Signed, Wanted};
 
 use crate::Snapshot;
 
@@ -31,4 +31,9 @@ impl Snapshot {
     pub async fn read_all(&self, reads: Vec<(Target, Wanted)>) -> Result<Vec<FileView>> {
         self.read_each(reads).await?.into_iter().collect()
     }
+}
+
+/// The file of each of an operation's edits.
+pub(crate) fn files_of(signed: &Signed) -> impl Iterator<Item = FileId> {
+    (0..).zip(signed.op.edits()).map(|(index, edit)| edit.file(EditId { op: signed.id, index }))
 }

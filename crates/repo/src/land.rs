@@ -1,6 +1,5 @@
 //! The main job: sign a change, have it acknowledged, and read back what became of it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,18 +10,16 @@ use ogv_edit::{About, Draft, Outgoing, Sealed};
 use ogv_transport::FileReads;
 use rustc_hash::FxHashMap;
 
-use crate::outbox::Unconfirmed;
-use crate::outcome::{ReadBack, files_of};
+use crate::files::files_of;
+use crate::outcome::ReadBack;
 use crate::plan::Notes;
+use crate::session::Unconfirmed;
 use crate::{Client, Landed, Parcel, Plan, Staged, wrong_reply};
 
 /// How often a plan is made again before it is left to be held.
 const TRIES: usize = 4;
 /// A node answers for a claim only once it has tried every file, so a wide one has this much longer than its timeout.
 const PATIENCE_PER_EDIT: Duration = Duration::from_micros(500);
-
-/// The last acknowledged operation of a session, and the files that it changed.
-pub(crate) type Previous = Option<(Ack, BTreeSet<FileId>)>;
 
 /// How a signed change is sent.
 #[derive(Clone, Copy, Default)]

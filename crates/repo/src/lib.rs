@@ -26,6 +26,7 @@ mod imported;
 mod keys;
 mod land;
 mod landed;
+mod lists;
 mod log;
 mod logged;
 mod meant;
@@ -44,6 +45,7 @@ mod presenting;
 pub mod reader;
 mod reading;
 mod recall;
+mod remedy;
 mod renewal;
 pub mod report;
 mod reporter;
@@ -53,8 +55,10 @@ mod search;
 #[doc(hidden)]
 pub mod secrets;
 mod seen;
+mod session;
 mod setbacks;
 mod side_tags;
+mod sightings;
 mod signing;
 mod snapshot;
 mod tags;
@@ -69,14 +73,14 @@ mod unseen;
 mod unsynced;
 mod watch;
 mod whole;
+mod wish;
 
 pub use blame::{Blame, BlameLine};
 pub use branch::{
     Acted, BRANCH_LABEL, BranchAt, BranchFile, BranchReport, BranchStatus, BranchSummary, Deed, Lack, MAIN,
     ProtectionRule, Queue, QueueRound, Stuck, TestRun, TreeToTest, Verdict,
 };
-pub use change::{Change, Wish, rewritten};
-pub use client::{Client, Cluster, Embedded};
+pub use client::{Client, Embedded};
 pub use conflicts::{ConflictPage, Conflicts, Listing};
 pub use decide::Choice;
 pub use differences::{Difference, in_context};
@@ -87,19 +91,24 @@ pub use log::Shown;
 pub use logged::{Logged, Search};
 pub use ogv_edit::{Grain, Left, Versions, Why};
 pub use ogv_transport::{Authors, CheckedOut, INCOMPLETE, Options, Stream, reply, wrong_reply};
-pub use outbox::Unconfirmed;
+#[doc(hidden)]
+pub use plan::HeldEdits;
 pub use plan::{Parcel, Plan, Remake, Staged};
 #[doc(hidden)]
-pub use recall::{HeldEdits, Recall, Withdrawal};
-pub use resolve::{Remedy, Resolver, Round, Rule, Tool};
+pub use recall::{Recall, Withdrawal};
+pub use remedy::{Remedy, Rule, Tool};
+pub use resolve::{Resolver, Round};
 pub use rules::{RULES_PATH, Rules};
 pub use search::{Found, by_name};
-pub use seen::{Seen, Sight, Sightings};
+pub use seen::{Seen, Sight};
+pub use session::Unconfirmed;
 pub use setbacks::{Setback, Taken};
-pub use snapshot::Snapshot;
+pub use sightings::Sightings;
+pub use snapshot::{Cluster, Snapshot};
 pub use told::{Telling, Told, ToldEdit};
 pub use trace::{TracedHunk, Tracer};
 pub use undo::{Undo, Undone};
 #[doc(hidden)]
 pub use unsynced::{Footing, Local, Own, Succession, Trail, is_version};
 pub use watch::{Happened, Notice, Update, Watching};
+pub use wish::{Change, Wish, rewritten};

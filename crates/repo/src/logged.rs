@@ -11,8 +11,8 @@ use regex_automata::meta::Regex;
 use regex_syntax::ParserBuilder;
 use regex_syntax::hir::literal::Extractor;
 
+use crate::files::files_of;
 use crate::log::no_lines;
-use crate::outcome::files_of;
 use crate::report::Credit;
 use crate::whole::parts_of;
 use crate::{Snapshot, Stream};

@@ -7,19 +7,19 @@ use std::sync::Arc;
 use ogv_core::{ConflictId, FileId};
 use parking_lot::Mutex;
 
+use crate::Seen;
 use crate::reading::Reading;
-use crate::{Seen, Snapshot};
 
 const PLACES: usize = 32;
-const READINGS: usize = 2;
+pub(crate) const READINGS: usize = 2;
 /// The most text in a reading that is kept.
-const READING_BYTES: usize = 4 << 20;
+pub(crate) const READING_BYTES: usize = 4 << 20;
 
 /// Newest first.
 #[derive(Default)]
 pub(crate) struct Met {
     places: Mutex<VecDeque<(ConflictId, FileId)>>,
-    read: Mutex<VecDeque<Seen>>,
+    pub read: Mutex<VecDeque<Seen>>,
 }
 
 impl Met {
@@ -38,20 +38,5 @@ impl Met {
     pub fn reading(&self, seen: &Seen) -> Option<Arc<Reading>> {
         let is_it = |it: &&Seen| (it.conflict, it.file, &it.token) == (seen.conflict, seen.file, &seen.token);
         self.read.lock().iter().find(is_it)?.reading.clone()
-    }
-}
-
-impl Snapshot {
-    /// For an interface that hands out only the stored form of `seen`: keeps what was read for it, for a while.
-    #[doc(hidden)]
-    pub fn keep_reading(&self, seen: &Seen) {
-        let bytes = |it: &Reading| {
-            it.others.iter().chain([&it.view]).map(|view| view.lines.text.len()).sum::<usize>()
-        };
-        if seen.reading.as_deref().is_some_and(|it| bytes(it) <= READING_BYTES) {
-            let mut read = self.known.met.read.lock();
-            read.truncate(READINGS - 1);
-            read.push_front(seen.clone());
-        }
     }
 }

@@ -1,44 +1,23 @@
 //! Signed changes, from before they are sent until they are known to be saved.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 
 use ogv_core::api::Submission;
 use ogv_core::{Code, Error, Hash, OpId, Result, codec, error, fail};
 use ogv_edit::Sealed;
-use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::home::write_locked;
+use crate::session::Unconfirmed;
 use crate::{Client, Landed, Parcel, Plan};
 
 /// So many changes that other calls have confirmed are remembered for their own repeats.
 const OVERTAKEN: usize = 256;
-
-/// A change that is signed, and may or may not be saved.
-#[derive(Clone, Debug)]
-pub struct Unconfirmed {
-    /// The signed change.
-    pub parcel: Arc<Parcel>,
-    /// From [`Client::once`]: names what its caller was asked to do.
-    pub request: Option<Hash>,
-}
-
-/// The changes of one session that were sent and never answered.
-#[derive(Default)]
-pub(crate) struct Outbox {
-    kept: Mutex<BTreeMap<OpId, Unconfirmed>>,
-    /// Those that were confirmed by another call, oldest first. The caller who asked for each has yet to hear of it.
-    overtaken: Mutex<VecDeque<Unconfirmed>>,
-    /// So that changes made at once after an outage do not each send all the kept ones.
-    resending: tokio::sync::Mutex<()>,
-    has_sent: AtomicBool,
-}
 
 /// Keeps a change in the outbox unless it is answered, also when its future is dropped.
 pub(crate) struct InFlight<'a> {

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::attempt::Attempts;
 use crate::conflicts::Purpose;
+use crate::files::files_of;
 use crate::landed::lacks_its_path;
 use crate::plan::Notes;
 use crate::report::Credit;
@@ -25,11 +26,6 @@ use crate::{Landed, Lost, Outcome, Snapshot, Standing};
 const READ_BACK_FILES: usize = 64;
 const SECOND_LOOK: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(120);
-
-/// The file of each of an operation's edits.
-pub(crate) fn files_of(signed: &Signed) -> impl Iterator<Item = FileId> {
-    (0..).zip(signed.op.edits()).map(|(index, edit)| edit.file(EditId { op: signed.id, index }))
-}
 
 /// What to read, to learn what became of a change.
 #[derive(Clone)]

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ogv_core::api::Submission;
-use ogv_core::{Cut, Edit, FileId, FileView, OpId, Result, Token, codec, fail};
-use ogv_edit::{Account, Draft, Sealed};
+use ogv_core::{Cut, Edit, EditId, FileId, FileView, OpId, Result, Token, codec, fail};
+use ogv_edit::{Account, Decision, Draft, Sealed};
 use serde::{Deserialize, Serialize};
 
 use crate::Wish;
+use crate::reading::Reading;
 
 /// Makes a stale file's edit again, from the file as it is now. With `None`, the edit is held.
 pub type Remake = Arc<dyn Fn(Arc<FileView>) -> BoxFuture<'static, Result<Option<Vec<Wish>>>> + Send + Sync>;
@@ -41,7 +42,7 @@ pub struct Plan {
     pub(crate) onto: Option<Box<ogv_edit::branch::Onto>>,
     /// Its edits pass all the notes that they are to.
     pub(crate) knows_notes: bool,
-    pub(crate) decides: Vec<crate::decide::Deciding>,
+    pub(crate) decides: Vec<Deciding>,
     /// It has something besides one decision, and so cannot be made again.
     pub(crate) is_mixed: bool,
     /// A bot's decisions. If they are stale nothing is saved, and the bot looks again.
@@ -179,3 +180,26 @@ impl Parcel {
         Ok(Self { notes, sealed })
     }
 }
+
+/// One decision of a plan.
+#[derive(Clone)]
+pub(crate) struct Deciding {
+    /// As its decider saw it.
+    pub reading: Arc<Reading>,
+    pub decision: Decision,
+    /// Some contenders' lines did not fit in the read, so it takes more than one operation.
+    pub is_partial: bool,
+    /// How many edits the draft had with it. Any more are its caller's own.
+    pub edits: usize,
+    /// What became of the conflict, if the decision has been found stale.
+    pub since: Since,
+}
+
+#[derive(Clone)]
+pub(crate) enum Since {
+    Unread,
+    Closed,
+    Open(Arc<Reading>),
+}
+
+pub type HeldEdits = BTreeMap<FileId, BTreeSet<EditId>>;

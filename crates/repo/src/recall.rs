@@ -11,16 +11,15 @@ use ogv_core::{
 };
 use ogv_edit::{About, Draft};
 
+use crate::files::files_of;
 use crate::log::no_lines;
-use crate::outcome::files_of;
-use crate::unsynced::content_of;
+use crate::plan::HeldEdits;
+use crate::unsynced::{content_of, is_kept_out, waiting};
 use crate::{Client, Landed, Parcel, Plan, Trail};
 
 pub(crate) const WITHDRAWAL: &str = "Withdraw an attempt that a later one replaces";
 /// How often a withdrawal is made again, if somebody decides some of its edits first.
 const TRIES: usize = 4;
-
-pub type HeldEdits = BTreeMap<FileId, BTreeSet<EditId>>;
 
 /// Which held edits to recall. A change to several files always comes whole.
 pub enum Recall {
@@ -273,18 +272,6 @@ impl Client {
         let wanted = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
         self.read_all(files.map(|file| (Target::File(file), wanted.clone())).collect()).await
     }
-}
-
-fn waiting(view: &FileView) -> impl Iterator<Item = (EditId, &ogv_core::Conflict)> {
-    view.conflicts.iter().flat_map(move |conflict| {
-        let held = conflict.contenders.iter().filter(|it| !it.in_tree);
-        held.map(move |it| (view.source(it.source).edit, conflict))
-    })
-}
-
-/// Whether it is a new file that waits for its path. Its creation has applied all the same, so only a delete withdraws it.
-pub(crate) fn is_kept_out(view: &FileView) -> bool {
-    waiting(view).any(|(edit, conflict)| edit == view.file.0 && conflict.kind == ConflictKind::PathTaken)
 }
 
 fn open_among(view: &FileView, edits: &BTreeSet<EditId>) -> BTreeSet<EditId> {

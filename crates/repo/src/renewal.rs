@@ -1,29 +1,13 @@
 //! A key that is renewed has a new grant. A client goes on under that, and takes the edits of both for its own.
 
 use std::collections::BTreeSet;
-use std::sync::OnceLock;
 
 use ogv_core::api::Whose;
 use ogv_core::{Code, Error, Level, Limits, OpId, Result};
 use ogv_edit::{Sealed, Signer};
 
+use crate::session::Signers;
 use crate::{Client, Snapshot, wrong_reply};
-
-/// A session's signer, and those that have taken its place.
-pub(crate) struct Signers {
-    pub first: Signer,
-    next: OnceLock<Box<Signers>>,
-}
-
-impl Signers {
-    pub fn new(first: Signer) -> Self {
-        Self { first, next: OnceLock::new() }
-    }
-
-    pub fn last(&self) -> &Signers {
-        std::iter::successors(Some(self), |it| it.next.get().map(Box::as_ref)).last().unwrap_or(self)
-    }
-}
 
 impl Client {
     /// After the `refusal` of what was signed under `grant`: whether the key has another by now, which signs from here on.

@@ -3,73 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use globset::{GlobBuilder, GlobSet};
 use ogv_core::api::{ConflictFilter, Notices, Subject, Target};
-use ogv_core::{
-    Code, ConflictKind, Contender, EditId, Error, Fate, FileId, FileView, RepoPath, Result, TrackKind,
-};
-use ogv_core::{SourceIx, Wanted, WantedConflicts, fail};
-use ogv_edit::{
-    Decision, Draft, Grain, Routine, Versions, is_routine_attempt, is_written_merge, lines_needed,
-};
+use ogv_core::{ConflictKind, Contender, EditId, Error, Fate, FileId, FileView, RepoPath, Result, TrackKind};
+use ogv_core::{SourceIx, Wanted, WantedConflicts};
+use ogv_edit::{Decision, Draft, Routine, is_routine_attempt, is_written_merge, lines_needed};
 use ogv_transport::PARALLEL;
 use tokio::sync::Semaphore;
 
 use crate::decide::{merge_with, sides_to_merge};
+use crate::remedy::{Remedy, Rule, Tool};
 use crate::{Client, Landed, Plan, Stream};
 
 /// Marks a bot's operations, which any bot may drop once they have lost.
 const LABEL: (&str, &str) = ("resolved-by", "ogv");
 /// The files for which a session remembers where their conflicts were.
 const REMEMBERED: usize = 4096;
-const GLOB_BYTES: usize = 1024;
-
-/// Merges one file three ways, or gives `None` to leave the conflict open.
-pub type Tool = Arc<dyn Fn(RepoPath, Versions) -> BoxFuture<'static, Result<Option<Bytes>>> + Send + Sync>;
-
-/// How a bot decides a conflict.
-#[derive(Clone)]
-pub enum Remedy {
-    /// Keeps every block.
-    All,
-    /// Combines changes to different lines or words, and leaves the conflict open if they overlap.
-    Merge(Grain),
-    /// Has a tool merge in each held edit.
-    Tool(Tool),
-    /// Where several made the very same change, keeps it once.
-    Once,
-}
-
-/// A remedy for the paths that match a glob.
-#[derive(Clone)]
-pub struct Rule {
-    paths: GlobSet,
-    remedy: Remedy,
-}
-
-impl Rule {
-    /// A glob with no `/` matches a file's name in any directory; any other, its path from the root.
-    pub fn new(glob: &str, remedy: Remedy) -> Result<Self> {
-        if glob.len() > GLOB_BYTES {
-            fail!(Invalid, "its glob has {} bytes, and the limit is {GLOB_BYTES}", glob.len());
-        }
-        let rooted =
-            if glob.contains('/') { glob.trim_start_matches('/').into() } else { format!("**/{glob}") };
-        // A glob's own matcher panics on one that is too intricate, where a set gives an error.
-        match GlobBuilder::new(&rooted).literal_separator(true).build().and_then(|it| GlobSet::new([it])) {
-            Ok(paths) => Ok(Self { paths, remedy }),
-            Err(cause) => Err(Error::new(Code::Invalid, format!("{glob:?} is not a glob: {}", cause.kind()))),
-        }
-    }
-
-    pub(crate) fn matches(&self, path: &RepoPath) -> bool {
-        self.paths.is_match(path.to_string())
-    }
-}
 
 /// What one look at the repository came to.
 #[derive(Debug, Default)]

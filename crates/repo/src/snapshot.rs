@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use ogv_core::{Level, Result, Token};
 
-use crate::Cluster;
-use crate::met::Met;
+use crate::Seen;
+use crate::met::{Met, READING_BYTES, READINGS};
+use crate::reading::Reading;
 use crate::rules::KnownRules;
 
 /// A repository's files, history and conflicts: exactly at one cut, or at least at all that its session has seen.
@@ -76,5 +77,32 @@ impl Snapshot {
     /// Retries each request for this long.
     pub fn with_timeout(&self, timeout: Duration) -> Snapshot {
         self.through(self.calls.with_timeout(timeout))
+    }
+}
+
+/// A connection or two to each node that is used, however many keys use it. Clones share everything.
+#[derive(Clone)]
+pub struct Cluster(pub(crate) ogv_transport::Cluster);
+
+impl Deref for Cluster {
+    type Target = ogv_transport::Cluster;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl Snapshot {
+    /// For an interface that hands out only the stored form of `seen`: keeps what was read for it, for a while.
+    #[doc(hidden)]
+    pub fn keep_reading(&self, seen: &Seen) {
+        let bytes = |it: &Reading| {
+            it.others.iter().chain([&it.view]).map(|view| view.lines.text.len()).sum::<usize>()
+        };
+        if seen.reading.as_deref().is_some_and(|it| bytes(it) <= READING_BYTES) {
+            let mut read = self.known.met.read.lock();
+            read.truncate(READINGS - 1);
+            read.push_front(seen.clone());
+        }
     }
 }

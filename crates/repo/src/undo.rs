@@ -12,7 +12,7 @@ use ogv_core::{
 use ogv_edit::{Draft, Left, UNDO_LABEL, Unsettled, adopter, first_writers, needs_operations, outlived};
 use serde::Serialize;
 
-use crate::outcome::files_of;
+use crate::files::files_of;
 use crate::undone_paths::PathDecisions;
 use crate::undos::Undos;
 use crate::whole::{Whole, id_of};

@@ -4,12 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::api::Target;
-use ogv_core::{
-    Code, ConflictId, ConflictKind, EditId, FileId, Proposal, Result, Source, Wanted, fail, split_lines,
-};
-use ogv_edit::{Decision, Implied, KeptSide, Loss};
+use ogv_core::{Code, ConflictId, ConflictKind, FileId, Proposal, Result, Source, Wanted, fail, split_lines};
+use ogv_edit::{Decision, KeptSide, Loss};
 
-use crate::decide::contenders;
+use crate::decide::parties;
 use crate::reading::{Reading, deciding, open};
 use crate::{Choice, Seen, Sight, Snapshot};
 
@@ -141,11 +139,4 @@ impl Snapshot {
             "look at it, then decide again"
         )
     }
-}
-
-/// The contenders, and whatever else stands in their way.
-pub(crate) fn parties(reading: &Reading) -> BTreeMap<EditId, &Source> {
-    let case = reading.case();
-    let implied = case.files().flat_map(|(view, _)| case.implied(view)).map(Implied::source);
-    contenders(reading).map(|(source, _)| source).chain(implied).map(|source| (source.edit, source)).collect()
 }

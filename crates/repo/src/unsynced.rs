@@ -17,7 +17,6 @@ use ogv_core::{
 use ogv_edit::{Draft, Sealed, apply_without, diff_lines, is_binary, predict};
 use rustc_hash::FxHashMap;
 
-use crate::recall::is_kept_out;
 use crate::{Client, HeldEdits, Parcel, Plan, Rules};
 
 /// How a copy came by its version of a file.
@@ -543,4 +542,16 @@ fn taken_in(view: &FileView) -> BTreeSet<EditId> {
         view.fates.iter().filter(|(_, fate)| matches!(fate, Fate::Settled(_))).map(|(edit, _)| *edit);
     let writers = BTreeSet::from_iter(view.lines.origins.iter().map(|run| view.source(run.edit).edit));
     settled.filter(|edit| writers.contains(edit)).collect()
+}
+
+pub(crate) fn waiting(view: &FileView) -> impl Iterator<Item = (EditId, &ogv_core::Conflict)> {
+    view.conflicts.iter().flat_map(move |conflict| {
+        let held = conflict.contenders.iter().filter(|it| !it.in_tree);
+        held.map(move |it| (view.source(it.source).edit, conflict))
+    })
+}
+
+/// Whether it is a new file that waits for its path. Its creation has applied all the same, so only a delete withdraws it.
+pub(crate) fn is_kept_out(view: &FileView) -> bool {
+    waiting(view).any(|(edit, conflict)| edit == view.file.0 && conflict.kind == ConflictKind::PathTaken)
 }

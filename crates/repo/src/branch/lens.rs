@@ -6,12 +6,11 @@ use std::sync::atomic::AtomicU64;
 
 use futures::future::BoxFuture;
 use ogv_core::api::{Answer, Call, FileAnswer, Query, Reply, Request, Response};
-use ogv_core::{Body, FileId, FileView, Result, Signed, Token, Wanted, WantedConflicts};
+use ogv_core::{Body, FileId, FileView, Result, Signed, Token, Wanted, WantedConflicts, fail};
 use ogv_transport::{Lens, answer};
 use parking_lot::Mutex;
 
 use super::at::{BranchAt, State, asking_for};
-use super::refuse_on_branch;
 use super::tree::as_wanted;
 use crate::snapshot::Known;
 use crate::{Snapshot, wrong_reply};
@@ -196,4 +195,8 @@ fn changes_main(op: &bytes::Bytes) -> bool {
     Signed::decode(op.clone()).is_ok_and(|Signed { op, .. }| {
         !op.edits().is_empty() || matches!(op.body, Body::Claim(_) | Body::Publish(_) | Body::Step { .. })
     })
+}
+
+pub(super) fn refuse_on_branch<T>(what: &str, name: &str) -> Result<T> {
+    fail!(Invalid, "{what} is only for main, and this is the branch {name}"; "do that on main")
 }

@@ -1,13 +1,11 @@
 //! Putting branches' work into main, as one change that the nodes check against the rules.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ogv_core::branch::{Merge, Merging, Need};
 use ogv_core::{Basis, Body, Claim, OpId, Result, fail};
 use ogv_edit::branch::{Base, Laid, Netted};
 use ogv_edit::{About, Left, Sealed};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::BranchAt;
@@ -16,9 +14,6 @@ use crate::{Client, Landed, Parcel};
 
 /// After losing a race it waits for a random part of this, and twice as long each time, up to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)];
-
-/// For each branch and state whose submit has had no answer, the last work that was to be merged.
-pub(crate) type Submitted = Mutex<BTreeMap<(String, Option<String>), OpId>>;
 
 /// One branch's share of a merge that is being put together.
 #[derive(Clone)]

@@ -25,17 +25,17 @@ mod work;
 
 use std::sync::Arc;
 
-pub(crate) use self::merge::Submitted;
 pub use acts::{Acted, Deed};
 pub use at::BranchAt;
 use lens::Overlay;
+use ogv_core::Result;
 use ogv_core::branch::check_name;
-use ogv_core::{Result, fail};
 pub use protect::ProtectionRule;
 pub use queue::{Queue, QueueRound, TreeToTest};
 pub use report::{BranchFile, BranchReport, BranchStatus, BranchSummary, Lack, TestRun, Verdict};
 pub use stuck::Stuck;
 
+use self::lens::refuse_on_branch;
 use crate::{Client, Snapshot};
 
 /// What every interface calls the tree itself, where a branch could be named.
@@ -97,8 +97,4 @@ impl Client {
     pub fn on_main(&self) -> Client {
         self.through(self.with_lens(None))
     }
-}
-
-fn refuse_on_branch<T>(what: &str, name: &str) -> Result<T> {
-    fail!(Invalid, "{what} is only for main, and this is the branch {name}"; "do that on main")
 }

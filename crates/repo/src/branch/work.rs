@@ -14,8 +14,8 @@ use super::at::{edits_of, if_found};
 use super::lens::Overlay;
 use super::tree::{as_wanted, is_whole};
 use crate::land::with_receipts;
-use crate::outbox::Unconfirmed;
 use crate::plan::Notes;
+use crate::session::Unconfirmed;
 use crate::{Client, Landed, Outcome, Parcel, Plan, Snapshot, Standing, wrong_reply};
 
 impl Client {

@@ -1,45 +1,10 @@
 //! Which notes the new paths of a program's change follow, and which they pass.
 
-use std::collections::VecDeque;
-
 use ogv_core::api::Sites;
-use ogv_core::{Entry, FileId, Note, NoteSet, Result, Token};
-use ogv_edit::{Left, Sealed};
-use parking_lot::Mutex;
+use ogv_core::{Entry, Note, NoteSet, Result, Token};
+use ogv_edit::Left;
 
 use crate::{Change, Client, Plan, Wish};
-
-/// A session forgets that a move was its own after so many more.
-const OWN: usize = 1024;
-
-/// The notes that a session has signed, whether or not they have landed.
-#[derive(Default)]
-pub(crate) struct OwnNotes(Mutex<VecDeque<Note>>);
-
-pub(crate) fn notes_of(sealed: &Sealed) -> impl Iterator<Item = Note> {
-    let stamp = sealed.operations().last().map_or(0, |last| last.op.stamp);
-    sealed.edits().filter_map(move |(id, edit)| {
-        Some(Note { stamp, file: FileId(id), to: edit.leads_to()?, from: edit.entry()?.path.clone() })
-    })
-}
-
-impl OwnNotes {
-    pub fn signed(&self, sealed: &Sealed) {
-        for note in notes_of(sealed) {
-            let mut own = self.0.lock();
-            own.truncate(OWN - 1);
-            own.push_front(note);
-        }
-    }
-
-    pub fn all(&self) -> NoteSet {
-        self.0.lock().iter().cloned().collect()
-    }
-
-    fn has(&self, note: &Note) -> bool {
-        self.0.lock().iter().any(|own| own.file == note.file)
-    }
-}
 
 impl Plan {
     /// Has its result say that a file is at `to`, though it was asked for at `from`.

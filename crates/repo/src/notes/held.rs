@@ -7,22 +7,8 @@ use ogv_core::{FileId, FileView, Note, Proposal, RepoPath, Result, Signed, Wante
 use ogv_edit::{Draft, Left, held_name, note_in};
 
 use crate::Snapshot;
-use crate::outcome::files_of;
-use crate::reading::Reading;
-
-/// Has the held names of some files propose other paths: for each file, in place of the first, the second.
-pub(crate) fn offer(views: &mut [FileView], paths: &BTreeMap<FileId, [RepoPath; 2]>) {
-    for view in views {
-        let Some([from, to]) = paths.get(&view.file) else { continue };
-        for held in view.conflicts.iter_mut().flat_map(|it| &mut it.contenders).filter(|each| !each.in_tree) {
-            if let Proposal::Name(Some(entry)) = &mut held.proposal
-                && entry.path == *from
-            {
-                entry.path.clone_from(to);
-            }
-        }
-    }
-}
+use crate::files::files_of;
+use crate::reading::{Reading, offer};
 
 impl Snapshot {
     /// For [`offer`]: the files of a held change whose paths are beneath notes that they do not pass.

@@ -12,8 +12,7 @@ use ogv_core::{Note, NoteSet, RepoPath, Result, Token};
 
 use crate::Snapshot;
 use crate::reading::Reading;
-pub(crate) use following::{OwnNotes, notes_of};
-pub(crate) use held::offer;
+pub(crate) use crate::session::notes_of;
 
 impl Snapshot {
     /// The notes above some paths at this client's cut, and all that those lead on to. It asks nothing for the root's files.

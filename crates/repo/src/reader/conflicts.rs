@@ -5,20 +5,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use ogv_core::{ConflictKind, Hash, Result, Source, codec, fail};
 
-use super::Reader;
 use super::typed::{keep_encoding, replacement, rewrite};
+use super::{Look, Reader};
 use crate::report::{Conflict, Proposes};
 use crate::{Choice, Client, Grain, Seen, Wish};
 
 /// States of one conflict. Past this, the oldest stays and the next is forgotten.
 const STATES: usize = 4;
-
-/// One state of a conflict.
-pub struct Look {
-    conflict: Conflict,
-    /// The first of its rows that has yet to be shown, if a decision needs any more.
-    unread: Option<usize>,
-}
 
 /// A decision, as a model states it.
 pub enum Verdict {

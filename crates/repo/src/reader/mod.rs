@@ -17,12 +17,12 @@ use std::ops::Range;
 
 use ogv_core::{ConflictId, FileId, FileView, RepoPath, Result, fail};
 
-use self::conflicts::Look;
 pub use self::conflicts::{Verdict, state_of};
 pub use self::plan::{Intended, Intent, Remarks, Step};
 use self::recent::Recent;
 pub use self::typed::is_shown_as_text;
 use self::version::Version;
+use crate::report::Conflict;
 
 /// Of one file. Past this, the oldest stays, since it has seen the least, and the next is forgotten.
 const VERSIONS: usize = 32;
@@ -112,4 +112,11 @@ impl Reader {
             _ => fail!(Invalid, "a change is made against what you last read"; "read {path:?} first"),
         }
     }
+}
+
+/// One state of a conflict.
+pub struct Look {
+    conflict: Conflict,
+    /// The first of its rows that has yet to be shown, if a decision needs any more.
+    unread: Option<usize>,
 }

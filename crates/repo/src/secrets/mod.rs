@@ -13,6 +13,7 @@ use ogv_core::{Code, Edit, FileView, Mode, Piece, RepoPath, Result, Wanted, fail
 use ogv_edit::{Decision, Draft};
 
 pub use self::ignore::Rules;
+use self::signs::name_of;
 pub use self::signs::{backed_up, is_plain, refuse_our_own};
 use crate::{Change, Client, Wish, rewritten};
 
@@ -137,10 +138,6 @@ pub(crate) fn refuse_keys_in(draft: &Draft) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn name_of(path: &RepoPath) -> &[u8] {
-    path.0.rsplit(|&byte| byte == b'/').next().unwrap_or_default()
 }
 
 #[test]

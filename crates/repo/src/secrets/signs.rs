@@ -7,7 +7,6 @@ use std::io::Read;
 use memchr::memmem;
 use ogv_core::{RepoPath, Result, fail};
 
-use super::name_of;
 use crate::home::is_key_file;
 
 /// No key, or file of credentials, is longer.
@@ -121,6 +120,10 @@ pub fn refuse_our_own(path: &RepoPath, bytes: &[u8]) -> Result<()> {
         );
     }
     Ok(())
+}
+
+pub(super) fn name_of(path: &RepoPath) -> &[u8] {
+    path.0.rsplit(|&byte| byte == b'/').next().unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -1,34 +1,29 @@
 //! Which branches a round of the queue takes: those that lack only its test, and that fit main in turn.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use ogv_core::api::{BranchFilter, Content, OpenBranch};
-use ogv_core::branch::{Need, Protect, scope_in_words};
-use ogv_core::{FileView, Hash, Mode, RepoPath, Result, fail};
-use ogv_edit::branch::{Base, Laid, Needs};
+use ogv_core::api::Content;
+use ogv_core::{Hash, Mode, RepoPath};
 use tokio::time::Instant;
 
-use super::{BATCH, Queue, TreeToTest};
 use crate::Snapshot;
-use crate::branch::BranchAt;
 use crate::branch::merge::Share;
 
 /// A branch that was passed over is looked at again after this long, as main or the rules may have changed.
-const ASIDE: Duration = Duration::from_secs(20);
+pub(super) const ASIDE: Duration = Duration::from_secs(20);
 /// One that the nodes have refused costs a test each time.
 const REFUSED: Duration = Duration::from_secs(3600);
 /// The fewest branches that are read together.
-const READ_AT_ONCE: usize = 64;
+pub(super) const READ_AT_ONCE: usize = 64;
 
 /// A branch's state, and how many reviews it has.
-type Version = (Hash, usize);
+pub(super) type Version = (Hash, usize);
 
 /// A branch that was passed over.
 pub(super) struct Aside {
-    version: Version,
-    until: Instant,
+    pub version: Version,
+    pub until: Instant,
     /// `None` if it is not for this queue.
     pub why: Option<String>,
 }
@@ -49,7 +44,7 @@ pub(super) struct Member {
     pub number: u64,
     pub share: Share,
     /// What it does to the tree that those before it leave. Removals come first.
-    changes: Vec<(RepoPath, Option<(Mode, Content)>)>,
+    pub changes: Vec<(RepoPath, Option<(Mode, Content)>)>,
 }
 
 impl Aside {
@@ -77,147 +72,11 @@ impl Batch {
     }
 }
 
-fn version_of(open: &OpenBranch) -> Version {
-    (open.state, open.reviews.len())
-}
-
-fn changes_of(laid: &Laid, base: &Base) -> Vec<(RepoPath, Option<(Mode, Content)>)> {
-    let place = |view: &FileView| view.entry.clone().filter(|entry| view.in_tree && !entry.is_note());
-    let content = |view: &FileView| {
-        view.lines.blob.clone().map_or(Content::Text(view.lines.text.clone()), Content::Blob)
-    };
-    let removed = laid.changes(base).filter_map(|(old, _)| Some((place(old?)?.path, None)));
-    let put = laid
-        .changes(base)
-        .filter_map(|(_, new)| place(new).map(|it| (it.path, Some((it.mode, content(new))))));
-    removed.chain(put).collect()
-}
-
-impl Queue {
-    /// The oldest branches that are ready, or just the suspects.
-    pub(super) async fn gather(&mut self) -> Result<Batch> {
-        let main = Snapshot::at(&self.client, self.client.latest().await?);
-        let filter = BranchFilter { prefix: self.prefix.clone(), approved: true, author: None };
-        let (mut listed, rules): (Vec<OpenBranch>, _) =
-            futures::try_join!(main.open_branches(filter).try_collect(), main.protections())?;
-        let rules = Vec::from_iter(rules.into_iter().map(|it| it.rule));
-        let (is_suspect, tested) = (!self.suspects.is_empty(), self.paths_tested(&rules).await?);
-        let names = self.names_to_try(&mut listed, &rules);
-
-        let (mut batch, mut base) =
-            (Batch { main, members: Vec::new(), is_suspect, tested }, Base::default());
-        for names in names.chunks(self.most.clamp(READ_AT_ONCE, BATCH)) {
-            let (branches, mut needs) = (batch.main.branches_at(names).await?, Needs::default());
-            branches.iter().for_each(|at| needs.join(at.branch().lay(&base).err().unwrap_or_default()));
-            batch.main.supply(needs, &mut base).await?;
-            for at in branches {
-                if let Err(why) = self.take(&at, &rules, &mut batch, &mut base).await? {
-                    self.aside.insert(at.name().into(), why);
-                }
-                if batch.members.len() == self.most {
-                    return Ok(batch);
-                }
-            }
-        }
-        Ok(batch)
-    }
-
-    /// Those of the rules that ask for its test within its scopes. It fails if one would not take this key's word.
-    async fn paths_tested(&self, rules: &[Protect]) -> Result<BTreeSet<RepoPath>> {
-        let own = self.client.signer().author;
-        let (authors, mut paths) = (self.client.authors([own]).await?, BTreeSet::new());
-        let (grant, test) = (&authors.get(own).grant, &self.test);
-        for rule in rules.iter().filter(|rule| rule.tests.contains(test)) {
-            let Some(path) = rule.met_by(&self.scopes).map(scope_in_words) else { continue };
-            if !grant.admin && !rule.testers.contains(&grant.key) {
-                fail!(
-                    Forbidden, "the rule for {path} takes no tests from {:?}", grant.name;
-                    "ask an admin to make that rule again with `ogv protect`, and `--tester {}`", grant.name
-                );
-            }
-            paths.extend(rule.paths.iter().cloned());
-        }
-        Ok(paths)
-    }
-
-    /// Oldest first, without those that the list alone rules out.
-    fn names_to_try(&mut self, listed: &mut [OpenBranch], rules: &[Protect]) -> Vec<String> {
-        listed.sort_by_key(|open| open.changed);
-        let (mut before, now, mut names) = (std::mem::take(&mut self.aside), Instant::now(), Vec::new());
-        for open in listed {
-            let earlier =
-                before.remove(&open.name).filter(|it| it.version == version_of(open) && now < it.until);
-            match earlier.or_else(|| Some(Aside::new(version_of(open), Some(self.failure(open, rules)?)))) {
-                Some(aside) => _ = self.aside.insert(open.name.clone(), aside),
-                None if self.suspects.is_empty() || self.suspects.contains(&open.state) => {
-                    names.push(open.name.clone())
-                }
-                None => {}
-            }
-        }
-        names
-    }
-
-    /// Says so if the last word on its test is a failure, and nobody has approved it since.
-    fn failure(&self, open: &OpenBranch, rules: &[Protect]) -> Option<String> {
-        let own = self.client.signer().key.public();
-        let mut tests = open.tests.iter().filter(|it| it.what.name == self.test);
-        let last =
-            tests.rfind(|it| it.by.key == own || rules.iter().any(|rule| rule.takes_tests_of(&it.by)))?;
-        let is_retried = open.verdicts().any(|it| it.what.approves && it.number > last.number);
-        (!last.what.passed && !is_retried)
-            .then(|| Need::FailedTest { name: self.test.clone(), why: last.message.clone() }.to_string())
-    }
-
-    /// Adds a branch to the batch and to `base`, unless it must be passed over.
-    async fn take(
-        &self,
-        at: &BranchAt,
-        rules: &[Protect],
-        batch: &mut Batch,
-        base: &mut Base,
-    ) -> Result<Result<(), Aside>> {
-        let open = at.open().await?;
-        let aside = |why: Option<String>| Aside::new(version_of(open), why);
-        if open.tag.is_some() {
-            return Ok(Err(aside(None)));
-        }
-        let laid = batch.main.lay(at.branch(), base).await?;
-        let changed = laid.paths(base);
-        // Where no rule asks for an approval, it still takes one to put a branch in the queue.
-        let own = Protect { paths: self.scopes.clone(), approvals: 1, ..Protect::default() };
-        if own.met_by(changed.iter().chain(laid.views().map(|view| &view.last_entry.path))).is_none() {
-            return Ok(Err(aside(None)));
-        }
-        if !laid.is_clean() {
-            // If it clashes with the batch, it may fit once that has failed.
-            let until = if at.laid().await?.1.is_clean() { Instant::now() } else { Instant::now() + ASIDE };
-            return Ok(Err(Aside { until, ..aside(Some("it has a conflict".into())) }));
-        }
-        let met = Vec::from_iter(rules.iter().filter(|rule| rule.met_by(&changed).is_some()));
-        let asked = met.iter().copied().chain(met.iter().all(|rule| rule.approvals == 0).then_some(&own));
-        let mut needs = open.needs(asked, &changed, |_, name| name == self.test);
-        needs.extend(open.rights_needed(&laid.paths_by_author(at.branch(), base)));
-        needs.extend(met.iter().find_map(|rule| rule.move_refused(&laid.moves(base))));
-        if let Some(why) =
-            needs.first().map(Need::to_string).or(changed.is_empty().then(|| "it changes nothing".into()))
-        {
-            return Ok(Err(aside(Some(why))));
-        }
-        let changes = changes_of(&laid, base);
-        let share = match self.client.sign_share(at, &laid, base) {
-            Ok(share) => share,
-            Err(refusal) => return Ok(Err(aside(Some(refusal.to_string())))),
-        };
-        let tested = met.iter().filter(|rule| !rule.tests.is_empty());
-        batch.tested.extend(tested.flat_map(|rule| rule.paths.iter().cloned()));
-        batch.members.push(Member {
-            state: open.state,
-            version: version_of(open),
-            number: at.facts().next_number,
-            share,
-            changes,
-        });
-        Ok(Ok(()))
-    }
+/// A tree to test: main at one cut, but for some paths.
+#[derive(Clone)]
+pub struct TreeToTest {
+    /// It is exact.
+    pub base: Snapshot,
+    /// What stands at each of these paths instead, if anything does.
+    pub changes: BTreeMap<RepoPath, Option<(Mode, Content)>>,
 }

@@ -4,31 +4,23 @@
 //! merging anything twice.
 
 mod batch;
+mod gather;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
-use ogv_core::api::Content;
 use ogv_core::branch::{Act, Branch, Test};
-use ogv_core::{Basis, Body, Code, Hash, Mode, OpId, RepoPath, Result};
+use ogv_core::{Basis, Body, Code, Hash, OpId, RepoPath, Result};
 use ogv_edit::Outgoing;
 
+pub use self::batch::TreeToTest;
 use self::batch::{Aside, Batch, Member};
-use crate::{Client, Snapshot};
+use crate::Client;
 
 /// The most branches in one batch.
 const BATCH: usize = 1024;
 /// A branch is set aside once so many merges of it alone have not landed.
 const MISSES: u32 = 3;
-
-/// A tree to test: main at one cut, but for some paths.
-#[derive(Clone)]
-pub struct TreeToTest {
-    /// It is exact.
-    pub base: Snapshot,
-    /// What stands at each of these paths instead, if anything does.
-    pub changes: BTreeMap<RepoPath, Option<(Mode, Content)>>,
-}
 
 /// What one round of a [`Queue`] has done.
 #[derive(Clone, Debug, Default)]

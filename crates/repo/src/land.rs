@@ -1,5 +1,6 @@
 //! The main job: sign a change, have it acknowledged, and read back what became of it.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +17,6 @@ use crate::plan::Notes;
 use crate::session::Unconfirmed;
 use crate::{Client, Landed, Parcel, Plan, Staged, wrong_reply};
 
-/// How often a plan is made again before it is left to be held.
-const TRIES: usize = 4;
 /// A node answers for a claim only once it has tried every file, so a wide one has this much longer than its timeout.
 const PATIENCE_PER_EDIT: Duration = Duration::from_micros(500);
 
@@ -81,28 +80,14 @@ impl Client {
         loop {
             self.know_rules(&plan).await?;
             self.enter_lists(&mut plan)?;
-            // A wide claim is made again by later attempts, which need not send its other files.
-            let is_wide = plan.draft.files().nth(64).is_some() || !plan.staged.is_empty();
-            let is_claimed = plan.draft.is_claimed(Level::SUPPORTED);
-            let may_refuse =
-                plan.is_routine || !plan.decides.is_empty() || tries < TRIES && self.can_remake(&plan);
-            // The claim of a parted draft is saved before the rest could be refused.
-            let must_be_saved =
-                plan.draft.is_tolerant() || plan.draft.is_parted(Level::SUPPORTED) || is_wide && is_claimed;
-            let refuses = may_refuse && !must_be_saved;
-            let kept =
-                (refuses || is_claimed && may_refuse || !plan.decides.is_empty()).then(|| plan.clone());
+            let (if_stale, kept) = self.provide_for_staleness(&plan, tries);
             self.spare_occupants(&mut plan).await?;
             let (grant, unsigned) = (self.signer().author, plan.clone());
             let change = Unconfirmed { parcel: Arc::new(self.sign(plan, message)?), request };
-            let if_stale = if refuses { IfStale::Refuse } else { IfStale::Hold };
             let manner = Manner { if_stale, is_new: true, plan: kept.as_ref() };
             let (in_flight, Parcel { sealed, notes }) = (self.in_flight(change.clone()), &*change.parcel);
             let sent = in_flight.answered(self.send_change(sealed, notes, manner).await, true);
-            if let Err(refusal) = &sent
-                && Box::pin(self.is_renewed(grant, refusal)).await
-                && Box::pin(self.is_nowhere(sealed.op)).await
-            {
+            if self.needs_only_the_new_grant(&sent, grant, sealed.op).await {
                 plan = unsigned;
                 continue;
             }
@@ -114,21 +99,17 @@ impl Client {
                 }
                 Sent::Stale(files) | Sent::Withdrawn(files) => files,
             };
-            let Some(kept) = kept else { return Box::pin(self.unsaved(&stale)).await };
-            (plan, tries) = (kept, tries + 1);
-            if !plan.decides.is_empty() {
-                if tries > TRIES || !Box::pin(self.decide_again(&mut plan)).await? {
-                    return Box::pin(self.too_late(&plan, &stale)).await;
-                }
-            } else if plan.is_routine || plan.draft.claiming.read.is_some() {
-                return Box::pin(self.unsaved(&stale)).await;
-            } else if !Box::pin(self.remake(&mut plan, &stale)).await? {
-                tries = TRIES;
-            }
-            if plan.is_empty() {
-                return Ok(Landed { token: self.live().token(), read_back: true, ..Landed::default() });
-            }
+            plan = match self.after_stale(kept, &stale, &mut tries).await? {
+                ControlFlow::Continue(remade) => remade,
+                ControlFlow::Break(landed) => return Ok(landed),
+            };
         }
+    }
+
+    /// Whether `op` was refused for a grant that has been renewed, and no copy of it is saved.
+    async fn needs_only_the_new_grant(&self, sent: &Result<Sent>, grant: OpId, op: OpId) -> bool {
+        let Err(refusal) = sent else { return false };
+        Box::pin(self.is_renewed(grant, refusal)).await && Box::pin(self.is_nowhere(op)).await
     }
 
     /// Signs a plan as it is, for a caller that keeps the bytes and gives them to [`Client::deliver`].

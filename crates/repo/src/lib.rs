@@ -61,6 +61,7 @@ mod side_tags;
 mod sightings;
 mod signing;
 mod snapshot;
+mod stale;
 mod tags;
 mod told;
 mod trace;

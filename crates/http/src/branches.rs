@@ -2,15 +2,16 @@
 
 use axum::Json;
 use futures::{StreamExt, TryStreamExt};
-use ogv_client::{BranchReport, BranchSummary, Client, Deed, Lack, ProtectionRule, TestRun, Verdict};
+use ogv_client::{Client, Deed, ProtectionRule};
 use ogv_core::api::BranchFilter;
 use ogv_core::{Result, fail};
 use ogv_edit::Sealed;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::error::Answer;
-use crate::json::{Page, Text, word};
+use crate::json::{Page, Text};
 use crate::query::{Caller, Paging, Params, When};
 
 #[derive(Deserialize, IntoParams)]
@@ -22,7 +23,7 @@ pub struct Among {
     author: Option<String>,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 pub struct ListedBranch {
     name: String,
     /// The first line of its first message.
@@ -49,27 +50,14 @@ pub async fn branches(
     let filter = BranchFilter { prefix: prefix.unwrap_or_default(), author, ..BranchFilter::default() };
     let (exact, after, limit) =
         (client.snapshot().await?, paging.cursor(|it| Some(it.into()))?, paging.limit() as usize);
-    let listed =
-        |BranchSummary { name, title, state, release_line, authors, approved_by, rejected_by, stamp }| {
-            ListedBranch {
-                name,
-                title,
-                state: state.to_string(),
-                release_line,
-                authors,
-                approved_by,
-                rejected_by,
-                stamp,
-            }
-        };
-    let mut items: Vec<_> =
-        exact.branches(filter, after).take(limit + 1).map_ok(listed).try_collect().await?;
+    let mut items: Vec<ListedBranch> =
+        exact.branches(filter, after).take(limit + 1).map_ok(as_schema).try_collect().await?;
     let next = (items.len() > limit).then(|| items[limit - 1].name.clone());
     items.truncate(limit);
     Ok(Json(Page { items, next, token: exact.token().to_string() }))
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 pub struct Branch {
     name: String,
     /// `open`, `merged` or `closed`. Unless it is open, the lists are empty.
@@ -93,19 +81,19 @@ pub struct Branch {
     token: String,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 struct BranchFile {
     file: String,
     path: Text,
     /// `added`, `deleted`, `renamed` or `modified`.
-    change: &'static str,
+    change: String,
     /// The path that a renamed file has in the base.
     from: Option<Text>,
     /// Set if an edit of the branch does not fit it.
     conflict: Option<String>,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 struct Review {
     op: String,
     author: String,
@@ -116,7 +104,7 @@ struct Review {
     current: bool,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 struct Test {
     op: String,
     author: String,
@@ -126,10 +114,10 @@ struct Test {
     passed: bool,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 struct Need {
     /// `conflict`, `approval`, `rejected`, `test`, `failed_test`, `path`, `right` or `release_line`.
-    kind: &'static str,
+    kind: String,
     message: String,
     /// What supplies it.
     hint: String,
@@ -145,57 +133,22 @@ pub fn name_of(client: &Client) -> Result<&str> {
 /// The branch that `branch` names: its files, reviews and tests, and what it needs in order to be submitted.
 #[utoipa::path(get, path = "/v1/branch", params(When), responses((status = OK, body = Branch)))]
 pub async fn branch(Caller(client): Caller) -> Answer<Branch> {
-    let BranchReport {
-        name,
-        status,
-        merged_as,
-        title,
-        base,
-        state,
-        authors,
-        files,
-        reviews,
-        tests,
-        needs,
-        token,
-    } = client.branch(name_of(&client)?).await?;
+    let mut report = client.branch(name_of(&client)?).await?;
+    // Here a file has its id too, and a path that is not UTF-8 keeps its bytes.
+    let files = std::mem::take(&mut report.files);
     let files = files.iter().map(|it| BranchFile {
         file: it.file.to_string(),
         path: Text::of(&it.path.0),
-        change: it.change(),
+        change: it.change().into(),
         from: it.from().map(|path| Text::of(&path.0)),
         conflict: it.conflict.map(|id| id.to_string()),
     });
-    let review = |Verdict { op, author, stamp, message, approves, current }| Review {
-        op: op.to_string(),
-        author,
-        stamp,
-        message,
-        approves,
-        current,
-    };
-    let test = |TestRun { op, author, stamp, message, name, passed }| Test {
-        op: op.to_string(),
-        author,
-        stamp,
-        message,
-        name,
-        passed,
-    };
-    Ok(Json(Branch {
-        name,
-        status: word(status),
-        merged_as: merged_as.map(|op| op.to_string()),
-        title,
-        base,
-        state: state.map(|it| it.to_string()),
-        authors,
-        files: files.collect(),
-        reviews: reviews.into_iter().map(review).collect(),
-        tests: tests.into_iter().map(test).collect(),
-        needs: needs.into_iter().map(|Lack { kind, message, hint }| Need { kind, message, hint }).collect(),
-        token: token.to_string(),
-    }))
+    Ok(Json(Branch { files: files.collect(), ..as_schema(report) }))
+}
+
+/// The JSON that all interfaces share, as the type that describes it to OpenAPI.
+fn as_schema<T: DeserializeOwned>(shared: impl Serialize) -> T {
+    serde_json::to_value(shared).and_then(serde_json::from_value).expect("the schema describes it")
 }
 
 #[derive(Serialize, ToSchema)]

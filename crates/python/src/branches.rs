@@ -43,48 +43,21 @@ pub fn summary(py: Python<'_>, summary: BranchSummary) -> Made {
 }
 
 pub fn report(py: Python<'_>, report: BranchReport) -> Made {
-    let BranchReport {
-        name,
-        status,
-        merged_as,
-        title,
-        base,
-        state,
-        authors,
-        files,
-        reviews,
-        tests,
-        needs,
-        token,
-    } = report;
-    let files = each(py, files, |it| {
+    let files = each(py, report.files, |it| {
         let conflict = it.conflict.map(|id| id.to_string());
         record!(py, BranchFile, Text::from(&it.path), it.change(), it.from().map(Text::from), conflict)
     })?;
-    let reviews = each(py, reviews, |it| {
+    let reviews = each(py, report.reviews, |it| {
         record!(py, Review, it.op.to_string(), it.author, it.stamp, it.message, it.approves, it.current)
     })?;
-    let tests = each(py, tests, |it| {
+    let tests = each(py, report.tests, |it| {
         record!(py, TestRun, it.op.to_string(), it.author, it.stamp, it.message, it.name, it.passed)
     })?;
-    let needs = each(py, needs, |it| record!(py, Need, it.kind, it.message, it.hint))?;
-    let (merged_as, state) = (merged_as.map(|op| op.to_string()), state.map(|it| it.to_string()));
-    record!(
-        py,
-        Branch,
-        name,
-        word(json!(status)),
-        merged_as,
-        title,
-        base,
-        state,
-        authors,
-        files,
-        reviews,
-        tests,
-        needs,
-        token.to_string()
-    )
+    let needs = each(py, report.needs, |it| record!(py, Need, it.kind, it.message, it.hint))?;
+    let BranchReport { name, status, merged_as, title, base, state, authors, token, .. } = report;
+    let (merge, state) = (merged_as.map(|op| op.to_string()), state.map(|it| it.to_string()));
+    let (status, token) = (word(json!(status)), token.to_string());
+    record!(py, Branch, name, status, merge, title, base, state, authors, files, reviews, tests, needs, token)
 }
 
 pub fn rule(py: Python<'_>, rule: ProtectionRule) -> Made {

@@ -94,30 +94,9 @@ fn list(branches: Vec<BranchSummary>, cx: &Context) -> Result<()> {
 }
 
 fn as_json(report: &BranchReport) -> Value {
-    let BranchReport {
-        name,
-        status,
-        merged_as,
-        title,
-        base,
-        state,
-        authors,
-        files,
-        reviews,
-        tests,
-        needs,
-        token,
-    } = report;
-    let files = files.iter().map(|it| {
-        let from = it.from().map(ToString::to_string);
-        json!({"path": it.path.to_string(), "change": it.change(), "from": from, "conflict": it.conflict})
-    });
-    let conflicts = Vec::from_iter(report.files.iter().filter_map(|it| it.conflict));
-    json!({
-        "name": name, "status": status, "merged_as": merged_as, "title": title, "base": base, "state": state,
-        "authors": authors, "files": Vec::from_iter(files), "conflicts": conflicts, "reviews": reviews, "tests": tests,
-        "needs": needs, "token": token.to_string(),
-    })
+    let mut json = json!(report);
+    json["conflicts"] = json!(Vec::from_iter(report.files.iter().filter_map(|it| it.conflict)));
+    json
 }
 
 fn write(out: &mut Out, report: &BranchReport) -> Result<()> {

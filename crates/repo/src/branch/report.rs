@@ -11,7 +11,8 @@ use ogv_core::{
 };
 use ogv_edit::branch::conflict_id;
 use ogv_transport::answer;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
+use serde_json::json;
 
 use super::tree::place_of;
 use super::{BranchAt, MAIN};
@@ -53,7 +54,7 @@ pub enum BranchStatus {
 }
 
 /// A branch at one cut. Unless it is open, its lists are empty.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct BranchReport {
     /// Its name.
     pub name: String,
@@ -78,6 +79,7 @@ pub struct BranchReport {
     /// What keeps it from being submitted.
     pub needs: Vec<Lack>,
     /// The cut.
+    #[serde(serialize_with = "as_text")]
     pub token: Token,
 }
 
@@ -157,6 +159,17 @@ impl BranchFile {
     pub fn from(&self) -> Option<&RepoPath> {
         self.before.as_ref().map(|old| &old.path).filter(|old| **old != self.path)
     }
+}
+
+impl Serialize for BranchFile {
+    fn serialize<S: Serializer>(&self, to: S) -> std::result::Result<S::Ok, S::Error> {
+        let (path, from) = (self.path.to_string(), self.from().map(ToString::to_string));
+        json!({"path": path, "change": self.change(), "from": from, "conflict": self.conflict}).serialize(to)
+    }
+}
+
+fn as_text<S: Serializer>(token: &Token, to: S) -> std::result::Result<S::Ok, S::Error> {
+    to.collect_str(token)
 }
 
 impl Lack {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use futures::{StreamExt, TryStreamExt};
-use ogv_client::{BranchAt, BranchFile, BranchReport, BranchSummary, Client};
+use ogv_client::{BranchAt, BranchFile, BranchSummary, Client};
 use ogv_core::api::BranchFilter;
 use ogv_core::{FileView, Result, split_lines};
 use serde::Deserialize;
@@ -50,30 +50,19 @@ pub async fn branch(session: Shared, Json(One { name, token, skip }): Json<One>)
         None => session.client.latest().await?,
     });
     let at = client.following(&name)?.branch_at().await?;
-    let BranchReport {
-        name,
-        status,
-        merged_as,
-        title,
-        base,
-        state,
-        authors,
-        files,
-        reviews,
-        tests,
-        mut needs,
-        token,
-    } = at.report().await?;
+    let mut report = at.report().await?;
+    let files = std::mem::take(&mut report.files);
     let mut shown = Vec::new();
     for file in files.iter().skip(skip).take(FILES) {
         shown.push(describe(&client, &at, file).await?);
     }
-    needs.truncate(LISTED);
-    Ok(Json(json!({
-        "name": name, "status": status, "merged_as": merged_as, "title": title, "base": base, "state": state, "authors": authors,
-        "reviews": reviews[reviews.len().saturating_sub(LISTED)..], "tests": tests[tests.len().saturating_sub(LISTED)..],
-        "needs": needs, "files": shown, "total": files.len(), "token": token.to_string(),
-    })))
+    report.needs.truncate(LISTED);
+    report.reviews.drain(..report.reviews.len().saturating_sub(LISTED));
+    report.tests.drain(..report.tests.len().saturating_sub(LISTED));
+    let mut json = json!(report);
+    json["files"] = shown.into();
+    json["total"] = files.len().into();
+    Ok(Json(json))
 }
 
 /// A file's changed lines, and who wrote those that it adds.

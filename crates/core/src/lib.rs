@@ -25,6 +25,7 @@ mod outlive;
 mod pack;
 mod patch;
 mod path;
+pub mod periods;
 mod salt;
 mod seat;
 mod signed;

@@ -14,6 +14,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use ogv_client::Client;
 use ogv_core::api::{self, Call};
+use ogv_core::periods::CLOCK_SKEW;
 use ogv_core::{Code, NodeId, OpId, PublicKey, Purpose, Result, SecretKey, Signature, fail};
 use ogv_net::Pin;
 use ogv_node::Node;
@@ -25,9 +26,6 @@ use crate::body::{Room, Unread};
 use crate::contain::{contained, vital};
 use crate::error::Failure;
 use crate::sending::{HangUp, counted};
-
-/// Also how long a header can be used again, so no longer than clocks need.
-const CLOCK_SKEW: Duration = Duration::from_secs(30);
 
 /// On a successful response, and on later requests: their connection belongs to a granted key.
 #[derive(Clone)]

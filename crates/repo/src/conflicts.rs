@@ -10,6 +10,7 @@ use ogv_core::{
     WantedConflicts, fail,
 };
 
+use ogv_core::periods::CLAIM_STALLED;
 use ogv_edit::held_name;
 use ogv_transport::FileReads;
 
@@ -25,8 +26,6 @@ const FIRST_PAGE: u32 = 200;
 const OUTLINED_FILES: usize = 10_000;
 /// Few outlines take a further call. So many of a page may wait for one.
 const OUTLINED_AT_ONCE: usize = 8;
-/// A change that has been landing for less than this, in milliseconds, is nobody's business yet.
-const LANDING: u64 = 2000;
 
 /// What an outline is for.
 #[derive(Clone, Copy, PartialEq)]
@@ -110,7 +109,12 @@ impl Snapshot {
         }
         // An exact answer must not depend on when it is asked for.
         let is_exact = self.is_exact() && !skips_closed;
-        let pending_before = if is_exact { u64::MAX } else { self.cluster().now().saturating_sub(LANDING) };
+        // A change that is landing, and has not stalled, is nobody's business yet.
+        let pending_before = if is_exact {
+            u64::MAX
+        } else {
+            self.cluster().now().saturating_sub(CLAIM_STALLED.as_millis() as u64)
+        };
         let Listing { scope, author } = listing.clone();
         let filter =
             ConflictFilter { scope, author, pending_before, skips_closed, ..ConflictFilter::default() };

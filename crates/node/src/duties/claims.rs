@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
+use ogv_core::periods::CLAIM_STALLED;
 use ogv_core::{Cut, NodeId, OpId, Result, Shard, Step};
 use ogv_view::PendingClaim;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::PeerCall;
 use crate::duties::Duties;
-use crate::duties::tuning::{DRIVER_SILENT, IDLE, REGION_TURN, ROUND, VOIDS};
+use crate::duties::tuning::{DRIVER_SILENT, REGION_TURN, ROUND, VOIDS};
 use crate::ingest::Stage;
 use crate::views::LiveView;
 
@@ -136,8 +137,9 @@ impl Duties {
             Some(_) => DRIVER_SILENT,
             None => {
                 let own = &topology.layout().node(me).region;
-                IDLE + REGION_TURN
-                    * topology.layout().regions().iter().position(|it| it == own).unwrap_or(0) as u32
+                CLAIM_STALLED
+                    + REGION_TURN
+                        * topology.layout().regions().iter().position(|it| it == own).unwrap_or(0) as u32
             }
         };
         since.elapsed() >= patience + self.scheduler.delay()

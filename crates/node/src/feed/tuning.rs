@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-/// The check before signing needs word from a majority of each group in reach that is no older than this.
-pub const FRESH: Duration = Duration::from_millis(750);
+pub use ogv_core::periods::{FRESH, OUT_OF_REACH};
+
 /// How long `latest` waits for a caller that asks again or does without. It is more than any round trip.
 pub const BRIEFLY: Duration = Duration::from_millis(600);
-/// A starved node says nothing for seconds. A group counts as cut off only when it has been unheard for this long.
-pub const OUT_OF_REACH: Duration = Duration::from_secs(5);
 /// A process that has not run for this long was frozen.
 pub const FROZEN: Duration = Duration::from_secs(1);
 /// The most that `latest` waits for a group that shows life.

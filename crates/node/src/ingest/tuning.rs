@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+pub use ogv_core::periods::LAST_SEAL;
+
 /// How long an operation that came before its parents waits for them, unacknowledged.
 pub const PARENTS_WAIT: Duration = Duration::from_secs(2);
 /// The first and the longest pause between two look-ups meanwhile.
 pub const FIRST_PAUSE: Duration = Duration::from_millis(10);
 pub const LONGEST_PAUSE: Duration = Duration::from_millis(160);
-/// A client's own check is believed if it is no older than this. It is part of the promise, so it is not to be tuned.
-pub const FRESH_CHECK_MS: u32 = 500;
 /// An edit costs as much to apply as this many bytes of text.
 pub const BYTES_PER_EDIT: usize = 1 << 10;
 /// Decoded operations take about this many times their bytes.
@@ -17,8 +17,6 @@ pub const DECODED_RATIO: usize = 8;
 pub const SUPPORT_WAIT: Duration = Duration::from_secs(2);
 /// How long a seat is waited for that is asked which others are silent.
 pub const SILENCES_WAIT: Duration = Duration::from_secs(1);
-/// A seat seals nothing so long after its last call was answered. The store stops at 1.2 s, and the rest is for clocks.
-pub const LAST_SEAL: Duration = Duration::from_secs(3);
 /// An operation that is younger has been sent by one call, whose client knows of all its copies.
 pub const FIRST_CALL: Duration = Duration::from_secs(1);
 /// How long another region is waited for that must have a write.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use ogv_core::periods::SEAT_SILENCE;
 use ogv_core::{NodeId, Position, StreamId};
 
 use super::Call;
@@ -12,8 +13,6 @@ use crate::record::Record;
 
 /// A link that carries no packs gets a bare report this often.
 const REPORT_PERIOD: Duration = Duration::from_millis(200);
-/// A peer that has not answered for this long is out of reach.
-const SILENCE: Duration = Duration::from_millis(1200);
 const CALLS_IN_FLIGHT: usize = 1024;
 const PROCESSES_REMEMBERED: usize = 16;
 
@@ -107,7 +106,7 @@ impl Link {
     }
 
     pub fn is_reachable(&self, now: Duration) -> bool {
-        !self.failed && now < self.answered_at + SILENCE
+        !self.failed && now < self.answered_at + SEAT_SILENCE
     }
 
     pub fn is_caught_up_with(&self) -> bool {

@@ -8,11 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ogv_core::OpId;
+use ogv_core::periods::CLAIM_STALLED;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A `Publish` that is not saved in this time has stalled, and its claim may be voided.
-const PUBLISHING: Duration = Duration::from_secs(2);
 /// So many claims are remembered, and so many refusals.
 const REMEMBERED: usize = 1 << 16;
 
@@ -68,7 +67,7 @@ impl Latest<OpId, Ending> {
         voided.retain(|&op| {
             let ending = self.entry(op);
             ending.is_voided = true;
-            ending.published.is_some_and(|at| at.elapsed() < PUBLISHING)
+            ending.published.is_some_and(|at| at.elapsed() < CLAIM_STALLED)
         });
         voided
     }

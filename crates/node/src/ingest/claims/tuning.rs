@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+pub use ogv_core::periods::{FRESH_LOOK, LINGER, WITNESSES_UNHEARD};
+
 /// How long a change is driven before its sender is told that it is not confirmed, and how much more for each listed edit.
 pub const DRIVING: Duration = Duration::from_secs(20);
 pub const DRIVING_AN_EDIT: Duration = Duration::from_micros(500);
 /// How long a view is given to apply a pack that a driver needs.
 pub const APPLYING: Duration = Duration::from_secs(5);
-/// A look that began longer ago may lack edits that have landed since, which a `Publish` would push out.
-pub const FRESH_LOOK: Duration = Duration::from_secs(1);
 /// A look by votes that takes longer may be waiting for a pack that will never come, so a whole look begins beside it.
 pub const VOTES_WAIT: Duration = Duration::from_millis(50);
 /// A change to more files than this takes so long to try that a second look would be as old as the first.
@@ -20,8 +20,6 @@ pub const DEFERRING: Duration = Duration::from_millis(500);
 pub const DEFERRING_PAUSE: Duration = Duration::from_millis(100);
 /// How long the other attempts at a stale change are given to find it stale too.
 pub const TWIN_WAIT: Duration = Duration::from_secs(3);
-/// How long an attempt stays pending for its client to make it again.
-pub const LINGER: Duration = Duration::from_secs(1);
 /// How long a witness that is up has before the other is asked too.
 pub const WITNESS_WAIT: Duration = Duration::from_millis(600);
 /// The pause after both have declined or failed, and how long they are asked in all.
@@ -31,7 +29,5 @@ pub const ASKING: Duration = Duration::from_millis(900);
 pub const HOME_LOST: Duration = Duration::from_secs(3);
 /// An attempt that was given up is looked out for this long, as its pack may yet be saved.
 pub const ABANDONED_KEPT: Duration = Duration::from_secs(600);
-/// An attempt is in doubt once the group of its witnesses has been unheard for so long.
-pub const WITNESSES_UNHEARD: Duration = Duration::from_millis(1200);
 /// How long `latest` waits for a change with a condition that has come into doubt, and a tag or an export for any.
 pub const DOUBT_WAIT: Duration = Duration::from_secs(5);

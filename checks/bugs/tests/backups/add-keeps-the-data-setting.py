@@ -2,7 +2,7 @@
 # Without the fix: `add` takes the old lines as done already, but writes their node.toml anew, without `data` or any other setting. The nodes start on empty folders, and are `ready` with no alarm and no files.
 # Right: `add` leaves the folders of nodes that it did not add as they are.
 
-from oplab import *
+from clusterlab import *
 
 hosts = "".join(f"{region}-1 {region} {address()}\n" for region in ("east", "west", "north"))
 put(f"{ROOT}/hosts", hosts)

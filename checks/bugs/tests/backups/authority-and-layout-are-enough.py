@@ -2,7 +2,7 @@
 # Without the fix: "holds no cluster; give one that `ogv cluster up` or `plan` made".
 # Right: it works, and writes the node's folder.
 
-from oplab import *
+from clusterlab import *
 
 names = ["east-1", "west-1", "north-1"]
 put(f"{ROOT}/hosts", "".join(f"{name} {name[:-2]} {address()}\n" for name in names))

@@ -1,10 +1,10 @@
 # Input: the one disk of a repository is put back from an older copy, and the steps for that in docs/operating.md are followed. A working copy had landed since that copy was taken.
 # Without the fix: its `sync` and `land` exit 75, "try again", for ever. The node is `ready`, and `accept-loss` finds nothing, so the final error that tells it to clone again never comes.
 # Right: when every seat is ready and none has the token's packs, the error is final and names the way on, or an admin can accept the loss.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "0\n", "b": "0\n"})
+c.import_files({"a": "0\n", "b": "0\n"})
 ada = c.clone("ada")
 c.kill("east-1")
 shutil.copytree(c.data("east-1"), f"{ROOT}/older")

@@ -3,7 +3,7 @@
 # Without the fix: "the URL and the directory disagree: a new layout must be no older", for good. So say `add` and `remove`. No way on is named.
 # Right: the machine can be replaced.
 
-from oplab import *
+from clusterlab import *
 
 
 def start_all():

@@ -3,11 +3,11 @@
 # Right: while acknowledged work is missing, an export, `verify` and `tag` fail retryably, and writes are refused.
 import glob
 
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
 at = ("--url", c.url(), "--timeout", "4")
-c.fill({"a": "0\n"})
+c.import_files({"a": "0\n"})
 ada, eve = c.client("ada"), c.key("eve")
 for n in range(1, 31):
     ada.land(ada.read("a").write(f"{n}\n"), message=os.urandom(100).hex())

@@ -2,7 +2,7 @@
 # Without the fix: the command must first connect as a client, and the last seat serves none until it hears from another seat. It exits 75 for ever, and blames a dead address. `bundle export` cannot save the data either.
 # Right: the forced change is made, and the cluster comes back with its files, as it does if the third node has kept running.
 
-from oplab import *
+from clusterlab import *
 
 
 def start(name):

@@ -2,7 +2,7 @@
 #   catches up with `bundle import`. Git then changes that line and another of `a`, and edits `gone`. That is imported into the copy.
 # Without the fix: exit status 0. `gone` is back, with no conflict. Git's edit of `a` becomes a second file that waits for that path.
 # Right: both are held in conflicts, as they are in the original cluster.
-from oplab import *
+from clusterlab import *
 
 git(".", "init", "-b", "main", "g")
 c = Cluster(*ONE)

@@ -2,7 +2,7 @@
 #   from the backup, and catches up with `bundle import` to the same digests. Git's branch is imported there.
 # Without the fix: the export is taken for a new commit. The undone line is back, under the exporter's name.
 # Right: "exports that Git has merged are not imported again, ... and work that was undone in ogv meanwhile stays undone".
-from oplab import *
+from clusterlab import *
 
 git(".", "init", "-b", "main", "g")
 c = Cluster(*ONE)

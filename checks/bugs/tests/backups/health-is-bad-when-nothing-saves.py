@@ -4,10 +4,10 @@
 import urllib.error
 import urllib.request
 
-from oplab import *
+from clusterlab import *
 
 c = Cluster()
-c.fill({"a": "old\n"})
+c.import_files({"a": "old\n"})
 copy = c.clone("ada")
 for region in () if CONTROL else ("east", "west"):
     cli("cluster", "cut", c.dir, region)

@@ -1,9 +1,9 @@
 # Input: after a backup, Bob, who is no admin, makes a read-only key for an agent, and revokes it. A copy is restored from the backup, and catches up with `bundle import`.
 # Without the fix: the import fails with a final error, and the revoked key reads the copy. Right: it ends, and the key is refused. CONTROL=1 has the admin revoke it.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "old\n"})
+c.import_files({"a": "old\n"})
 here, as_bob = ("--url", c.url()), ("--key", c.key("bob"))
 cli("bundle", "export", "1.bundle", *here)
 cli("key", "new", "bot.key", "--name", "bot", "--agent", "--read-only", *as_bob, *here)

@@ -3,10 +3,10 @@
 # Right: the import ends, and the keys are revoked there.
 from concurrent.futures import ThreadPoolExecutor
 
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "0\n"})
+c.import_files({"a": "0\n"})
 ada = c.client("ada")
 cli("bundle", "export", "1.bundle", "--url", c.url())
 with ThreadPoolExecutor(16) as pool:

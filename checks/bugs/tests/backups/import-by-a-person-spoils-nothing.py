@@ -1,10 +1,10 @@
 # Input: `bundle import` with a person's key that is not an admin's, of a backup with two changes to two files each. Then the admin imports it.
 # Without the fix: the first import exits 75 ("run the same command again") every time, and the copy voids the claim that it left. The admin's import then exits 0, with another tree.
 # Right: the first import works, or is refused before it saves anything. After the admin's, the copy has the tree of the backup.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "0\n", "b": "0\n"})
+c.import_files({"a": "0\n", "b": "0\n"})
 ada = c.client("ada")
 cli("bundle", "export", "1.bundle", "--url", c.url())
 for text in ("1\n", "2\n"):

@@ -3,10 +3,10 @@
 # Right: the copy has the digests of the backup.
 import threading
 
-from oplab import *
+from clusterlab import *
 
 c = Cluster("--round-trips", "20,20,20")
-c.fill({".ogvrules": "*.list=all\n"} | {f"{n}.list": "top\n" for n in range(18)})
+c.import_files({".ogvrules": "*.list=all\n"} | {f"{n}.list": "top\n" for n in range(18)})
 writers = [c.client(f"w{n}", node) for n, node in enumerate(c.nodes)]
 cli("bundle", "export", "1.bundle", "--url", c.url())
 

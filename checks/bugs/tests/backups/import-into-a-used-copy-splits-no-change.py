@@ -1,10 +1,10 @@
 # Input: a copy is restored from a backup, and both clusters work on. Their changes to several files clash over a line, a path and a deleted file, some older and some
 # newer, and others are built on those. The first cluster's next backup is imported into the copy, twice.
 # Without the fix: changes are half in the tree. Right: the copy's own are whole, the imported ones that clash are held whole, and the rest are in the tree.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({path: "old\n" for path in "abcdefghijklmn"})
+c.import_files({path: "old\n" for path in "abcdefghijklmn"})
 ada = c.client("ada")
 cli("bundle", "export", "1.bundle", "--url", c.url())
 copy = Cluster(*ONE, "--restore", f"{ROOT}/1.bundle", name="copy")

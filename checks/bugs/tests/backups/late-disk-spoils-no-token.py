@@ -6,7 +6,7 @@
 import threading
 
 import ogv
-from oplab import *
+from clusterlab import *
 
 c, seats = Cluster("--nodes", "4"), ["east-1", "west-1", "north-1"]
 leaf = c.nodes["east-2"]["pid"]
@@ -25,14 +25,14 @@ def go_back(seat):
 
 
 c.key("ada")
-c.fill({"a": "kept\n"})
+c.import_files({"a": "kept\n"})
 restart_seats(lambda seat: shutil.copytree(c.data(seat), f"{ROOT}/{seat}.snapshot"))
 until(c.is_ready, 30) or unset("the seats did not start")
-c.fill({"lost": "x\n"})
+c.import_files({"lost": "x\n"})
 os.kill(leaf, signal.SIGSTOP)
 restart_seats(lambda seat: None)
 until(lambda: c.is_ready(*seats), 30) or unset("the seats did not start")
-c.fill({"later": "x\n"})
+c.import_files({"later": "x\n"})
 restart_seats(go_back)
 os.kill(leaf, signal.SIGCONT)
 until(lambda: c.admin("accept-loss", "--timeout", "3")[1].get("lost"), 40, 0.5) or unset("no alarm came")

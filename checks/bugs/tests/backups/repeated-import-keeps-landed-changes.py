@@ -3,10 +3,10 @@
 # Right: "it is safe to repeat": after the second run the copy has the digests of the backup.
 import threading
 
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({f"f{n}": "0\n" for n in range(64)})
+c.import_files({f"f{n}": "0\n" for n in range(64)})
 writers = [c.client(f"w{n}") for n in range(4)]
 cli("bundle", "export", "1.bundle", "--url", c.url())
 

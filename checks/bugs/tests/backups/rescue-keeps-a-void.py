@@ -2,9 +2,9 @@
 # and voided Bob's. The admin runs `accept-loss --yes`, twice.
 # Without the fix: a change is saved again without the nodes' steps. The held one enters the tree, or the landed one leaves it.
 # Right: g and h are as they were, and Bob's change is held. CONTROL=1 has the grant in a sound pack.
-from lostgrant import *
+from rescue import *
 
-log = start("fgh")
+log = start_with_own_grant("fgh")
 ada, bob = who("ada"), who("bob")
 stale = bob.sign(*(bob.read(path).write("bob\n") for path in "gh"), message="two files")
 ada.land(*(ada.read(path).write("ada\n") for path in "gh"), message="first").held and unset("it was held")

@@ -2,9 +2,9 @@
 # unrelated new files, and Ada edits one. The admin runs `accept-loss --yes`, twice.
 # Without the fix: all of that landed work is given up, although none of it needs anything that was lost.
 # Right: it is saved again. CONTROL=1 has the grant in a sound pack.
-from lostgrant import *
+from rescue import *
 
-log = start("fg")
+log = start_with_own_grant("fg")
 work_after_a_held_edit()
 lose(log)
 repo = who("ada")

@@ -4,8 +4,9 @@ Without the fix: the copy's nodes have voided the pending claim by then. The imp
 copy's tree for good, and Bob's is split.
 Right: after importing a backup, a copy to which nobody has written has the backup's tree."""
 
-from driver import *
+from clusterlab import *
 
+c = far_regions()
 c.fill({name: "old\n" for name in "abc"})
 ada, bob, tokens = c.client("ada"), c.client("bob"), []
 edits = [ada.read(path).write("ada\n") for path in "ab"]

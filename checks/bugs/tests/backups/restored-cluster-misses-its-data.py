@@ -5,10 +5,10 @@
 # Right: the layout lists the restored streams, so the nodes know that packs are missing. They refuse to start or raise the
 #   alarm about lost packs (or use the restored data). The backup keeps its operations.
 
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "saved\n"})
+c.import_files({"a": "saved\n"})
 cli("bundle", "export", "backup", "--url", c.url())
 before = cli("replay", "backup")["operations"]
 c.admin("down")

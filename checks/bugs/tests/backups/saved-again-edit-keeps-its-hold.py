@@ -2,9 +2,9 @@
 # another file has landed and Bob's stale one is held. The admin runs `accept-loss --yes`.
 # Without the fix: Bob's edit is saved again without its `Hold`, whose author is the lost grant, and pushes Ada's landed edit out of the tree.
 # Right: a stale edit pushes nothing out. Its `Hold` is saved again with it, or neither is.
-from lostgrant import *
+from rescue import *
 
-log = start("fg")
+log = start_with_own_grant("fg")
 race("g")
 lose(log)
 text = who("ada").read("g").text

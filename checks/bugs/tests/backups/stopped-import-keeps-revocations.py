@@ -1,10 +1,10 @@
 # Input: after a backup, eve lands an edit and is revoked, v1 is tagged, and Bob is granted a key and lands. A copy is restored from the backup and gets its own tag v1. The later backup is imported.
 # Without the fix: the import stops at the tag, each time it is run, so Bob's later work never arrives. Eve's edit is in the copy, but her revocation, which came before the tag, is not: her key works there.
 # Right: what comes before the stop has been sent, the revocation too. Better, a taken tag name is reported and the rest goes on.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "0\n", "b": "0\n"})
+c.import_files({"a": "0\n", "b": "0\n"})
 eve = c.client("eve")
 cli("bundle", "export", "1.bundle", "--url", c.url())
 eve.land(eve.read("a").write("eve\n"), message="eve")

@@ -1,13 +1,13 @@
 # Input: a lone node's packs are put back from an older copy, and its view is newer. There is the alarm. The admin follows "When saved work is lost".
 # Right: each step of the manual works, and the backup that it advises has the work that survives.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "survives\n"})
+c.import_files({"a": "survives\n"})
 c.admin("down")
 shutil.copytree(f"{c.data('east-1')}/packs", f"{ROOT}/old")
 c.up()
-c.fill({"b": "lost\n"})
+c.import_files({"b": "lost\n"})
 
 
 def saved_view():

@@ -1,10 +1,10 @@
 # Input: a cluster dies while a working copy lands a change to two files, which is "not confirmed, and is kept". A backup is restored, and the copy runs `sync --restored URL`.
 # Without the fix: it saves the claim there, fails for good with "the token is from another cluster", and forgets the land. The nodes hold that change, with no rival. Landed again and kept, its lines are in the files twice.
 # Right: the kept land is sent to the restored cluster and applies once, as it does if it changes one file.
-from oplab import *
+from clusterlab import *
 
 c = Cluster()
-c.fill({"a": "old\n", "b": "old\n"})
+c.import_files({"a": "old\n", "b": "old\n"})
 ada = c.clone("ada")
 cli("bundle", "export", "1.bundle", "--url", c.url())
 c.kill("west-1", "north-1")

@@ -1,7 +1,7 @@
 # Input: `ogv serve repo` runs on data of 0.1. To try the last step first, the folder is copied and served at another port, and `cluster upgrade` is run on the copy.
 # Without the fix: the command goes to the address in the copied layout. The original is raised for good. The copy stays at level 0.
 # Right: the command acts on the server of the folder that it was given.
-from oplab import *
+from clusterlab import *
 
 
 def serve(*args):

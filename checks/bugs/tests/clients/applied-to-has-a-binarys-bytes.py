@@ -2,10 +2,10 @@
 # that. It needs the `ogv` package.
 # Wrong: that `data` is empty, so the second change replaces the whole file with the appended bytes, and lands.
 # Right: `data` has the file's bytes, or `applied_to` raises an error.
-from imported import *
+from desk import *
 
 data = b"\0" + os.urandom(200_000)
-start({"model.bin": data})
+up_with({"model.bin": data})
 repo = ogv.connect()
 file = repo.read("model.bin")
 move = repo.sign(file.move("weights.bin"), message="Move")

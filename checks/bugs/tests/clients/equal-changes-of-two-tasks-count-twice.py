@@ -4,7 +4,7 @@
 # Right: it rises by two, or an `equal` conflict is open.
 import asyncio
 
-from imported import *
+from desk import *
 
 
 async def main():
@@ -27,5 +27,5 @@ async def main():
     return lost > 0
 
 
-start({"README": b"x\n"})
+up_with({"README": b"x\n"})
 sys.exit(asyncio.run(main()))

@@ -2,9 +2,9 @@
 # back, reads again, and later makes the edit `x = 1` -> `x = 2` anew.
 # Wrong: the new call is taken for a repeat of the cancelled one. It answers "Landed" with the old id, and the file keeps `x = 1`.
 # Right: the file has `x = 2`, or the answer is not "Landed".
-from imported import *
+from desk import *
 
-start({"limits.toml": b"x = 1\n"})
+up_with({"limits.toml": b"x = 1\n"})
 mcp = Mcp()
 
 
@@ -17,6 +17,6 @@ need(edit("x = 1", "x = 2", "Raise it").startswith("Landed"), "first edit")
 mcp.tell(method="notifications/cancelled", params={"requestId": mcp.id})
 time.sleep(1)
 need(edit("x = 2", "x = 1", "Lower it").startswith("Landed"), "second edit")
-answer, text = edit("x = 1", "x = 2", "Raise it after all"), cli("cat", "limits.toml")
+answer, text = edit("x = 1", "x = 2", "Raise it after all"), printed("cat", "limits.toml")
 print(f"answer {answer!r}; file {text!r}")
 sys.exit(answer.startswith("Landed") and text != b"x = 2\n")

@@ -4,10 +4,10 @@
 # Right: "a change that gives its version is made against exactly what that conversation read", so B's line stays, or A is refused.
 import re
 
-from imported import *
+from desk import *
 
 text = "".join(f"line {number}\n" for number in range(1, 10))
-start({"a.txt": text.encode()})
+up_with({"a.txt": text.encode()})
 mcp = Mcp()
 mcp("read", path="a.txt")
 version_of_a = re.search(r"version (v\w+)", mcp("read", path="a.txt"))[1]
@@ -23,6 +23,6 @@ print(
         message="A",
     )
 )
-got = cli("cat", "a.txt")
+got = printed("cat", "a.txt")
 print(got)
 sys.exit(b"B wrote this" not in got)

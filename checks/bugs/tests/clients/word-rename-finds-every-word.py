@@ -2,13 +2,13 @@
 # renames it with `all` and `word`.
 # Wrong: "Landed", with no remark, but those places keep the old name. So the Python file no longer runs.
 # Right: every place that the search found is renamed, and no part of a longer word.
-from imported import *
+from desk import *
 
 files = {
     "a.py": "\ufeffcount = 1\nprint(count)\n",
     "b.md": "Set \u201ccount\u201d, or count\u2026\nThe count, and \u00e9count.\n",
 }
-start({path: text.encode() for path, text in files.items()})
+up_with({path: text.encode() for path, text in files.items()})
 mcp = Mcp()
 need("count = 1" in mcp("search", pattern="count", word=True), "search")
 print(
@@ -18,7 +18,7 @@ print(
         message="Rename",
     )
 )
-got = [cli("cat", path).decode() for path in files]
+got = [printed("cat", path).decode() for path in files]
 print(ascii(got))
 sys.exit(
     got != [text.replace("count", "total").replace("\u00e9total", "\u00e9count") for text in files.values()]

@@ -1,5 +1,6 @@
 # Input: a held land is kept just as its working copy lands it again, with `--if-unchanged` on a file that neither changes.
 # Right: its line is in the file once. With CONTROL=1, the decision is over before the second land begins.
-from relanding import *
+from desk import *
 
-has_his_line_once(second_lands("--if-unchanged={attempt}/h"))
+ada = up_for_second_lands()
+has_his_line_once(ada, second_lands(ada, "--if-unchanged={attempt}/h"))

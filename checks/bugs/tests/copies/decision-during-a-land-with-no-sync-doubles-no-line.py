@@ -1,5 +1,6 @@
 # Input: a held land is kept just as its working copy lands it again, as a change to one file, with no sync in between.
 # Right: its line is in the file once. With CONTROL=1, the decision is over before the second land begins.
-from relanding import *
+from desk import *
 
-has_his_line_once(second_lands(is_wide=False, merges=False))
+ada = up_for_second_lands()
+has_his_line_once(ada, second_lands(ada, is_wide=False, merges=False))

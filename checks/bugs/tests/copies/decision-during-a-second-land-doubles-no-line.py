@@ -4,9 +4,10 @@ What is right: at every offset between the two, each of his lines ends in its fi
 With CONTROL=1, the decision is over before the second land begins.
 """
 
-from relanding import *
+from desk import *
 
-for f, g, copy, output in second_lands():
+ada = up_for_second_lands()
+for f, g, copy, output in second_lands(ada):
     said = [output.split()[0]]
     if said != ["Landed"]:
         if cli("sync", "--merge", cwd=copy)["merge"]:

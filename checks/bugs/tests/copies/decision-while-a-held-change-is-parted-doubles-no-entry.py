@@ -1,12 +1,13 @@
 # Input: Bob's held change has an entry of a list, and an edit that nobody contests. He parts it with `--each-file`, just as Ada keeps it.
 # Right: at every offset between the two, each of those lines is in its file once.
-from relanding import *
+from desk import *
 
+ada = up_for_second_lands()
 create(ada, {".ogvrules": "*.list=all\n"})
 for attempt in range(10):
     f, g, entries, copy = f"{attempt}/f", f"{attempt}/g", f"{attempt}/a.list", ROOT / f"copy{attempt}"
     create(ada, dict.fromkeys([f, g, entries], "1\n"))
-    cli("clone", nodes[0]["url"], copy, "--only", attempt, who="bob")
+    cli("clone", up.nodes[0]["url"], copy, "--only", attempt, who="bob")
     ada.land(ada.read(f).append("ADA\n"), message="Ada")
     for path in f, g, entries:
         put(copy / path, "1\nBOB\n")

@@ -1,9 +1,9 @@
 # Input: Ann adds a record after the first with `replace`. From an older read, Bob turns `enabled` off in the second record.
 # Wrong: both are "landed" and there is no conflict, but Ann's new record is off and the second is still on. Her replace was made by a diff, which slid.
 # Right: the second record is off, as when Ann gives the same lines to `splice` (CONTROL=1), or else Bob's edit is held.
-from replicas import *
+from clusterlab import *
 
-cluster = Cluster()
+cluster = Cluster(*PATIENT, *ONE)
 ann, bob = cluster.client("ann"), cluster.client("bob")
 record = lambda name, enabled="true": f'[[job]]\nenabled = {enabled}\nretries = 3\nname = "{name}"\n'
 ann.land(ogv.create("jobs.toml", record("first") + record("second")), message="base")

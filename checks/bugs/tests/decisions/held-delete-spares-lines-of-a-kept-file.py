@@ -3,9 +3,9 @@ Ada keeps all of the first, which joins one file to her own. She adds a line to 
 Right: those two have her lines, and not Bob's. The third is gone.
 """
 
-from apart import *
+from clusterlab import *
 
-own, copy = start("xy")
+own, copy = start_apart("xy")
 ada, bob = own.client("ada"), copy.client("bob")
 old = bob.read("x")
 ada.land(ogv.create("joined", "ada\n"), ada.read("x").append("ada\n"), message="ada")

@@ -3,9 +3,9 @@ each edit another line of `new`, and both land. When that is imported, Ada's cha
 Wrong: `new` comes back with only one of the two edits. The other is in no file and no conflict, and the result does not name it.
 Right: both are in the file or in an open conflict. CONTROL=1: only Cy edits it."""
 
-from apart import *
+from clusterlab import *
 
-own, copy = start("xy", "cy", "di")
+own, copy = start_apart("xy", "cy", "di")
 ada, bob = copy.client("ada"), own.client("bob")
 editors = {name: copy.client(name) for name in (["cy"] if CONTROL else ["cy", "di"])}
 x = ada.read("x")

@@ -3,11 +3,11 @@ Before that Cy has moved `new`, deleted it, or edited it. The change is kept; or
 Wrong: `new` is back as Ada made it. Cy's move, delete or edit is nowhere, and no result that should says so.
 Right: Cy's work is in the tree or in an open conflict. CONTROL=1: Bob does not touch `x`, so nothing is voided."""
 
-from apart import *
+from clusterlab import *
 
 # Which of a file's held names is taken can depend on their ids, so each is tried several times.
 cases = [f"{kind}{n}" for kind in ("move", "delete") for n in range(4)] + ["undo0"]
-own, copy = start([f"{case}/{path}" for case in cases for path in "wxy"], "cy")
+own, copy = start_apart([f"{case}/{path}" for case in cases for path in "wxy"], "cy")
 ada, bob = copy.client("ada"), own.client("bob")
 cy = copy.client("cy")
 for case in cases:

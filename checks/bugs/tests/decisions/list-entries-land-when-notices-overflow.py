@@ -1,9 +1,9 @@
 # Input: a node with --cache-mib 16, and `CHANGELOG.md=all` in .ogvrules. Ann and Bob each add a line to 2,000 changelogs, Bob with each_file.
 # Wrong: the node keeps about 1,500 of Bob's entries. The others stay held, and it never comes back to them.
 # Right: all are kept with no bot, as with the default cache (CONTROL=1). The size of a cache should change no answer.
-from replicas import *
+from clusterlab import *
 
-cluster = Cluster(env={} if CONTROL else {"OGV_CACHE_MIB": "16"})
+cluster = Cluster(*PATIENT, *ONE, env={} if CONTROL else {"OGV_CACHE_MIB": "16"})
 ann, bob = cluster.client("ann"), cluster.client("bob")
 paths = [f"package{number}/CHANGELOG.md" for number in range(2000)]
 ann.land(

@@ -4,10 +4,10 @@ Wrong: the first decision makes `new` anew, as another file, which the second do
 tree has the file twice. If it only edited it, the decision is itself held, and the line does not come back.
 Right: the tree is as Ada had it, or a decision is refused. CONTROL=1: Bob does not touch `y`, and the first is only kept."""
 
-from apart import *
+from clusterlab import *
 
 cases = ["edit", "move"]
-own, copy = start([f"{case}/{path}" for case in cases for path in "wxy"])
+own, copy = start_apart([f"{case}/{path}" for case in cases for path in "wxy"])
 ada, bob = copy.client("ada"), own.client("bob")
 for case in cases:
     bob.land(

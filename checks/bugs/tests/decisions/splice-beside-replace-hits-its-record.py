@@ -1,9 +1,9 @@
 # Input: one change of one file. A `replace` adds a record after the first, and a `splice` turns `enabled` off in the second. They do not overlap or touch.
 # Wrong: "landed", but the new record is off and the second is still on. The replace is made by a diff, which slides past the spliced line.
 # Right: python.md says that each edit is about the text as it was read. The second record is off, as when both edits are splices (CONTROL=1).
-from replicas import *
+from clusterlab import *
 
-ann = Cluster().client("ann")
+ann = Cluster(*PATIENT, *ONE).client("ann")
 record = lambda name, enabled="true": f'[[job]]\nenabled = {enabled}\nretries = 3\nname = "{name}"\n'
 ann.land(ogv.create("jobs.toml", record("first") + record("second")), message="base")
 file = ann.read("jobs.toml")

@@ -3,10 +3,10 @@
 # Right: it lands. Only clients of 0.1 are refused.
 import random
 
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "0\n"})
+c.import_files({"a": "0\n"})
 if not CONTROL:
     cli("cluster", "upgrade", c.dir, "--old-clients", "false")
 copy = c.clone("ada")

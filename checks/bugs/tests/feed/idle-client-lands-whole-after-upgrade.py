@@ -1,6 +1,6 @@
 # Input: a client connects to a repository at level 0, and lands. `cluster upgrade` ends, and the same client lands a change to two files, one of them stale.
 # Right: the first is refused with the command to run, and saves nothing. The second is held whole.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE, *restoring("empty-at-level-0"))
 ada, bob = c.client("ada"), c.client("bob")

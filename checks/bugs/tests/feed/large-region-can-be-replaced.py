@@ -2,7 +2,7 @@
 # Without the fix: `cluster replace` fails with no_majority, for ever: that region has two of the four groups, and group 0.
 # Right: the change is made ("losing one region of three blocks no change, with either placement": replication.md).
 
-from oplab import *
+from clusterlab import *
 
 
 def all_ready():

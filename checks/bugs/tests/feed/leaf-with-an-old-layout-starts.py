@@ -4,7 +4,7 @@
 #   it), but nobody gives it the layout. It is `starting` for ever, and its shards are never moved, as it answers.
 # Right: it becomes ready.
 
-from oplab import *
+from clusterlab import *
 
 
 def install(name):

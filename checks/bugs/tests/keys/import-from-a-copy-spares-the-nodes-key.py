@@ -1,10 +1,10 @@
 # Input: a copy is restored and gets `cluster upgrade`, as the manual says. Work is done there, and brought back to the first cluster with `bundle import`.
 # The bug was: the import exits 0, and has revoked the first cluster's own node key. No stale edit can be saved there again. The alarm says to run `cluster upgrade`, which exits 0 and mends nothing.
 # Right: the first cluster goes on working, or the import is refused before it saves anything.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "0\n", "b": "0\n"})
+c.import_files({"a": "0\n", "b": "0\n"})
 cli("cluster", "upgrade", c.dir)
 ada, bob = c.clone("ada"), c.clone("bob")
 cli("bundle", "export", "1.bundle", "--url", c.url())

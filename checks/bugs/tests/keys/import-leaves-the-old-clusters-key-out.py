@@ -5,10 +5,10 @@ import tomllib
 
 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from oplab import *
+from clusterlab import *
 
 old = Cluster(*ONE)
-old.fill({"a": "0\n"})
+old.import_files({"a": "0\n"})
 ada, bob = old.client("ada"), old.client("bob")
 cli("bundle", "export", "first.bundle", "--url", old.url())
 stale = bob.read("a")

@@ -2,10 +2,10 @@
 # Without the fix: MCP is refused in src for good: "ask for a wider one". CONTROL=1 does not use MCP before the widening.
 # Right: it writes there, as her own key does.
 from desk import Mcp
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"docs/a": "old\n"})
+c.import_files({"docs/a": "old\n"})
 key, copy = c.key("ada", "--write", "docs"), c.clone("ada")
 CONTROL or not Mcp(cwd=copy).write("docs/b")["isError"] or unset("MCP does not work at first")
 cli(

@@ -1,10 +1,10 @@
 # Input: an admin narrows an agent's key with `key grant PUBLIC_KEY --read-only`, and widens another's with `key grant PUBLIC_KEY --write docs src`.
 # The bug was: both print "Granted", and `key list` shows the new limits beside the old. Neither has any effect: the first key lands a change, and the second is refused in src.
 # Right: "a key is granted with limits: enforced from its first use". Or the grant is refused, and says that the key must be revoked.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"docs/a": "old\n", "src/b": "old\n"})
+c.import_files({"docs/a": "old\n", "src/b": "old\n"})
 
 
 def lands_after(name, first, second, path):

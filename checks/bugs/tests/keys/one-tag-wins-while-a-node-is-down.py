@@ -1,10 +1,10 @@
 # Input: three regions of three nodes, and east-1 is killed. Two jobs in the east tag different cuts with one name at once.
 # Without the fix: both exit 0, and nobody can ever read at that name. CONTROL=1 kills west-1 instead.
 # Right: one is refused. docs/concepts.md excuses only two regions.
-from oplab import *
+from clusterlab import *
 
 c = Cluster("--nodes", "9", "--regions", "3", "--placement", "global")
-c.fill({"a": "one\n"})
+c.import_files({"a": "one\n"})
 ada, at = c.client("ada"), ("--url", c.url("east-2"))
 cuts = [ada.latest(), ada.land(ada.read("a").write("two\n"), message="two").token]
 c.kill("west-1" if CONTROL else "east-1")

@@ -1,7 +1,7 @@
 # Input: a paused node has a post in its socket, which another has refused for good as its key had expired. The key is renewed, and the change is made again.
 # The node that refused it restarts, the third dies, and the first wakes.
 # Without the fix: it takes the post, and the line is there twice. Right: it is there once. CONTROL=1 wakes it before the renewal.
-from latecopy import *
+from storelab import *
 
 
 def restart_and_kill(c):

@@ -1,9 +1,9 @@
 # Input: Bob has an agent, and an admin renews its key as the manual says. Bob runs `key revoke --sponsor bob`, and then the admin revokes Bob.
 # Wrong: Bob is refused, and the agent goes on writing after both. Right: it is stopped, or the renewal is refused. CONTROL=1 has Bob renew it.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "old\n"})
+c.import_files({"a": "old\n"})
 os.environ["OGV_URL"] = c.url()
 as_bob, bot = ("--key", c.key("bob")), ("--name", "bot", "--agent")
 cli("key", "new", "bot.key", *bot, "--expires", "1h", *as_bob)

@@ -1,10 +1,10 @@
 # Input: an agent's key has --expires. It lands two edits: one is held, and one is in the tree. The key expires, and is renewed as docs/commands.md says. Then a rival contests the second edit.
 # The bug was: `status` and `conflicts --mine` list nothing, and `watch --mine` is silent, though both conflicts are open and name its edits.
 # Right: they are the same key's edits, so all three tell of them.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "old\n", "b": "old\n"})
+c.import_files({"a": "old\n", "b": "old\n"})
 bob = c.clone("bob")
 key, ends = c.key("fixer", "--agent", "--expires", "1h" if CONTROL else "15s"), time.time() + 15.2
 fixer = c.clone("fixer")

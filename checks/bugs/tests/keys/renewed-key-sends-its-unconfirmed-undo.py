@@ -1,11 +1,11 @@
 # Input: Ada's `ogv undo` exits with 75, and says that the next `sync` sends it again. Her `ogv tag` and `ogv key new` exit with 75 too, though they were saved.
 # An admin renews her key. She runs `ogv sync`, and repeats the other two.
 # Without the fix: the undo is never sent, and the repeats fail with final errors. Right: the undo lands, and they succeed. CONTROL=1 does not renew the key.
-from oplab import *
+from clusterlab import *
 from wires import Relay
 
 c = Cluster(*ONE)
-c.fill({"a": "old\n"})
+c.import_files({"a": "old\n"})
 key, copy = c.key("ada", "--expires", "1h"), c.clone("ada")
 put(f"{copy}/a", "mistake\n")
 op = cli("land", "-m", "mistake", cwd=copy)["op"]

@@ -1,10 +1,10 @@
 # Input: a person's key has --expires. She uses `ogv mcp` and grants an agent. Her key expires, and an admin renews it as docs/commands.md says.
 # The bug was: every call of `ogv mcp` fails with 'the key of "ada-mcp" has expired', for good. Renewing her agent is refused: "someone else has granted the key".
 # Right: `ogv mcp` works again, and she can renew the agent that she granted.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "text\n"})
+c.import_files({"a": "text\n"})
 key, ends = c.key("ada", "--expires", "1h" if CONTROL else "15s"), time.time() + 15.2
 as_ada, copy = ("--key", key, "--url", c.url()), c.clone("ada")
 

@@ -1,7 +1,7 @@
 # Input: a lead agent with `--can-grant` grants a worker. Someone runs `key revoke --sponsor lead`.
 # The bug was: it exits 0 with "Revoked 0 agents of lead", and the worker goes on writing. `key list --sponsor lead` is empty.
 # Right: the worker is stopped, or the command fails and says that a sponsor is a person.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
 at = ("--url", c.url())

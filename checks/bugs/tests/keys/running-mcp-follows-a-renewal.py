@@ -2,10 +2,10 @@
 # Without the fix: at the old expiry every call of that server fails, reads too. CONTROL=1 starts it again.
 # Right: it goes on under the new grant.
 from desk import Mcp
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "old\n"})
+c.import_files({"a": "old\n"})
 key, ends = c.key("ada", "--expires", "15s"), time.time() + 15.2
 mcp = Mcp(cwd=(copy := c.clone("ada")))
 mcp.write("b")["isError"] and unset("MCP does not work at first")

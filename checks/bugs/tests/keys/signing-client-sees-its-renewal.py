@@ -1,6 +1,6 @@
 # Input: a Python client signs each change and then sends it, as the manual advises for being sure. Its key is renewed, and the old grant ends. It makes three new changes.
 # Without the fix: each is refused as expired. Right: it goes on under the new grant once a write is refused under the old. CONTROL=1 uses `land`.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
 key, ends = c.key("ada", "--expires", "15s"), time.time() + 15.2

@@ -1,10 +1,10 @@
 # Input: a key has a held edit. An admin widens the key, which has no expiry.
 # The bug was: `status` and `conflicts --mine` list nothing. CONTROL=1 does not widen the key.
 # Right: both list the edit.
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"docs/a": "old\n"})
+c.import_files({"docs/a": "old\n"})
 key, copy, bob = c.key("ada", "--write", "docs"), c.clone("ada"), c.client("bob")
 bob.land(bob.read("docs/a").write("bob\n"), message="bob")
 put(f"{copy}/docs/a", "ada\n")

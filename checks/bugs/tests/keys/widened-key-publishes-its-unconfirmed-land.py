@@ -1,10 +1,10 @@
 # Input: a land of two files is not confirmed, as the cluster has no majority. It comes back, an admin widens the key, and the user lands again.
 # The bug was: the land exits 0, but its change is never published. It ends in a conflict, with no rival. CONTROL=1 does not widen the key.
 # Right: the kept land is sent again and applies.
-from oplab import *
+from clusterlab import *
 
 c = Cluster("--nodes", "3", "--regions", "3", "--placement", "global")
-c.fill({"docs/a": "old\n", "docs/b": "old\n"})
+c.import_files({"docs/a": "old\n", "docs/b": "old\n"})
 key, copy = c.key("ada", "--write", "docs"), c.clone("ada")
 put(f"{copy}/docs/a", "ada\n"), put(f"{copy}/docs/b", "ada\n")
 c.kill("west-1", "north-1")

@@ -1,9 +1,9 @@
 # Input: a text file of 52 MiB. Bob changes one line of it and undoes that. Then he deletes the file and undoes that.
 # Wrong: each undo is refused with invalid, "the file was read without its trace". So the deleted file cannot be brought back.
 # Right: both undos land and the file is as it was, as with a file of 40 MiB (CONTROL=1). Text of up to 64 MiB is kept as lines.
-from replicas import *
+from clusterlab import *
 
-cluster = Cluster()
+cluster = Cluster(*PATIENT, *ONE)
 bob = cluster.client("bob", timeout=100)
 text = "".join(f"{number:0999}\n" for number in range((40 if CONTROL else 52) * 2**20 // 1000))
 bob.land(ogv.create("big.txt", text), message="base")

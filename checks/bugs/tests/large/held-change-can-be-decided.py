@@ -1,9 +1,9 @@
 # Input: Bob changes one line of a text file of 52 MiB, and a small file too. Ann has changed that line, so his change is held.
 # Wrong: keep, keep-all and drop are each refused with unsupported_version, "upgrade the client", and undo is refused too. It stays open for ever.
 # Right: keeping Bob lands both of his edits, as it does with a file of 40 MiB (CONTROL=1).
-from replicas import *
+from clusterlab import *
 
-cluster = Cluster()
+cluster = Cluster(*PATIENT, *ONE)
 ann, bob = cluster.client("ann", timeout=100), cluster.client("bob", timeout=100)
 text = "".join(f"{number:0999}\n" for number in range((40 if CONTROL else 52) * 2**20 // 1000))
 ann.land(ogv.create("big.txt", text), ogv.create("small.txt", "one\n"), message="base")

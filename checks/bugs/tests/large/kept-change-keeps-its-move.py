@@ -1,9 +1,9 @@
 # Input: one change of Bob's moves a text file of 52 MiB and edits a small file to match. Ann has edited the small file, so it is held. `decide` keeps Bob.
 # Wrong: both files are reported as applied, but only the small one changes. The move is in neither the tree nor a conflict. A delete goes the same way.
 # Right: the change is taken whole, as with a file of 40 MiB (CONTROL=1).
-from replicas import *
+from clusterlab import *
 
-cluster = Cluster()
+cluster = Cluster(*PATIENT, *ONE)
 ann, bob = cluster.client("ann", timeout=100), cluster.client("bob", timeout=100)
 text = "".join(f"{number:0999}\n" for number in range((40 if CONTROL else 52) * 2**20 // 1000))
 ann.land(ogv.create("old.csv", text), ogv.create("config", "data = old.csv\n"), message="base")

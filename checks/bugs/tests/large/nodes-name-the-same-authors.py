@@ -1,9 +1,9 @@
 # Input: three nodes. Ann makes a text file of 52 MiB whose last line has no newline, and Bob appends a line. Its authors are read at one token.
 # Wrong: /v1/file on the node that has the file says that Ann wrote her last line, and on the others that Bob did. `ogv blame` says Bob, and a range Ann.
 # Right: all say Ann, as they do with a file of 40 MiB (CONTROL=1). A line keeps its author when it is given a newline.
-from replicas import *
+from clusterlab import *
 
-cluster = Cluster("--nodes", "3", "--regions", "1")
+cluster = Cluster(*PATIENT, "--nodes", "3", "--regions", "1")
 ann, bob = cluster.client("ann", timeout=100), cluster.client("bob", timeout=100)
 count = (40 if CONTROL else 52) * 2**20 // 1000
 ann.land(

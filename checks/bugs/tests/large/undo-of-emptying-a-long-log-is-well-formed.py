@@ -1,9 +1,9 @@
 # Input: a log has grown to 9 MB by appends. Ann empties it by mistake, and undoes that.
 # Wrong: the undo is saved as a malformed edit, which can only be dropped. The result blames "someone else", and the lines do not come back.
 # Right: the lines come back, as with 6 MB (CONTROL=1), or the undo is refused with the true reason and saves nothing.
-from replicas import *
+from clusterlab import *
 
-cluster = Cluster()
+cluster = Cluster(*PATIENT, *ONE)
 ann = cluster.client("ann")
 blocks = [
     "".join(f"{block} {number:0997}\n" for number in range(3000)) for block in range(2 if CONTROL else 3)

@@ -1,9 +1,9 @@
 # Input: Ann regenerates a file of 1 MiB, and 70 stale edits of one line are held against her. One of them is kept, and that decision is undone.
 # Wrong: the 70 are held again, but the edit that brings Ann's text back is malformed, and can only be dropped. The result blames "someone else".
 # Right: Ann's text is back, as with 50 held edits (CONTROL=1). With the brief's 300 agents, a file of 256 KiB is enough.
-from replicas import *
+from clusterlab import *
 
-cluster = Cluster()
+cluster = Cluster(*PATIENT, *ONE)
 ann, bob = cluster.client("ann", timeout=100), cluster.client("bob", timeout=100)
 text = lambda who: "".join(f"{who} {number:095}\n" for number in range(2**20 // 100))
 ann.land(ogv.create("lock", text("old")), message="base")

@@ -4,7 +4,6 @@ The bug was: admission believes the receipt, and saves an operation whose parent
 and every backup that is exported is refused by `replay` and by `--restore`. History is never erased, so that is for good.
 Right: the operation is refused with `missing_parents`, and backups can be restored."""
 
-from forgery import Wire
 from guards import *
 
 cluster = Cluster()

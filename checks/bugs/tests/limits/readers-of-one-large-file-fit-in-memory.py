@@ -5,7 +5,7 @@ import collections
 from concurrent.futures import ThreadPoolExecutor
 
 import ogv
-from oplab import *
+from clusterlab import *
 from signing import NO_ANSWER, Caller
 
 c = Cluster(*ONE)

@@ -4,7 +4,7 @@
 import http.client
 
 import ogv
-from oplab import *
+from clusterlab import *
 from signing import Caller
 
 c, content = Cluster(*ONE), os.urandom(20 << 20)

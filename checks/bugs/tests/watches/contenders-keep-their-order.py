@@ -1,9 +1,9 @@
 # Input: Ann and Cy edit a file, and Dan's older delete of it is held. The conflict is read at one token, before and after a later edit of the file.
 # Wrong: the two answers list the contenders in different orders. Two nodes that are asked at different moments differ in the same way.
 # Right: one answer at one token, as when no later edit lands (CONTROL=1). concepts.md: "the answer is the same on any node, at any time".
-from replicas import *
+from clusterlab import *
 
-cluster = Cluster()
+cluster = Cluster(*PATIENT, *ONE)
 ann, cy, dan = (cluster.client(name) for name in ("ann", "cy", "dan"))
 ann.land(ogv.create("f", "".join(f"{number}\n" for number in range(9))), message="base")
 dan.latest()

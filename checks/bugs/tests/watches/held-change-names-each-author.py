@@ -3,9 +3,9 @@ Wrong: all that waits under a held change is merged into one contender, with the
 shown as Ada's, or Ada's whole change as Cy's. A decider who drops "Ada's change" drops Cy's landed line too.
 Right: each held edit is listed under its own author."""
 
-from apart import *
+from clusterlab import *
 
-own, copy = start("xya", "cy")
+own, copy = start_apart("xya", "cy")
 ada, cy, bob = copy.client("ada"), copy.client("cy"), own.client("bob")
 bob.land(*(bob.read(path).write("bob\n") for path in "xy"), message="bob")
 cy.observe(ada.land(*(ada.read(path).write("ada\n") for path in "xa"), message="ada").token)

@@ -6,9 +6,9 @@ Wrong: a watcher who has seen the loser's change is never told that this file ha
 Right: each file that `diff` lists between two of a watcher's tokens is among the `changes` of that update.
 """
 
-from apart import *
+from clusterlab import *
 
-own, copy = start(["shared.txt", "ada.txt", "bob.txt"])
+own, copy = start_apart(["shared.txt", "ada.txt", "bob.txt"])
 ada, bob = copy.client("ada"), own.client("bob")
 for name, who in (("ada", ada), ("bob", bob)):
     who.land(*(who.read(f"{it}.txt").write(f"by {name}\n") for it in ("shared", name)), message=name)

@@ -6,8 +6,9 @@ Wrong: the watch's `ops` has only the id of the second attempt, which has no edi
 What is right (python.md, "Waiting"): each changed file comes with the `ops` that changed it.
 """
 
-from driver import *
+from clusterlab import *
 
+c = far_regions()
 c.fill({"first": "text\n", "second": "text\n"})  # So the nodes have saved their grant.
 ann, other, bob = c.client("ann", timeout=5), c.client("ann", "west-1"), c.client("bob", "west-1")
 watcher, told = c.client("cy", "west-1"), {}
@@ -21,7 +22,7 @@ def watch():
 
 
 threading.Thread(target=watch, daemon=True).start()
-send_as_its_driver_dies(ann, bob, change)
+send_as_its_driver_dies(c, ann, bob, change)
 landed = other.send(change)
 landed.held and unset("it was held")
 verdict(until(lambda: told == {path: [landed.op] for path in "ab"}, 30), landed.op, told)

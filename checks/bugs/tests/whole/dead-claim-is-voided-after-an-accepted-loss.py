@@ -2,16 +2,16 @@
 # Without the fix: the change stays `pending_change` for good. Right: a node voids it, and it is held. CONTROL=1 leaves out the earlier loss.
 import threading
 
-from oplab import *
+from clusterlab import *
 
 c = Cluster(*ONE)
-c.fill({"a": "1\n", "b": "1\n"})
+c.import_files({"a": "1\n", "b": "1\n"})
 P = f"{c.data('east-1')}/packs"
 if not CONTROL:
     c.admin("down")
     shutil.copytree(P, f"{ROOT}/old")
     c.up()
-    c.fill({"z": "lost\n"})
+    c.import_files({"z": "lost\n"})
     time.sleep(11)
     c.admin("down")
     shutil.rmtree(P)

@@ -2,8 +2,9 @@
 Without the fix: a conflict stays open. Whoever keeps it puts the change into a tree that nobody tested.
 Right: "If the condition fails, the result is not `saved` ... and no conflict is left" (docs/python.md). CONTROL=1: Bob changes nothing, and it lands."""
 
-from driver import *
+from clusterlab import *
 
+c = far_regions()
 c.fill({"src/api": "v1\n", "src/use": "old\n"})
 ann, bob = c.client("ann", timeout=5), c.client("bob", "west-1")
 tested = ann.latest()

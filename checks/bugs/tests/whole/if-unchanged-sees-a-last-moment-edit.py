@@ -2,8 +2,9 @@
 Without the fix: Ann's change is published all the same. No tree ever has it beside the `api` that she tested.
 Right: her change is not saved, as docs/working-copies.md says of `--if-unchanged`."""
 
-from driver import *
+from clusterlab import *
 
+c = far_regions()
 c.fill({f"{n}/api": "def old(): ...\n" for n in range(10)})
 ann, bob, times = c.client("ann"), c.client("bob", "west-1"), []
 

@@ -3,8 +3,9 @@ While the change is in doubt that edit is held, and he tries the next file. Eigh
 Without the fix: it publishes on its old verdict, and Bob's edit is pushed out of the tree.
 Right: Lasting. Bob's edit stays."""
 
-from driver import *
+from clusterlab import *
 
+c = far_regions()
 c.fill({f"f{n}": "old\n" for n in range(70)})
 ann, bob, told = c.client("ann", timeout=60), c.client("bob", "west-1"), []
 edits = [file.write("wide\n") for file in ann.read_many([f"f{n}" for n in range(70)])]

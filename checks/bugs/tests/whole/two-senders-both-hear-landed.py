@@ -4,8 +4,9 @@ Right: both hear that it has landed, and its lines are there once."""
 
 from concurrent.futures import ThreadPoolExecutor
 
-from driver import *
+from clusterlab import *
 
+c = far_regions()
 delays = (0, 0.3, 1, 1.5)
 c.fill({f"{delay}/{name}": "x\n" for delay in delays for name in "ab"})
 ann, worker, held = c.client("ann"), c.client("ann", "west-1"), []

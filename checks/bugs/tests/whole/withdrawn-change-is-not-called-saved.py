@@ -1,8 +1,9 @@
 # Input: Ann's land with `if_unchanged` is not confirmed, as her node dies once the claim is saved. Her key is revoked. She sends the change again, as the error says.
 # Without the fix: she is told `saved=True`, but the change is in neither the tree nor a conflict, and never will be.
 # Right: what is called saved is in one of those. CONTROL=1: the key stays.
-from driver import *
+from clusterlab import *
 
+c = far_regions()
 c.fill({"src/api": "v1\n", "src/use": "old\n"})
 ann, other, bob = c.client("ann", timeout=5), c.client("ann", "west-1"), c.client("bob", "west-1")
 tested = ann.latest()

@@ -11,6 +11,8 @@ directory's handle. A record also has the directory's own times and its untracke
 Ignore rules are applied to those names on every scan, so a changed `.gitignore` invalidates nothing. A land rewrites one record.
 We also weighed a single file with an overlay of changes, and did not build it: LMDB already commits records and state together.
 
+**`status` asks a server by default,** since held work would otherwise go unseen. `--offline` leaves that out. Its gain was not measured by itself.
+
 **No file-system monitor.** One `stat` a file is the floor without one. In a profile of `status`, decoding and checksums were about
 3% and nearly all the rest was the kernel. So we match Git's CPU time and cannot halve it. Naming the file in a land skips the scan.
 

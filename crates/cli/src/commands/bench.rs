@@ -67,6 +67,8 @@ pub struct Args {
     #[arg(long, value_name = "N", requires = "beside")]
     beside_files: Option<u32>,
     /// Leave out the final comparison of the regions' digests and of the count of operations
+    // It spares each region the hashing of all changed files. It is off because a diverged region would go unseen.
+    // Use it for a profile, or for a load that something else checks. See `journal/full-run.md`.
     #[arg(long)]
     no_digests: bool,
     /// Give the figures for this stretch too, in seconds from the start; may be repeated

@@ -29,6 +29,8 @@ pub struct Args {
     #[arg(long, value_name = "TEXT")]
     prefix: Option<String>,
     /// Run so many tests at once, each in a copy of its own, to find a branch at fault sooner
+    // It gains rounds in the search of a failed batch, which was not measured by itself. It is off because tests that
+    // share a port or a file would fail each other. Use it if they do not. See `journal/the-gate-and-the-queue.md`.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=256))]
     jobs: u16,
     /// End once no branch is ready

@@ -30,6 +30,8 @@ pub struct Args {
     #[arg(short, long, visible_alias = "porcelain")]
     short: bool,
     /// Ask no server, so conflicts are not shown
+    // It saves a connection and a call, which was not measured by itself. It is off because held work would go unseen.
+    // Use it in a shell's prompt, or with no network. See `journal/working-copy-index.md`.
     #[arg(long)]
     offline: bool,
 }

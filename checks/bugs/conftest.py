@@ -1,5 +1,6 @@
 """Makes each script a test. It exits with 0 if all is right, 1 on its bug, and 2 if it could not set the scene."""
 
+import fcntl
 import os
 import subprocess
 import sys
@@ -90,3 +91,19 @@ def pytest_collect_file(file_path, parent):
     """A script is run, and never imported, also if the command line names it."""
     usual = yield
     return [ScriptFile.from_parent(parent, path=file_path)] if is_script(file_path) else usual
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtestloop():
+    """`LANES` divides the cores into equal shares, and each worker keeps to one.
+
+    The workers of the first wait until nobody holds a lock on the file that `FIRST_LANE_LOCK` names.
+    """
+    if worker := os.environ.get("PYTEST_XDIST_WORKER"):
+        lanes, cores = int(os.environ.get("LANES", "1")), sorted(os.sched_getaffinity(0))
+        lane, size = int(worker.removeprefix("gw")) % lanes, len(cores) // lanes
+        os.sched_setaffinity(0, cores[lane * size :][:size])
+        if lane == 0 and (path := os.environ.get("FIRST_LANE_LOCK")):
+            with open(path) as lock:
+                fcntl.flock(lock, fcntl.LOCK_SH)
+    return (yield)

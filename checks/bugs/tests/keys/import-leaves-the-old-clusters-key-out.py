@@ -4,8 +4,8 @@
 import tomllib
 
 import blake3
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from clusterlab import *
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 old = Cluster(*ONE)
 old.import_files({"a": "0\n"})

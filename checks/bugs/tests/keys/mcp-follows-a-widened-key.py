@@ -1,8 +1,8 @@
 # Input: a person whose key may write docs has used `ogv mcp`. An admin widens her key to src, and she starts MCP again.
 # Without the fix: MCP is refused in src for good: "ask for a wider one". CONTROL=1 does not use MCP before the widening.
 # Right: it writes there, as her own key does.
-from desk import Mcp
 from clusterlab import *
+from desk import Mcp
 
 c = Cluster(*ONE)
 c.import_files({"docs/a": "old\n"})

@@ -1,8 +1,8 @@
 # Input: `ogv mcp` runs for a person whose key expires. Before it does, an admin renews her key.
 # Without the fix: at the old expiry every call of that server fails, reads too. CONTROL=1 starts it again.
 # Right: it goes on under the new grant.
-from desk import Mcp
 from clusterlab import *
+from desk import Mcp
 
 c = Cluster(*ONE)
 c.import_files({"a": "old\n"})

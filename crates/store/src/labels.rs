@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ogv_core::Position;
 
 /// For some seconds of a busy group's packs.
-const MOST_BYTES: usize = 1 << 20;
+const MOST_BYTES: usize = 4 << 20;
 const BYTES_PER_ENTRY: usize = 96;
 
 #[derive(Default)]

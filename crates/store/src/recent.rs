@@ -6,6 +6,11 @@ use std::sync::Arc;
 
 use ogv_core::{Pack, Position, StreamId};
 
+/// Those who decide a conflict ask for its operations within so many milliseconds. In a busy group, packs that are
+/// younger may take some times the limit.
+const YOUNG_MS: u64 = 3000;
+const STRETCH: usize = 6;
+
 pub struct Recent {
     packs: BTreeMap<Position, Arc<Pack>>,
     oldest_first: VecDeque<Position>,
@@ -24,13 +29,16 @@ impl Recent {
     }
 
     pub fn add(&mut self, pack: Arc<Pack>) {
-        let (position, weight_added) = (pack.position, weight(&pack));
+        let (position, weight_added, now) = (pack.position, weight(&pack), pack.time);
         if self.packs.insert(position, pack).is_none() {
             self.bytes += weight_added;
             self.oldest_first.push_back(position);
         }
         while self.bytes > self.limit
-            && let Some(oldest) = self.oldest_first.pop_front()
+            && let Some(oldest) = self.oldest_first.pop_front_if(|oldest| {
+                let age = self.packs[oldest].time.zip(now).map(|(then, now)| then.abs_diff(now));
+                self.bytes / STRETCH > self.limit || age.is_none_or(|age| age > YOUNG_MS)
+            })
         {
             self.bytes -= self.packs.remove(&oldest).map_or(0, |pack| weight(&pack));
         }

@@ -66,9 +66,14 @@ impl Cut {
         if self.is_empty() {
             return self.0.clone_from(&other.0);
         }
+        self.join_ascending(other.iter());
+    }
+
+    /// Adds packs that come by ascending stream, with at most one of each.
+    pub fn join_ascending(&mut self, positions: impl Iterator<Item = Position>) {
         // Two cuts mostly list the same streams, so each is first looked for just after the last.
         let mut next = 0;
-        for position in other.iter() {
+        for position in positions.filter(|position| position.number > 0) {
             if self.0.get(next).is_none_or(|own| own.stream != position.stream) {
                 next += self.0[next..].partition_point(|own| own.stream < position.stream);
             }

@@ -3,6 +3,7 @@
 //! The first page of a stream starts with all that its first pack depends on, dead streams included. Each later
 //! page starts with what has been added since that pack. So two pages give any pack's base.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 
 use super::Tick;
 use crate::storage::{Key, Storage, decode, varint};
@@ -31,9 +33,12 @@ struct Page {
     /// For each pack, the sums of those three up to it.
     #[serde(skip)]
     sums: Vec<Sums>,
-    /// How far its last pack is in each of `streams`.
+    /// How far its last pack is in each stream, by ascending stream, with the place of that among `streams`.
     #[serde(skip)]
-    ends: Vec<u64>,
+    ends: Vec<(Position, Option<u32>)>,
+    /// The other way: the place in `ends` of each of `streams`.
+    #[serde(skip)]
+    ranks: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -50,9 +55,12 @@ fn steps_in(mut steps: &[u8]) -> impl Iterator<Item = (usize, u64)> {
 impl Page {
     /// Brings what is not saved up to date with the rest.
     fn sum_up(&mut self) {
-        let (mut sums, known) = (self.sums(usize::MAX), self.ends.len());
-        self.ends.extend(self.streams[known..].iter().map(|&stream| self.start.get(stream)));
-        steps_in(&self.steps[sums.steps..]).for_each(|(column, packs)| self.ends[column] += packs);
+        if self.sums.is_empty() || self.ranks.len() < self.streams.len() {
+            self.rank_streams();
+        }
+        let mut sums = self.sums(usize::MAX);
+        steps_in(&self.steps[sums.steps..])
+            .for_each(|(column, packs)| self.ends[self.ranks[column]].0.number += packs);
         for (&(later, steps), time) in self.packs.iter().zip(&self.times).skip(self.sums.len()) {
             sums =
                 Sums { tick: sums.tick + later, steps: sums.steps + steps as usize, time: sums.time + time };
@@ -60,18 +68,31 @@ impl Page {
         }
     }
 
+    fn rank_streams(&mut self) {
+        let known = self.start.iter().chain(self.ends.iter().map(|(last, _)| *last));
+        let mut ends = BTreeMap::new();
+        known.for_each(|last| _ = ends.insert(last.stream, (last, None)));
+        for (column, &stream) in (0..).zip(&self.streams) {
+            ends.entry(stream).or_insert((Position { stream, number: 0 }, None)).1 = Some(column);
+        }
+        self.ends = ends.into_values().collect();
+        let rank = |stream: &StreamId| self.ends.partition_point(|(last, _)| last.stream < *stream);
+        self.ranks = self.streams.iter().map(rank).collect();
+    }
+
     /// Up to the pack at this place in the page, or else its last.
     fn sums(&self, place: usize) -> Sums {
         self.sums.get(place).or(self.sums.last()).copied().unwrap_or_default()
     }
 
-    /// As of the pack at this place. It goes back from the end, as most tokens are recent.
-    fn cut(&self, place: usize) -> Cut {
-        let mut numbers = self.ends.clone();
-        steps_in(&self.steps[self.sums(place).steps..]).for_each(|(column, packs)| numbers[column] -= packs);
-        let mut cut = self.start.clone();
-        cut.extend(self.streams.iter().zip(numbers).map(|(&stream, number)| Position { stream, number }));
-        cut
+    /// Adds to `cut` what the pack at this place depends on. It goes back from the end, as most tokens are recent.
+    fn join_into(&self, place: usize, cut: &mut Cut) {
+        let mut later: SmallVec<[u64; 32]> = smallvec![0; self.streams.len()];
+        steps_in(&self.steps[self.sums(place).steps..]).for_each(|(column, packs)| later[column] += packs);
+        cut.join_ascending(self.ends.iter().map(|&(last, column)| Position {
+            number: last.number - column.map_or(0, |column| later[column as usize]),
+            ..last
+        }));
     }
 
     fn tick(&self, place: usize) -> Tick {
@@ -106,13 +127,14 @@ struct Open {
 }
 
 impl Open {
-    fn new(number: u64, page: Page, first: Arc<Page>) -> Open {
-        let later = page.cut(PACKS_PER_PAGE as usize);
-        let column = |last: Position| {
-            let place = page.streams.iter().position(|&stream| stream == last.stream);
-            Column { last, first: first.start.get(last.stream), place }
+    fn new(number: u64, mut page: Page, first: Arc<Page>) -> Open {
+        page.sum_up();
+        let column = |&(last, place): &(Position, Option<u32>)| Column {
+            last,
+            first: first.start.get(last.stream),
+            place: place.map(|it| it as usize),
         };
-        let columns = Vec::from_iter(later.iter().map(column));
+        let columns = Vec::from_iter(page.ends.iter().map(column));
         let added = columns.iter().map(|column| column.last.number.saturating_sub(column.first));
         let base = first.start.iter().map(|last| last.number).chain(added).sum();
         Open {
@@ -249,15 +271,21 @@ impl Bases {
 
     /// All that an applied pack depends on in other streams.
     pub fn of(&self, position: Position) -> Result<Cut> {
+        let mut base = Cut::default();
+        self.join_into(position, &mut base).map(|()| base)
+    }
+
+    /// Adds that to `cut`.
+    pub fn join_into(&self, position: Position, cut: &mut Cut) -> Result<()> {
         if position.number == 0 {
-            return Ok(Cut::default());
+            return Ok(());
         }
-        let mut base = self.with_page(position, Page::cut)?;
+        self.with_page(position, |page, place| page.join_into(place, cut))?;
         match self.open.read().get(&position.stream) {
-            Some(open) => base.join(&open.first.start),
-            None => base.join(&self.load(position.stream, 0, 1)?.start),
+            Some(open) => cut.join(&open.first.start),
+            None => cut.join(&self.load(position.stream, 0, 1)?.start),
         }
-        Ok(base)
+        Ok(())
     }
 
     pub fn tick(&self, position: Position) -> Result<Tick> {

@@ -98,7 +98,7 @@ impl Timeline {
         self.snapshots.get_or_insert_with(&token.packs, || {
             let (mut cut, mut lower, mut upper) = (token.packs.clone(), now.lower, 0);
             for last in token.packs.iter() {
-                cut.join(&self.bases.of(last)?);
+                self.bases.join_into(last, &mut cut)?;
                 upper = upper.max(self.bases.tick(last)?);
             }
             for Position { stream, .. } in now.cut.beyond(&cut).iter() {

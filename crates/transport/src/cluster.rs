@@ -69,7 +69,7 @@ pub(crate) struct Shared {
     pub(crate) crowd: Arc<Crowd>,
     heard: Arc<Heard>,
     /// By the hash of a path. Only a hint.
-    shards: Arc<RwLock<FxHashMap<u64, Shard>>>,
+    shards: Arc<RwLock<Whereabouts>>,
     pub(crate) authors: Arc<KnownAuthors>,
 }
 
@@ -134,6 +134,13 @@ async fn first_welcome(
             outcome => return outcome,
         }
     }
+}
+
+/// Paths and directories are known by their hashes.
+#[derive(Default)]
+struct Whereabouts {
+    of_path: FxHashMap<u64, Shard>,
+    look_ups: FxHashMap<u64, u8>,
 }
 
 impl Cluster {
@@ -256,13 +263,24 @@ impl Cluster {
     }
 
     pub(crate) fn shard_of(&self, path: &RepoPath) -> Option<Shard> {
-        self.0.shards.read().get(&FxBuildHasher.hash_one(path)).copied()
+        self.0.shards.read().of_path.get(&FxBuildHasher.hash_one(path)).copied()
+    }
+
+    /// Notes that a path in `directory` has to be looked up, and says whether that is the second.
+    pub(crate) fn is_worth_listing(&self, directory: &RepoPath) -> bool {
+        let look_ups = &mut self.0.shards.write().look_ups;
+        if look_ups.len() >= ROUTED_PATHS {
+            look_ups.clear();
+        }
+        let count = look_ups.entry(FxBuildHasher.hash_one(directory)).or_default();
+        *count = count.wrapping_add(1);
+        *count == 2
     }
 
     pub(crate) fn remember_shard(&self, path: &RepoPath, shard: Shard) {
         if self.0.network.is_some() && self.0.routes.read().has_choice() && self.shard_of(path) != Some(shard)
         {
-            let mut shards = self.0.shards.write();
+            let shards = &mut self.0.shards.write().of_path;
             if shards.len() >= ROUTED_PATHS {
                 shards.clear();
             }

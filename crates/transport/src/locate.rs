@@ -2,7 +2,7 @@
 //!
 //! Any node would fetch the file from the right one. But that takes the cluster about eight packets and sends the
 //! bytes twice, and asking first takes three. It is not worth a round trip from afar, nor new connections for a
-//! process that is about to end.
+//! process that is about to end. Whoever reads two files of a directory is likely to read more, and so asks about the rest.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -29,16 +29,21 @@ impl Client {
         if unknown.is_empty() || self.cluster.0.lookups.fetch_add(1, Relaxed) < SHORT_LIFE {
             return;
         }
-        let request =
-            Request { token: Default::default(), exact: false, call: Call::Shards(unknown.clone()) };
+        let directories = unknown.iter().filter_map(|path| path.directories().last());
+        let directories =
+            directories.filter(|it| self.cluster.is_worth_listing(it)).take(Call::DIRECTORIES).collect();
+        let request = Request {
+            token: Default::default(),
+            exact: false,
+            call: Call::Shards { paths: unknown, directories },
+        };
         // Without an answer the read is only passed on.
         if let Ok(Reply::Shards(shards)) =
             Box::pin(self.without_retries().with_timeout(PATIENCE.min(self.timeout)).request(request))
                 .await
                 .map(|it| it.reply)
         {
-            let found = unknown.iter().zip(shards).filter_map(|(path, shard)| Some((path, shard?)));
-            found.for_each(|(path, shard)| self.cluster.remember_shard(path, shard));
+            shards.iter().for_each(|(path, shard)| self.cluster.remember_shard(path, *shard));
         }
     }
 }

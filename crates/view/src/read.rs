@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ogv_core::api::{Changed, Content, FileAnswer, OPERATIONS_PER_CHANGE, Page, Reading, Target};
 use ogv_core::{
     Edit, EditId, Entry, FileId, FileView, ImageUpdate, ImageVersion, OpId, Patch, Piece, RepoPath, Result,
-    Role, Step, TrackKind, Wanted, WantedConflicts, fail, limits,
+    Role, Shard, Step, TrackKind, Wanted, WantedConflicts, fail, limits,
 };
 use ogv_reduce::ImageState;
 
@@ -36,6 +36,23 @@ fn too_large<T>(file: FileId) -> Result<T> {
 impl View {
     pub fn resolve(&self, target: &Target, snapshot: &Snapshot) -> Result<FileId> {
         Ok(self.files.get(self.namespace.find(target, snapshot)?).id)
+    }
+
+    /// For [`Call::Shards`](ogv_core::api::Call::Shards).
+    pub fn shards_at(
+        &self,
+        paths: Vec<RepoPath>,
+        directories: &[RepoPath],
+    ) -> Result<Vec<(RepoPath, Shard)>> {
+        let (now, mut found) = (self.now()?, Vec::new());
+        let is_possible = |path: &RepoPath| path.0.len() <= ogv_core::limits::PATH_BYTES;
+        for directory in directories.iter().filter(|it| is_possible(it)) {
+            found.extend(self.namespace.paths.first_beneath(directory)?);
+        }
+        for path in paths.into_iter().filter(is_possible) {
+            found.extend(self.namespace.at_path(&path, &now)?.map(|(ix, _)| (path, ix)));
+        }
+        Ok(found.into_iter().map(|(path, ix)| (path, Shard::of_file(self.files.get(ix).id))).collect())
     }
 
     pub(crate) fn find_served(&self, target: &Target, snapshot: &Snapshot) -> Result<FileIx> {

@@ -99,8 +99,14 @@ pub enum Call {
     Everything,
     /// Answered by `Reply::Answer`.
     Query(super::Query),
-    /// The shard of the file at each path, as far as this node knows now. That only guides the next call.
-    Shards(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<RepoPath>),
+    /// The shard of the file at each path, and of the first files beneath each directory, as far as this node knows now.
+    /// That only guides later calls.
+    Shards {
+        #[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")]
+        paths: Vec<RepoPath>,
+        #[serde(deserialize_with = "codec::cut_short::<{ Call::DIRECTORIES }, _, _, _>")]
+        directories: Vec<RepoPath>,
+    },
     /// `Cut`: the packs that stores hold. Any that the reply's token leaves out have been given up. For admins.
     Stranded,
     /// `Packs`: the first of these that can be read, in the cut or not, and perhaps more. For admins.
@@ -155,6 +161,9 @@ impl Target {
 }
 
 impl Call {
+    /// The most that one [`Call::Shards`] asks about.
+    pub const DIRECTORIES: usize = 4;
+
     /// Reads one file.
     pub fn read(target: Target, wanted: Wanted) -> Self {
         Call::Query(Query::Files {
@@ -168,7 +177,7 @@ impl Call {
         use Call::*;
         let first = |shard: Option<Shard>| shard.map_or(Aim::Any, Aim::Shard);
         match self {
-            Welcome | Cut | UpTo(_) | Shards(_) | Find { .. } | Authors { .. } => (Aim::Any, Pace::Quick),
+            Welcome | Cut | UpTo(_) | Shards { .. } | Find { .. } | Authors { .. } => (Aim::Any, Pace::Quick),
             Save(_) => (Aim::Writer, Pace::Round),
             Latest | Acknowledged | Everything => (Aim::Any, Pace::Round),
             History { target, .. } => (target.aim(), Pace::Sweep),
@@ -245,7 +254,7 @@ pub enum Reply {
     /// To `Latest`: a replica group is cut off or has no majority, or a change with a condition is in doubt, so the token may lack the newest work.
     Incomplete,
     Answer(Answer),
-    Shards(Vec<Option<Shard>>),
+    Shards(Vec<(RepoPath, Shard)>),
 }
 
 impl Reply {

@@ -119,7 +119,7 @@ impl Query {
         let author = |id: OpId| live.view.catalog().author(id);
         Ok(match request.call.clone() {
             Call::Save(_)
-            | Call::Shards(_)
+            | Call::Shards { .. }
             | Call::Query(_)
             | Call::Latest
             | Call::Acknowledged

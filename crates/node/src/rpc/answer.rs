@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use ogv_core::api::{Call, Pace, Query, Reply, Request, Response, Saved, Saving, Target, Welcome};
-use ogv_core::{Code, NodeId, OpId, PublicKey, Result, Shard, SignedLayout, Token, error, fail};
+use ogv_core::api::{Call, Pace, Query, Reply, Request, Response, Saved, Saving, Welcome};
+use ogv_core::{Code, NodeId, OpId, PublicKey, Result, SignedLayout, Token, error, fail};
 use ogv_net::{Lease, Need};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -136,10 +136,10 @@ impl Service {
         };
         self.query.check_token(&request.token)?;
         match &request.call {
-            Call::Shards(paths) => {
-                let (now, paths) = (live.view.now()?, paths.clone());
-                let shard = move |path| live.view.resolve(&Target::Path(path), &now).ok().map(Shard::of_file);
-                let shards = sized(paths.len() << 10, || paths.into_iter().map(shard).collect()).await;
+            Call::Shards { paths, directories } => {
+                let (view, paths, directories) = (live.view.clone(), paths.clone(), directories.clone());
+                let shards =
+                    live.watch(sized(paths.len() << 10, move || view.shards_at(paths, &directories)).await)?;
                 Ok(Response { token: request.token.clone(), reply: Reply::Shards(shards) })
             }
             Call::Query(query) => {

@@ -18,7 +18,7 @@ pub fn of_call(call: &Call, exact: bool) -> &'static str {
         Call::Latest | Call::Acknowledged | Call::Everything => "latest",
         Call::Wait => "wait",
         Call::Authors { .. } => "authors",
-        Call::Shards(_) => "shards",
+        Call::Shards { .. } => "shards",
         Call::Digest | Call::OwnDigest => "digest",
         Call::Welcome => "welcome",
         Call::Status => "status",

@@ -160,7 +160,7 @@ impl Lens for Overlay {
             Call::Query(Q::Files { .. } | Q::Sites { .. } | Q::Notes(_) | Q::Search { .. }) => {
                 return Ok(false);
             }
-            Welcome | Cut | UpTo(_) | Latest | Everything | Wait | Status | Shards(_) => return Ok(true),
+            Welcome | Cut | UpTo(_) | Latest | Everything | Wait | Status | Shards { .. } => return Ok(true),
             Operations { .. } | Find { .. } | Authors { .. } | Grants { .. } | Tags { .. } => {
                 return Ok(true);
             }

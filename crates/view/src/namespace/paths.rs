@@ -17,6 +17,8 @@ use crate::storage::{FileIx, Key, Rows};
 use crate::timeline::Tick;
 
 const CACHED_DIRECTORIES: usize = 1 << 14;
+/// Most directories have fewer files.
+const FEW_PATHS: usize = 60;
 
 /// A file that has claimed some path, and the serial number of the row that says so.
 pub type Claimant = (FileIx, u32);
@@ -217,6 +219,16 @@ impl Paths {
             Ok(if files.len() > most { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
         Ok(stopped.is_none().then_some(files))
+    }
+
+    /// The first few paths that have ever been claimed beneath `directory`, each with its newest claimant.
+    pub fn first_beneath(&self, directory: &RepoPath) -> Result<Vec<(RepoPath, FileIx)>> {
+        let mut found = Vec::new();
+        self.scan(&prefix_of(directory), &[], |path, claimants| {
+            found.extend(claimants.last().map(|&(ix, _)| (RepoPath::new(path), ix)));
+            Ok(if found.len() < FEW_PATHS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        })?;
+        Ok(found)
     }
 
     /// If not, the file has no rival at any cut.

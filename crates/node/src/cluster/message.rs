@@ -93,6 +93,11 @@ pub enum PeerCall {
 }
 
 impl PeerCall {
+    /// Whether it is one of the small reads of which a busy node asks thousands a second.
+    pub fn is_question(&self) -> bool {
+        matches!(self, Self::Ask(..) | Self::Locate { .. } | Self::Fetch(_))
+    }
+
     /// See [`Call::is_long_read`](ogv_core::api::Call::is_long_read).
     pub fn is_long_read(&self) -> bool {
         match self {

@@ -22,9 +22,13 @@ const LONGEST_FOR_DISTANCE: Duration = Duration::from_millis(6);
 const IDLE_SHARE: f64 = 0.6;
 /// There, a hub with many links takes at least so long for each however idle it is, within the same kind of bounds. Else
 /// the ticks of many small nodes would cost more than their operations. See `journal/many-nodes.md`.
-const THRIFTY_PER_LINK: Duration = Duration::from_micros(1500);
-const THRIFTY_SHARE: u32 = 6;
-const LONGEST_THRIFTY: Duration = Duration::from_millis(10);
+const THRIFTY_PER_LINK: Duration = Duration::from_micros(2200);
+const THRIFTY_SHARE: u32 = 4;
+const LONGEST_THRIFTY: Duration = Duration::from_millis(16);
+/// There, a node with no time to spare also leaves this share of the round trip between two packets of questions to one
+/// neighbour, up to a limit.
+const SPACING_SHARE: u32 = 16;
+const LONGEST_SPACING: Duration = Duration::from_millis(4);
 const PERIOD: Duration = Duration::from_millis(250);
 
 pub struct Pace {
@@ -57,6 +61,7 @@ impl Pace {
             let tick = (PER_LINK * links.1).max(LONGEST_FOR_DISTANCE.min(nearest / ROUND_TRIP_SHARE));
             let least = (THRIFTY_PER_LINK * links.1).min(nearest / THRIFTY_SHARE).min(LONGEST_THRIFTY);
             self.nanos.store(tick.mul_f64(IDLE_SHARE + load).max(least).as_nanos() as u64, Relaxed);
+            peers.set_spacing(LONGEST_SPACING.min(nearest / SPACING_SHARE).mul_f64(load));
             sleep(PERIOD).await;
             let now = (Instant::now(), time_spent_working());
             let busy = now.1.saturating_sub(before.1).div_duration_f64(now.0 - before.0);

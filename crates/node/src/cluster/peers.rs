@@ -58,6 +58,8 @@ pub struct Peers {
     round_trips: RwLock<BTreeMap<String, Duration>>,
     /// The nodes whose heartbeats on a feed link are overdue.
     suspects: RwLock<BTreeSet<NodeId>>,
+    /// See [`Peers::set_spacing`].
+    spacing: RwLock<Duration>,
     other_layouts: Mutex<BTreeMap<NodeId, u64>>,
     layouts_differ: Notify,
     pub intents: intents::Intents,
@@ -74,6 +76,7 @@ impl Peers {
             sent_bytes: Counter::default(),
             round_trips: RwLock::default(),
             suspects: RwLock::default(),
+            spacing: RwLock::default(),
             other_layouts: Mutex::default(),
             layouts_differ: Notify::new(),
             intents: Default::default(),
@@ -160,6 +163,11 @@ impl Peers {
         }
     }
 
+    /// Questions for one node's view leave this far apart, so that they share packets.
+    pub fn set_spacing(&self, spacing: Duration) {
+        *self.spacing.write() = spacing;
+    }
+
     pub fn set_suspects(&self, suspects: BTreeSet<NodeId>) {
         *self.suspects.write() = suspects;
     }
@@ -235,15 +243,15 @@ impl Peers {
         let message = codec::encode(&(self.me, to, call));
         self.sent_bytes.add(message.len());
         let is_long_read = call.is_long_read();
+        let spacing = if call.is_question() { *self.spacing.read() } else { Duration::ZERO };
         async move {
             match is_long_read {
                 true => {
-                    let call =
-                        async { link.rpc().await?.call_or_cancel(message.into(), Duration::ZERO).await };
+                    let call = async { link.rpc().await?.call_or_cancel(message.into(), spacing).await };
                     // Boxed, as nearly all calls are short ones.
                     Box::pin(errand::unless_abandoned(call)).await?
                 }
-                false => link.call(message.into()).await,
+                false => link.rpc().await?.call_spaced(message.into(), spacing).await,
             }
         }
     }

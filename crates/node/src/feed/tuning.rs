@@ -15,6 +15,8 @@ pub const LONGEST_WAIT: Duration = Duration::from_secs(20);
 pub const REVIEW: Duration = Duration::from_millis(100);
 /// What is due this soon is done now, as a timer cannot tell the difference.
 pub const TIMER_SLACK: Duration = Duration::from_micros(700);
+/// The most that news waits beyond a tick for the node's own pack to be saved.
+pub const GOOD_MOMENT: Duration = Duration::from_millis(5);
 /// The cluster is idle when no pack has come for this long.
 pub const IDLE_AFTER: Duration = Duration::from_secs(2);
 /// Between two messages on a link that nothing uses.

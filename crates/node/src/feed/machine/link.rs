@@ -285,7 +285,7 @@ impl Machine {
         let rest = |link: &Link| match () {
             () if !link.terms.is_empty() => Duration::ZERO,
             () if link.readers == 0 && link.heard_at == Some(self.now) => tick - tick / 4,
-            () if link.outcomes.is_empty() => tick + tick / 2,
+            () if link.outcomes.is_empty() => tick + (tick / 2).min(tuning::GOOD_MOMENT),
             () => tick,
         };
         let waiting = self.links.values().filter(|link| !link.is_flushing && is_pressing(link));

@@ -20,6 +20,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use ogv_core::{Layout, NodeId, Result};
 use ogv_disk::Disk;
+pub use replica::AsOf;
 pub use restore::Restorer;
 pub use store::{Currency, Store};
 

@@ -90,6 +90,8 @@ pub enum PeerCall {
     Taking(OpId, Duration),
     /// It means to refuse these for good, as their grants have expired.
     Refusing(Vec<OpId>),
+    /// What the seats of its region know to be saved, once its store has this pack.
+    Glance(Position),
 }
 
 impl PeerCall {

@@ -1,6 +1,6 @@
 //! The layout as one node sees it: whom to ask for what, nearest first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::{
@@ -36,6 +36,19 @@ pub struct Topology {
     groups: Vec<Route>,
     /// One node of each other region, by which to measure its distance.
     pub envoys: Vec<NodeId>,
+    /// The other seats of its group, if there are several groups and each has one seat in each of three regions.
+    pub fellows: Vec<NodeId>,
+}
+
+fn fellows(layout: &Layout, me: NodeId) -> Vec<NodeId> {
+    let regions = |group: &Group| BTreeSet::from_iter(group.seats.iter().map(|&id| &layout.node(id).region));
+    let is_even = |own: &&Group| {
+        regions(own).len() == 3
+            && layout.groups.iter().all(|it| it.seats.len() == 3 && regions(it) == regions(own))
+    };
+    let own = layout.seat_of(me).map(|at| &layout.groups[at]).filter(is_even);
+    let own = own.filter(|_| layout.groups.len() > 1 && layout.placement == Placement::Global);
+    own.into_iter().flat_map(|it| &it.seats).copied().filter(|&id| id != me).collect()
 }
 
 impl Topology {
@@ -62,6 +75,7 @@ impl Topology {
             me,
             hash: u32::from_le_bytes(layout.hash().0.as_chunks().0[0]),
             envoys: layout.regions().iter().filter_map(envoy).collect(),
+            fellows: fellows(layout, me),
             awaited_holders: layout.awaited_holders(),
             former,
             nearest: nearest.into(),

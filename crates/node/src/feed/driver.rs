@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::feed::feeds::{Feeds, Handed};
-use crate::feed::machine::{Input, Latest, LinkId, Machine, Output, Wait};
+use crate::feed::machine::{Glimpse, Input, Latest, LinkId, Machine, Output, Wait};
 use crate::feed::message::Entrant;
 use crate::feed::parcel::Parcel;
 use crate::feed::routes::Routes;
@@ -30,6 +30,7 @@ pub enum Request {
     /// The sender is dropped when the link ends.
     Accept(NodeId, Connection, oneshot::Sender<()>),
     Look(Look),
+    Glance(Position, oneshot::Sender<Glimpse>),
     /// With when its checks began.
     Write(Entrant, Instant, oneshot::Sender<Result<Position>>),
 }
@@ -48,8 +49,9 @@ pub struct Driver {
     handed: mpsc::UnboundedSender<Handed>,
     wires: BTreeMap<LinkId, (Wire, Option<oneshot::Sender<()>>)>,
     looks: VecDeque<Look>,
+    glances: BTreeMap<u64, oneshot::Sender<Glimpse>>,
     writes: BTreeMap<u64, oneshot::Sender<Result<Position>>>,
-    /// The last number given to a write or to an accepted link. It is odd.
+    /// The last number given to a write, a glance or to an accepted link. It is odd.
     serial: u64,
     reviewed_at: Instant,
     /// What the routes were made from: the layout's version, and the regions in order of distance.
@@ -63,9 +65,21 @@ impl Driver {
         requests: mpsc::UnboundedReceiver<Request>,
         handed: mpsc::UnboundedSender<Handed>,
     ) -> Self {
-        let (wires, looks, writes, routed_by, inputs) = Default::default();
+        let (wires, looks, glances, writes, routed_by, inputs) = Default::default();
         let reviewed_at = Instant::now();
-        Self { feeds, requests, handed, wires, looks, writes, serial: 1, reviewed_at, routed_by, inputs }
+        Self {
+            feeds,
+            requests,
+            handed,
+            wires,
+            looks,
+            glances,
+            writes,
+            serial: 1,
+            reviewed_at,
+            routed_by,
+            inputs,
+        }
     }
 
     pub async fn run(mut self) {
@@ -117,6 +131,10 @@ impl Driver {
                 self.inputs.push(Input::Wanted(look.before));
                 self.looks.push_back(look);
             }
+            Request::Glance(pack, answer) => {
+                self.glances.insert(self.serial, answer);
+                self.inputs.push(Input::Glance(self.serial, pack));
+            }
             Request::Write(entrant, checked, outcome) => {
                 self.writes.insert(self.serial, outcome);
                 self.inputs.push(Input::Write(self.serial, entrant, checked));
@@ -163,15 +181,18 @@ impl Driver {
     fn answer_looks(&mut self, machine: &Machine, looks_at_all: bool) -> Vec<(Look, Latest)> {
         let is_due = |look: &Look| machine.is_answer_due(look.before, look.began, look.wait);
         let mut due = Vec::from_iter(std::iter::from_fn(|| self.looks.pop_front_if(|look| is_due(look))));
-        if looks_at_all {
+        if looks_at_all
+            || self.looks.front().is_some_and(|first| first.wait == Wait::ForRivals)
+                && self.looks.iter().any(is_due)
+        {
             let (now, later): (VecDeque<_>, _) = self.looks.drain(..).partition(is_due);
             due.extend(now);
             self.looks = later;
         }
         let mut complete = None::<Latest>;
         let answer = |look: Look| {
-            let shared = complete.clone().filter(|_| machine.as_of() >= Some(look.before));
-            let latest = shared.unwrap_or_else(|| machine.latest(look.before));
+            let shared = complete.clone().filter(|_| machine.as_of(look.wait) >= Some(look.before));
+            let latest = shared.unwrap_or_else(|| machine.latest(look.before, look.wait));
             if latest.is_complete && complete.is_none() {
                 complete = Some(latest.clone());
             }
@@ -181,11 +202,14 @@ impl Driver {
     }
 
     fn keep_news(&self, machine: &Machine, now: Instant) {
-        let Some(as_of) = machine.as_of() else { return };
+        let Some(as_of) = machine.as_of(Wait::Briefly) else { return };
         let mut news = self.feeds.news.lock();
         if news.back().is_none_or(|(last, _)| *last + REVIEW / 2 <= as_of) {
             news.retain(|(at, _)| now < *at + FRESH);
-            news.push_back((as_of, Arc::new(self.feeds.losses.without_void(machine.latest(as_of).cut))));
+            news.push_back((
+                as_of,
+                Arc::new(self.feeds.losses.without_void(machine.latest(as_of, Wait::Briefly).cut)),
+            ));
         }
     }
 
@@ -218,6 +242,10 @@ impl Driver {
                 }
             }
             Output::HurryStore => self.feeds.hurry_store(),
+            Output::ReadStore => self.feeds.store_hurried.notify_one(),
+            Output::Glanced(number, found) => {
+                _ = self.glances.remove(&number).zip(found).map(|(answer, found)| answer.send(found))
+            }
             // What a link has seen only grows, so it starts again without the packs that are given up.
             Output::Seal(link, _, entrants) if self.feeds.losses.void_in(&entrants[0].1.seen).is_some() => {
                 self.wires.remove(&link);

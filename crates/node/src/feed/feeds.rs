@@ -16,7 +16,7 @@ use crate::cluster::{Membership, Pace, Peers};
 use crate::feed::ViewFeed;
 use crate::feed::driver::{Driver, Look, Request};
 use crate::feed::losses::Losses;
-use crate::feed::machine::{Input, Latest, LinkId, Machine, Wait};
+use crate::feed::machine::{Glimpse, Input, Latest, LinkId, Machine, Wait};
 use crate::feed::message::Entrant;
 use crate::feed::routes::Routes;
 use crate::feed::shelf::Shelf;
@@ -156,6 +156,13 @@ impl Feeds {
             Ok(latest) => Latest { cut: self.losses.without_void(latest.cut), ..latest },
             Err(_shutting_down) => std::future::pending().await,
         }
+    }
+
+    /// What the seats of this region know to be saved, at a time when this node's store has `pack`. It soon gives up.
+    pub async fn glance(&self, pack: Position) -> Option<Glimpse> {
+        let (answer, answered) = oneshot::channel();
+        self.ask(Request::Glance(pack, answer));
+        answered.await.ok()
     }
 
     /// Whether this process has stood still for a second or more.

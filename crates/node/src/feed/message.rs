@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ogv_core::{Cut, OpId, Position, PublicKey, Result, ShardSet, Signature};
+use ogv_store::AsOf;
 use serde::{Deserialize, Serialize};
 
 use crate::feed::parcel::Parcel;
@@ -18,6 +19,8 @@ pub struct Message {
     pub round: Round,
     /// The groups for which someone waits for this round to come back.
     pub hurried: BTreeSet<u16>,
+    /// Someone waits for it to come back from the seats of this region alone.
+    pub is_glancing: bool,
     /// The sender will speak again within this time.
     pub next_within: Duration,
     pub layout_version: u64,
@@ -47,8 +50,8 @@ pub struct News {
     pub group: u16,
     pub epoch: u64,
     pub standing: Standing,
-    /// All that the group had acknowledged when the subscriber began this round has now been named to it.
-    pub round: Option<Round>,
+    /// All that the group had when the subscriber began each of these rounds has now been named to it.
+    pub as_of: AsOf<Round>,
     pub batch: Batch,
 }
 

@@ -24,7 +24,7 @@ mod wire;
 
 pub use feeds::{Feeds, Handed};
 pub use losses::Losses;
-pub use machine::{LinkId, Wait};
+pub use machine::{Glimpse, LinkId, Wait};
 pub use message::Entrant;
 pub use places::{Places, bytes_of, label_of};
 pub use tuning::Tuning;

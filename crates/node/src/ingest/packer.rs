@@ -228,6 +228,15 @@ impl Packer {
 
     /// Resolves when a majority of some group has the operation on disk: this node's, or else its hub's.
     pub async fn enter(&self, entrant: Entrant, checked: Instant) -> Result<Position> {
+        self.enter_until(Until::Saved, entrant, checked).await
+    }
+
+    /// The same, but if it goes in this node's own stream, that is not yet [saved](Store::saved).
+    pub async fn begin_saving(&self, entrant: Entrant, checked: Instant) -> Result<Position> {
+        self.enter_until(Until::Sealed, entrant, checked).await
+    }
+
+    async fn enter_until(&self, until: Until, entrant: Entrant, checked: Instant) -> Result<Position> {
         let large = Some(entrant.bytes.len()).filter(|&bytes| bytes > INLINE_BYTES);
         let _room = match large {
             Some(bytes) => Some(self.large.acquire_many(bytes.min(LARGE_BYTES) as u32).await),
@@ -247,7 +256,7 @@ impl Packer {
             }
             _ => {}
         }
-        self.wait(Until::Saved, entrant, checked).await
+        self.wait(until, entrant, checked).await
     }
 
     /// Seals the operation in this node's own stream, where it may yet be unsaved. After an error it is not sealed.

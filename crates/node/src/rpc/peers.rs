@@ -100,6 +100,7 @@ impl Service {
                 reply(Ok(()))
             }
             PeerCall::Reached => reply(self.feeds.reached()),
+            PeerCall::Glance(pack) => reply(Ok(self.feeds.glance(pack).await)),
             PeerCall::Publish(plea) => reply(self.claims.testify(plea).await),
             PeerCall::Defers { older, younger } => {
                 self.claims.note_deferral(older, younger);

@@ -223,7 +223,7 @@ fn twelve_nodes_keep_to_their_budgets() {
         12,
         [
             [2.3, 0.5, 114.0, 7150.0, 1190.0, 297.0, 3.4],
-            [5.8, 4.5, 165.0, 23800.0, 4030.0, 966.0, 27.6],
+            [5.8, 5.8, 165.0, 23800.0, 3700.0, 966.0, 27.6],
             [8.1, 5.9, 141.0, 27700.0, 4210.0, 1060.0, 50.0],
             // A watcher's allocations are a small difference of two large counts: 1% of the idle one is 7 for each.
             [1.1, 0.5, 1.0, 158.0, 11.7, 19.8, 0.0],

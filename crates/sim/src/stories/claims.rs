@@ -6,6 +6,7 @@ use futures::TryStreamExt;
 use ogv_client::{Plan, Wish};
 use ogv_core::api::Target;
 use ogv_core::{Basis, Code, ConflictKind, OpId, Step, Wanted, WantedConflicts};
+use rand::prelude::*;
 
 use super::late::{start, writing};
 use super::*;
@@ -173,17 +174,78 @@ fn of_two_rivals_one_is_held_whichever_messages_are_late() {
     }
 }
 
+/// Nodes 0 to 2 are one group, and 3 to 5 the other. Some ways between them stand still, each from its own moment on.
 #[test]
-fn a_change_takes_two_round_trips_in_a_cluster_of_one_group() {
-    let (mut world, clients) = start(3, 3, Placement::Global);
-    let mut time_for = |paths, text| {
-        let (parcel, began) = (world.sign(0, &clients[0], paths, text), world.now);
-        assert!(!world.deliver(0, &clients[0], &parcel));
-        world.now - began
-    };
-    let [_, edit, change] =
-        [time_for(&["f", "g"], "first"), time_for(&["f"], "edit"), time_for(&["f", "g"], "change")];
-    assert!(2 * change < 5 * edit, "{edit} ms for an edit, and {change} for a change");
+fn of_two_rivals_in_different_groups_one_is_held_whichever_messages_are_late() {
+    // The vote for the first is late, and so is the second's way into the first's region.
+    let mut orders = vec![(
+        [0_u16, 5],
+        vec![
+            (0, Some((0, 2))),
+            (0, Some((1, 0))),
+            (0, Some((1, 2))),
+            (0, Some((4, 3))),
+            (0, Some((5, 3))),
+            (60, None),
+        ],
+    )];
+    let mut random = StdRng::seed_from_u64(1);
+    orders.resize_with(60, || {
+        let drivers = [random.gen_range(0..3), random.gen_range(3..6)];
+        let mut events = vec![(random.gen_range(0..60), None)];
+        events.resize_with(random.gen_range(1..10), || {
+            (random.gen_range(0..15), Some((random.gen_range(0..6), random.gen_range(0..6))))
+        });
+        events.shuffle(&mut random);
+        (drivers, events)
+    });
+    for (drivers, events) in orders {
+        let (mut world, clients) = start(6, 3, Placement::Global);
+        let first = world.sign(0, &clients[0], &["a", "b"], "first");
+        assert!(!world.deliver(0, &clients[0], &first));
+        let changes = ["one", "two"].map(|text| world.sign(0, &clients[0], &["f", "g"], text));
+        let land = |world: &mut World, rival: usize| {
+            let region = usize::from(drivers[rival] % 3);
+            let (client, change) = (clients[region].on_node(NodeId(drivers[rival])), changes[rival].clone());
+            world.spawn(region, async move { Ok(client.deliver(&change).await?.held) })
+        };
+        let mut landings = vec![land(&mut world, 0)];
+        for &(pause, way) in &events {
+            world.run_for(pause);
+            match way {
+                Some((from, to)) => world.block(NodeId(from), NodeId(to)),
+                None => landings.push(land(&mut world, 1)),
+            }
+        }
+        world.run_for(300);
+        world
+            .network
+            .blocked
+            .retain(|&(from, to)| (from, to) != (world.machines[1].site, world.machines[0].site));
+        world.run_for(150);
+        world.network.blocked.clear();
+        let are_held = Vec::from_iter(landings.into_iter().map(|it| world.finish("a rival", it).unwrap()));
+        let steps = changes.map(|change| world.attempts(0, &clients[0], change.op()).concat());
+        let story = format!("drivers {drivers:?}, {events:?}");
+        assert_ne!(are_held[0], are_held[1], "{story}");
+        assert_eq!(are_held, steps.map(|it| !it.contains(&Step::Publish)), "{story}");
+    }
+}
+
+#[test]
+fn a_change_takes_two_round_trips() {
+    for (nodes, distance) in [(3, 30), (6, 80), (9, 80)] {
+        let (mut world, clients) = start(nodes, 3, Placement::Global);
+        world.network.distance = distance;
+        let mut time_for = |paths, text| {
+            let (parcel, began) = (world.sign(0, &clients[0], paths, text), world.now);
+            assert!(!world.deliver(0, &clients[0], &parcel));
+            world.now - began
+        };
+        let [_, edit, change] =
+            [time_for(&["f", "g"], "first"), time_for(&["f"], "edit"), time_for(&["f", "g"], "change")];
+        assert!(2 * change < 5 * edit, "{edit} ms for an edit, and {change} for a change, on {nodes} nodes");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use ogv_core::periods::SEAT_SILENCE;
 use ogv_core::{NodeId, Position, StreamId};
 
 use super::Call;
-use super::vouching::Witness;
+use super::vouching::Witnesses;
 use crate::message::Report;
 use crate::record::Record;
 
@@ -21,7 +21,7 @@ pub struct Link {
     pub holder: usize,
     pub seated: bool,
     pub session: Session,
-    pub witness: Witness,
+    pub witnesses: Witnesses,
     /// About the least round trip of late: it falls at once, and rises slowly.
     pub distance: Duration,
     /// Own records that wait to be pushed together, at `push_at`.
@@ -76,7 +76,7 @@ impl Link {
             holder,
             seated,
             session: Session::default(),
-            witness: Witness::default(),
+            witnesses: Witnesses::default(),
             distance: Duration::MAX,
             gathered: Vec::new(),
             push_at: now,
@@ -99,6 +99,12 @@ impl Link {
         self.session.held.get(&stream).copied().unwrap_or(0)
     }
 
+    /// The last that they hold of each stream which their node has written.
+    pub fn own_packs(&self) -> impl Iterator<Item = Position> {
+        let own = self.session.held.range(StreamId::new(self.node, 0)..=StreamId::new(self.node, u64::MAX));
+        own.map(|(&stream, &number)| Position { stream, number })
+    }
+
     /// Whether they lacked a pack even after it was saved. A report from before that proves nothing.
     pub fn lacks_saved(&self, pack: Position) -> bool {
         self.holds(pack.stream) < pack.number
@@ -116,7 +122,7 @@ impl Link {
     pub fn end_session(&mut self) {
         self.session = Session::default();
         // What it held then may be gone, and would never come.
-        self.witness.forget_awaited();
+        self.witnesses.forget_awaited();
         self.report_now();
     }
 

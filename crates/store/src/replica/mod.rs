@@ -21,6 +21,8 @@ pub use crossing::Crossing;
 use joining::Standing;
 use link::Link;
 use ogv_core::{Cut, Group, NodeId, Position, StreamId};
+pub use vouching::AsOf;
+use vouching::Witness;
 use writing::Own;
 
 use crate::Tuning;
@@ -137,7 +139,9 @@ pub struct Replica {
     unannounced: BTreeSet<StreamId>,
     /// Other writers' streams, with packs here that are not known to be saved.
     undecided: BTreeSet<StreamId>,
-    as_of: Option<Duration>,
+    as_of: AsOf<Duration>,
+    /// What this holder proves by itself.
+    witness: Witness,
     /// All that any peer has said it holds, and that may have been acknowledged.
     claimed: Cut,
     /// When the answer to a fetch was last seen to be on its way.
@@ -179,7 +183,8 @@ impl Replica {
             busy: BTreeSet::new(),
             unannounced: BTreeSet::new(),
             undecided: BTreeSet::new(),
-            as_of: None,
+            as_of: AsOf::default(),
+            witness: Witness::default(),
             claimed: Cut::default(),
             arrived_at: None,
             given_up: Vec::new(),

@@ -4,17 +4,63 @@
 //! a majority of ready seats held after that time. A seat that is recovering may have lost its share, so it counts
 //! only if every seat does. The answers to pushes and reports say all this already, and it takes no further message.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ogv_core::Position;
 use ogv_core::api::Health;
+use ogv_core::{Position, StreamId};
+use serde::{Deserialize, Serialize};
 
-use super::{Output, Replica, needed};
+use super::{Output, Replica, Stream, needed};
 use crate::message::Word;
 
 /// Answers that are kept until their packs have come. A holder that is further behind skips some.
 const AWAITED: usize = 64;
+
+/// The last times as of which someone has all of a group's packs, in three senses. See "Packs that cross" in
+/// `docs/replication.md` for the use of the last two.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AsOf<T> {
+    pub acknowledged: Option<T>,
+    /// All that a majority held, even if its writer did not know that yet.
+    pub saved: Option<T>,
+    /// All that a ready seat of this region had voted for or knew to be saved. With it comes a hash of the incarnations
+    /// that this seat knew.
+    pub nearby: Option<(T, u64)>,
+}
+
+impl<T> Default for AsOf<T> {
+    fn default() -> Self {
+        Self { acknowledged: None, saved: None, nearby: None }
+    }
+}
+
+impl<T: Copy + Ord> AsOf<T> {
+    pub fn and_then<U>(self, convert: impl Fn(T) -> Option<U>) -> AsOf<U> {
+        AsOf {
+            acknowledged: self.acknowledged.and_then(&convert),
+            saved: self.saved.and_then(&convert),
+            nearby: self.nearby.and_then(|(time, seats)| Some((convert(time)?, seats))),
+        }
+    }
+
+    pub fn join(&mut self, other: Self) {
+        self.acknowledged = self.acknowledged.max(other.acknowledged);
+        self.saved = self.saved.max(other.saved);
+        self.nearby = self.nearby.max(other.nearby);
+    }
+
+    pub fn nearby_time(&self) -> Option<T> {
+        self.nearby.map(|(time, _)| time)
+    }
+}
+
+/// What one seat's answers prove of the packs that were acknowledged, and of those that were saved.
+#[derive(Default)]
+pub struct Witnesses {
+    acknowledged: Witness,
+    saved: Witness,
+}
 
 /// What one seat's answers prove.
 #[derive(Default)]
@@ -26,9 +72,29 @@ pub struct Witness {
     ready: Option<Duration>,
 }
 
-impl Witness {
+impl Witnesses {
     pub fn forget_awaited(&mut self) {
-        self.awaited.clear();
+        self.acknowledged.awaited.clear();
+        self.saved.awaited.clear();
+    }
+}
+
+impl Witness {
+    fn hear(&mut self, at: Duration, word: Word, lacking: impl Iterator<Item = Position>) {
+        if word > Word::None && self.awaited.len() < AWAITED {
+            self.awaited.push_back((at, word, lacking.collect()));
+        }
+    }
+
+    /// Says whether it proves more now.
+    fn review(&mut self, streams: &BTreeMap<StreamId, Stream>, given_up: &[Position]) -> bool {
+        let is_here = |pack: &Position| streams[&pack.stream].announced >= needed(given_up, *pack).number;
+        let before = self.awaited.len();
+        while let Some((at, word, _)) = self.awaited.pop_front_if(|it| it.2.iter().all(is_here)) {
+            self.serving = self.serving.max(Some(at));
+            self.ready = self.ready.max((word == Word::Ready).then_some(at));
+        }
+        self.awaited.len() < before
     }
 }
 
@@ -44,38 +110,51 @@ impl Replica {
         }
     }
 
-    /// The frontier holds all that the group had acknowledged before this time.
-    pub fn as_of(&mut self, now: Duration) -> Option<Duration> {
-        let own = |least: Word| self.is_seated().then(|| (self.word() >= least).then_some(now));
-        let seats = || self.links.iter().filter(|link| link.seated).map(|link| &link.witness);
-        let mut ready = Vec::from_iter(seats().map(|it| it.ready).chain(own(Word::Ready)));
-        ready.sort_unstable();
-        let all = seats().map(|it| it.serving).chain(own(Word::Recovering)).min().flatten();
-        self.as_of = self.as_of.max(all).max(ready[self.seats - self.majority]);
+    /// How current the frontier is.
+    pub fn as_of(&mut self, now: Duration) -> AsOf<Duration> {
+        let known = |&stream| Position { stream, number: self.streams[&stream].saved };
+        let word = if self.is_seated() { self.word() } else { Word::None };
+        self.witness.hear(now, word, self.unannounced.iter().map(known));
+        self.witness.review(&self.streams, &self.given_up);
+        let seats = self.incarnations.iter().fold(0, |all, it| all ^ it.random.wrapping_add(it.generation));
+        self.as_of.join(AsOf {
+            acknowledged: self.by_majority(now, |it| &it.acknowledged),
+            saved: self.by_majority(self.unsaved_since().unwrap_or(now), |it| &it.saved),
+            nearby: self.witness.ready.map(|time| (time, seats)),
+        });
         self.as_of
+    }
+
+    /// The last time that enough seats prove. This one proves `own_time`.
+    fn by_majority(&self, own_time: Duration, pick: fn(&Witnesses) -> &Witness) -> Option<Duration> {
+        let own = |least: Word| self.is_seated().then(|| (self.word() >= least).then_some(own_time));
+        let seats = || self.links.iter().filter(|link| link.seated).map(|link| pick(&link.witnesses));
+        let ready = || seats().map(|it| it.ready).chain(own(Word::Ready)).flatten();
+        let most =
+            ready().filter(|time| ready().filter(|other| other >= time).count() >= self.majority).max();
+        let all = seats().map(|it| it.serving).chain(own(Word::Recovering)).min().flatten();
+        all.max(most)
     }
 
     /// Takes the answer of the current session to a call that was sent at `sent_at`.
     pub(super) fn witnessed(&mut self, link: usize, sent_at: Duration, word: Word) {
-        let link = &mut self.links[link];
-        if word > Word::None && link.witness.awaited.len() < AWAITED {
-            let theirs =
-                |&stream| Position { stream, number: self.streams[&stream].saved.min(link.holds(stream)) };
-            let lacking = self.unannounced.iter().map(theirs).collect();
-            link.witness.awaited.push_back((sent_at, word, lacking));
-        }
+        let mut witnesses = std::mem::take(&mut self.links[link].witnesses);
+        let seat = &self.links[link];
+        let theirs =
+            |&stream| Position { stream, number: self.streams[&stream].saved.min(seat.holds(stream)) };
+        let lacking = self.unannounced.iter().map(theirs);
+        // With its word, only its own packs can be saved without its knowing.
+        let unsure = seat.own_packs().filter(|last| self.streams[&last.stream].announced < last.number);
+        witnesses.saved.hear(sent_at, word, lacking.clone().chain(unsure));
+        witnesses.acknowledged.hear(sent_at, word, lacking);
+        self.links[link].witnesses = witnesses;
     }
 
     pub(super) fn review_witnesses(&mut self) {
-        let is_here =
-            |pack: &Position| self.streams[&pack.stream].announced >= needed(&self.given_up, *pack).number;
         let mut moved = false;
-        for witness in self.links.iter_mut().map(|link| &mut link.witness) {
-            while let Some((at, word, _)) = witness.awaited.pop_front_if(|it| it.2.iter().all(is_here)) {
-                witness.serving = witness.serving.max(Some(at));
-                witness.ready = witness.ready.max((word == Word::Ready).then_some(at));
-                moved = true;
-            }
+        for Witnesses { acknowledged, saved } in self.links.iter_mut().map(|link| &mut link.witnesses) {
+            moved |= acknowledged.review(&self.streams, &self.given_up)
+                | saved.review(&self.streams, &self.given_up);
         }
         if moved {
             self.outputs.push(Output::Witnessed);

@@ -77,6 +77,12 @@ impl Replica {
         Ok(seats.map(|link| (link.node, now.saturating_sub(link.heard_at))).collect())
     }
 
+    /// When the first own pack was sealed that other seats may hold, and that is not known to be saved.
+    pub(super) fn unsaved_since(&self) -> Option<Duration> {
+        let (first, sealed) = self.own.unsaved.front()?;
+        (first.number <= self.held(self.own.stream)).then_some(*sealed)
+    }
+
     pub fn unsaved_packs(&self) -> usize {
         self.own.unsaved.len()
     }

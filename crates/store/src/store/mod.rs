@@ -26,7 +26,7 @@ use crate::message::{self, Answer, Message, Report, Telling, Word};
 use crate::packing::{Packer, Unpacker};
 use crate::recent::Recent;
 use crate::record::total_bytes;
-use crate::replica::{Crossing, Input, Replica, Start, Ticket};
+use crate::replica::{AsOf, Crossing, Input, Replica, Start, Ticket};
 use crate::{Config, Peers, Tuning};
 
 /// How long a writer waits for its disk or for a majority.
@@ -91,8 +91,7 @@ pub struct Currency {
     pub group: u16,
     /// Whether it has copied what its group had when it started. A copy has no need to.
     pub is_started: bool,
-    /// The frontier holds all that the group had acknowledged before this moment.
-    pub as_of: Option<Instant>,
+    pub as_of: AsOf<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -482,10 +481,14 @@ impl Store {
     /// The frontier, and how current it is with each group that this node holds.
     pub fn news(&self) -> (Cut, Vec<Currency>) {
         let (mut state, now) = (self.state.lock(), self.started.elapsed());
-        let currency = |(&group, replica): (&u16, &mut Replica)| Currency {
-            group,
-            is_started: !replica.is_seated() || replica.health() != Health::Starting,
-            as_of: replica.as_of(now).map(|time| self.started + time),
+        let knows_all_groups = self.newest_layout.load(Ordering::SeqCst) <= state.layout.version;
+        let currency = |(&group, replica): (&u16, &mut Replica)| {
+            let as_of = replica.as_of(now).and_then(|time| Some(self.started + time));
+            Currency {
+                group,
+                is_started: !replica.is_seated() || replica.health() != Health::Starting,
+                as_of: AsOf { nearby: as_of.nearby.filter(|_| knows_all_groups), ..as_of },
+            }
         };
         let groups = state.replicas.iter_mut().map(currency).collect();
         (state.frontier.clone(), groups)

@@ -19,7 +19,7 @@ async fn run(seed: u64) {
     let mut group = Group::new(seed, seats, copies).await;
     group.set_stragglers([0.0, 0.02, 0.2][rng.gen_range(0..3)]);
     let (mut reported, mut replaced) = (Cut::default(), Vec::new());
-    let mut acknowledged = Vec::new();
+    let (mut acknowledged, mut saved) = (Vec::new(), Vec::new());
     let mut backups: Vec<MemoryDisk> = group.disks.iter().map(MemoryDisk::after_power_loss).collect();
     // The node whose disk last lost something, until it is ready again.
     let mut suspect = None;
@@ -31,10 +31,13 @@ async fn run(seed: u64) {
             let own = Position { stream: store.stream(), number: store.frontier().get(store.stream()) };
             acknowledged.push((Instant::now(), own));
         }
+        saved.push((Instant::now(), reported.clone()));
         for (frontier, groups) in group.running().map(|store| store.news()) {
-            let as_of = groups.first().and_then(|it| it.as_of);
+            let as_of = groups.first().and_then(|it| it.as_of.acknowledged);
             let lacks = acknowledged.iter().find(|(at, pack)| Some(*at) < as_of && !frontier.contains(*pack));
             assert_eq!(lacks, None, "as of {as_of:?}");
+            let as_of = groups.first().and_then(|it| it.as_of.saved);
+            assert_eq!(saved.iter().find(|(at, packs)| Some(*at) < as_of && !frontier.covers(packs)), None);
         }
         suspect.take_if(|suspect| group.store(*suspect).health() == Health::Ready);
         match rng.gen_range(0..40) {
@@ -85,7 +88,14 @@ async fn run(seed: u64) {
     group.until("whole", |group| group.running().all(|store| store.frontier().covers(&reported))).await;
     group.settle().await;
     let now = Instant::now();
-    group.until("current", |group| group.running().all(|it| it.news().1[0].as_of > Some(now))).await;
+    group
+        .until("current", |group| {
+            group.running().all(|it| {
+                let as_of = it.news().1[0].as_of;
+                as_of.acknowledged.min(as_of.saved) > Some(now)
+            })
+        })
+        .await;
     for node in 0..nodes {
         group.assert_holds(node, reported.iter()).await;
     }

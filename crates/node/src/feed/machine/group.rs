@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ogv_core::{Cut, Position, ShardSet, StreamId};
+use ogv_store::AsOf;
 use tokio::time::Instant;
 
 use super::{LinkId, ViewId};
@@ -31,8 +32,8 @@ pub struct Group {
     pub standing: Standing,
     pub reported: Standing,
     pub goes_far: bool,
-    /// The known packs take in all that the group had acknowledged before this time.
-    pub as_of: Option<Instant>,
+    /// How current the known packs are.
+    pub as_of: AsOf<Instant>,
     /// Its silence until then says nothing, as this process was not running.
     pub excused: Option<Instant>,
 }
@@ -65,7 +66,7 @@ pub struct Subscription {
     named: Cut,
     /// The streams that may have more for it. Dead ones therefore cost a tick nothing.
     changed: BTreeSet<StreamId>,
-    pub told: Option<(Standing, Option<Round>)>,
+    pub told: Option<(Standing, AsOf<Round>)>,
 }
 
 impl Run {
@@ -87,7 +88,7 @@ impl Run {
 impl Group {
     /// Whether it has been unheard for too long to wait for, by a process that has not been frozen since `thawed`.
     pub fn is_lost(&self, thawed: Instant, now: Instant) -> bool {
-        let since = self.as_of.map_or(thawed, |at| at.max(thawed));
+        let since = self.as_of.acknowledged.map_or(thawed, |at| at.max(thawed));
         now >= self.excused.map_or(since, |at| at.max(since)) + OUT_OF_REACH || now >= since + LONGEST_WAIT
     }
 

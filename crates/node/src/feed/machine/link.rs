@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ogv_core::{Cut, NodeId, Position, Result};
 use ogv_net::Pulse;
+use ogv_store::AsOf;
 use tokio::time::Instant;
 
 use super::group::Reader;
@@ -35,6 +36,8 @@ pub struct Link {
     /// Its rounds, each with the time when it came, and the last such time at which someone was waiting.
     rounds: VecDeque<(Round, Instant)>,
     awaited: Option<Instant>,
+    /// The same for a glance.
+    glanced: Option<Instant>,
     /// Its last round, and when that would have come if nothing had held it up.
     pub last_due: Option<(Round, Instant)>,
 
@@ -48,6 +51,8 @@ pub struct Link {
     asked_at: Option<Instant>,
     /// Someone who reads from this node waits for a round of these groups.
     pub hurried: BTreeSet<u16>,
+    /// A glance of this node waits for the next round.
+    pub is_glancing: bool,
     pub terms: Vec<(u16, Option<Terms>)>,
 
     /// This node's writes that are still to be sent, and the cut that it has said it has seen.
@@ -78,8 +83,13 @@ impl Link {
     }
 
     /// Whether someone at the other end may be waiting for news that has got from `before` to `after`.
-    pub fn awaits_round_after(&self, before: Option<Instant>, after: Option<Instant>) -> bool {
-        before < self.awaited && self.round_by(before) < self.round_by(after)
+    pub fn awaits_round_after(&self, before: AsOf<Instant>, after: AsOf<Instant>) -> bool {
+        let awaits = |since, before, after| {
+            before < after && before < since && self.round_by(before) < self.round_by(after)
+        };
+        awaits(self.awaited, before.acknowledged, after.acknowledged)
+            || awaits(self.awaited, before.saved, after.saved)
+            || awaits(self.glanced, before.nearby_time(), after.nearby_time())
     }
 }
 
@@ -117,6 +127,8 @@ impl Machine {
             suspect_at: expected_at + self.peer(node).pulse.grace(now),
             rounds,
             awaited: None,
+            glanced: None,
+            is_glancing: false,
             last_due: None,
             has_news: false,
             is_flushing: false,
@@ -213,6 +225,9 @@ impl Machine {
         if !message.hurried.is_empty() {
             link.awaited = Some(now);
         }
+        if message.is_glancing {
+            (link.glanced, self.must_read_store) = (Some(now), true);
+        }
         if std::mem::take(&mut link.is_suspect) {
             let sources = self.groups.iter_mut().filter_map(|group| group.sources.get_mut(&id));
             sources.for_each(|source| source.since = Some(now));
@@ -276,6 +291,7 @@ impl Machine {
         let (soon, tick) = (self.now + tuning::TIMER_SLACK, self.tick);
         let is_pressing = |link: &Link| {
             link.has_news
+                || link.is_glancing
                 || !(link.hurried.is_empty()
                     && link.terms.is_empty()
                     && link.writes.is_empty()
@@ -320,14 +336,18 @@ impl Machine {
         let (now, round, mut room) = (self.now, self.round_of(self.now), tuning::MESSAGE_BYTES);
         let (writes, seen) = self.writes_for(id, &mut room);
         let link = self.links.get_mut(&id).expect("only open links are due");
+        let may_glance =
+            link.glanced.is_some_and(|at| now < at + tuning::BRIEFLY) && self.routes.is_near(link.node);
         let (mut news, mut has_more) = (Vec::new(), false);
         for (index, group) in (0..).zip(&mut self.groups).filter(|_| link.readers > 0) {
             let mut batch = Batch::default();
             has_more |= group.read(Reader::Link(id), &mut batch, &mut room);
             let Some(reader) = group.readers.get_mut(&Reader::Link(id)) else { continue };
-            let (standing, round) = (group.reported, link.round_by(group.as_of));
-            if reader.told.replace((standing, round)) != Some((standing, round)) || !batch.is_empty() {
-                news.push(News { group: index, epoch: reader.epoch, standing, round, batch });
+            let (standing, mut as_of) =
+                (group.reported, group.as_of.and_then(|time| link.round_by(Some(time))));
+            as_of.nearby = as_of.nearby.filter(|_| may_glance);
+            if reader.told.replace((standing, as_of)) != Some((standing, as_of)) || !batch.is_empty() {
+                news.push(News { group: index, epoch: reader.epoch, standing, as_of, batch });
             }
         }
         let is_busy = self.last_parcel_at.is_some_and(|at| now < at + tuning::IDLE_AFTER);
@@ -348,9 +368,20 @@ impl Machine {
         link.has_backlog = has_more || !link.writes.is_empty();
         (link.has_news, link.is_flushing, link.beat_at) = (has_more, true, now + next_within);
         let (terms, outcomes) = (std::mem::take(&mut link.terms), std::mem::take(&mut link.outcomes));
-        let layout_version = self.routes.layout_version;
-        let message =
-            Message { round, hurried, next_within, layout_version, terms, news, writes, seen, outcomes };
+        let (layout_version, is_glancing) =
+            (self.routes.layout_version, std::mem::take(&mut link.is_glancing));
+        let message = Message {
+            round,
+            hurried,
+            is_glancing,
+            next_within,
+            layout_version,
+            terms,
+            news,
+            writes,
+            seen,
+            outcomes,
+        };
         self.outputs.push(Output::Send(id, message));
     }
 }

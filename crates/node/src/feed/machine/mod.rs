@@ -8,6 +8,7 @@
 //! A parcel is pushed at most once to each reader, and may be skipped. Nothing relies on it: a view fetches what it
 //! is told that it has missed.
 
+mod glances;
 mod group;
 mod link;
 mod rounds;
@@ -17,9 +18,12 @@ mod writes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use glances::Glance;
+pub use glances::Glimpse;
 use group::{Group, Reader};
 use link::{Link, Peer};
 use ogv_core::{Cut, NodeId, Position, Result, ShardSet};
+use ogv_store::AsOf;
 pub use rounds::{Latest, Wait};
 use tokio::time::Instant;
 use writes::Write;
@@ -52,6 +56,8 @@ pub enum Input {
     ViewEnded(ViewId),
     /// Someone waits for all that was acknowledged before this moment.
     Wanted(Instant),
+    /// Someone waits for what the region's seats have once this node's store has a pack. With a number for the answer.
+    Glance(u64, Position),
     /// An operation for another node to seal, with this node's number for it, and when its checks began.
     Write(u64, Entrant, Instant),
     /// Where the operations of an [`Output::Seal`] went. They are not saved yet.
@@ -64,8 +70,8 @@ pub struct Stored {
     /// It is from another node's store, which the driver polls.
     pub is_polled: bool,
     pub is_started: bool,
-    /// With these packs, all that the group had acknowledged before this time has been named.
-    pub as_of: Option<Instant>,
+    /// How current it is with these packs.
+    pub as_of: AsOf<Instant>,
 }
 
 #[derive(Debug)]
@@ -76,6 +82,10 @@ pub enum Output {
     Deliver(ViewId, Batch),
     /// The store should hear from its groups.
     HurryStore,
+    /// The store should say how current it is.
+    ReadStore,
+    /// The end of an [`Input::Glance`].
+    Glanced(u64, Option<Glimpse>),
     /// Another node's operations, each with its number there. The time is when they would have come with no delay.
     Seal(LinkId, Instant, Vec<(u64, Entrant)>),
     /// The end of an [`Input::Write`].
@@ -104,6 +114,8 @@ pub struct Machine {
     wanted: Option<Instant>,
     store_asked: Option<Instant>,
     must_ask_store: bool,
+    glances: Vec<Glance>,
+    must_read_store: bool,
     /// A pack that this node wrote has been saved, in this step.
     has_saved: bool,
     /// When it last spoke on every link that had something to say.
@@ -143,6 +155,8 @@ impl Machine {
             wanted: None,
             store_asked: None,
             must_ask_store: false,
+            glances: Vec::new(),
+            must_read_store: false,
             has_saved: false,
             spoke_at: None,
             is_unsettled: true,
@@ -184,6 +198,7 @@ impl Machine {
         self.place_writes();
         self.wake_at = self.review_at;
         self.ask_store();
+        self.review_glances();
         self.send_what_is_due();
         self.deliver();
         self.evict();
@@ -222,6 +237,9 @@ impl Machine {
         match input {
             Input::Routes(routes) => {
                 self.groups.resize_with(routes.groups.len().max(self.groups.len()), Group::default);
+                if routes.layout_version != self.routes.layout_version {
+                    self.abandon_glances();
+                }
                 (self.routes, self.is_unsettled) = (routes, true);
             }
             Input::Accepted(link, node) => self.open(link, node),
@@ -240,6 +258,7 @@ impl Machine {
                     .for_each(|group| self.subscribe(group, Reader::View(view), None));
             }
             Input::Wanted(moment) => self.wanted = self.wanted.max(Some(moment)),
+            Input::Glance(number, pack) => self.glance(number, pack),
             Input::Write(number, entrant, checked) => self.write(number, entrant, checked),
             Input::Sealed(link, outcomes) => self.sealed(link, outcomes),
         }
@@ -260,7 +279,7 @@ impl Machine {
             self.subscribe(group, Reader::Link(id), terms);
         }
         message.hurried.iter().for_each(|&group| self.pass_on_hurry(group));
-        for News { group, epoch, standing, round, batch } in message.news {
+        for News { group, epoch, standing, as_of, batch } in message.news {
             let Some(source) = self.groups.get_mut(usize::from(group)).and_then(|it| it.sources.get_mut(&id))
             else {
                 continue;
@@ -269,7 +288,8 @@ impl Machine {
                 if source.standing != standing {
                     (source.standing, source.since, self.is_unsettled) = (standing, Some(self.now), true);
                 }
-                let as_of = round.filter(|_| knows_all_groups).map(|round| self.moment_of(round));
+                let mut as_of = as_of.and_then(|round| knows_all_groups.then(|| self.moment_of(round)));
+                as_of.nearby.take_if(|_| message.layout_version != self.routes.layout_version);
                 self.take_in(group, batch, as_of);
             }
         }
@@ -279,7 +299,7 @@ impl Machine {
     fn stored(&mut self, Stored { group, batch, is_polled, is_started, as_of }: Stored) {
         let Some(it) = self.groups.get_mut(usize::from(group)) else { return };
         let source = if is_polled { &mut it.polled } else { &mut it.store };
-        source.as_of = source.as_of.max(as_of);
+        source.as_of = source.as_of.max(as_of.acknowledged);
         let standing = match source.as_of {
             Some(as_of) if self.now < as_of + tuning::FRESH => Standing::Current,
             _ if is_started => Standing::Stale,
@@ -306,7 +326,7 @@ impl Machine {
         }
     }
 
-    fn take_in(&mut self, index: u16, batch: Batch, as_of: Option<Instant>) {
+    fn take_in(&mut self, index: u16, batch: Batch, as_of: AsOf<Instant>) {
         let group = &mut self.groups[usize::from(index)];
         let grew = group.take_in(batch, |parcel| {
             self.cached.push_back((index, parcel.position, parcel.weight()));
@@ -314,13 +334,12 @@ impl Machine {
             self.last_parcel_at = Some(self.now);
         });
         let before = group.as_of;
-        group.as_of = group.as_of.max(as_of);
+        group.as_of.join(as_of);
         for reader in group.readers.keys() {
             if let Reader::Link(link) = reader
                 && let Some(link) = self.links.get_mut(link)
             {
-                link.has_news |=
-                    grew || (before < group.as_of && link.awaits_round_after(before, group.as_of));
+                link.has_news |= grew || link.awaits_round_after(before, group.as_of);
             }
         }
     }

@@ -24,6 +24,8 @@ pub enum Wait {
     InReach,
     /// Only once it has been unheard for seconds.
     WhileAlive,
+    /// The same, for one who must find the claims of drivers that have only [glanced](super::Glimpse).
+    ForRivals,
 }
 
 #[derive(Clone, Debug)]
@@ -60,9 +62,14 @@ impl Machine {
         &self.groups[..self.routes.groups.len()]
     }
 
-    /// The time as of which all that was acknowledged is known, in every group.
-    pub fn as_of(&self) -> Option<Instant> {
-        self.listed_groups().iter().map(|group| group.as_of).min().flatten()
+    /// The time as of which all that such a caller waits for is known, in every group.
+    pub fn as_of(&self, wait: Wait) -> Option<Instant> {
+        self.listed_groups().iter().map(|group| self.heard_at(group, wait)).min().flatten()
+    }
+
+    fn heard_at(&self, group: &Group, wait: Wait) -> Option<Instant> {
+        let has_glances = self.routes.groups.len() > 1 && !self.routes.is_regional;
+        if wait == Wait::ForRivals && has_glances { group.as_of.saved } else { group.as_of.acknowledged }
     }
 
     /// Whether its next step is long overdue.
@@ -75,25 +82,27 @@ impl Machine {
     }
 
     pub fn unheard_for(&self, time: Duration) -> Vec<usize> {
-        let is_unheard = |&group: &usize| self.groups[group].as_of.is_none_or(|at| at.elapsed() >= time);
+        let is_unheard =
+            |&group: &usize| self.groups[group].as_of.acknowledged.is_none_or(|at| at.elapsed() >= time);
         (0..self.routes.groups.len()).filter(is_unheard).collect()
     }
 
     /// Whether a caller that began to wait at `began`, for all that was acknowledged `before`, is to be answered.
     pub fn is_answer_due(&self, before: Instant, began: Instant, wait: Wait) -> bool {
         let is_done = |group: &Group| {
-            group.as_of >= Some(before)
+            self.heard_at(group, wait) >= Some(before)
                 || group.is_lost(self.thawed, self.now)
                 || (wait == Wait::InReach && group.standing < Standing::Pending)
         };
-        let patience = if wait == Wait::WhileAlive { LONGEST_WAIT } else { BRIEFLY };
+        let patience =
+            if matches!(wait, Wait::WhileAlive | Wait::ForRivals) { LONGEST_WAIT } else { BRIEFLY };
         self.now >= began + patience || self.listed_groups().iter().all(is_done)
     }
 
     /// The packs of each group that has been heard since `before`. Those of the others may be named and yet out of
     /// this region's reach.
-    pub fn latest(&self, before: Instant) -> Latest {
-        let is_heard = |group: &Group| group.as_of >= Some(before);
+    pub fn latest(&self, before: Instant, wait: Wait) -> Latest {
+        let is_heard = |group: &Group| self.heard_at(group, wait) >= Some(before);
         let unheard = Vec::from_iter((0..self.routes.groups.len()).filter(|&it| !is_heard(&self.groups[it])));
         let cut = self.listed_groups().iter().filter(|it| is_heard(it)).flat_map(Group::known).collect();
         let failure =

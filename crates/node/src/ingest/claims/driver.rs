@@ -19,6 +19,7 @@ use ogv_core::{Result, Signed, Step, Token, fail};
 use ogv_view::PendingClaim;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::crossing::Saved;
 use super::judgement::{Contest, Next};
 use super::tuning::*;
 use super::witness::{Plea, Testimony};
@@ -64,7 +65,7 @@ struct Own {
     may_void: bool,
     signed_at: Instant,
     /// Its pack, once that is saved.
-    saved_in: Option<Position>,
+    saved_in: Option<Saved>,
 }
 
 impl Drop for Own {
@@ -137,8 +138,7 @@ impl Claims {
         }
         entrant.needs.add(granted_at);
         entrant.seen = live.reach(&entrant.needs).await?;
-        let position = self.signer.packer.enter(entrant, checked).await?;
-        own.saved_in = Some(position);
+        let position = own.saved_in.insert(self.save(entrant, checked).await?).pack;
         Ok(Ok((position, driver.spawn(Some(own)).await?)))
     }
 
@@ -258,7 +258,7 @@ impl Driver {
     async fn save_attempt(&self) -> Result<Own> {
         let ((mut own, signed, _), signer) = (self.sign_attempt().await?, &self.claims.signer);
         let entrant = signer.entrant(&self.live, signed, Cut::clone(&self.live.view.cut())).await?;
-        own.saved_in = Some(signer.packer.enter(entrant, Instant::now()).await?);
+        own.saved_in = Some(self.claims.save(entrant, Instant::now()).await?);
         Ok(own)
     }
 
@@ -365,7 +365,7 @@ impl Driver {
 
     /// As [`Driver::look`]. A condition needs all that was acknowledged before its claim was, which votes do not tell.
     async fn first_look(&self, own: &Own) -> Result<Instant> {
-        let pack = own.saved_in.filter(|_| self.claim().read.is_none());
+        let pack = own.saved_in.clone().filter(|_| self.claim().read.is_none());
         Ok(self.claims.look_after(&self.live, pack, self.look()).await?.unwrap_or(own.signed_at))
     }
 
@@ -574,7 +574,7 @@ impl Driver {
         self.claims.own.lock().insert(own.id, Stage::Lingering);
         tokio::spawn(async move {
             timeout(patience, live.until(|_| live.view.attempts_pending(age) > 1)).await.ok();
-            let is_in_view = own.saved_in.is_some_and(|pack| live.view.cut().contains(pack));
+            let is_in_view = own.saved_in.as_ref().is_some_and(|it| live.view.cut().contains(it.pack));
             if live.view.pending_claim(own.id).is_some() {
                 own.claims.take_steps(&live, &[(own.id, own.attempt.failure())], &live.view.cut()).await.ok();
             }
@@ -587,7 +587,9 @@ impl Driver {
     /// For a change that has a last step of its own, which this driver may just have saved in `pack`. After a look, every
     /// attempt that it does not know of will find that step. Any other may be landing it, perhaps in another form.
     async fn await_other_forms(&self, pack: Option<Position>) -> Result<()> {
-        self.claims.look_after(&self.live, pack, self.claims.look(&self.live, false)).await?;
+        self.claims
+            .look_after(&self.live, pack.map(Saved::from), self.claims.look(&self.live, false))
+            .await?;
         let pending = self.live.view.pending_claims().into_iter().filter(|it| it.attempt.is_some());
         let alike =
             Vec::from_iter(pending.filter(|it| Some(it.age) == self.request.change.age()).map(|it| it.id));

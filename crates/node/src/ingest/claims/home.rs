@@ -3,17 +3,15 @@
 //! Only a seat drives, so that it and a witness are not both down while their group has its majority.
 
 use std::hash::BuildHasher;
-use std::pin::pin;
 
-use futures::FutureExt;
 use ogv_core::api::{Call, Reply, Request, Response, Saved, Saving, no_home};
 use ogv_core::{
-    Body, Code, Cut, Edit, Error, Group, Layout, NodeId, Operation, Position, PublicKey, Result, Token, error,
+    Body, Code, Cut, Edit, Error, Group, Layout, NodeId, Operation, PublicKey, Result, Token, error,
 };
 use rustc_hash::FxBuildHasher;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use super::tuning::{DRIVING, HOME_LOST, VOTES_WAIT, WITNESS_PAUSE};
+use super::tuning::{DRIVING, HOME_LOST, WITNESS_PAUSE};
 use super::{Claims, reach};
 use crate::cluster::PeerCall;
 use crate::feed::Wait;
@@ -40,7 +38,7 @@ impl Claims {
         let (topology, began) = (self.query.peers.topology(), Instant::now());
         let layout = topology.layout();
         if everywhere || layout.home().is_none() {
-            let latest = self.feeds.latest(Wait::WhileAlive).await;
+            let latest = self.feeds.latest(Wait::ForRivals).await;
             latest.require_complete().map_err(|cause| Error { code: Code::NoMajority, ..cause })?;
             return reach(live, &latest.cut).await;
         }
@@ -62,32 +60,6 @@ impl Claims {
             }
             sleep(WITNESS_PAUSE).await;
         }
-    }
-
-    /// A look for one who has just saved `pack`. Gives `None` if the votes for that were enough, and else what `whole` does.
-    pub(super) async fn look_after<T>(
-        &self,
-        live: &LiveView,
-        pack: Option<Position>,
-        whole: impl Future<Output = Result<T>>,
-    ) -> Result<Option<T>> {
-        let mut by_votes = pin!(async { self.look_by_votes(live, pack?).await }.fuse());
-        if let Ok(Some(())) = timeout(VOTES_WAIT, &mut by_votes).await {
-            return Ok(None);
-        }
-        tokio::select! {
-            biased;
-            Some(()) = by_votes => Ok(None),
-            looked = whole => looked.map(Some),
-        }
-    }
-
-    /// It takes no round trip. Only a cluster of one group has it, as the seats' votes for a pack then name every attempt
-    /// that could have missed it.
-    async fn look_by_votes(&self, live: &LiveView, pack: Position) -> Option<()> {
-        let cut = self.query.store.crossing(pack).await?;
-        self.feeds.losses.check_none_missing().ok()?;
-        reach(live, &self.feeds.losses.without_void(cut)).await.ok()
     }
 
     async fn is_home_lost(&self, layout: &Layout) -> bool {

@@ -1,10 +1,11 @@
 //! Landing a change whole. See "Landing a claim" in `docs/reduction.md`.
 //!
 //! The node that is sent a change is its `driver`. It saves an attempt, looks for rivals, and asks a `witness` to publish.
-//! The two witnesses of an attempt see to it that no fault leaves it both published and voided. `judgement` says what a
-//! trial means, `deferring` lets an older rival go first, `home` says which node may drive, and `doubts` deals with an attempt
-//! whose witness is out of reach.
+//! The two witnesses of an attempt see to it that no fault leaves it both published and voided. `crossing` shortens the look,
+//! `judgement` says what a trial means, `deferring` lets an older rival go first, `home` says which node may drive,
+//! and `doubts` deals with an attempt whose witness is out of reach.
 
+mod crossing;
 mod deferring;
 mod doubts;
 mod driver;
@@ -44,6 +45,7 @@ pub struct Claims {
     book: Mutex<witness::Book>,
     doubts: Mutex<doubts::Doubts>,
     deferrals: deferring::Deferrals,
+    last_pack: crossing::LastPack,
 }
 
 /// What a driver says of an attempt that it still answers for.
@@ -62,8 +64,21 @@ impl Claims {
         feeds: Arc<Feeds>,
         gate: Gate,
     ) -> Arc<Self> {
-        let (own, abandoned, signed, book, doubts, deferrals) = Default::default();
-        Arc::new(Self { signer, keys, query, feeds, gate, own, abandoned, signed, book, doubts, deferrals })
+        let (own, abandoned, signed, book, doubts, deferrals, last_pack) = Default::default();
+        Arc::new(Self {
+            signer,
+            keys,
+            query,
+            feeds,
+            gate,
+            own,
+            abandoned,
+            signed,
+            book,
+            doubts,
+            deferrals,
+            last_pack,
+        })
     }
 
     pub fn stages(&self, attempts: &[OpId]) -> Vec<Option<Stage>> {

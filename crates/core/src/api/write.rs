@@ -47,6 +47,8 @@ pub struct Driving {
     pub is_new: bool,
     /// Its sender will make stale files again. So a stale attempt stays pending for a moment, and keeps younger rivals out.
     pub remakes: bool,
+    /// It can do no more than take along the files that have come into a directory which it moves.
+    pub only_follows: bool,
     /// It is only to be saved. It lands when it is sent again, and is held meanwhile.
     pub pauses: bool,
     /// If it is a claim that waits for its author's step and they send it, that stands for a `Publish`.

@@ -36,7 +36,9 @@ impl Client {
         let condition = signed.op.claim().ok_or_else(wrong_reply)?.read.as_ref();
         let (mut attempts, began) = (Attempts::new(sealed, notes, plan), Instant::now());
         let remakes = condition.is_none() && !notes.is_decision && attempts.are_possible();
-        let mut driving = Driving { is_new: read_back.is_new, remakes, pauses: false, publishes: true };
+        let only_follows = plan.is_none_or(|plan| plan.remake.is_none());
+        let mut driving =
+            Driving { is_new: read_back.is_new, remakes, only_follows, pauses: false, publishes: true };
         if !notes.says_again.is_empty() {
             Box::pin(self.withdraw_earlier(signed.id, &saving, &notes.says_again)).await?;
             driving.is_new = false;

@@ -249,6 +249,20 @@ fn a_change_takes_two_round_trips() {
 }
 
 #[test]
+fn a_stale_change_that_moves_a_file_is_held_after_one_attempt() {
+    let (mut world, clients) = start(3, 3, Placement::Global);
+    let client = clients[0].clone();
+    let stale = world.wait(0, async move {
+        let mut draft = writing(&client, &["f"], "late").await?;
+        draft.rename(&client.read_path("g").await?, "h".into())?;
+        Ok(client.sign(draft, "")?)
+    });
+    let first = world.sign(0, &clients[0], &["f", "a"], "first");
+    assert!(!world.deliver(0, &clients[0], &first) && world.deliver(0, &clients[0], &stale));
+    assert_eq!(world.attempts(0, &clients[0], stale.op()), [[Step::Void]]);
+}
+
+#[test]
 fn rivals_that_meet_take_one_attempt_each() {
     for nodes in [3, 6] {
         let (mut world, clients) = start(nodes, 3, Placement::Global);

@@ -268,7 +268,7 @@ impl Driver {
         if driving.pauses {
             return Ok(Some(self.linger(own, Vec::new())));
         }
-        let mut contest = Contest::new(change.age().expect("a change is a claim"), own.id, driving.remakes);
+        let mut contest = Contest::new(change.age().expect("a change is a claim"), own.id, *driving);
         let (mut looked, mut may_look_again) = (self.first_look(&own).await?, self.edits() <= 2 * WIDE);
         let (mut is_gated, mut refusal) = (change.op.merging().is_none(), None);
         let mut deferring_since = None;

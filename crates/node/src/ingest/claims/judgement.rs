@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::api::Hindrance;
+use ogv_core::api::{Driving, Hindrance};
 use ogv_core::{Age, FileId, OpId};
 
 type Obstacles = Vec<(FileId, Hindrance)>;
@@ -23,8 +23,7 @@ pub enum Next {
 /// One attempt among its rivals.
 pub struct Contest {
     own: (Age, OpId),
-    /// Its client will make stale files again.
-    remakes: bool,
+    driving: Driving,
     /// The rivals that were pending at its first look, and have not ended. Any other has seen this attempt.
     awaited: Option<BTreeSet<OpId>>,
     /// Those that it has deferred to, and that were not over before the trial. They need not be its rivals any more.
@@ -32,8 +31,8 @@ pub struct Contest {
 }
 
 impl Contest {
-    pub fn new(age: Age, attempt: OpId, remakes: bool) -> Self {
-        Self { own: (age, attempt), remakes, awaited: None, promised: BTreeSet::new() }
+    pub fn new(age: Age, attempt: OpId, driving: Driving) -> Self {
+        Self { own: (age, attempt), driving, awaited: None, promised: BTreeSet::new() }
     }
 
     /// `obstacles` ascend, and lack those that the author has allowed.
@@ -44,8 +43,12 @@ impl Contest {
         // Each file's last is its gravest.
         let obstacles = Vec::from_iter(BTreeMap::from_iter(obstacles));
         let stale = obstacles.iter().filter(|(_, it)| it.needs_new_edits()).count();
+        let Driving { remakes, only_follows, .. } = self.driving;
+        let can_be_met = |it: &Hindrance| {
+            if only_follows { matches!(it, Hindrance::LeftBehind(_)) } else { it.needs_new_edits() }
+        };
         // To stay would only make others wait or give way, and on a busy file those would do the same to yet more.
-        if stale > 0 && !(self.remakes && stale == obstacles.len()) {
+        if stale > 0 && !(remakes && obstacles.iter().all(|(_, it)| can_be_met(it))) {
             return Next::Fail(obstacles);
         }
         // One of the same age is as a rule the attempt that this replaces, and about to end.
@@ -70,7 +73,7 @@ mod tests {
     }
 
     fn contest((age, attempt): (Age, OpId), remakes: bool) -> Contest {
-        Contest::new(age, attempt, remakes)
+        Contest::new(age, attempt, Driving { remakes, ..Driving::default() })
     }
 
     #[test]

@@ -174,61 +174,90 @@ fn of_two_rivals_one_is_held_whichever_messages_are_late() {
     }
 }
 
-/// Nodes 0 to 2 are one group, and 3 to 5 the other. Some ways between them stand still, each from its own moment on.
-#[test]
-fn of_two_rivals_in_different_groups_one_is_held_whichever_messages_are_late() {
-    // The vote for the first is late, and so is the second's way into the first's region.
-    let mut orders = vec![(
-        [0_u16, 5],
-        vec![
-            (0, Some((0, 2))),
-            (0, Some((1, 0))),
-            (0, Some((1, 2))),
-            (0, Some((4, 3))),
-            (0, Some((5, 3))),
-            (60, None),
-        ],
-    )];
-    let mut random = StdRng::seed_from_u64(1);
-    orders.resize_with(60, || {
-        let drivers = [random.gen_range(0..3), random.gen_range(3..6)];
-        let mut events = vec![(random.gen_range(0..60), None)];
-        events.resize_with(random.gen_range(1..10), || {
-            (random.gen_range(0..15), Some((random.gen_range(0..6), random.gen_range(0..6))))
-        });
-        events.shuffle(&mut random);
-        (drivers, events)
-    });
-    for (drivers, events) in orders {
-        let (mut world, clients) = start(6, 3, Placement::Global);
-        let first = world.sign(0, &clients[0], &["a", "b"], "first");
-        assert!(!world.deliver(0, &clients[0], &first));
-        let changes = ["one", "two"].map(|text| world.sign(0, &clients[0], &["f", "g"], text));
-        let land = |world: &mut World, rival: usize| {
-            let region = usize::from(drivers[rival] % 3);
-            let (client, change) = (clients[region].on_node(NodeId(drivers[rival])), changes[rival].clone());
-            world.spawn(region, async move { Ok(client.deliver(&change).await?.held) })
-        };
-        let mut landings = vec![land(&mut world, 0)];
-        for &(pause, way) in &events {
-            world.run_for(pause);
-            match way {
-                Some((from, to)) => world.block(NodeId(from), NodeId(to)),
-                None => landings.push(land(&mut world, 1)),
+/// Something that happens while two rivals land.
+#[derive(Clone, Copy, Debug)]
+enum Turn {
+    /// The next rival is sent to this node.
+    Drive(u16),
+    Wait(Time),
+    Block(u16, u16),
+    Open(u16, u16),
+    FillDisk(u16),
+}
+
+/// Nodes 0 to 2 are one group and 3 to 5 the other, each in the order of the regions.
+fn check_one_rival_is_held(turns: &[Turn]) {
+    let (mut world, clients) = start(6, 3, Placement::Global);
+    let first = world.sign(0, &clients[0], &["a", "b"], "first");
+    assert!(!world.deliver(0, &clients[0], &first));
+    let changes = ["one", "two"].map(|text| world.sign(0, &clients[0], &["f", "g"], text));
+    let mut landings = Vec::new();
+    for &turn in turns {
+        let site = |node: u16| world.machines[usize::from(node)].site;
+        match turn {
+            Turn::Drive(node) => {
+                let (region, change) = (usize::from(node % 3), changes[landings.len()].clone());
+                let client = clients[region].on_node(NodeId(node));
+                landings.push(world.spawn(region, async move { Ok(client.deliver(&change).await?.held) }));
             }
+            Turn::Wait(time) => world.run_for(time),
+            Turn::Block(from, to) => world.block(NodeId(from), NodeId(to)),
+            Turn::Open(from, to) => _ = world.network.blocked.remove(&(site(from), site(to))),
+            Turn::FillDisk(node) => world.machines[usize::from(node)]
+                .disk
+                .set_faults(ogv_disk::DiskFaults { full: true, ..Default::default() }),
         }
-        world.run_for(300);
-        world
-            .network
-            .blocked
-            .retain(|&(from, to)| (from, to) != (world.machines[1].site, world.machines[0].site));
-        world.run_for(150);
-        world.network.blocked.clear();
-        let are_held = Vec::from_iter(landings.into_iter().map(|it| world.finish("a rival", it).unwrap()));
-        let steps = changes.map(|change| world.attempts(0, &clients[0], change.op()).concat());
-        let story = format!("drivers {drivers:?}, {events:?}");
-        assert_ne!(are_held[0], are_held[1], "{story}");
-        assert_eq!(are_held, steps.map(|it| !it.contains(&Step::Publish)), "{story}");
+    }
+    world.network.blocked.clear();
+    world.machines.iter().for_each(|machine| machine.disk.set_faults(Default::default()));
+    let are_held = Vec::from_iter(landings.into_iter().map(|it| world.finish("a rival", it).unwrap()));
+    let steps = changes.map(|change| world.attempts(0, &clients[0], change.op()).concat());
+    assert_ne!(are_held[0], are_held[1], "{turns:?}");
+    assert_eq!(are_held, steps.map(|it| !it.contains(&Step::Publish)), "{turns:?}");
+}
+
+/// The seats of the two groups, in every order of the groups and of the regions.
+fn seatings() -> impl Iterator<Item = [[u16; 3]; 2]> {
+    let regions = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    regions
+        .into_iter()
+        .flat_map(|regions| [[0, 3], [3, 0]].map(|firsts| firsts.map(|first| regions.map(|it| first + it))))
+}
+
+#[test]
+fn rivals_of_two_groups_meet_in_the_only_region_that_has_both() {
+    use Turn::*;
+    for [one, two] in seatings() {
+        let deaf =
+            [Block(one[0], one[2]), Block(one[1], one[2]), Block(two[2], two[0]), Block(two[1], two[0])];
+        check_one_rival_is_held(&[&deaf[..], &[Drive(one[0]), Drive(two[2]), Wait(400)]].concat());
+    }
+}
+
+#[test]
+fn a_whole_look_finds_a_rival_whose_vote_is_still_on_its_way() {
+    use Turn::*;
+    for [one, two] in seatings() {
+        let first = [FillDisk(one[2]), Block(one[1], one[0]), Block(one[1], one[2]), Drive(one[0]), Wait(60)];
+        let second = [Block(two[2], two[0]), Block(two[1], two[0]), Drive(two[2]), Wait(350)];
+        check_one_rival_is_held(&[&first[..], &second, &[Open(one[1], one[0]), Wait(200)]].concat());
+    }
+}
+
+#[test]
+fn of_two_rivals_in_different_groups_one_is_held_whichever_ways_stand_still() {
+    let mut random = StdRng::seed_from_u64(1);
+    for [one, two] in seatings() {
+        let mut turns = vec![Turn::Drive(one[0]), Turn::Drive(two[random.gen_range(0..3)])];
+        for _ in 0..random.gen_range(1..8) {
+            turns.extend([
+                Turn::Wait(random.gen_range(0..30)),
+                Turn::Block(random.gen_range(0..6), random.gen_range(0..6)),
+            ]);
+        }
+        turns.shuffle(&mut random);
+        turns.push(Turn::Wait(400));
+        check_one_rival_is_held(&turns);
     }
 }
 

@@ -1,10 +1,11 @@
 # Input: two insertions in NEWS conflict. Later `.ogvrules` gets `NEWS=all`, which leaves that older conflict open. A backup is restored. Nobody writes.
 # Without the fix: the restored nodes decide the conflict by themselves. All four digests, and the text of NEWS, differ from the backup's.
 # Right: operating.md: a restore keeps the digests. requests.md: restoring changes no digest. conflicts.md: a rule applies to later conflicts.
-from scene import *
+from clusterlab import *
 
-url = up("--nodes", "1")["east"]
-ann, bob = agent("ann", url), agent("bob", url)
+cluster = Cluster("--nodes", "1")
+url = cluster.urls()["east"]
+ann, bob = cluster.agent("ann", url), cluster.agent("bob", url)
 ann.land(ogv.create("NEWS", "head\n"), message="Start")
 bob.latest()
 late = bob.sign(bob.read("NEWS").append("bob\n"), message="Bob")

@@ -12,15 +12,16 @@ import subprocess
 import time
 
 import ogv
-from scene import CLUSTER, OGV, ROOT, agent, cli, up, verdict
+from clusterlab import *
 
-url = up("--round-trips", "600,600,600")["east"]
-pids = [node["pid"] for node in cli("cluster", "up", CLUSTER)["nodes"]]
-ada, _ = agent("ada", url), agent("bob", url)
+cluster = Cluster("--round-trips", "600,600,600")
+url = cluster.urls()["east"]
+pids = [node["pid"] for node in cli("cluster", "up", cluster.dir)["nodes"]]
+ada, _ = cluster.agent("ada", url), cluster.agent("bob", url)
 for n, delay in enumerate([0.9, 0.75, 1.05]):
     ada.land(*[ogv.create(f"d{n}/f{k}", "one\n") for k in range(70)], message="start")
     copy = ROOT / f"copy{n}"
-    cli("clone", url, copy, "--only", f"d{n}", "--key", ROOT / "bob")
+    cli("clone", url, copy, "--only", f"d{n}", "--key", ROOT / "bob.key")
     start = ada.land(ada.read(f"d{n}/f7").write("ada\n"), message="first").token
     for file in (copy / f"d{n}").iterdir():
         file.write_text("bob\n")

@@ -9,13 +9,14 @@ import subprocess
 import time
 
 import ogv
-from scene import OGV, ROOT, agent, cli, up, verdict
+from clusterlab import *
 
-urls = up("--round-trips", "300,300,300")
-ada, _ = agent("ada", urls["east"]), agent("bob", urls["east"])
+cluster = Cluster("--round-trips", "300,300,300")
+urls = cluster.urls()
+ada, _ = cluster.agent("ada", urls["east"]), cluster.agent("bob", urls["east"])
 ada.land(ogv.create("a", "one\n"), ogv.create("b", "one\n"), message="start")
 copy = ROOT / "copy"
-cli("clone", urls["east"], copy, "--key", ROOT / "bob")
+cli("clone", urls["east"], copy, "--key", ROOT / "bob.key")
 ada.land(ada.read("a").write("ada\n"), message="first")
 (copy / "a").write_text("bob\n")
 (copy / "b").write_text("one\nprecious\n")

@@ -6,10 +6,11 @@ What is right: a decision never doubles a line. Only the held line is added, or 
 """
 
 import ogv
-from scene import agent, up, verdict
+from clusterlab import *
 
-url = up("--nodes", "1", "--regions", "1")["east"]
-ada, bob, cy = (agent(name, url) for name in ("ada", "bob", "cy"))
+cluster = Cluster("--nodes", "1", "--regions", "1")
+url = cluster.urls()["east"]
+ada, bob, cy = (cluster.agent(name, url) for name in ("ada", "bob", "cy"))
 ada.land(
     ogv.create("f", "one\ntwo\nthree\n"), ogv.create("g", "g\n"), ogv.create("h", "h\n"), message="start"
 )

@@ -1,10 +1,11 @@
 # Input: Bob's working copy lands three entries, which are held. It lands the deletion of the first, and then a fourth entry. `ogv resolve NEWS=all` runs. One node, no fault.
 # Wrong: the deleted entry is in the tree, at a place where it never was. The deletion is settled, and no conflict is open.
 # Right: the entry stays out, as it does without the fourth entry (CONTROL=1). No state of Bob's copy had both "wrong" and "bob 4".
-from scene import *
+from clusterlab import *
 
-url = up("--nodes", "1")["east"]
-ann = agent("ann", url)
+cluster = Cluster("--nodes", "1")
+url = cluster.urls()["east"]
+ann = cluster.agent("ann", url)
 ann.land(ogv.create("NEWS", "head\n"), message="Start")
 cli("clone", url, ROOT / "copy")
 ann.land(ann.read("NEWS").append("ann\n"), message="Ann")

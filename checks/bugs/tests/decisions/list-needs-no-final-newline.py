@@ -1,10 +1,11 @@
 # Input: `.ogvrules` has `NEWS=all`, and NEWS lacks its final newline. Ann appends an entry. Bob, from an older working copy, lands an entry and an edit of another file.
 # Wrong: Bob's whole change is held, and stays so. Alone, the same entry is kept.
 # Right: conflicts.md: "Such an insertion does not hold up a change to several files", as when NEWS ends in a newline (CONTROL=1).
-from scene import *
+from clusterlab import *
 
-url = up("--nodes", "1")["east"]
-ann = agent("ann", url)
+cluster = Cluster("--nodes", "1")
+url = cluster.urls()["east"]
+ann = cluster.agent("ann", url)
 ann.land(
     ogv.create(".ogvrules", "NEWS=all\n"),
     ogv.create("NEWS", "head\n" if CONTROL else "head"),

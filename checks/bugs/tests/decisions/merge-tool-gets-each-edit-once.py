@@ -1,10 +1,11 @@
 # Input: Bob's working copy lands a block that is held, and then two more changes, at different places in that block. One `ogv resolve` bot runs `git merge-file --union`.
 # Wrong: the tool is run once for each of the two later edits, each time with the block as new in $THEIRS and missing from $BASE. Its lines land twice. So with `decide --tool`.
 # Right: each line once, as with one later change (CONTROL=1). conflicts.md: "A line is in a file once", and bots' "text is never doubled".
-from scene import *
+from clusterlab import *
 
-url, got = up("--nodes", "1")["east"], {}
-ann, tool = agent("ann", url), 'git merge-file -p --union "$OURS" "$BASE" "$THEIRS" >"$MERGED"'
+cluster = Cluster("--nodes", "1")
+url, got = cluster.urls()["east"], {}
+ann, tool = cluster.agent("ann", url), 'git merge-file -p --union "$OURS" "$BASE" "$THEIRS" >"$MERGED"'
 for name in ("bot", "decide"):
     ann.land(ogv.create(name, "head\n"), message="Start")
     cli("clone", url, ROOT / name, "--only", name)

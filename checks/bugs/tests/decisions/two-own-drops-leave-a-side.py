@@ -1,11 +1,12 @@
 # Input: `regional` placement, and cuts that heal one region at a time. Ada sees her edit held and Bob's in the tree, and drops hers. Cy builds on Ada's elsewhere, so Bob sees his held and Ada's in the tree, and drops his.
 # Wrong: after the heal the file has neither edit. Each drop named only its author's own line, no conflict has Bob's, and Bob is not told that the side which he left in the tree has gone.
 # Right: `--drop` "leaves the tree as it is" (conflicts.md), so one edit is in the tree or both are in a conflict. CONTROL=1: Ada does not drop.
-from scene import *
+from clusterlab import *
 
 confine()
-urls = up("--placement", "regional")
-ada, bob, cy = agent("ada", urls["east"]), agent("bob", urls["west"]), agent("cy", urls["north"])
+cluster = Cluster("--placement", "regional")
+urls = cluster.urls()
+ada, bob, cy = cluster.agent("ada", urls["east"]), cluster.agent("bob", urls["west"]), cluster.agent("cy", urls["north"])
 start = ada.land(ogv.create("f", "1\n2\n3\n"), message="Start")
 for client in (bob, cy):
     client.observe(start.token), client.read("f")
@@ -13,13 +14,13 @@ for client in (bob, cy):
 
 def only_cut(*regions):
     """Nodes take up new cuts one by one, so all links are closed before any opens. No node runs while none is cut."""
-    [cli("cluster", "cut", CLUSTER, region) for region in urls]
-    send(signal.SIGSTOP)
+    [cli("cluster", "cut", cluster.dir, region) for region in urls]
+    cluster.signal(signal.SIGSTOP, *cluster.nodes)
     try:
-        cli("cluster", "heal", CLUSTER)
-        [cli("cluster", "cut", CLUSTER, region) for region in regions]
+        cli("cluster", "heal", cluster.dir)
+        [cli("cluster", "cut", cluster.dir, region) for region in regions]
     finally:
-        send(signal.SIGCONT)
+        cluster.signal(signal.SIGCONT, *cluster.nodes)
 
 
 def sees_own_held(client, name):
@@ -45,7 +46,7 @@ only_cut("east")
 until(lambda: bob.latest() and "CY" in bob.read("f").text, 60) or unset("Cy's edit did not reach the west")
 assert bob.decide(sees_own_held(bob, "bob"), drop=True).saved
 before = bob.token
-cli("cluster", "heal", CLUSTER)
+cli("cluster", "heal", cluster.dir)
 until_healed(bob)
 text, conflicts = bob.read("f").text, bob.conflicts()
 shown = "".join(side.text or "" for it in conflicts for each in it.contenders for side in each.sides)

@@ -4,9 +4,10 @@
 import socket
 import threading
 
-from scene import *
+from clusterlab import *
 
-url = up()["east"]
+cluster = Cluster()
+url = cluster.urls()["east"]
 pin, address = url.split("@")
 listener, release, stalled = socket.create_server(("127.0.0.1", 0)), threading.Event(), []
 
@@ -52,7 +53,7 @@ for n, files in enumerate(steps):
 assert cli("git", "import", source, "--url", url)["commits"] == 4 and (CONTROL or stalled)
 release.set()
 time.sleep(1)
-ann = agent("ann", url)
+ann = cluster.agent("ann", url)
 state = lambda: (
     {f.path: f.text[:8] for f in ann.at(ann.latest()).checkout()},
     [(c.path, c.kind) for c in ann.conflicts()],

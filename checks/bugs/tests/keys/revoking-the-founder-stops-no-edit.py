@@ -1,9 +1,10 @@
 # Input: in a new cluster the founder grants a second admin, who revokes the founder's key. Later an agent lands a stale edit. No fault.
 # The bug was: "not confirmed", however often it is sent, with an alarm, until an admin runs `cluster upgrade`. The nodes' own grant was signed by the founder and never saved.
 # Right: the edit is held, as it is when the founder's key stays (CONTROL=1). Revoking a key stops only it and its agents.
-from scene import *
+from clusterlab import *
 
-url = up()["east"]
+cluster = Cluster()
+url = cluster.urls()["east"]
 cli("key", "new", ROOT / "second", "--name", "second", "--admin", "--url", url)
 second = ("--key", ROOT / "second", "--url", url)
 CONTROL or cli("key", "revoke", "admin", *second)

@@ -1,10 +1,11 @@
 # Input: Ann deletes a file. Bob's stale edit of line 2 is held. Cy keeps it, undoes that decision, and drops it. Then Dan's stale edit of line 5 is kept.
 # Wrong: the restored file has Bob's line, which was undone and dropped, and lacks line 2. The undo listed nothing under `left`.
 # Right: 1 2 3 4 dan 6, as when Bob's edit is dropped without having been kept first (CONTROL=1).
-from scene import *
+from clusterlab import *
 
-url = up("--nodes", "1")["east"]
-ann, bob, cy, dan = (agent(name, url) for name in ("ann", "bob", "cy", "dan"))
+cluster = Cluster("--nodes", "1")
+url = cluster.urls()["east"]
+ann, bob, cy, dan = (cluster.agent(name, url) for name in ("ann", "bob", "cy", "dan"))
 ann.land(ogv.create("f", "1\n2\n3\n4\n5\n6\n"), message="Start")
 bob.latest(), dan.latest()
 bobs, dans = bob.read("f"), dan.read("f")

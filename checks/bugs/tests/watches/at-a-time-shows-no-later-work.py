@@ -7,10 +7,10 @@ Right: it gives the old text both times.
 
 import datetime
 
-from history import *
+from clusterlab import *
 
-up()
-ann, bob = agent("ann"), agent("bob")
+cluster = Cluster(*PATIENT, *ONE).as_default()
+ann, bob = cluster.agent("ann"), cluster.agent("bob")
 ann.land(ogv.create("ann.txt", "old\n"), ogv.create("bob.txt", "old\n"), message="base")
 bob.observe(ann.token)
 change = bob.sign(bob.read("bob.txt").write("new\n"), message="late")

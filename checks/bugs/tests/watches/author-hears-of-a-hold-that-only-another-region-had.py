@@ -5,7 +5,7 @@ While the cut heals, her region can have his first edit and not yet the others. 
 all three before it hears of hers. The check of promises asks that he is told of any hold that some client could list.
 """
 
-from history import *
+from clusterlab import *
 
 
 def write(client, text):
@@ -14,17 +14,17 @@ def write(client, text):
 
 
 confine()
-nodes = up("--nodes", "2", "--regions", "2", "--placement", "regional")
-ann, bob = agent("ann", nodes["east-1"]), agent("bob", nodes["west-1"])
+cluster = Cluster(*PATIENT, "--nodes", "2", "--regions", "2", "--placement", "regional").as_default()
+ann, bob = cluster.agent("ann", cluster.url("east-1")), cluster.agent("bob", cluster.url("west-1"))
 bob.observe(ann.land(ogv.create("f", "0\n"), message="base").token)
 bob.read("f")
-cli("cluster", "cut", CLUSTER, "west")
+cli("cluster", "cut", cluster.dir, "west")
 until_apart(ann, bob)
 first, _, last = (write(bob, f"bob {n}\n") for n in range(3))
 write(ann, "ann 0\n"), write(ann, "ann 1\n")
 ann.observe(first.token)
 halfway = ann.token
-cli("cluster", "heal", CLUSTER)
+cli("cluster", "heal", cluster.dir)
 until_healed(ann, bob)
 held = [each.op for it in ann.at(halfway).conflicts() for each in it.contenders if not each.in_tree]
 text = ann.read("f").text

@@ -3,12 +3,13 @@
 The bug was: a minute after that burst, under a third of the steady load landed, with a p99 of over a minute.
 Right: the cluster is back at its pace."""
 
-from scene import *
+from clusterlab import *
 
 RATE, SECONDS, BEFORE, AFTER = 300, 95, slice(2, 12), slice(80, 95)
 cores = sorted(os.sched_getaffinity(0))
 os.sched_setaffinity(0, cores[:2])
-os.environ["OGV_URL"] = ",".join(up("--nodes", "3", "--round-trips", "60,100,150").values())
+cluster = Cluster("--nodes", "3", "--round-trips", "60,100,150")
+os.environ["OGV_URL"] = ",".join(cluster.urls().values())
 os.sched_setaffinity(0, cores[2:] or cores)
 
 fleet = ["bench", "--shape=fleet", "--files=20000"]

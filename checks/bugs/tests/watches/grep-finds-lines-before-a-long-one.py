@@ -5,10 +5,10 @@ Wrong: no match, and exit status 1. The file is named as skipped.
 Right: line 1 is found. docs/search.md says that such a file is left unsearched "from that line on".
 """
 
-from history import *
+from clusterlab import *
 
-up()
-agent("ann").land(ogv.create("f.txt", "needle\nshort\n" + "x" * 2**20 + "\n"), message="base")
-found = json.loads(run("grep", "needle|[01]{1000}").stdout)
+cluster = Cluster(*PATIENT, *ONE).as_default()
+cluster.agent("ann").land(ogv.create("f.txt", "needle\nshort\n" + "x" * 2**20 + "\n"), message="base")
+found = json.loads(execute("--json", "grep", "needle|[01]{1000}").stdout)
 lines = [it["line"] for it in found["matches"]]
 verdict(lines == [1], f"matches in lines {lines}, skipped {found['skipped']}")

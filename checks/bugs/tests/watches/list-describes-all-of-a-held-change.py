@@ -6,18 +6,18 @@ a plain `content` conflict of 1 file, though a decision on it lands or drops all
 Right: both agree with /v1/conflict?id= about kind, files, paths and contenders.
 """
 
-from history import *
+from clusterlab import *
 
-up()
-ann, bob = agent("ann"), agent("bob")
+cluster = Cluster(*PATIENT, *ONE).as_default()
+ann, bob = cluster.agent("ann"), cluster.agent("bob")
 paths = [f"d/f{n:02}" for n in range(70)]
 bob.observe(ann.land(*[ogv.create(path, "x\n") for path in paths], message="base").token)
 stale = bob.read_many(paths)
 ann.land(ann.read(paths[-1]).write("ann\n"), message="ann")
 held = bob.land(*[file.write("bob\n") for file in stale], message="bob")
 gist = lambda it: (it["kind"], it["files"], it["paths"], sorted(each["author"] for each in it["contenders"]))
-right = gist(get("ann", "conflict", id=held.conflicts[0], at=held.token))
+right = gist(cluster.get("ann", "conflict", id=held.conflicts[0], at=held.token))
 whole, by_path = (
-    gist(get("ann", "conflicts", path=path, at=held.token)["items"][0]) for path in (None, paths[-1])
+    gist(cluster.get("ann", "conflicts", path=path, at=held.token)["items"][0]) for path in (None, paths[-1])
 )
 verdict(whole == by_path == right, f"by id {right}; in the whole list {whole}; by path {by_path}")

@@ -6,10 +6,10 @@ also answer differently at one token until both have the move.
 Right: an answer at a cut depends on that cut alone.
 """
 
-from history import *
+from clusterlab import *
 
-up()
-ann = agent("ann")
+cluster = Cluster(*PATIENT, *ONE).as_default()
+ann = cluster.agent("ann")
 ann.land(ogv.create("src/a.txt", "a\n"), message="in src")
 ann.land(ogv.create("notes/secret.txt", "s\n"), message="in notes")
 ann.tag("v1")

@@ -6,23 +6,23 @@ So does ?since=. The MCP tool `log` pages in the same way.
 Right: the pages, end to end, are the whole list.
 """
 
-from history import *
+from clusterlab import *
 
-up()
-ann = agent("ann")
+cluster = Cluster(*PATIENT, *ONE).as_default()
+ann = cluster.agent("ann")
 since = ann.land(ogv.create("f.txt", numbers(60)), message="base").token
 file, changes = ann.read("f.txt"), []
 for n in range(12):
-    changes.append(agent(f"a{n}").sign(file.replace(f"<{4 * n}>", f"edit {n}"), message=f"edit {n}"))
+    changes.append(cluster.agent(f"a{n}").sign(file.replace(f"<{4 * n}>", f"edit {n}"), message=f"edit {n}"))
     time.sleep(0.005)
 for n in (1, 0, 5, 3, 2, 4, 11, 6, 8, 7, 10, 9):
-    assert not agent(f"a{n}").send(changes[n]).held
+    assert not cluster.agent(f"a{n}").send(changes[n]).held
 token, wrong = ann.latest(), []
 for query in ({"path": "f.txt"}, {"since": since}):
     messages = lambda page: [it["message"] for it in page["items"] if it["files"]]
-    whole, paged, cursor = messages(get("ann", "log", at=token, **query)), [], None
+    whole, paged, cursor = messages(cluster.get("ann", "log", at=token, **query)), [], None
     for _ in range(40):
-        page = get("ann", "log", at=token, limit=3, cursor=cursor, **query)
+        page = cluster.get("ann", "log", at=token, limit=3, cursor=cursor, **query)
         paged, cursor = paged + messages(page), page["next"]
         if not cursor:
             break

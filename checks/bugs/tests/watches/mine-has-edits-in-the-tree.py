@@ -6,10 +6,10 @@ Wrong: `conflicts` names Ann, Bob and Dee as contenders, but only one of Ann and
 Right: --mine lists "those that name an edit of yours".
 """
 
-from history import *
+from clusterlab import *
 
-up()
-people = ann, bob, cy, dee = [agent(name) for name in ("ann", "bob", "cy", "dee")]
+cluster = Cluster(*PATIENT, *ONE).as_default()
+people = ann, bob, cy, dee = [cluster.agent(name) for name in ("ann", "bob", "cy", "dee")]
 cy.land(*[ogv.create(name, numbers(10)) for name in ("f.txt", "g.txt", "h.txt")], message="base")
 f, g, h = cy.read_many(["f.txt", "g.txt", "h.txt"])
 for who, path, line in ((ann, "f.txt", "<2>"), (bob, "f.txt", "<6>"), (dee, "g.txt", "<2>")):

@@ -5,10 +5,11 @@
 # Right: every conflict in such a list names its caller.
 import threading
 
-from scene import *
+from clusterlab import *
 
-(url,) = up("--nodes", "4", "--regions", "1").values()
-bob, rivals = agent("bob", url), {f"r{n}": agent(f"r{n}", url) for n in range(8)}
+cluster = Cluster("--nodes", "4", "--regions", "1")
+(url,) = cluster.urls().values()
+bob, rivals = cluster.agent("bob", url), {f"r{n}": cluster.agent(f"r{n}", url) for n in range(8)}
 wrong, listed = [], []
 
 

@@ -10,21 +10,21 @@ Right: both regions list the same conflicts.
 import random
 import threading
 
-from history import *
+from clusterlab import *
 
 os.environ["OGV_CACHE_MIB"] = "1"
-nodes = up("--nodes", "3", "--regions", "3")
-ann, bob = agent("ann", nodes["east-1"]), agent("bob", nodes["east-1"])
+cluster = Cluster(*PATIENT, "--nodes", "3", "--regions", "3").as_default()
+ann, bob = cluster.agent("ann", cluster.url("east-1")), cluster.agent("bob", cluster.url("east-1"))
 paths, dice = [f"f{n}.txt" for n in range(12)], random.Random(1)
 for path in paths:
     ann.land(
         ogv.create(path, numbers(5) + "".join(dice.randbytes(50).hex() + "\n" for _ in range(3000))),
         message="base",
     )
-reader, is_done = agent("cy", nodes["west-1"]), False
+reader, is_done = cluster.agent("cy", cluster.url("west-1")), False
 reader.observe(ann.token), bob.observe(ann.token)
 reader.read_many(paths)
-cli("cluster", "cut", CLUSTER, "west")
+cli("cluster", "cut", cluster.dir, "west")
 time.sleep(1)
 for path in paths:
     stale = bob.read(path, 0, 5)
@@ -45,16 +45,16 @@ def keep_reading(path):
 
 threads = [threading.Thread(target=keep_reading, args=(path,), daemon=True) for path in paths]
 [thread.start() for thread in threads]
-cli("cluster", "heal", CLUSTER)
+cli("cluster", "heal", cluster.dir)
 for _ in range(100):
-    if "error" not in get("cy", "file", nodes["west-1"], path=paths[0], end=1, after=bob.token):
+    if "error" not in cluster.get("cy", "file", "west-1", path=paths[0], end=1, after=bob.token):
         break
 time.sleep(1)
 is_done = True
 [thread.join() for thread in threads]
 listed = {
     name: sorted(
-        it["path"] for it in cli("conflicts", "--at", token, "--url", nodes[name]["url"])["conflicts"]
+        it["path"] for it in cli("conflicts", "--at", token, "--url", cluster.url(name))["conflicts"]
     )
     for name in ("east-1", "west-1")
 }

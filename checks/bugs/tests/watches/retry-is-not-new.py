@@ -5,16 +5,16 @@ Wrong: `log --from TOKEN` lists it, and `watch --after TOKEN` says that it has c
 Right: both are empty. "Retries are idempotent by hash", and --from lists "only those that this token or tag lacks".
 """
 
-from history import *
+from clusterlab import *
 
-nodes = up("--nodes", "3", "--regions", "3")
-east = agent("ann", nodes["east-1"])
+cluster = Cluster(*PATIENT, "--nodes", "3", "--regions", "3").as_default()
+east = cluster.agent("ann", cluster.url("east-1"))
 east.land(ogv.create("f.txt", "one\n"), message="base")
 change = east.sign(east.read("f.txt").append("two\n"), message="once")
 east.send(change)
 token = east.latest()
-agent("ann", nodes["west-1"]).send(change)
+cluster.agent("ann", cluster.url("west-1")).send(change)
 assert cli("digest")["operations"] == cli("digest", "--at", token)["operations"]
 logged = [it["message"] for it in cli("log", "--from", token)["operations"]]
-told = [it["path"] for update in watched("ann", token) for it in update["changes"]]
+told = [it["path"] for update in cluster.watched("ann", token) for it in update["changes"]]
 verdict(not logged and not told, f"no operation is new, log --from lists {logged}, and watch lists {told}")

@@ -6,13 +6,13 @@ that its notices are complete, so the watcher's token moves past them for good. 
 Right: both nodes give both notices ("To go on later with no gap, give the last token as --after").
 """
 
-from history import *
+from clusterlab import *
 
-nodes = up("--nodes", "3", "--regions", "3")
-ann, bob, cy = (agent(name, nodes["east-1"]) for name in ("ann", "bob", "cy"))
+cluster = Cluster(*PATIENT, "--nodes", "3", "--regions", "3").as_default()
+ann, bob, cy = (cluster.agent(name, cluster.url("east-1")) for name in ("ann", "bob", "cy"))
 cy.land(ogv.create("f.txt", numbers(5)), ogv.create("g.txt", numbers(5)), message="base")
 time.sleep(1)
-kill(nodes["west-1"])
+cluster.kill("west-1")
 
 
 def contest(path):
@@ -29,13 +29,13 @@ held = contest("f.txt")
 cy.observe(held.token)
 assert cy.decide(cy.conflict(held.conflicts[0]), keep=held.op).saved
 time.sleep(0.5)
-nodes = up()
+cluster.up(*PATIENT)
 time.sleep(1)
 contest("g.txt")  # Any later notice, so that the watcher's token moves on.
 
 
 def heard(who, node):
-    updates = watched(who, held.token, "--mine", node=nodes[node])
+    updates = cluster.watched(who, held.token, "--mine", node=node)
     return sorted({it["happened"] for update in updates for it in update["notices"] if it["path"] == "f.txt"})
 
 

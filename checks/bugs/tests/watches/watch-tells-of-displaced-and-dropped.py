@@ -9,10 +9,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import ogv
-from scene import CLUSTER, agent, cli, up, verdict
+from clusterlab import *
 
-urls = up("--nodes", "9", "--placement", "regional", "--round-trips", "400,400,400")
-ada, bob = agent("ada", urls["east"]), agent("bob", urls["west"])
+cluster = Cluster("--nodes", "9", "--placement", "regional", "--round-trips", "400,400,400")
+urls = cluster.urls()
+ada, bob = cluster.agent("ada", urls["east"]), cluster.agent("bob", urls["west"])
 ada.land(ogv.create("f", "one\n"), message="start")
 bob.latest()
 first, second = (
@@ -38,8 +39,8 @@ def notices(timeout):
 
 time.sleep(3)
 got = {"one look": notices(0)}
-cli("cluster", "down", CLUSTER)
-cli("cluster", "up", CLUSTER)
+cli("cluster", "down", cluster.dir)
+cli("cluster", "up", cluster.dir)
 got["after a restart"] = notices(8)
 verdict(
     all(got.values()), f"Bob was told 'landed', f is now {bob.read('f').text!r}, and his notices are {got}"

@@ -5,10 +5,11 @@ What is right: each held edit has a notice, however the watch is called.
 """
 
 import ogv
-from scene import agent, up, verdict
+from clusterlab import *
 
-url = up("--nodes", "9")["east"]
-ada, bob = agent("ada", url), agent("bob", url)
+cluster = Cluster("--nodes", "9")
+url = cluster.urls()["east"]
+ada, bob = cluster.agent("ada", url), cluster.agent("bob", url)
 start = ada.land(ogv.create("f", "one\n"), message="start").token
 stale = ada.read("f")
 bob.observe(ada.land(stale.write("ada\n"), message="first").token)

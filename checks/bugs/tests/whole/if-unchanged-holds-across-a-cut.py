@@ -7,16 +7,17 @@ What is right: at most one is in the tree. The other is refused (retryably, if t
 import time
 
 import ogv
-from scene import CLUSTER, agent, cli, confine, until_apart, until_healed, up, verdict
+from clusterlab import *
 
 confine()
-urls = up("--nodes", "9", "--placement", "regional")
-ada, bob = agent("ada", urls["east"], timeout=20), agent("bob", urls["west"], timeout=20)
+cluster = Cluster("--nodes", "9", "--placement", "regional")
+urls = cluster.urls()
+ada, bob = cluster.agent("ada", urls["east"], timeout=20), cluster.agent("bob", urls["west"], timeout=20)
 ada.land(ogv.create("lib", "def old(): ...\n"), ogv.create("app", "\n"), message="start")
 tested = bob.latest()
 lib, app = ada.at(tested).read("lib"), bob.at(tested).read("app")
 time.sleep(1)
-cli("cluster", "cut", CLUSTER, "west")
+cli("cluster", "cut", cluster.dir, "west")
 until_apart(ada, bob)
 for repo, edit in [(ada, lib.write("def new(): ...\n")), (bob, app.write("old()\n"))]:
     try:
@@ -24,7 +25,7 @@ for repo, edit in [(ada, lib.write("def new(): ...\n")), (bob, app.write("old()\
         print(f"saved: {result.saved}, held: {result.held}")
     except ogv.Error as error:
         print("refused:", error)
-cli("cluster", "heal", CLUSTER)
+cli("cluster", "heal", cluster.dir)
 time.sleep(8)
 until_healed(ada)
 end = ada.at(ada.token)

@@ -1,10 +1,11 @@
 # Input: Ann's change moves `src` to `lib` and edits a contested file, so it is held. It is kept. Bob, whose working copy has seen none of this, lands `src/new.py`.
 # Happens: "Landed". `src/new.py` is alone in the old directory, with no conflict. The same if he lands it while the move is held, or with `--each-file` after a plain move.
 # Right: conflicts.md: the file follows the move or is held, as when the move lands without a decision (CONTROL=1).
-from scene import *
+from clusterlab import *
 
-url = up("--nodes", "1")["east"]
-ann, cy, behind = agent("ann", url), agent("cy", url), {}
+cluster = Cluster("--nodes", "1")
+url = cluster.urls()["east"]
+ann, cy, behind = cluster.agent("ann", url), cluster.agent("cy", url), {}
 for top in ("after-keep", "before-keep", "each-file"):
     ann.land(
         ogv.create(f"{top}/src/a.py", "a\n"),

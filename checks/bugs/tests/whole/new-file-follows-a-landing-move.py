@@ -3,10 +3,11 @@
 # Right: conflicts.md: a file that is added while the move is landing is taken along, and one that is added afterwards is held.
 from concurrent.futures import ThreadPoolExecutor
 
-from scene import *
+from clusterlab import *
 
-urls = up("--round-trips", "60,100,150")
-ann, behind, tries = agent("ann", urls["east"]), [], 12
+cluster = Cluster("--round-trips", "60,100,150")
+urls = cluster.urls()
+ann, behind, tries = cluster.agent("ann", urls["east"]), [], 12
 for n in range(tries):
     ann.land(ogv.create(f"p{n}/src/a.py", "a\n"), ogv.create(f"p{n}/src/b.py", "b\n"), message="Start")
     cli("clone", urls["west"], ROOT / f"copy{n}", "--only", f"p{n}")

@@ -10,10 +10,11 @@ import sys
 import time
 
 import ogv
-from scene import CLUSTER, ROOT, agent, cli, up, verdict
+from clusterlab import *
 
-urls = up("--round-trips", "100,100,100")
-ada, bob = agent("ada", urls["west"]), agent("bob", urls["east"])
+cluster = Cluster("--round-trips", "100,100,100")
+urls = cluster.urls()
+ada, bob = cluster.agent("ada", urls["west"]), cluster.agent("bob", urls["east"])
 for attempt in range(20):
     path = f"f{attempt}"
     ada.land(ogv.create(path, "one\n"), message="start")
@@ -23,13 +24,13 @@ for attempt in range(20):
     (ROOT / "change").write_bytes(bytes(change))
     code = f"""
 import ogv, pathlib
-repo = ogv.connect({urls["west"]!r}, key={str(ROOT / "ada")!r})
+repo = ogv.connect({urls["west"]!r}, key={str(ROOT / "ada.key")!r})
 repo.read({path!r})
 print(flush=True), input()
 repo.send(ogv.Change(pathlib.Path({str(ROOT / "change")!r}).read_bytes()))"""
     sender = subprocess.Popen([sys.executable, "-c", code], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     sender.stdout.readline()
-    cli("cluster", "cut", CLUSTER, "west")
+    cli("cluster", "cut", cluster.dir, "west")
     time.sleep(0.1 * (attempt % 4))
     sender.stdin.write(b"\n")
     sender.stdin.flush()
@@ -44,7 +45,7 @@ repo.send(ogv.Change(pathlib.Path({str(ROOT / "change")!r}).read_bytes()))"""
         time.sleep(10)
         bob.latest()
         assert bob.read(path).text == "bob\n" and not bob.conflicts(path)
-    cli("cluster", "heal", CLUSTER)
+    cli("cluster", "heal", cluster.dir)
     time.sleep(4)
     end = bob.at(bob.latest())
     if stalled and any(op.message == "stalled" for op in end.log(path)):

@@ -35,3 +35,7 @@ Three more failures were faults of the product: [a long read](long-chain-is-no-q
 **Wrong guess.** Sixteen copies on four cores all passed that line, so load alone was a poor way to find it. Pausing one process at a time was a better one.
 
 **Cost.** None to the product. The scripts need `nsenter`, which comes with `unshare`.
+
+**A later cause.** `two-own-drops-leave-a-side.py` failed its set-up again, when a second ended between two rival edits. Ranking goes by whole seconds, so the other edit won.
+Making every write wait for a new second showed that each time. Of 40 scripts with rivals that do not see each other, one more failed so: `deletion-survives-a-repeated-decision.py`.
+The first now signs both edits within one second, and the other starts its pair as a second begins. Their verdicts are unchanged.

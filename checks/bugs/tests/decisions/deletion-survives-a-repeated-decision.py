@@ -19,6 +19,7 @@ c.admin("cut", "west")
 until_apart(eve, wes)
 deletions = {}
 for path in hows:
+    time.sleep(1.02 - time.time() % 1)  # A deletion from a later second than its decision is deeper, and would win.
     wes.decide(wes.conflicts(path)[0], keep_all=True)
     deletions[path] = wes.land(wes.read(path).replace("b\n", ""), message="delete b")
     deletions[path].held and unset("the deletion was held")

@@ -31,8 +31,15 @@ def sees_own_held(client, name):
 
 only_cut("west")
 until_apart(ada, bob, cy)
-assert not bob.land(bob.read("f").replace("2", "BOB"), message="Bob").held
-landed = ada.land(ada.read("f").replace("2", "ADA"), message="Ada")
+while True:  # Bob's edit, as the older, wins only if both are signed in one second.
+    second = int(time.time())
+    bobs = bob.sign(bob.read("f").replace("2", "BOB"), message="Bob")
+    time.sleep(0.003)
+    adas = ada.sign(ada.read("f").replace("2", "ADA"), message="Ada")
+    if int(time.time()) == second:
+        break
+assert not bob.send(bobs).held
+landed = ada.send(adas)
 cy.observe(landed.token)
 seen = cy.read("f")
 only_cut("north")

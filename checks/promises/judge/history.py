@@ -99,6 +99,12 @@ class Intent:
         return self.writes.union(*(earlier.writes for earlier in self.carries))
 
     @cached_property
+    def takes_again(self) -> set[str]:
+        """What the held lands that it sends again had removed, and its author has not typed back."""
+        taken = {m for earlier in self.carries for m in earlier.takes}
+        return taken and taken - self._lines("after")
+
+    @cached_property
     def takes(self) -> set[str]:
         """The lines that its author was shown, and chose to remove."""
         if self.target:

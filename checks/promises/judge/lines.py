@@ -67,7 +67,7 @@ def accounted(h: History, chain: list[Step]) -> Iterator[Case]:
     for step in chain:
         takers = defaultdict(list)
         for intent in step.inside:
-            for line in intent.takes:
+            for line in intent.takes | intent.takes_again:
                 takers[line].append(intent)
         spent -= {(intent, line) for intent in unsettled(step) for line in intent.takes}
         for target in (intent.target for intent in step.new if intent.target):

@@ -26,4 +26,6 @@ The second one's test then lost a line. The undo of the change had planned the o
 A redo of the keep also left the change held, as it took the copy for an edit that the file's deleter might have seen. The tests are in `crates/client/tests/lines/paths.rs`.
 
 **Still refused.** If the lines have changed in the other file, no side shows that, so the refusal is right. The account does not know it, and would report it.
-A change to both files cannot be kept a second time after its keep is undone, if its two parts are near each other. A line that comes back spends 64 gaps on each side, and the two parts are separate edits. One edit for both would end that.
+
+**A second keep.** A change to both files could not be kept again after its keep was undone, if its two parts were near each other. A line that comes back spends 64 gaps on each side, and the two parts are separate edits.
+The joined file's part is now made first, and the other spends only the gaps that are left. They land as one claim, so together they guard as much as before.

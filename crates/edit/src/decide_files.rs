@@ -227,9 +227,9 @@ impl Draft {
             }
             _ => true,
         };
-        // A joined file's edits must fit beside those that the change makes in its heir.
+        // A joined file's edits come first, as the change's own edit of its heir may spend all the gaps that are left.
         let mut files = Vec::from_iter(case.files());
-        files.sort_by_key(|(view, _)| !view.gaps.is_empty() && case.heir(view).is_some());
+        files.sort_by_key(|(view, _)| view.gaps.is_empty() || case.heir(view).is_none());
         for (view, conflict) in files {
             let contest = Contest::new(view, &FileDraft::default());
             let held = Case { covered: None, ..*case }.held(&contest, conflict);

@@ -91,13 +91,9 @@ impl Draft {
         }
         self.account.remove(heir, &Vec::from_iter(rewrite.removed()?.into_iter().cloned()));
         self.file(heir).leaves_a_target = Some(rewrite.leaves_a_target());
+        self.file(heir).placed.extend(rewrite.placed());
+        self.file(heir).joined = Some(view.last_entry.path.clone());
         let replacements = rewrite.replacements(self.file(heir))?;
-        if replacements.iter().any(|it| self.file(heir).touches(&it.at)) {
-            fail!(
-                Ambiguous, "the lines of the deleted {:?} are in {:?} now, and the change edits both in one place", view.last_entry.path, heir.last_entry.path;
-                "drop what is held, and make it again there"
-            );
-        }
         self.replace(heir, replacements, &[])?;
         for each in settled {
             self.file(view).is_claimed |= each.claimed;

@@ -24,6 +24,8 @@ pub(crate) struct FileDraft {
     settled: BTreeSet<(EditId, TrackKind)>,
     /// The lines that its decisions have put in the file.
     pub placed: FxHashSet<LineId>,
+    /// The last path of a file that was joined to this one, if the draft makes its held edits here.
+    pub joined: Option<RepoPath>,
     pub copied: Copied,
     /// It settles a claimed edit, which only a claim may do.
     pub is_claimed: bool,
@@ -83,6 +85,17 @@ impl FileDraft {
         self.spent.range(..=at.end).next_back().is_some_and(|(_, &last)| last >= at.start)
     }
 
+    /// The stretches within `at` that have each of its gaps which the draft does not spend yet.
+    pub fn unspent(&self, at: Range<u32>) -> Vec<Range<u32>> {
+        let (mut parts, mut start) = (Vec::new(), at.start);
+        for (&first, &last) in self.spent.range(..=at.end).filter(|(_, last)| **last >= at.start) {
+            parts.extend((start < first).then(|| start..first - 1));
+            start = last + 1;
+        }
+        parts.extend((start <= at.end).then_some(start..at.end));
+        parts
+    }
+
     /// Adds one edit to the content. `replacements` are in order, and only touch if they can be joined.
     /// Returns the makers of the gaps that it spends.
     pub fn replace(
@@ -95,7 +108,12 @@ impl FileDraft {
         let read = window(view);
         for Replacement { at, .. } in &replacements {
             require_within(view, &read, at)?;
-            if self.touches(at) {
+            if let Some(joined) = self.joined.as_ref().filter(|_| self.touches(at)) {
+                fail!(
+                    Ambiguous, "the lines of the deleted {joined:?} are in {:?} now, and the change edits both in one place", view.last_entry.path;
+                    "drop what is held, and make it again there"
+                );
+            } else if self.touches(at) {
                 fail!(Invalid, "two changes to one file touch at line {}; make them one", at.start + 1);
             }
         }

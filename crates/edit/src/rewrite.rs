@@ -168,6 +168,10 @@ impl<'a> Rewrite<'a> {
     /// Its hunks, in order.
     pub fn replacements(mut self, draft: &mut FileDraft) -> Result<Vec<Replacement>> {
         let total = self.view.total_lines;
+        // The two edits land together, so either may spend a gap for the other.
+        if draft.joined.is_some() {
+            self.spent = self.spent.into_iter().flat_map(|at| draft.unspent(at)).collect();
+        }
         if self.changes.iter().any(|(at, lines)| at.start == total && total > 0 && !lines.is_empty())
             && self.now(&(total - 1..total))?[0].is_unfinished()
         {

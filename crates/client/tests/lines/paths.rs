@@ -360,6 +360,26 @@ fn a_change_to_two_files_that_have_been_joined_is_kept_in_the_one_that_is_left()
 }
 
 #[test]
+fn such_a_change_can_be_kept_again_once_its_keep_is_undone() {
+    for into in ["a", "z"] {
+        run(async |world| {
+            let [f] = world.start_with([("f", "1 2 3")]).await;
+            let moving = world.plan('C', [to(&f, Wish::Move(into.into()))]).await;
+            let heir = world.file(into, lines("7 8 9")).await;
+            world.by('C').land(moving, "").await.unwrap();
+            world.decide('D', Choice::All).await;
+            world.land('A', [put(&f, "1 a 3"), put(&heir, "x 8 9")]).await;
+            for choice in [keep("A"), keep("A"), Choice::All] {
+                let kept = world.decide('D', choice).await.op;
+                assert_eq!((world.tree().await, world.open().await.len()), (format!("{into}: x@A 8 9 1 a@A 3"), 0));
+                world.undo(kept).await;
+                assert_eq!(world.tree().await, format!("{into}: 7 8 9 1 2 3"));
+            }
+        })
+    }
+}
+
+#[test]
 fn a_conflict_in_a_file_that_has_been_joined_to_another_is_decided_there() {
     for (choice, decided) in [(keep("B"), "g: 9 1 b@B 3"), (Choice::All, "g: 9 1 a@A b@B 3")] {
         run(async |world| {

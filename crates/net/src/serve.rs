@@ -48,6 +48,11 @@ impl Caller<'_> {
         let entry = Entry(self.shared.clone(), self.number);
         gone.map(move |_| drop(entry))
     }
+
+    /// Ends the caller's connection.
+    pub fn hang_up(&self) {
+        self.shared.hang_up.notify_one();
+    }
 }
 
 struct Entry(Arc<Shared>, u64);

@@ -47,7 +47,12 @@ impl Service {
         let _open = self.vitals.client_connections.open();
         let (binding, gate) = (connection.binding, connection.gate());
         let session = Arc::new(Session { binding, gate });
+        let was_replaced = self.store.is_replaced();
         ogv_net::serve_callers(connection, |frame, caller| {
+            // The address that the client dialled leads to another process by now.
+            if !was_replaced && self.store.is_replaced() {
+                caller.hang_up();
+            }
             // Taken on arrival, so that requests which wait for a thread are counted too.
             let (taken, arrived) = (self.take(&session, &frame), Instant::now());
             let (service, session) = (self.clone(), session.clone());

@@ -74,3 +74,9 @@ fn a_damaged_view_does_not_deny_a_grant() {
 fn many_drivers_of_a_stale_change_do_not_take_turns() {
     assert_eq!(ogv_sim::run(520_010_193, Cast::Users).broken, None);
 }
+
+/// Both nodes are replaced while clients are connected to them, and both old processes wake.
+#[test]
+fn clients_leave_a_process_that_has_been_replaced() {
+    assert_eq!(ogv_sim::run(73_010_171, Cast::Untidy).broken, None);
+}

@@ -5,7 +5,7 @@ mod reading;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -31,8 +31,6 @@ use crate::{Config, Peers, Tuning};
 
 /// How long a writer waits for its disk or for a majority.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// A fenced node that is still called at its address takes its place back well within this.
-const FENCED_ALARM: Duration = Duration::from_secs(4);
 /// Longer than a restart takes.
 const MAJORITY_ALARM: Duration = Duration::from_secs(15);
 /// How long an alarm tells of a repair, so that someone sees it.
@@ -62,6 +60,7 @@ pub struct Store {
     written: Notify,
     /// The newest version of the layout that any peer has named.
     newest_layout: AtomicU64,
+    is_replaced: AtomicBool,
     counters: Counters,
 }
 
@@ -192,6 +191,7 @@ impl Store {
             room: Notify::new(),
             written: Notify::new(),
             newest_layout: AtomicU64::new(0),
+            is_replaced: AtomicBool::new(false),
             counters: Counters::default(),
         });
         tokio::spawn(upkeep::run(Arc::downgrade(&store), catalog));
@@ -298,16 +298,21 @@ impl Store {
         self.state.lock().seat()?.1.silences(self.started.elapsed())
     }
 
+    /// Whether another process has taken this node's place.
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced.load(Ordering::Relaxed)
+    }
+
     pub fn alarms(&self) -> Vec<String> {
         let state = self.state.lock();
         let is_accepted = |pack: Position| state.is_given_up(pack);
         let troubles =
             state.alarms.iter().filter(|(it, _)| !matches!(it, Trouble::Damage(pack) if is_accepted(*pack)));
         let mut alarms = Vec::from_iter(troubles.map(|(_, alarm)| alarm.clone()));
+        if self.is_replaced() {
+            alarms.push("another process has taken this node's place; stop this one".into());
+        }
         for replica in state.replicas.values() {
-            if replica.fenced_since().is_some_and(|since| since + FENCED_ALARM < self.started.elapsed()) {
-                alarms.push("another process has taken this node's place; stop this one".into());
-            }
             if replica.has_lacked_majority(MAJORITY_ALARM, self.started.elapsed()) {
                 alarms.push("this node's replica group saves nothing, as most seats are out of its reach; start them, or heal the cut".into());
             }

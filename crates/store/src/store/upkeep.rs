@@ -1,5 +1,6 @@
 //! Work in the background: recovery at the start, ticks, the catalog and the scrub.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use crate::record::Mark;
 use crate::replica::{Input, TICK};
 
 const RETRY: Duration = Duration::from_millis(500);
+/// A fenced node that is still called at its address takes its place back well within this.
+const REPLACED: Duration = Duration::from_secs(4);
 /// The scrub reads this much and then rests for `SCRUB_REST`: 4 MiB a second.
 const SCRUB_BYTES: usize = 256 << 10;
 const SCRUB_REST: Duration = Duration::from_micros(62_500);
@@ -114,6 +117,9 @@ impl Store {
                 waiters.retain(|waiter| !waiter.is_closed());
                 !waiters.is_empty()
             });
+            let mut fenced = state.replicas.values().filter_map(|replica| replica.fenced_since());
+            let is_replaced = fenced.any(|since| since + REPLACED < self.started.elapsed());
+            self.is_replaced.store(is_replaced, Ordering::Relaxed);
             state.replicas.keys().copied().collect()
         };
         groups.into_iter().for_each(|group| self.step(group, Input::Tick));

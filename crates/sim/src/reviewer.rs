@@ -168,7 +168,8 @@ impl Reviewer {
         {
             // It may be that of an earlier change, which was not confirmed.
             let names_one = PROTECTED.iter().any(|it| refusal.message.contains(&format!("\"{it}/")));
-            ensure!(names_one, "Protected: a change to {paths:?} is refused: {refusal}");
+            let is_of_a_merge = refusal.message.starts_with("an earlier change was refused: the branch ");
+            ensure!(names_one || is_of_a_merge, "Protected: a change to {paths:?} is refused: {refusal}");
             self.agent.history.lock().count("writes to protected paths refused");
         }
         Ok(())

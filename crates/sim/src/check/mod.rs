@@ -223,6 +223,11 @@ impl<'a> Truth<'a> {
         self.packs.iter().flat_map(|(_, ops)| ops).copied().find(|signed| signed.id == op)
     }
 
+    fn is_on_hold(&self, edit: EditId) -> bool {
+        let mut ops = self.packs.iter().flat_map(|(_, ops)| ops);
+        ops.any(|it| matches!(&it.op.body, Body::Hold(held) if held.iter().any(|it| it.edit == edit)))
+    }
+
     /// A line begins with its writer's name. Only format 1 cannot always keep that credit.
     fn check_writer(&self, text: &[u8], writer: &Source) -> Result<()> {
         let name = self.signed(writer.author).unwrap_or(self.genesis).op.grant().map(|grant| &grant.name);
@@ -274,12 +279,16 @@ impl<'a> Truth<'a> {
             };
             let own = self.signed(edit.op).map(|signed| &signed.op).filter(|op| !op.is_claimed());
             let is_entry = own.is_some_and(|op| op.edits()[edit.index as usize].is_entry());
-            let has_met_delete = view.entry.is_none()
-                && matches!(fate, Fate::Open(id) if view.conflict(*id).is_some_and(|it| it.kind == ogv_core::ConflictKind::DeletedAndEdited));
+            // The delete has not seen it, or else a node that had the delete has held it.
+            let is_unseen =
+                |id| view.conflict(id).is_some_and(|it| it.kind == ogv_core::ConflictKind::DeletedAndEdited);
+            let has_met_delete = || {
+                view.entry.is_none()
+                    && matches!(fate, Fate::Open(id) if is_unseen(*id) || self.is_on_hold(*edit))
+            };
             ensure!(
-                !is_entry || *fate == Fate::Applied || has_met_delete,
-                "Lists: the entry {edit:?} is {fate:?}, in {:?}",
-                view.entry
+                !is_entry || *fate == Fate::Applied || has_met_delete(),
+                "Lists: the entry {edit:?} is {fate:?}, in {view:?}\n  {own:?}"
             );
             ensure!(is_accounted_for, "Nothing dropped: nothing bears out that {edit:?} is {fate:?}");
         }

@@ -123,7 +123,7 @@ pub(crate) fn restore(request: Request) -> Restored {
         |id: &LineId| is_back.contains(id) || ledger.standing.get(id).is_some_and(|&at| work.stays[at]);
     let (mut spared, mut counted_on, mut notes) =
         (BTreeSet::<usize>::new(), BTreeSet::<usize>::new(), Vec::new());
-    let mut is_rewritten = false;
+    let (mut is_rewritten, mut done) = (false, Vec::new());
     for Void { hunk, by, .. } in concerned {
         let is_lacking = |id: &&LineId| !is_there(id) && voids.undone_at(id.0.op).is_none();
         let lacking = Vec::from_iter(hunk.old.iter().filter(is_lacking));
@@ -135,6 +135,15 @@ pub(crate) fn restore(request: Request) -> Restored {
         notes.extend(changed);
     }
     for Void { step, hunk, .. } in &fresh {
+        // Its line stays out for another remover, whose undo may be leaving it out for this one at this moment.
+        if hunk.new.is_empty() {
+            let is_shared =
+                |id: &&LineId| !is_there(id) && after.votes.get(id).is_none_or(|it| !it.is_inherited);
+            let shared = hunk.old.iter().filter(is_shared).filter(|id| voids.undone_at(id.0.op).is_none());
+            done.extend(
+                shared.filter_map(|id| work.ghosts_of.get(id)).map(|all| work.ghosts[work.last(all)].1.home),
+            );
+        }
         let is_copy = |id: &&LineId| id.0 != step.id && is_there(id);
         spared.extend(hunk.new.iter().filter(is_copy).filter_map(|id| ledger.standing.get(id)));
         counted_on.extend(
@@ -142,7 +151,6 @@ pub(crate) fn restore(request: Request) -> Restored {
         );
     }
     // The undo of what a decision took has done this work already, and may be undone itself at this moment.
-    let mut done = Vec::new();
     for Void { step, hunk, .. } in after.void.iter().filter(|it| !is_fresh(it) && it.step.is_decision()) {
         if request.targets.contains(&step.id.op) && voids_before.undone_at(step.id.op).is_none() {
             counted_on.extend(hunk.old.iter().filter_map(|id| ledger.standing.get(id)));

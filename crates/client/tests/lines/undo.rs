@@ -1477,3 +1477,22 @@ fn an_edit_stays_held_while_any_undo_of_its_decision_stands() {
         })
     }
 }
+
+#[test]
+fn two_undos_at_once_do_not_each_leave_a_line_out_for_the_other() {
+    for order in [[0, 1], [1, 0]] {
+        run(async |world| {
+            let [f] = world.start_with([("f", "1 2 3 4 5 6 7")]).await;
+            let first = world.land('A', [put(&f, "a 1 2 3 5 6 7")]).await.op;
+            let second = world.land('B', [put(&f, "1 2 3 5 6 7 b")]).await.op;
+            world.decide('D', Choice::All).await;
+            let [early, late] = order.map(|it| [first, second][it]);
+            world.now().await;
+            let plan = world.by('C').plan_undo(&Undo { op: Some(late.to_string()), ..Undo::default() }).await;
+            world.undo(early).await;
+            assert!(world.by('C').land(plan.unwrap(), "").await.unwrap().held);
+            world.undo(late).await;
+            assert_eq!(world.tree().await, "f: 1 2 3 4 5 6 7");
+        })
+    }
+}

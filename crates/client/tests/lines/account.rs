@@ -430,7 +430,7 @@ impl Play {
         let own_lines = |contender: &&ogv_client::report::Contender| {
             let record = self.model.records.iter().find(|record| record.op == contender.edit.op);
             let own = record.filter(|_| contender.settles.is_empty()).map(|it| it.brought.clone());
-            &new_lines(contender) & &own.unwrap_or_default()
+            &(&new_lines(contender) - &before.deleted_by(contender)) & &own.unwrap_or_default()
         };
         let (mut gone, tree) = (shown(conflict), words(conflict.text.as_deref().unwrap_or_default()));
         let choice = match how {

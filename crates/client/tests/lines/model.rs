@@ -88,6 +88,9 @@ pub struct Model {
     pub orders: BTreeSet<(Line, Line)>,
     /// Those that `orders` has lost, because a decision was to give one of the two its place.
     pub former_orders: BTreeSet<(Line, Line)>,
+    /// The pairs of a list that stand together only because an edit is displaced. Once that applies again, no operation
+    /// shows that they ever did, and a replica that heard of things in another order has never had them.
+    pub met_by_chance: BTreeSet<(Line, Line)>,
     /// `.ogvrules` names every file.
     pub are_lists: bool,
 }
@@ -193,6 +196,18 @@ impl State {
         self.conflicts.iter().flat_map(|it| &it.contenders).filter(|each| !each.in_tree)
     }
 
+    /// The lines that a held undo puts back in a file which it then deletes. They are for whoever restores that.
+    pub fn deleted_by(&self, held: &Contender) -> Words {
+        let deletes = held.does.as_ref().is_some_and(|it| it.contains("deleted"));
+        let empties = |side: &&Side| {
+            let mut files = self.files.iter().filter(|it| it.last_entry.path == side.path);
+            side.text.as_deref() == Some(b"") && files.any(|it| (side.start, side.end) == (0, it.total_lines))
+        };
+        let paths = Vec::from_iter(held.sides.iter().filter(empties).map(|side| &side.path));
+        let sides = held.sides.iter().filter(|side| deletes && paths.contains(&&side.path));
+        sides.flat_map(|side| words(side.text.as_deref().unwrap_or_default())).collect()
+    }
+
     /// Each file's name and bytes, and who wrote each line.
     pub fn tree(&self, except: &BTreeSet<RepoPath>) -> Vec<(&Entry, &Bytes, Vec<OpId>)> {
         let writers = |view: &FileView| view.authors(&view.lines).map(|it| it.edit.op).collect();
@@ -235,9 +250,19 @@ impl State {
 impl Model {
     /// Notes where lines are, and which edits are held.
     pub fn observe(&mut self, state: &State) {
-        for view in state.files.iter().map(|view| &**view).chain(&state.deleted) {
-            self.orders.extend(pairs(view));
+        let standing =
+            BTreeSet::from_iter(state.files.iter().map(|view| &**view).chain(&state.deleted).flat_map(pairs));
+        let is_displaced = |it: &&Record| !it.was_held && state.held().any(|held| held.credit.op == it.op);
+        for Record { took, .. } in
+            self.records.iter().filter(|it| self.are_lists && !it.is_undo).filter(is_displaced)
+        {
+            let beside =
+                standing.difference(&self.orders).filter(|(a, b)| took.contains(&a.0) != took.contains(&b.0));
+            self.met_by_chance
+                .extend(beside.filter(|(a, b)| !self.orders.contains(&(b.clone(), a.clone()))).cloned());
         }
+        self.met_by_chance.retain(|pair| standing.contains(pair));
+        self.orders.extend(&standing - &self.met_by_chance);
         let mut note = |file, path: &RepoPath, lines: Vec<String>| {
             let (paths, words) = self.files.entry(file).or_default();
             paths.insert(path.clone());

@@ -371,7 +371,10 @@ fn such_a_change_can_be_kept_again_once_its_keep_is_undone() {
             world.land('A', [put(&f, "1 a 3"), put(&heir, "x 8 9")]).await;
             for choice in [keep("A"), keep("A"), Choice::All] {
                 let kept = world.decide('D', choice).await.op;
-                assert_eq!((world.tree().await, world.open().await.len()), (format!("{into}: x@A 8 9 1 a@A 3"), 0));
+                assert_eq!(
+                    (world.tree().await, world.open().await.len()),
+                    (format!("{into}: x@A 8 9 1 a@A 3"), 0)
+                );
                 world.undo(kept).await;
                 assert_eq!(world.tree().await, format!("{into}: 7 8 9 1 2 3"));
             }

@@ -1,6 +1,6 @@
 # Clients leave a process that has been replaced
 
-Area: Nodes
+Area: Clients
 
 **Found by** the simulator, with seed 73010171. Both nodes of a cluster were paused and replaced, and both old processes woke. The cluster was then ready, and no client could write to it again.
 

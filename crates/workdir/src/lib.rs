@@ -49,6 +49,7 @@ mod together;
 mod tool;
 mod tracked;
 mod tree;
+mod uncleaned;
 mod upload;
 mod v1;
 mod withheld;

@@ -27,6 +27,7 @@ impl WorkingCopy {
             copy.take_steps()?;
         }
         copy.check_replaced()?;
+        copy.home.hide_from_git_clean().ok();
         copy.show_cut();
         Ok(copy)
     }

@@ -119,14 +119,19 @@ impl Client {
     /// stops those that it knows of, and fails.
     pub async fn revoke_agents(&self, sponsor: &str) -> Result<Vec<Author>> {
         let sponsor = self.sponsor_named(sponsor).await?;
-        let mut stopped = self.revoke_known_agents(sponsor.clone()).await?;
+        let in_force = || Whose::UnexpiredAgentsOf(sponsor.clone(), self.cluster().now());
+        let mut stopped = self.revoke_known_agents(in_force()).await?;
         self.acknowledged().await?;
-        stopped.extend(self.revoke_known_agents(sponsor).await?);
-        Ok(stopped)
+        stopped.extend(self.revoke_known_agents(in_force()).await?);
+        // An expired key could be renewed. Those come last, as there may be millions.
+        let now = self.cluster().now();
+        let rest = self.revoke_known_agents(Whose::AgentsOf(sponsor)).await?;
+        stopped.extend(rest.into_iter().filter(|it| !it.limits.has_expired(now)));
+        Ok(stopped.into_iter().map(|it| it.author).collect())
     }
 
-    async fn revoke_known_agents(&self, sponsor: String) -> Result<Vec<Author>> {
-        let mut agents = self.keys(Whose::UnexpiredAgentsOf(sponsor, self.cluster().now())).await?;
+    async fn revoke_known_agents(&self, whose: Whose) -> Result<Vec<KeyFacts>> {
+        let mut agents = self.keys(whose).await?;
         agents.retain(|it| !it.author.revoked);
         // An agent stops with whoever granted it, and that one can then grant no more.
         let ids = BTreeSet::from_iter(agents.iter().map(|it| it.author.id));
@@ -135,7 +140,7 @@ impl Client {
         );
         let revocations = first.into_iter().map(|key| Ok(self.sign_revocation(key, "")?.submission()));
         self.submit(revocations.collect::<Result<_>>()?).await?;
-        Ok(agents.into_iter().map(|it| it.author).collect())
+        Ok(agents)
     }
 
     /// As [`Client::grant`], for a key that may change only some paths, or only for a time.

@@ -1,4 +1,3 @@
-# Known issue: `key revoke --sponsor` passes over an agent whose grant has expired, so a job that renews that key puts it back to work. Revoke it by name, or revoke the key that renews it. [broken promise]
 # Input: an agent's short grant runs out. The admin revokes all of its sponsor's agents, and the sponsor then grants its key again.
 # Right: it cannot write. CONTROL=1: its grant is still in force at the revocation.
 from lab import *

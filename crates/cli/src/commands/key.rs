@@ -165,7 +165,12 @@ async fn revoke_agents(client: &Client, sponsor: &str, cx: &Context) -> Result<(
     let keys = stopped.iter().map(|it| json!({"key": it.grant.key, "name": it.grant.name}));
     let value = json!({"revoked": Vec::from_iter(keys), "token": client.token().to_string()});
     cx.print(&value, |out| {
-        Ok(writeln!(out, "Revoked {} of {}.", count(stopped.len(), "agent"), Safe::new(sponsor))?)
+        Ok(writeln!(
+            out,
+            "Revoked {} of {}, and any that had expired.",
+            count(stopped.len(), "agent"),
+            Safe::new(sponsor)
+        )?)
     })
 }
 

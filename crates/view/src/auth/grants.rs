@@ -1,5 +1,6 @@
 //! Every grant and revocation. They are in the table, and only those in use are in memory.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::{Arc, OnceLock};
 
@@ -23,6 +24,8 @@ pub struct Granted {
     pub by: OpId,
     pub stamp: u64,
     pub position: Position,
+    /// From format 3 on, an agent's grant stops with each of its key's [leads](Holder::leads).
+    pub has_leads: bool,
 }
 
 impl Granted {
@@ -36,6 +39,8 @@ impl Granted {
 pub struct Holder {
     pub grants: Vec<OpId>,
     pub is_revoked: bool,
+    /// The key and name of each agent that has granted it. Such an agent may have made this key, and kept it.
+    pub leads: BTreeSet<(PublicKey, String)>,
 }
 
 /// The lists that a grant can be in.
@@ -127,11 +132,37 @@ impl Grants {
         std::iter::successors(above(granted), move |it| above(it))
     }
 
+    /// Adds a key's leads, and theirs.
+    pub fn add_leads(&self, key: PublicKey, found: &mut BTreeSet<(PublicKey, String)>) {
+        let mut keys = vec![key];
+        while let Some(key) = keys.pop() {
+            for lead in self.holder(key).iter().flat_map(|holder| &holder.leads) {
+                keys.extend(found.insert(lead.clone()).then_some(lead.0));
+            }
+        }
+    }
+
+    /// The leads of a grant's key and of its sponsors', which a later grant from further up has passed over.
+    pub fn passed_over(&self, granted: &Granted) -> BTreeSet<(PublicKey, String)> {
+        let mut found = BTreeSet::new();
+        let mut add = |it: &Granted| {
+            if it.has_leads && self.holder(it.grant.key).is_some_and(|holder| holder.grants.len() > 1) {
+                self.add_leads(it.grant.key, &mut found);
+            }
+        };
+        add(granted);
+        self.sponsors(granted).for_each(|it| add(&it));
+        found.retain(|(key, _)| self.sponsors(granted).all(|it| it.grant.key != *key));
+        found
+    }
+
     /// An agent acts for its sponsors, so it stops when one of them does.
     pub fn is_revoked(&self, granted: &Granted) -> bool {
         let is_revoked = |key| self.holder(key).is_some_and(|holder| holder.is_revoked);
         self.has_revoked
-            && (is_revoked(granted.grant.key) || self.sponsors(granted).any(|it| is_revoked(it.grant.key)))
+            && (is_revoked(granted.grant.key)
+                || self.sponsors(granted).any(|it| is_revoked(it.grant.key))
+                || self.passed_over(granted).iter().any(|(key, _)| is_revoked(*key)))
     }
 
     /// A second copy changes nothing.
@@ -156,7 +187,11 @@ impl Grants {
                 self.rows.put(List::Givers(&sponsor.grant.name, name).key(granter(&by.grant.name)), &());
             }
         }
-        self.change_holder(*key, |holder| holder.grants.push(id));
+        let lead = self.sponsors(&granted).next().filter(|by| by.grant.kind == Kind::Agent);
+        self.change_holder(*key, |holder| {
+            holder.grants.push(id);
+            holder.leads.extend(lead.map(|it| (it.grant.key, it.grant.name.clone())));
+        });
         self.rows.put(Key::Grant(id), &granted);
     }
 

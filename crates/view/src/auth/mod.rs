@@ -17,7 +17,7 @@ use ogv_core::{
 use serde::{Deserialize, Serialize};
 
 use self::grants::{Granted, Grants};
-use self::renewal::covers;
+use self::renewal::{covers, has_leads};
 pub use self::rules::Guard;
 use self::rules::Rules;
 use crate::storage::{Key, Rows};
@@ -29,6 +29,7 @@ pub(crate) struct Event {
     author: OpId,
     stamp: u64,
     position: Position,
+    has_leads: bool,
     change: Change,
 }
 
@@ -54,7 +55,8 @@ impl Event {
             Body::Protect(rule) => Change::Protect(rule.clone()),
             _ => return None,
         };
-        Some(Event { op: signed.id, author: signed.op.author, stamp: signed.op.stamp, position, change })
+        let (op, has_leads) = (&signed.op, has_leads(&signed.op));
+        Some(Event { op: signed.id, author: op.author, stamp: op.stamp, position, has_leads, change })
     }
 }
 
@@ -104,10 +106,10 @@ impl Catalog {
         self.add(event);
     }
 
-    fn add(&mut self, Event { op, author, stamp, position, change }: Event) {
+    fn add(&mut self, Event { op, author, stamp, position, has_leads, change }: Event) {
         match change {
             Change::Grant(grant, limits) => {
-                self.grants.add(op, Granted { grant, limits, by: author, stamp, position })
+                self.grants.add(op, Granted { grant, limits, by: author, stamp, position, has_leads })
             }
             Change::Level(features) => {
                 self.features.merge(features);
@@ -142,8 +144,8 @@ impl Catalog {
         let (Grant { key, name, admin, .. }, limits) = (granted.grant.clone(), granted.limits.clone());
         let is_in_force =
             !self.grants.is_revoked(&granted) && (!limits.has_expired(now) || self.is_renewed(grant, now));
-        let sponsors =
-            self.grants.sponsors(&granted).map(|it| (it.grant.key, it.grant.name.clone())).collect();
+        let sponsors = self.grants.sponsors(&granted).map(|it| (it.grant.key, it.grant.name.clone()));
+        let sponsors = self.grants.passed_over(&granted).into_iter().chain(sponsors).collect();
         Some(Signatory { grant, key, name, admin, limits, is_in_force, sponsors })
     }
 
@@ -267,12 +269,20 @@ impl Catalog {
             |key| Vec::from_iter(self.of_key(key).into_iter().filter_map(|id| self.grants.get(id)));
         // A renewed key has several grants, and is still one sponsor.
         let is_theirs = |other: &Arc<Granted>| self.grants.sponsors(other).any(|it| it.grant.key == *key);
-        // A grant by a sponsor further up would keep an agent going after the key that made it had been revoked.
-        let is_granted_by_them =
-            |other: &Arc<Granted>| self.grants.get(other.by).is_some_and(|by| by.grant.key == *key);
+        let granter = |other: &Granted| self.grants.get(other.by).map(|by| by.grant.key);
+        // A lead's agent stays its own after one of the lead's sponsors has renewed that.
+        let is_from_above =
+            |other: &Granted| self.grants.sponsors(&author).any(|it| Some(it.grant.key) == granter(other));
+        let are_theirs = |grants: &[Arc<Granted>]| {
+            grants.iter().any(is_theirs)
+                && grants.iter().all(|it| is_theirs(it) || it.has_leads && is_from_above(it))
+        };
+        let may_grant = |grants: &[Arc<Granted>]| {
+            grants.iter().all(|it| granter(it) == Some(*key)) || has_leads(&signed.op) && are_theirs(grants)
+        };
         match &signed.op.body {
             Body::Grant(new) | Body::LimitedGrant(new, _)
-                if is_new && !admin && !grants_of(new.key).iter().all(is_granted_by_them) =>
+                if is_new && !admin && !may_grant(&grants_of(new.key)) =>
             {
                 fail!(Forbidden, "someone else has granted the key {} already; make a new key", new.key)
             }
@@ -281,7 +291,7 @@ impl Catalog {
                 // In history the grant may have been lost, or be on its way to this view, or have been made again
                 // by someone else.
                 let may_revoke = match is_new {
-                    true => !grants.is_empty() && grants.iter().all(is_theirs),
+                    true => are_theirs(&grants),
                     false => grants.is_empty() || grants.iter().any(is_theirs),
                 };
                 if !may_revoke {

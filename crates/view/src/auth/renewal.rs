@@ -1,6 +1,6 @@
 //! Which new grants are taken: one must do what it says, and must not pass for someone else.
 
-use ogv_core::{Grant, Kind, Limits, OpId, Operation, Result, fail};
+use ogv_core::{Format, Grant, Kind, Limits, OpId, Operation, Result, fail};
 
 use super::Catalog;
 use super::grants::{Granted, List, granter};
@@ -13,6 +13,11 @@ pub fn covers((grant, limits): (&Grant, &Limits), (other, within): (&Grant, &Lim
         && grant.admin >= other.admin
         && grant.vouch >= other.vouch
         && may_grant(grant, limits) >= may_grant(other, within)
+}
+
+/// See [`Granted::has_leads`].
+pub fn has_leads(op: &Operation) -> bool {
+    op.format >= Format::Three && op.grant().is_some_and(|grant| grant.kind == Kind::Agent)
 }
 
 impl Catalog {
@@ -33,6 +38,11 @@ impl Catalog {
         self.check_name(op, new)?;
         if self.is_revoked(new.key) {
             fail!(Invalid, "the key {} is revoked, which is for good", new.key; "make a new key");
+        }
+        let mut leads = Default::default();
+        self.grants.add_leads(new.key, &mut leads);
+        if let Some((_, lead)) = leads.iter().find(|(key, _)| has_leads(op) && self.is_revoked(*key)) {
+            fail!(Invalid, "the key {} has stopped with that of {lead:?}, which is for good", new.key; "make a new key");
         }
         // A grant is never replaced, so a later one can only add to those that are in force.
         let limits = op.limits().cloned().unwrap_or_default();

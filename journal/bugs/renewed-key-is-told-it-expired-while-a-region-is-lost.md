@@ -2,11 +2,11 @@
 
 Area: Keys
 
-**Found by** a tester of network cuts. **Still open.** With `regional` placement, a running program's key expires and is renewed, and another region dies. The next land
+**Found by** a tester of network cuts. With `regional` placement, a running program's key expires and is renewed, and another region dies. The next land
 takes its whole timeout and gives `forbidden`, which is not retryable. Nothing is saved, and the write after it lands.
 
-**Cause.** Not traced. It looks as if the write is in doubt until the timeout, and only then does the client take up the new grant.
+**Cause.** Before a client signs a refused change again, it makes sure that no node has the first, and so waited for the lost region. The first guess, that the write itself was in doubt, was wrong.
 
-**No fix was tried.** The last fixes of this release did not bring it, as a build from before them does the same. It was not tried on 0.2.0.
+**Fix.** No node takes an operation that is stamped after its grant's end. For such a one the client asks nobody.
 
-**Test.** [`renewed-key-writes-while-a-region-is-lost.py`](../../checks/bugs/tests/keys/renewed-key-writes-while-a-region-is-lost.py), which is marked as a known issue.
+**Test.** [`renewed-key-writes-while-a-region-is-lost.py`](../../checks/bugs/tests/keys/renewed-key-writes-while-a-region-is-lost.py).

@@ -10,6 +10,7 @@ use std::time::Duration;
 use ogv_client::TreeToTest;
 use ogv_core::{Code, Result, fail};
 use ogv_workdir::Scratch;
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use tempfile::TempDir;
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
@@ -60,6 +61,8 @@ impl<'a> Tester<'a> {
         if args.test.is_empty() || args.test.contains(char::is_control) {
             fail!(Malformed, "{:?} cannot be the name of a test", args.test; "give one such as `--as unit`");
         }
+        // A test runs as the same user, who could otherwise read the key from this process's memory or open files.
+        set_dumpable_behavior(DumpableBehavior::NotDumpable).map_err(io::Error::from)?;
         let directory = TempDir::with_prefix("ogv-test-")?;
         let scratches =
             (0..jobs).map(|job| Scratch::new(directory.path().join(job.to_string())).into()).collect();

@@ -87,7 +87,7 @@ impl Client {
             let manner = Manner { if_stale, is_new: true, plan: kept.as_ref() };
             let (in_flight, Parcel { sealed, notes }) = (self.in_flight(change.clone()), &*change.parcel);
             let sent = in_flight.answered(self.send_change(sealed, notes, manner).await, true);
-            if self.needs_only_the_new_grant(&sent, grant, sealed.op).await {
+            if self.needs_only_the_new_grant(&sent, grant, sealed).await {
                 plan = unsigned;
                 continue;
             }
@@ -106,10 +106,10 @@ impl Client {
         }
     }
 
-    /// Whether `op` was refused for a grant that has been renewed, and no copy of it is saved.
-    async fn needs_only_the_new_grant(&self, sent: &Result<Sent>, grant: OpId, op: OpId) -> bool {
+    /// Whether `sealed` was refused for a grant that has been renewed, and no copy of it is saved.
+    async fn needs_only_the_new_grant(&self, sent: &Result<Sent>, grant: OpId, sealed: &Sealed) -> bool {
         let Err(refusal) = sent else { return false };
-        Box::pin(self.is_renewed(grant, refusal)).await && Box::pin(self.is_nowhere(op)).await
+        Box::pin(self.is_renewed(grant, refusal)).await && Box::pin(self.is_nowhere(sealed)).await
     }
 
     /// Signs a plan as it is, for a caller that keeps the bytes and gives them to [`Client::deliver`].

@@ -77,9 +77,16 @@ impl Client {
 }
 
 impl Snapshot {
-    /// Whether no node has this operation.
-    pub(crate) async fn is_nowhere(&self, op: OpId) -> bool {
-        let found = async { self.acknowledged().await.and(self.live().operation(op).await) };
+    /// Whether no node has this change.
+    pub(crate) async fn is_nowhere(&self, sealed: &Sealed) -> bool {
+        // No node takes what is stamped after its grant's end, so one that is out of reach need not be asked.
+        if let Some(head) = sealed.operations().find(|it| it.id == sealed.op)
+            && let Ok(grants) = Box::pin(self.live().keys(Whose::Grant(head.op.author))).await
+            && grants.iter().any(|it| it.limits.has_expired(head.op.stamp))
+        {
+            return true;
+        }
+        let found = async { self.acknowledged().await.and(self.live().operation(sealed.op).await) };
         Box::pin(found).await.is_err_and(|error| error.code == Code::NotFound)
     }
 

@@ -134,7 +134,7 @@ impl fmt::Display for Need {
 
 impl Signatory {
     /// Whether this is `other`, under any of its grants, or an agent that goes back to it.
-    fn acts_for(&self, other: &Signatory) -> bool {
+    pub fn acts_for(&self, other: &Signatory) -> bool {
         self.goes_back_to(other.key, &other.name)
     }
 
@@ -204,19 +204,23 @@ impl OpenBranch {
     }
 
     /// What it lacks, apart from fitting main and from [rights](Self::rights_needed). `changed` has the old and new path of each
-    /// file that it changes. `has_passed` says whether a rule's test of some name [counts](Protect::passes).
+    /// file that it changes. `has_passed` says whether a rule's test of some name [counts](Protect::passes), and `brings`
+    /// whether it brings lines of some [credited](Self::credited) grant into a rule's paths.
     pub fn needs<'a>(
         &self,
         rules: impl IntoIterator<Item = &'a Protect>,
         changed: &BTreeSet<RepoPath>,
         mut has_passed: impl FnMut(&Protect, &str) -> bool,
+        brings: impl Fn(&Protect, OpId) -> bool,
     ) -> Vec<Need> {
         let mut needs = Vec::from_iter(self.tag.map(|_| Need::ReleaseLine));
         let ended = self.authors.iter().filter(|it| !it.is_in_force);
         let mut found = Vec::from_iter(ended.map(|it| Need::KeyInForce { author: it.name.clone() }));
         for rule in rules {
             let Some(path) = rule.met_by(changed) else { continue };
-            found.extend(self.reviews_needed(rule, path, changed));
+            let credited = self.credited.iter().filter(|it| brings(rule, it.grant));
+            let writers = Vec::from_iter(self.authors.iter().chain(credited));
+            found.extend(self.reviews_needed(rule, path, changed, &writers));
             let untested = rule.tests.iter().filter(|name| !has_passed(rule, name));
             found.extend(untested.map(|name| match self.last_test(rule, name) {
                 Some(last) if !last.what.passed => {
@@ -247,13 +251,19 @@ impl OpenBranch {
         taken.max_by_key(|it| (it.number, !it.what.passed))
     }
 
-    fn reviews_needed(&self, rule: &Protect, path: &RepoPath, changed: &BTreeSet<RepoPath>) -> Vec<Need> {
+    fn reviews_needed(
+        &self,
+        rule: &Protect,
+        path: &RepoPath,
+        changed: &BTreeSet<RepoPath>,
+        writers: &[&Signatory],
+    ) -> Vec<Need> {
         let counts = |review: &&Said<Review>| {
             let is_own = |author: &Signatory| {
                 review.by.acts_for(author)
                     || rule.reviewers.is_empty() && review.by.shares_an_agent_with(author)
             };
-            rule.takes_reviews_of(&review.by, changed) && !self.authors.iter().any(is_own)
+            rule.takes_reviews_of(&review.by, changed) && !writers.iter().copied().any(is_own)
         };
         let (approvals, rejections): (Vec<_>, Vec<_>) =
             self.verdicts().filter(counts).partition(|it| it.what.approves);

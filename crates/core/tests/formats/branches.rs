@@ -167,8 +167,20 @@ fn needs(rule: &Protect, reviews: &str) -> Vec<Need> {
     let (name, state, works, tag, title, opened, changed, tests) = Default::default();
     let (authors, reviews) =
         (vec![signatory("ada.bot")], (0..).zip(reviews.split_whitespace()).map(review).collect());
-    let branch = OpenBranch { name, state, works, tag, title, opened, changed, authors, reviews, tests };
-    branch.needs([rule], &BTreeSet::from(["src/a".into()]), |_, _| false)
+    let branch = OpenBranch {
+        name,
+        state,
+        works,
+        tag,
+        title,
+        opened,
+        changed,
+        authors,
+        credited: Vec::new(),
+        reviews,
+        tests,
+    };
+    branch.needs([rule], &BTreeSet::from(["src/a".into()]), |_, _| false, |_, _| false)
 }
 
 #[test]

@@ -2,12 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ogv_core::branch::Protect;
 use ogv_core::{ConflictId, Edit, EditId, Entry, FileId, FileView, Hash, NoteSet, OpId, RepoPath, codec};
+use rustc_hash::FxHashSet;
 
 use super::base::{Occupants, note_of, path_of};
 use super::fit::Moves;
 use super::{Base, Branch, LaidFile, Needs};
 use crate::line::line_ids;
+
+/// The label of work that takes a change back.
+pub const REVERSAL: (&str, &str) = ("ogv.kind", "reversal");
 
 /// A branch over some tree. Any file that it lacks is as that tree has it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -168,6 +173,22 @@ impl Laid {
             }
         }
         paths
+    }
+
+    /// Whether a rule's paths gain a line that some work credits to the grant `writer`. What an undo puts back is not new there.
+    pub fn brings(&self, branch: &Branch, base: &Base, rule: &Protect, writer: OpId) -> bool {
+        let works = branch.works().iter().map(|it| &it.op);
+        let works = works.filter(|op| op.labels.get(REVERSAL.0).is_none_or(|kind| kind != REVERSAL.1));
+        let credits = works.flat_map(|op| op.body.written()).flat_map(|edit| &edit.terms().credits);
+        let spans = credits.filter(|it| it.author == writer).map(|it| it.lines);
+        let mut lines =
+            FxHashSet::from_iter(spans.flat_map(|it| (0..it.count).map(move |n| (it.edit, it.start + n))));
+        let is_guarded = |view: &&FileView| path_of(view).is_some_and(|path| rule.guards(path));
+        for old in self.changes(base).filter_map(|(old, _)| old).filter(is_guarded) {
+            line_ids(old, &old.lines).for_each(|line| _ = lines.remove(&line));
+        }
+        let mut new = self.changes(base).map(|(_, new)| new).filter(is_guarded);
+        new.any(|view| line_ids(view, &view.lines).any(|line| lines.contains(&line)))
     }
 
     /// Each of the base's files that it gives another path: the one that it has or last had, and its new one.

@@ -89,7 +89,8 @@ impl Passage<'_> {
             let has_passed = |rule: &Protect, name: &str| {
                 met.iter().any(|it| it.rule == *rule && passed[&it.op].contains(name))
             };
-            let mut needs = open.needs(met.iter().map(|it| &it.rule), &changed, has_passed);
+            let brings = |rule: &Protect, writer| laid.brings(&branch, &base, rule, writer);
+            let mut needs = open.needs(met.iter().map(|it| &it.rule), &changed, has_passed, brings);
             needs.extend(open.rights_needed(&laid.paths_by_author(&branch, &base)));
             needs.extend(met.iter().find_map(|it| it.rule.move_refused(&laid.moves(&base))));
             needs.extend(self.room_made(&laid, &base)?);

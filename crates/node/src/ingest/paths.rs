@@ -84,7 +84,7 @@ impl PathCheck<'_> {
             Body::Hold(held) => {
                 return held.iter().try_for_each(|it| self.path(&self.present_path(it.file)?));
             }
-            Body::Branch(_) => return self.work(signed),
+            Body::Branch(_) => return Box::pin(self.work(signed)).await,
             _ => return Ok(()),
         };
         others.dedup();
@@ -114,9 +114,29 @@ impl PathCheck<'_> {
     }
 
     /// Work that its key could never merge would hold up all others on its branch. Its new files have been checked.
-    fn work(&self, signed: &Signed) -> Result<()> {
-        let files = signed.op.body.written().iter().map(|edit| edit.file(EditId::default()));
-        files.filter_map(|file| self.present_path(file).ok()).try_for_each(|path| self.path(&path))
+    /// One that only a branch has counts at the path where it was created.
+    async fn work(&self, signed: &Signed) -> Result<()> {
+        let mut unmerged = BTreeMap::<OpId, Vec<usize>>::new();
+        for edit in signed.op.body.written().iter().filter(|it| !matches!(it, Edit::Create { .. })) {
+            let file = edit.file(EditId::default());
+            match self.present_path(file) {
+                Ok(path) => self.path(&path)?,
+                Err(_) => unmerged.entry(file.0.op).or_default().push(file.0.index as usize),
+            }
+        }
+        let check = |work: &Signed| {
+            let created = unmerged[&work.id].iter().filter_map(|&it| work.op.body.written().get(it)?.entry());
+            created.into_iter().try_for_each(|entry| self.path(&entry.path))
+        };
+        let (beside, mut stored): (Vec<OpId>, Vec<OpId>) =
+            unmerged.keys().partition(|id| self.context.beside.contains_key(id));
+        beside.iter().try_for_each(|id| check(&self.context.beside[id]))?;
+        while !stored.is_empty() {
+            let fetched = fetch(self.query, &stored, self.context).await?;
+            stored.drain(..fetched.len());
+            fetched.iter().try_for_each(check)?;
+        }
+        Ok(())
     }
 
     async fn edits(&self, signed: &Signed, counts: impl Fn(EditId) -> bool) -> Result<()> {

@@ -93,9 +93,9 @@ impl Rights {
                 }
             }
             Body::Branch(branch) => {
-                let is_limited = context.live.view.catalog().limits(signed.op.author).branches_only;
+                let limits = context.live.view.catalog().limits(signed.op.author);
                 if let Act::Close(works) = &branch.act
-                    && is_limited
+                    && (limits.branches_only || limits.write.is_some())
                     && !context.is_import
                 {
                     self.check_own_work(&branch.name, works, author.grant.key, context).await?;
@@ -141,7 +141,7 @@ impl Rights {
         self.check_credits(signed, context).await
     }
 
-    /// A key that is only for branches closes only what it has signed, under any of its grants.
+    /// A key that is limited to branches or to paths closes only what it has signed, under any of its grants.
     async fn check_own_work(
         &self,
         name: &str,
@@ -158,7 +158,7 @@ impl Rights {
                 let other = catalog.name(other.author).unwrap_or_default();
                 fail!(
                     Forbidden, "the branch {name} has work of {other:?}, and this key may close only its own";
-                    "ask someone whose key is not only for branches to run `ogv close {name}`"
+                    "ask someone whose key is not limited to branches or to paths to run `ogv close {name}`"
                 );
             }
         }

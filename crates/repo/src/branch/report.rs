@@ -274,8 +274,9 @@ impl BranchAt {
                 }
             }
         }
+        let brings = |rule: &Protect, writer| laid.brings(self.branch(), base, rule, writer);
         let mut needs =
-            open.needs(met.iter().copied(), &changed, |rule, name| passed.contains(&(rule, name)));
+            open.needs(met.iter().copied(), &changed, |rule, name| passed.contains(&(rule, name)), brings);
         needs.extend(open.rights_needed(&laid.paths_by_author(self.branch(), base)));
         needs.extend(met.iter().find_map(|rule| rule.move_refused(&laid.moves(base))));
         Ok(Judged { needs, tests, tested })

@@ -45,10 +45,11 @@ struct Outline {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Gist {
-    /// `files` are the operations that created those which it changes.
+    /// `files` are the operations that created those which it changes, and `credited` the grants of its credits.
     Work {
         tag: Option<OpId>,
         files: BTreeSet<OpId>,
+        credited: BTreeSet<OpId>,
         settles: Vec<EditId>,
     },
     Close(Vec<OpId>),
@@ -93,6 +94,12 @@ impl Deed {
                 Gist::Work {
                     tag: work.tag,
                     files: files.filter(|&op| op != signed.id).collect(),
+                    credited: work
+                        .edits
+                        .iter()
+                        .flat_map(|it| &it.terms().credits)
+                        .map(|it| it.author)
+                        .collect(),
                     settles: work.edits.iter().flat_map(|edit| edit.settles()).copied().collect(),
                 }
             }

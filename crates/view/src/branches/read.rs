@@ -1,6 +1,6 @@
 //! Branches at a cut.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -166,6 +166,15 @@ impl View {
             }
         };
         let authors = BTreeSet::from_iter(works().map(|it| it.author));
+        let mut credited = BTreeMap::new();
+        for work in works() {
+            let Gist::Work { credited: writers, .. } = &work.gist else { continue };
+            for writer in writers.difference(&authors).filter_map(|&grant| catalog.signatory(grant, now)) {
+                if signatory(work.author)?.acts_for(&writer) {
+                    credited.insert(writer.grant, writer);
+                }
+            }
+        }
         let mut open = OpenBranch {
             name: name.into(),
             state: hash_of_state(works().map(|it| it.op)),
@@ -175,6 +184,7 @@ impl View {
             opened: works().map(|it| it.stamp).min().unwrap_or_default(),
             changed: works().map(|it| it.stamp).max().unwrap_or_default(),
             authors: authors.into_iter().map(signatory).collect::<Result<_>>()?,
+            credited: credited.into_values().collect(),
             reviews: Vec::new(),
             tests: Vec::new(),
         };

@@ -49,6 +49,8 @@ pub struct OpenBranch {
     pub changed: u64,
     /// By ascending grant.
     pub authors: Vec<Signatory>,
+    /// The others to whom a work of one of their own agents credits lines, as a pick does. By ascending grant.
+    pub credited: Vec<Signatory>,
     /// Those since its first work, also of earlier states. By number.
     pub reviews: Vec<Said<Review>>,
     /// Those whose last state is this one. By number.

@@ -117,7 +117,8 @@ impl Queue {
         }
         let met = Vec::from_iter(rules.iter().filter(|rule| rule.met_by(&changed).is_some()));
         let asked = met.iter().copied().chain(met.iter().all(|rule| rule.approvals == 0).then_some(&own));
-        let mut needs = open.needs(asked, &changed, |_, name| name == self.test);
+        let brings = |rule: &Protect, writer| laid.brings(at.branch(), base, rule, writer);
+        let mut needs = open.needs(asked, &changed, |_, name| name == self.test, brings);
         needs.extend(open.rights_needed(&laid.paths_by_author(at.branch(), base)));
         needs.extend(met.iter().find_map(|rule| rule.move_refused(&laid.moves(base))));
         if let Some(why) =

@@ -204,6 +204,17 @@ impl Reporter<'_> {
                 Vec::from_iter(made.settles.iter().map(OpId::short)).join(", ")
             ));
         }
+        // A change's edits are told together, so each says which file it means.
+        if let (Proposal::Name(new), Some(old), Some(does)) = (&each.proposal, &view.entry, &mut made.does)
+            && !each.in_tree
+            && view.conflict(self.id).is_some_and(|it| it.change.is_some())
+        {
+            match new {
+                None => *does += &format!(" {}", old.path),
+                Some(new) if new.path != old.path => *does += &format!(", which was {}", old.path),
+                Some(_) => {}
+            }
+        }
         // Keeping a drop keeps what it chose, which may be no contender here, or may have been settled.
         let is_listed = |it: &ogv_core::Contender| {
             view.conflict(self.id)

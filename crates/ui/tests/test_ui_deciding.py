@@ -208,3 +208,56 @@ def test_a_wrong_address_is_not_called_decided(page, rivals):
     expect(page.locator(".pane")).to_contain_text("no-such-tag")
     page.goto(f"#/conflicts/{'0' * 20}")
     expect(page.locator(".pane")).to_contain_text("no open conflict's id starts with")
+
+
+def test_a_reload_keeps_the_reason_and_then_names_the_decision(page, rivals, scope):
+    rivals[0].land({"f": b"top\nmode=low\nend\n"}), rivals[1].land({"f": b"top\nmode=high\nend\n"})
+    open_conflict(page, scope)
+    page.get_by_label("Why").fill("High is safer")
+    page.reload()
+    expect(page.get_by_label("Why")).to_have_value("High is safer")
+    waiting = []
+    page.route("**/api/decide", lambda route: waiting.append(route))
+    keep(page, "high")
+    expect(page.locator(".sending")).to_be_visible()
+    while not waiting:
+        page.wait_for_timeout(10)
+    waiting[0].continue_()
+    decision = page.get_by_role("status").locator(".id").inner_text()
+    page.reload()
+    expect(page.locator(".pane .empty")).to_contain_text(f"You decided it in {decision}")
+
+
+def test_a_wide_change_names_its_files_and_so_does_its_drop(page, copy, scope):
+    copy("writer").land({"f": b"off\n", "gone": b"gone\n", "old": b"moved\n"})
+    low, high = copy("low"), copy("high")
+    low.land({"f": b"low\n"})
+    high.land({"f": b"high\n", "gone": None, "old": None, "new": b"moved\n"})
+    open_conflict(page, scope)
+    expect(page.locator(".words")).to_contain_text(f"deleted {scope}/gone")
+    expect(page.locator(".words")).to_contain_text(f"named {scope}/new (file), which was {scope}/old")
+    page.get_by_role("button", name="Drop what is held").click()
+    expect(page.locator(".loss", has_text="/gone")).to_contain_text("Dropped a held edit")
+
+
+def test_a_long_list_of_what_is_dropped_says_that_there_is_more(page, copy, scope):
+    copy("writer").land({f"f{n}": b"off\n" for n in range(15)})
+    low, high = copy("low"), copy("high")
+    low.land({"f0": b"low\n"}), high.land({f"f{n}": b"high\n" for n in range(15)})
+    open_conflict(page, scope)
+    page.get_by_role("button", name="Drop what is held").click()
+    page.get_by_role("button", name="Show 3 more").click()
+    expect(page.locator(".loss")).to_have_count(15)
+
+
+def test_a_merge_keeps_crlf_that_only_the_held_side_has_left(page, cluster, copy, scope):
+    copy("writer").land({"f": b"off\r\n"})
+    low, high = copy("low"), copy("high")
+    low.land({"f": b"low"}), high.land({"f": b"high\r\n"})
+    open_conflict(page, scope)
+    page.get_by_role("button", name="Merge by hand").click()
+    page.get_by_label("The merged file").fill("low\nhigh\n")
+    page.get_by_role("button", name="Record this merge").click()
+    expect(page.get_by_role("status")).to_contain_text("Decided")
+    low.json("sync")
+    assert (low.files / "f").read_bytes() == b"low\r\nhigh\r\n"

@@ -322,3 +322,26 @@ def test_nodes_are_not_blamed_when_the_pages_own_process_stops(browser, serving,
             tab.locator("#health").get_by_text("healthy").click()
         expect(tab.locator("#health")).to_have_text("not connected")
         expect(tab.locator(".nodes .tag")).to_have_text(["unknown"] * 3)
+
+
+def test_a_name_in_the_wrong_case_is_offered_in_the_right_one(page, copy, scope):
+    copy("Grace").land({"f": b"line\n"})
+    page.goto(f"#/history/{scope}?author=GRACE")
+    page.get_by_role("link", name="Grace", exact=True).click()
+    expect(page.locator("form.bar")).to_contain_text("1 operation")
+
+
+def test_a_search_whose_next_page_fails_stops_looking(page, copy, scope):
+    copy("writer").land({f"f{n}": b"needle\n" * 100 for n in range(30)})
+    page.goto(f"#/search/{scope}?text=needle")
+    expect(page.get_by_role("status")).to_contain_text("so far")
+    page.route("**/api/search", lambda route: route.abort())
+    page.get_by_role("button", name="Show more").click()
+    expect(page.locator(".hits .notice.bad")).to_be_visible()
+    expect(page.get_by_role("status")).to_contain_text("so far")
+
+
+def test_a_tab_that_waits_for_the_cluster_says_so(page):
+    page.route("**/api/welcome", lambda route: None)
+    page.reload()
+    expect(page.locator("main")).to_have_text("Connecting…")

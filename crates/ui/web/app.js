@@ -84,4 +84,5 @@ let started = false;
 // A new link, pasted into this tab, changes only the fragment.
 window.onhashchange = () => (location.hash.startsWith("#ticket=") ? location.reload() : started && route());
 addEventListener("revisit", () => ((open.address = null), route()));
+fill($("main"), empty("Connecting…"));
 enter((error) => fill($("main"), empty("Not connected", error.message))).then((welcome) => welcome && ((started = true), start(welcome)));

@@ -7,6 +7,8 @@ import { earlierMerges, merger, recorded, reminders, sending } from "./merge.js"
 import { follow, refreshConflicts } from "./pulse.js";
 import { age, author, count, labels, opLink, pathLink, role, to } from "./words.js";
 
+const LOSSES = 12;
+
 function outline(page, path, current) {
   const conflict = ({ id, contenders, who }) =>
     h(`a.conflict${id === current ? ".current" : ""}`, { href: to(`conflicts/${id}`, { path }) },
@@ -49,7 +51,11 @@ function contenders(seen, decide, signal) {
   return h(".contenders", cards(seen, 0));
 }
 
-const losses = (verb, thing, all) => all.slice(0, 12).map(({ path, who, lines }) => h("p.facts.loss", `${verb} ${count(lines, thing)} by `, author(who), " in ", pathLink(path)));
+function losses(verb, thing, all) {
+  const loss = ({ path, who, lines }) => h("p.facts.loss", `${verb} ${lines ? count(lines, thing) : "a held edit"} by `, author(who), " in ", pathLink(path));
+  const rest = all.slice(LOSSES);
+  return [all.slice(0, LOSSES).map(loss), rest.length > 0 && more(`Show ${rest.length} more`, async () => rest.map(loss))];
+}
 
 async function sides(pane, id, signal, decided) {
   const [result, choices, body] = [h(""), h("fieldset"), h(".body")];
@@ -65,6 +71,7 @@ async function sides(pane, id, signal, decided) {
 
   async function send(name, request) {
     choices.disabled = true;
+    fill(result, h("p.pad.dim.sending", "Sending your decision…"));
     try {
       const { op, saved, held, read_back, removed, dropped } = await callHere(name, request);
       if (saved) recorded(id);
@@ -74,6 +81,8 @@ async function sides(pane, id, signal, decided) {
         : held ? ["Your decision ", opLink(op), " met another edit, and is held in a conflict itself."]
         : ["Decided in ", opLink(op), ".", rest];
       const hasEffect = saved && !held;
+      if (saved) delete sessionStorage[`why/${id}`];
+      if (hasEffect) sessionStorage[`decided/${id}`] = op;
       fill(result, h(`.notice.${hasEffect && !rest ? "good" : "warn"}`, { role: "status" }, verdict));
       // The cards say what was in the tree before.
       fill(body, hasEffect && [losses("Removed", "line", removed), losses("Dropped", "held line", dropped)], earlierMerges(id));
@@ -88,7 +97,7 @@ async function sides(pane, id, signal, decided) {
   const seen = await call("conflict", { id }, signal).catch((error) => (isPending ? null : Promise.reject(error)));
   if (!seen) return fill(pane, result, fill(body, earlierMerges(id)));
   id = seen.id;
-  const message = h("input.why", { placeholder: "Why (optional)", "aria-label": "Why" });
+  const message = h("input.why", { placeholder: "Why (optional)", "aria-label": "Why", value: sessionStorage[`why/${id}`], oninput: () => (sessionStorage[`why/${id}`] = message.value) });
   const decide = (keep, words) => (sending(seen, keep.text !== undefined), send("decide", { seen: seen.seen, keep, words, message: message.value }));
   const title = seen.cannot_keep_all ?? "Every contender's lines, each block whole";
   const all = h(seen.suggested === "all" ? "button.primary" : "button", { disabled: !!seen.cannot_keep_all, title, onclick: () => decide("all", "keep all") }, "Keep all");
@@ -105,7 +114,8 @@ async function sides(pane, id, signal, decided) {
 export function conflicts(main, { path: chosen, params, signal }) {
   const [id, path] = [chosen.split("/").at(-1), params.get("path") ?? ""];
   const [list, pane, isShared] = [h("nav.outline"), h(".pane"), !path && !params.has("at") && !params.has("branch")];
-  const fail = (error) => fill(pane, error.code === "not_found" ? empty("Not found", error.message) : problem(error), id && h(".body", earlierMerges(id)));
+  const gone = ({ message }, op) => (op && !params.has("at") ? empty("Decided", "You decided it in ", opLink(op), ".") : empty("Not found", message));
+  const fail = (error) => fill(pane, error.code === "not_found" ? gone(error, sessionStorage[`decided/${id}`]) : problem(error), id && h(".body", earlierMerges(id)));
   const waiting = reminders(signal);
   fill(main, h(".split", fill(list, waiting), pane));
 

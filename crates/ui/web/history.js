@@ -4,7 +4,7 @@ import { call } from "./api.js";
 import { fill, h, problem } from "./dom.js";
 import { ROW, layOut, operationRow } from "./graph.js";
 import { Window } from "./window.js";
-import { count, readable, to, typedPath, visit } from "./words.js";
+import { count, here, readable, to, typedPath, visit } from "./words.js";
 
 // Laying out the graph costs more than the square of its rows, so older ones are drawn a stretch at a time.
 const STRETCH = 2000;
@@ -33,6 +33,12 @@ export function history(main, { path, params, signal }) {
     if (target.value === text) fill(names, found.map((value) => h("option", { value })));
   }
 
+  async function offerName() {
+    const found = await call("authors", { text: query.author }, signal).catch(() => []);
+    const name = !found.includes(query.author) && found.find((each) => each.toLowerCase() === query.author.toLowerCase());
+    if (name) state.append(". Did you mean ", h("a.link", { href: here({ author: name }) }, name), "?");
+  }
+
   const list = new Window(ROW, 20, (index) => {
     if (index > rows.length - 20) queueMicrotask(load);
     const [stretch, start] = [Math.floor(index / STRETCH), index - (index % STRETCH)];
@@ -50,6 +56,7 @@ export function history(main, { path, params, signal }) {
       list.redraw(rows.length);
       fill(state, count(rows.length, "operation"), cursor !== null && " so far");
       if (page.rows.length === 0) load();
+      if (query.author && !rows.length && cursor === null) await offerName();
     } catch (error) {
       fill(state, problem(error));
     }

@@ -63,7 +63,7 @@ export function earlierMerges(id, seen) {
 /** A text area turns every line ending into a newline, so a file with mixed endings is not offered. */
 export function merger(seen, decide) {
   const { id, path, text, line } = seen;
-  const isCrlf = /\r\n/.test(text) && !/(?<!\r)\n/.test(text);
+  const isCrlf = /\n/.test(text) ? !/(?<!\r)\n/.test(text) : seen.sides_are_crlf;
   const start = isCrlf ? text.replaceAll("\r\n", "\n") : text;
   if (text === null || /\r/.test(start)) return null;
   const key = keyOf(seen);

@@ -35,7 +35,8 @@ export async function search(main, { path, params, signal }) {
     total += matches.length;
     fill(state, count(total, "line"), next && " so far");
     const rows = matches.map((match) => [match.path !== lastPath && h("h2.file", pathLink((lastPath = match.path))), row(match)]);
-    return [rows, notices, !total && empty("No line matches"), next && more("Show more", () => page(next))];
+    return [rows, notices, !total && empty("No line matches"), next && more("Show more", () => shown(next))];
   }
-  fill(body, await page(null).catch((error) => (fill(state), problem(error))));
+  const shown = (from) => page(from).catch((error) => (fill(state, total > 0 && [count(total, "line"), " so far"]), problem(error)));
+  fill(body, await shown(null));
 }

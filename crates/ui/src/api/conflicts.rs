@@ -90,7 +90,7 @@ pub async fn conflict(Aimed(client): Aimed, Json(One { id, seen, skip }): Json<O
     let standing = Vec::from_iter(conflict.contenders.iter().map(|each| (each.edit, each.in_tree)));
     let version = Hash::of(&codec::encode(&(&conflict.text, standing)));
     Ok(Json(json!({
-        "version": version, "cannot_merge": cannot_merge,
+        "sides_are_crlf": sides_are_crlf(&conflict), "version": version, "cannot_merge": cannot_merge,
         "id": conflict.id, "seen": conflict.seen, "path": Path::of(&conflict.path), "kind": conflict.kind.name(), "over": conflict.kind.dispute(),
         "paths": Vec::from_iter(conflict.paths.iter().map(Path::of)), "files": conflict.files, "suggested": conflict.suggested,
         "total": conflict.contenders.len(), "contenders": contenders, "rewrites": rewrites(&conflict),
@@ -98,6 +98,12 @@ pub async fn conflict(Aimed(client): Aimed, Json(One { id, seen, skip }): Json<O
         "line": conflict.contenders.last().and_then(|each| Some(conflict.contested_first(each).first()?.start)),
         "cannot_keep_all": refusal(Choice::All).await?,
     })))
+}
+
+fn sides_are_crlf(conflict: &Conflict) -> bool {
+    let sides = conflict.contenders.iter().flat_map(|each| &each.sides).filter(|it| it.path == conflict.path);
+    let mut lines = sides.flat_map(|it| it.base.iter().chain(&it.text)).flat_map(|text| split_lines(text));
+    lines.find(|line| line.ends_with(b"\n")).is_some_and(|line| line.ends_with(b"\r\n"))
 }
 
 fn sides(conflict: &Conflict, contender: &Contender) -> Diff {

@@ -10,6 +10,7 @@ mod drafts;
 mod error;
 mod files;
 mod history;
+mod idle;
 mod json;
 mod keys;
 mod operations;
@@ -27,6 +28,7 @@ use axum::body::Body;
 use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
+use http_body_util::BodyExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -34,7 +36,8 @@ use hyper_util::service::TowerToHyperService;
 use ogv_core::{Code, Error, NodeId, Result};
 use ogv_net::{Pin, TlsStream};
 use ogv_node::Node;
-use tokio::time::timeout;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::{sleep, timeout};
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{ContentBuilder, InfoBuilder, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
@@ -44,10 +47,13 @@ pub use auth::authorization;
 use auth::{Guard, Proved};
 pub use contain::is_contained;
 use error::Failure;
+use idle::Usage;
 use sending::HangUp;
 
-/// How long a connection is kept without a request by a granted key, and then for its last requests.
-const STRANGER_TIMES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(60)];
+/// How long a connection is kept without a request by a granted key.
+const STRANGER_TIME: Duration = Duration::from_secs(10);
+/// How long one that is being closed is kept for its last requests.
+const CLOSING_TIME: Duration = Duration::from_secs(60);
 const HEADER_BYTES: usize = 64 << 10;
 const STREAMS: u32 = 256;
 
@@ -84,17 +90,20 @@ impl Api {
         }
     }
 
-    async fn converse(&self, stream: Box<TlsStream>, hang_up: &HangUp) {
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, hang_up: &HangUp) {
         let (router, proved) = (TowerToHyperService::new(self.0.clone()), Arc::new(AtomicBool::new(false)));
+        let usage = Usage::from_now();
         let service = service_fn(|mut request: hyper::Request<_>| {
             request.extensions_mut().insert(hang_up.clone());
             if proved.load(Relaxed) {
                 request.extensions_mut().insert(Proved);
             }
-            let (response, proved) = (router.call(request), proved.clone());
+            let (response, proved, in_hand) = (router.call(request), proved.clone(), usage.begin());
             async move {
-                response.await.inspect(|response| {
+                response.await.map(|response| {
                     proved.fetch_or(response.extensions().get::<Proved>().is_some(), Relaxed);
+                    // Of the adapters that could own it, only this one keeps the body's length.
+                    response.map(|body| body.map_err(move |error| (&in_hand, error).1))
                 })
             }
         });
@@ -102,15 +111,17 @@ impl Api {
         builder.http1().timer(TokioTimer::new()).header_read_timeout(None).max_buf_size(HEADER_BYTES);
         builder.http2().max_concurrent_streams(STREAMS).max_header_list_size(HEADER_BYTES as u32);
         let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
-        if timeout(STRANGER_TIMES[0], &mut connection).await.is_ok() {
-            return;
+        let unused = async {
+            sleep(STRANGER_TIME).await;
+            if proved.load(Relaxed) {
+                usage.until_idle().await;
+            }
+        };
+        tokio::select! {
+            _ = &mut connection => return,
+            () = unused => connection.as_mut().graceful_shutdown(),
         }
-        if proved.load(Relaxed) {
-            connection.await.ok();
-        } else {
-            connection.as_mut().graceful_shutdown();
-            timeout(STRANGER_TIMES[1], connection).await.ok();
-        }
+        timeout(CLOSING_TIME, connection).await.ok();
     }
 }
 
@@ -165,4 +176,21 @@ pub fn openapi() -> OpenApi {
         call.responses.responses.insert("default".into(), error.clone().into());
     }
     api
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_outlasts_a_long_answer_but_not_silence_or_unfinished_headers() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let late = async || std::io::Result::Ok((sleep(Duration::from_secs(1000)).await, "late").1);
+    let answer = async move || (axum::Extension(Proved), Body::from_stream(futures::stream::once(late())));
+    let (api, hang_up) = (Api(Router::new().route("/", get(answer))), HangUp::default());
+    for next in ["", "GET / HTTP/1.1\r\nHo"] {
+        let ((mut client, server), mut heard) = (tokio::io::duplex(1 << 10), String::new());
+        client.write_all(format!("GET / HTTP/1.1\r\nHost: node\r\n\r\n{next}").as_bytes()).await.unwrap();
+        let began = tokio::time::Instant::now();
+        timeout(Duration::from_secs(1361), api.converse(server, &hang_up)).await.unwrap();
+        client.read_to_string(&mut heard).await.unwrap();
+        assert!(heard.contains("late") && began.elapsed().as_secs() >= 1300, "{heard}");
+    }
 }

@@ -322,7 +322,7 @@ impl Packer {
             }
             let signatures: Vec<_> = batch.iter().map(|(it, _)| (it.key, it.op, it.signature)).collect();
             let random = StdRng::from_rng(&mut random).expect("a seeded generator cannot fail");
-            // Checking one signature takes as long as handling some kilobytes.
+            // Checking one signature takes as long as handling some kilobytes. So at most 64 are checked in place.
             let verdicts = sized(signatures.len() * 2048, move || verify_batch(&signatures, random)).await;
             let (mut good, mut outcomes) = (Vec::with_capacity(batch.len()), Outcomes::default());
             for (queued, is_signed) in batch.into_iter().zip(verdicts) {

@@ -23,6 +23,7 @@ struct Session {
 }
 
 impl Session {
+    /// This runs in place: one signature takes about as long as a hand-over to another thread and back.
     fn check(&self, key: PublicKey, signature: &Signature) -> Result<()> {
         if !key.verifies(Purpose::Connection, &self.binding, signature) {
             fail!(BadSignature, "the signature does not prove the key {key} on this connection");

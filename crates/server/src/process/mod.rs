@@ -1,5 +1,6 @@
 //! What a node needs of the process that it has to itself.
 
+mod log;
 mod report;
 
 use std::convert::Infallible;
@@ -9,22 +10,11 @@ use anyhow::Result;
 pub(crate) use report::Report;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 use crate::{Config, Server, node_named};
 
-/// Logs JSON lines to standard error, raises the limit on open files, and makes a panic in the node end the process.
+/// Raises the limit on open files, and makes a panic in the node end the process.
 fn prepare_process() {
-    let filter = EnvFilter::try_from_env("OGV_LOG").unwrap_or_else(|_| EnvFilter::new("warn,ogv=info"));
-    tracing_subscriber::fmt()
-        // That would print a failed write to standard error too, and panic if the disk is full.
-        .log_internal_errors(false)
-        .json()
-        .flatten_event(true)
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        .init();
-
     raise_file_limit();
 
     // A panic is a broken invariant, and the tasks that outlived it could serve a wrong tree.
@@ -34,6 +24,7 @@ fn prepare_process() {
             return tracing::error!(%panic, %backtrace, "an HTTP request failed");
         }
         tracing::error!(%panic, %backtrace, "stopping");
+        log::end();
         std::process::abort();
     }));
 }
@@ -51,6 +42,7 @@ pub async fn run_until_stopped(
     config: Config,
     ready: impl AsyncFnOnce(&Server) -> Result<()>,
 ) -> Result<Infallible> {
+    let _log = log::Log::start();
     prepare_process();
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     tokio::spawn(async move {
@@ -59,6 +51,7 @@ pub async fn run_until_stopped(
             _ = interrupt.recv() => {}
         }
         tracing::info!("stopped");
+        log::end();
         std::process::exit(0);
     });
     let reporter = if config.local { Some(report::Reporter::new(&config.folder).await?) } else { None };

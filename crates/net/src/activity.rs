@@ -1,6 +1,6 @@
 //! Whether the other end of a connection is alive.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -14,6 +14,8 @@ pub(crate) struct Activity {
     /// When a large message last made progress.
     transferred: Mutex<Option<Instant>>,
     pub(crate) transferring: Notify,
+    /// Whether more of that message is to come.
+    pub(crate) is_midway: AtomicBool,
 }
 
 impl Activity {

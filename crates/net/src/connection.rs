@@ -197,7 +197,9 @@ impl Receiver {
 async fn room_for(length: usize, budget: &Arc<Budget>, activity: &Activity) -> Lease {
     let mut lease = std::pin::pin!(budget.lease(Need::Bulk, length));
     loop {
-        match tokio::time::timeout(TICK / 2, &mut lease).await {
+        let outcome = tokio::time::timeout(TICK / 2, &mut lease).await;
+        activity.is_midway.store(outcome.is_err(), Relaxed);
+        match outcome {
             Ok(lease) => return lease,
             Err(_) => activity.note_transfer(),
         }

@@ -8,6 +8,7 @@ use std::io::{self, BufRead, IoSlice, Write};
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
@@ -83,6 +84,7 @@ impl FrameReader {
         }
         loop {
             self.take_up_to(whole);
+            activity.is_midway.store(length >= TRANSFER_BYTES && self.part.len() < whole, Relaxed);
             if self.part.len() == whole {
                 return Some(Bytes::from(std::mem::take(&mut self.part)).split_off(4));
             }

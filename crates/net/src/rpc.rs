@@ -1,6 +1,7 @@
 //! The calling end of a connection. A message is a call's number, then its bytes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -52,6 +53,8 @@ struct Calls {
     pinged: Option<Instant>,
     /// The first such ping, and the signs of life until then.
     doubted: Option<(Instant, u64)>,
+    /// When the other end last said that it has only part of a call.
+    receiving: Option<Instant>,
     closed: bool,
 }
 
@@ -144,6 +147,13 @@ impl Rpc {
     /// When a large call or answer last made progress.
     pub fn transferred(&self) -> Option<Instant> {
         self.0.activity.transferred()
+    }
+
+    /// The same, for one that is not known to have arrived whole. A ping or its answer may be waiting behind that.
+    pub fn midway(&self) -> Option<Instant> {
+        self.transferred()
+            .filter(|_| self.0.activity.is_midway.load(Relaxed))
+            .max(self.0.calls.lock().receiving)
     }
 
     pub fn is_closed(&self) -> bool {
@@ -254,6 +264,7 @@ async fn read_answers(mut receiver: Receiver, calls: &Mutex<Calls>) -> Option<()
         let number = message.try_get_u64_le().ok()?;
         if number == HEARTBEAT && message == RECEIVING {
             receiver.activity.note_transfer();
+            calls.lock().receiving = Some(Instant::now());
         }
         let caller = {
             let mut calls = calls.lock();

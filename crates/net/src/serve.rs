@@ -237,7 +237,9 @@ async fn beat(activity: &Activity, gate: &Gate, shared: &Shared) {
         seen = activity.count();
         shared.wrote.store(false, Relaxed);
         tokio::time::sleep(TICK).await;
-        if activity.transferred().is_some_and(|last| last.elapsed() < TICK) {
+        if activity.is_midway.load(Relaxed)
+            && activity.transferred().is_some_and(|last| last.elapsed() < TICK)
+        {
             shared.show_life(RECEIVING);
         } else if !shared.wrote.load(Relaxed) {
             shared.show_life(ALIVE);

@@ -15,6 +15,7 @@ mod files;
 mod health;
 mod large;
 mod lens;
+mod load;
 mod locate;
 mod news;
 mod overdue;

@@ -75,7 +75,7 @@ impl Watch<'_> {
     async fn dead(&self) {
         let mut wait = self.peer.reads.grace() + 2 * self.peer.reads.usual().unwrap_or(HEDGE_DELAY / 2);
         // A watcher that leaves a node has to catch up, so thousands must not leave one that is only overloaded.
-        if self.pace == Pace::Poll && self.peer.is_overloaded() {
+        if self.pace == Pace::Poll && self.peer.load.is_overloaded() {
             wait = wait.max(LONGEST_PING_WAIT);
         }
         loop {
@@ -88,7 +88,9 @@ impl Watch<'_> {
             let due = Instant::now() + wait + self.sending().min(LONGEST_PING_WAIT);
             sleep_until(due).await;
             let after = rpc.or_else(|| self.link.ready()).map(|rpc| rpc.signs_of_life());
-            if before == after && !was_paused(due) && !self.is_transferring() {
+            // On a busy connection, some large message has always just arrived.
+            let is_blocked = self.peer.midway().is_some_and(|last| last.elapsed() < TRANSFER_GAP);
+            if before == after && !was_paused(due) && !is_blocked {
                 return;
             }
             wait = LONGEST_PING_WAIT.min(2 * wait);
@@ -123,7 +125,7 @@ impl Watch<'_> {
         let deadline = due + LONG_DELAY;
         loop {
             sleep_until(due).await;
-            let is_excused = self.peer.is_overloaded() && due < deadline + OVERLOAD_PATIENCE;
+            let is_excused = self.peer.load.is_overloaded() && due < deadline + OVERLOAD_PATIENCE;
             let stays = is_excused || was_paused(due) || self.is_transferring();
             if !stays && (due >= deadline || self.may_leave(is_write)) {
                 return;

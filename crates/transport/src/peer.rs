@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::alarm::Alarm;
 use crate::health::Health;
+use crate::load::Load;
 use crate::spread::Spread;
 use crate::tuning::*;
 
@@ -43,8 +44,7 @@ pub(crate) struct Peer {
     /// Kept apart from writes, because a node with a stalled disk or group still answers reads.
     pub(crate) reads: Health,
     pub(crate) writes: Health,
-    /// Until when it is taken to be overloaded, unless it says otherwise.
-    overloaded: Mutex<Option<Instant>>,
+    pub(crate) load: Load,
 }
 
 pub(crate) struct Line {
@@ -67,7 +67,7 @@ impl Bearer {
 
 impl Peer {
     pub(crate) fn new(link: Link) -> Arc<Self> {
-        let (more, spread, first_key, is_shared, reads, writes, overloaded) = Default::default();
+        let (more, spread, first_key, is_shared, reads, writes, load) = Default::default();
         Arc::new(Self {
             bulk: Line::new(link.twin()),
             usual: Line::new(link),
@@ -77,7 +77,7 @@ impl Peer {
             is_shared,
             reads,
             writes,
-            overloaded,
+            load,
         })
     }
 
@@ -85,18 +85,19 @@ impl Peer {
         &self.usual.link
     }
 
-    pub(crate) fn is_overloaded(&self) -> bool {
-        self.overloaded.lock().is_some_and(|until| Instant::now() < until)
-    }
-
-    pub(crate) fn note_load(&self, is_overloaded: bool) {
-        *self.overloaded.lock() = is_overloaded.then(|| Instant::now() + OVERLOAD_MEMORY);
-    }
-
     /// When a large call or answer last made progress.
     pub(crate) fn transferred(&self) -> Option<Instant> {
+        self.latest(Rpc::transferred)
+    }
+
+    /// The same, for one that is still on its way.
+    pub(crate) fn midway(&self) -> Option<Instant> {
+        self.latest(Rpc::midway)
+    }
+
+    fn latest(&self, time: fn(&Rpc) -> Option<Instant>) -> Option<Instant> {
         let lines = [&self.usual, &self.bulk].into_iter().chain(self.more.get().into_iter().flatten());
-        lines.filter_map(|line| line.proved.lock().as_ref()?.transferred()).max()
+        lines.filter_map(|line| time(line.proved.lock().as_ref()?)).max()
     }
 
     /// The connection for `key` to send `chain` on.

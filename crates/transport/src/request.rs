@@ -87,6 +87,7 @@ impl Client {
     }
 
     pub(crate) async fn keep_sending(&self, chain: &Chain, retry: &mut Retry) -> Result<Answers> {
+        let mut has_moved = false;
         loop {
             if retry.rounds > 0 && !retry.has_met_overload() {
                 self.refresh_layout();
@@ -98,12 +99,20 @@ impl Client {
                 None => self.round(chain, retry).await,
             };
             match (outcome.as_ref().ok().and_then(admission_delay), outcome) {
+                (Some(_), _) if !has_moved && self.has_relief(chain) => has_moved = true,
                 // A caller who asked again itself would never have waited, and so would never get in.
                 (Some(delay), _) => retry.wait_out(delay).await?,
                 (None, Err(error)) if self.retries => retry.pause(error, self.chance()).await?,
                 (None, outcome) => return outcome,
             }
         }
+    }
+
+    /// Whether `chain` would now go to another node than its usual one, because that has too much to do.
+    fn has_relief(&self, chain: &Chain) -> bool {
+        self.answerer.is_none()
+            && self.node.is_none()
+            && self.cluster.routes().has_relief(self.plan(chain).route, self.turn)
     }
 
     /// A number drawn evenly from 0 to 1, from [`Options::seed`](crate::Options::seed).
@@ -241,14 +250,14 @@ impl Client {
         };
         let outcome = outcome.await;
         match &outcome {
-            Ok(answers) => peer.note_load(answers.news.is_overloaded || admission_delay(answers).is_some()),
-            Err(error) if error.code == Code::Overloaded => peer.note_load(true),
+            Ok(answers) => peer.load.hear(&answers.news, admission_delay(answers).is_some()),
+            Err(error) if error.code == Code::Overloaded => peer.load.note_refusal(),
             Err(_) => {}
         }
         let outcome = outcome.and_then(unless_all_must_retry);
         // A node that is down says nothing of the load, whatever it last said.
         let has_cost = outcome.as_ref().is_err_and(|it| it.retryable() && it.code != Code::Unavailable);
-        if has_cost && peer.is_overloaded() && !self.cluster.0.hedges.spend() {
+        if has_cost && peer.load.is_overloaded() && !self.cluster.0.hedges.spend() {
             retry.exceed_budget();
         }
         let health = if plan.bytes_saved.is_some() { &peer.writes } else { &peer.reads };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use ogv_core::{NodeId, Shard, SignedLayout, StreamId};
+use ogv_core::{NodeId, Placement, Shard, SignedLayout, StreamId};
 use smallvec::SmallVec;
 
 use crate::peer::Peer;
@@ -136,14 +136,8 @@ impl Routes {
         }
     }
 
-    /// Up to two suitable nodes at home, then one in each other region, nearest first. Silent nodes go last,
-    /// and the first choice is named if it is one of them.
-    pub(crate) fn candidates(
-        &self,
-        route: Route,
-        purpose: Purpose,
-        turn: Turn,
-    ) -> (Candidates, Option<NodeId>) {
+    /// Up to two suitable nodes at home, then one in each other region, nearest first.
+    fn suitable(&self, route: Route, turn: Turn) -> Candidates {
         let layout = &self.layout.layout;
         let (mut chosen, mut holders) = (Candidates::new(), Vec::new());
         let reach = if matches!(route, Route::Home) { 1 } else { self.regions.len() };
@@ -180,6 +174,18 @@ impl Routes {
                 chosen.swap(0, 1);
             }
         }
+        chosen
+    }
+
+    /// The suitable nodes. Silent ones go last, and the first choice is named if it is one of them.
+    pub(crate) fn candidates(
+        &self,
+        route: Route,
+        purpose: Purpose,
+        turn: Turn,
+    ) -> (Candidates, Option<NodeId>) {
+        let suitable = self.suitable(route, turn);
+        let mut chosen = suitable.clone();
         // A new connection to another region takes two round trips. A neighbour has one, and is asked meanwhile.
         if let (Route::Shard(_), &[own, far, ..]) = (route, &chosen[..])
             && !self.is_in(far, turn.region)
@@ -203,8 +209,31 @@ impl Routes {
         let mut silent = Candidates::new();
         chosen.retain(|node| is_avoided(node).then(|| silent.push(*node)).is_none());
         let avoided = first.filter(|first| silent.contains(first));
+        let answering = chosen.iter().copied().filter(|node| suitable.contains(node));
+        if !matches!(purpose, Purpose::Watch)
+            && let Some(relief) = self.relief(route, answering, turn)
+        {
+            chosen.sort_by_key(|&node| node != relief);
+        }
         chosen.extend(silent);
         (chosen, avoided)
+    }
+
+    pub(crate) fn has_relief(&self, route: Route, turn: Turn) -> bool {
+        self.relief(route, self.suitable(route, turn).into_iter(), turn).is_some()
+    }
+
+    /// Which of `nodes` this client should ask in place of the first, if any. Clients move by the difference between two
+    /// pressures, so none does where all nodes are overloaded. Each has its lot, so its read and its write go the same way.
+    fn relief(&self, route: Route, mut nodes: impl Iterator<Item = NodeId>, turn: Turn) -> Option<NodeId> {
+        let excess =
+            Some(self.peer(nodes.next()?).load.push() - turn.lot()).filter(|&excess| excess > 0.0)?;
+        let may_travel = matches!(route, Route::Shard(_) | Route::Write)
+            && self.layout.layout.placement == Placement::Global;
+        nodes.filter(|&node| may_travel || self.is_in(node, turn.region)).find(|&node| {
+            // Nobody waits for a connection, but it is there for the next call.
+            self.peer(node).load.repulsion() < excess && self.peer(node).link().ready().is_some()
+        })
     }
 
     /// Each client has its own margin, so the slower a writer is, the more of its clients leave it.

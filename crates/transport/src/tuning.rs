@@ -35,6 +35,9 @@ pub const WATCH: Duration = Duration::from_millis(25);
 
 /// How long a node's word that it is overloaded is believed. It covers the longest wait that a node asks for.
 pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(12);
+/// A node's highest pressure fades over this long for its own clients, and over this long for those of other nodes.
+pub const PUSH_MEMORY: Duration = Duration::from_secs(5);
+pub const REPULSION_MEMORY: Duration = Duration::from_secs(30);
 /// The largest write whose time says how busy its node is.
 pub const SMALL_WRITE: usize = 16 << 10;
 /// The least time between two fetches of the layout.

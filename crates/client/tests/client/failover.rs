@@ -32,6 +32,7 @@ struct Script {
     layout: SignedLayout,
     admin: Author,
     moods: Arc<Mutex<[Mood; 6]>>,
+    pressures: Arc<Mutex<[u8; 6]>>,
     heard: Arc<Mutex<Vec<(usize, Call)>>>,
     dialled: Arc<Mutex<Vec<usize>>>,
 }
@@ -55,6 +56,7 @@ impl Script {
             layout: layout.sign(&key),
             admin: Author { id: genesis.id, grant, sponsor: None, revoked: false },
             moods: Arc::new(Mutex::new([Mood::Well; 6])),
+            pressures: Arc::default(),
             heard: Arc::default(),
             dialled: Arc::default(),
         };
@@ -78,7 +80,7 @@ impl Script {
             token,
             replies,
             authors: Vec::new(),
-            news: News::default(),
+            news: News { pressure: self.pressures.lock()[node], ..News::default() },
             ticket: Some(Ticket([0; 32])),
         })
     }
@@ -283,6 +285,55 @@ async fn an_overloaded_cluster_is_not_sent_everything_twice() {
     join_all(calls).await;
     let sent = script.asked().len();
     assert!(sent < 11_500, "10,000 calls were sent {sent} times");
+}
+
+/// How many of 1,000 clients of node 1 ask each region, once they have heard these pressures.
+async fn clients_by_region(placement: Placement, pressures: [u8; 3]) -> [usize; 3] {
+    let (script, client) = Script::placed(placement).await;
+    script.pressures.lock()[..3].copy_from_slice(&pressures);
+    for _ in 0..1000 {
+        let each = client.cluster().client_for(client.signer().key.clone(), script.admin.id);
+        each.call(read_in(0)).await.unwrap();
+    }
+    let asked = script.asked();
+    assert_eq!(asked.len(), 1000);
+    [0, 1, 2].map(|node| asked.iter().filter(|&&it| it == node).count())
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_leave_a_node_by_how_much_more_pressure_it_has_than_another() {
+    for (pressures, expected) in [
+        ([0, 0, 0], [0, 1000, 0]),
+        ([0, 40, 0], [400, 600, 0]),
+        ([100, 100, 70], [0, 700, 300]),
+        ([100, 100, 100], [0, 1000, 0]),
+    ] {
+        let mut found = clients_by_region(Placement::Global, pressures).await;
+        // Both are as near.
+        if pressures[0] == pressures[2] {
+            found = [found[0] + found[2], found[1], 0];
+        }
+        assert!(
+            (0..3).all(|at| found[at].abs_diff(expected[at]) <= 20 + expected[at] / 8),
+            "{pressures:?}: {found:?}"
+        );
+    }
+    assert_eq!(clients_by_region(Placement::Regional, [0, 100, 0]).await, [0, 1000, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_is_put_off_moves_at_once_to_a_node_with_room_and_its_client_comes_home_later() {
+    let (script, client) = Script::start().await;
+    client.on_node(NodeId(2)).call(read_in(0)).await.unwrap();
+    (script.moods.lock()[1], script.pressures.lock()[1]) = (Mood::Overloaded, 100);
+    let began = Instant::now();
+    client.call(read_in(0)).await.unwrap();
+    assert_eq!((script.asked(), began.elapsed().as_millis()), (vec![2, 1, 2], 1));
+
+    (script.moods.lock()[1], script.pressures.lock()[1]) = (Mood::Well, 0);
+    sleep(Duration::from_secs(5)).await;
+    client.call(read_in(0)).await.unwrap();
+    assert_eq!(script.asked(), [1]);
 }
 
 #[tokio::test(start_paused = true)]

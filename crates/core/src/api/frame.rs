@@ -84,6 +84,8 @@ pub struct News {
     pub layout_version: u64,
     /// The node is slow because it has too much to do, so a call that is late should not be sent elsewhere too.
     pub is_overloaded: bool,
+    /// How many in a hundred of its clients should ask another node, as far as that one's pressure is lower.
+    pub pressure: u8,
 }
 
 /// How a request came to a node, which decides whether it is taken now. It changes no answer.

@@ -53,6 +53,15 @@ async fn messages_of_every_size_arrive_whole() {
 }
 
 #[tokio::test]
+async fn a_large_answer_that_has_arrived_excuses_no_silence() {
+    let (near, far) = client_and_node().await;
+    tokio::spawn(serve(far, async |_| vec![7; 1 << 20].into()));
+    let rpc = Rpc::new(near);
+    rpc.call(Bytes::new()).await.unwrap();
+    assert!(rpc.transferred().is_some() && rpc.midway().is_none());
+}
+
+#[tokio::test]
 async fn a_stranger_may_send_only_small_messages() {
     let (near, far) = client_and_node().await;
     tokio::spawn(serve(far, async |request| request));

@@ -100,6 +100,17 @@ impl PeerCall {
         matches!(self, Self::Ask(..) | Self::Locate { .. } | Self::Fetch(_))
     }
 
+    /// What a view must have before it can answer.
+    pub fn token(&self) -> Option<&Token> {
+        match self {
+            Self::Ask(token, _)
+            | Self::Locate { token, .. }
+            | Self::Find { token, .. }
+            | Self::Contents { token, .. } => Some(token),
+            _ => None,
+        }
+    }
+
     /// See [`Call::is_long_read`](ogv_core::api::Call::is_long_read).
     pub fn is_long_read(&self) -> bool {
         match self {

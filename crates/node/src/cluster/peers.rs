@@ -135,6 +135,11 @@ impl Peers {
         self.round_trips.read().get(&self.topology().layout().node(node).region).copied()
     }
 
+    /// The longest round trip that is known.
+    pub fn farthest(&self) -> Duration {
+        self.round_trips.read().values().max().copied().unwrap_or_default()
+    }
+
     /// `route`, with the other regions in the order of their distance.
     pub fn by_distance(&self, route: &[NodeId]) -> Vec<NodeId> {
         let (topology, mut route) = (self.topology(), route.to_vec());

@@ -140,9 +140,10 @@ impl Duties {
                 CLAIM_STALLED
                     + REGION_TURN
                         * topology.layout().regions().iter().position(|it| it == own).unwrap_or(0) as u32
+                    + self.scheduler.delay()
             }
         };
-        since.elapsed() >= patience + self.scheduler.delay()
+        since.elapsed() >= patience
     }
 
     /// Gives each attempt more time whose driver says that it is still at work.
@@ -161,11 +162,7 @@ impl Duties {
 
     async fn ask_driver(&self, driver: NodeId, watches: Vec<&mut Watch>) {
         let call = PeerCall::Stages(watches.iter().map(|it| it.claim.id).collect());
-        let asked = self.peers.call_within::<Vec<Option<Stage>>>(
-            DRIVER_SILENT + self.scheduler.delay(),
-            driver,
-            &call,
-        );
+        let asked = self.peers.call_within::<Vec<Option<Stage>>>(DRIVER_SILENT, driver, &call);
         for (watch, stage) in watches.into_iter().zip(asked.await.unwrap_or_default()) {
             watch.since = stage.map_or(watch.since, |_| Instant::now());
         }

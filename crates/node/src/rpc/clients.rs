@@ -11,10 +11,15 @@ use ogv_core::{PublicKey, Purpose, Result, Shard, Signature, Token, codec, error
 use ogv_net::{Connection, Gate};
 use tokio::time::Instant;
 
+use crate::census::Ending;
 use crate::cluster::reply;
 use crate::rpc::answer::Caller;
 use crate::rpc::{Service, kinds};
 use crate::scheduler::{ComeBack, Permit, Queue};
+
+/// A write of up to so many bytes has queued if it takes this much longer than any round trip.
+const SMALL_WRITE: usize = 16 << 10;
+const SAVE_TIME: Duration = Duration::from_millis(150);
 
 /// One client's connection.
 struct Session {
@@ -134,6 +139,7 @@ impl Service {
             let began = if is_first { arrived } else { Instant::now() };
             let reads_back =
                 matches!(replies.last(), Some(Ok(Reply::Save(_)))) && call.aim().1 == Pace::Quick;
+            let is_small_write = matches!(&call, Call::Save(it) if it.driving.is_none() && matches!(&it.ops[..], [only] if only.op.len() <= SMALL_WRITE));
             let entry = self.vitals.calls.begin(kind, began);
             let request = Request { token: token.clone(), exact, call };
             let answer = match is_first {
@@ -141,6 +147,10 @@ impl Service {
                 false => entry.charge(pin!(self.answer_or_forward(caller, request))).await,
             };
             entry.end(kinds::ending(&answer));
+            if is_small_write && matches!(kinds::ending(&answer), Ending::Answered) {
+                let usual = self.peers.farthest() + SAVE_TIME;
+                self.scheduler.note_wait(Queue::Save, began.elapsed().saturating_sub(usual));
+            }
             if reads_back && answer.is_ok() {
                 self.scheduler.note_wait(Queue::View, began.elapsed());
             }
@@ -170,6 +180,7 @@ impl Service {
             level: self.level().0.into(),
             layout_version: self.peers.topology().layout().version,
             is_overloaded: self.scheduler.is_overloaded(),
+            pressure: self.scheduler.pressure(),
         }
     }
 

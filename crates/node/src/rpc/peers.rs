@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
-use ogv_core::{Code, Error, NodeId, codec};
+use ogv_core::{Code, Error, NodeId, codec, error};
 use ogv_net::{Caller, Connection, Need};
 use tokio::time::Instant;
 
@@ -58,6 +58,16 @@ impl Service {
     }
 
     async fn handle_within_memory(&self, from: NodeId, call: PeerCall) -> Bytes {
+        // Its caller has other nodes to ask, and each moment here would hold up a client of a sound node.
+        if from != self.peers.me
+            && let Some(token) = call.token()
+            && self.views.any().is_ok_and(|live| live.is_catching_up_with(&token.packs))
+            && self.peers.topology().layout().regions().len() > 1
+        {
+            return reply::<()>(Err(
+                error!(Behind, "this node has a backlog to apply"; "try again, or ask another"),
+            ));
+        }
         let is_large = matches!(call, PeerCall::Fetch(_));
         let room = OptionFuture::from(is_large.then(|| self.scheduler.room_for_answer(Need::Part)));
         match room.await.transpose() {

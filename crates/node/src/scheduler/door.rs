@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,8 +17,9 @@ use crate::scheduler::window::{Queue, Window};
 
 pub struct Door {
     state: Mutex<State>,
-    /// As of the last tick. Every answer says this.
+    /// As of the last tick. Every answer says these.
     has_window: AtomicBool,
+    pressure: AtomicU8,
 }
 
 struct State {
@@ -33,9 +34,6 @@ struct State {
     /// Ranks count from this.
     started: Instant,
     arrivals: u64,
-    /// How many have been let in since the window was last steered, and lately in a second.
-    admitted: u32,
-    rate: f64,
     least_rate: f64,
     /// The latest time that anyone has been told to come back at, and when anyone last was told one.
     booked: Instant,
@@ -64,13 +62,11 @@ impl Door {
             opened: now,
             started: now,
             arrivals: 0,
-            admitted: 0,
-            rate: 0.0,
             least_rate: RETURNS_PER_CORE * cores as f64,
             booked: now,
             refused: now,
         });
-        Arc::new(Self { state, has_window: false.into() })
+        Arc::new(Self { state, has_window: false.into(), pressure: 0.into() })
     }
 
     /// For a call that never waits, or that has been let in.
@@ -127,9 +123,15 @@ impl Door {
 
     /// Lets in whoever there is room for by now, and says whether it needs another tick even if no call comes.
     pub fn tick(&self) -> bool {
-        let has_window = self.window().is_some();
+        let (has_window, pressure) = self.look(|it| (it.window.size().is_some(), it.window.pressure.share()));
         self.has_window.store(has_window, Relaxed);
-        has_window
+        self.pressure.store((100.0 * pressure) as u8, Relaxed);
+        has_window || pressure > 0.0
+    }
+
+    /// In hundredths.
+    pub fn pressure(&self) -> u8 {
+        self.pressure.load(Relaxed)
     }
 
     pub fn has_window(&self) -> bool {
@@ -176,14 +178,11 @@ impl State {
     fn admit(&mut self, now: Instant) {
         self.passes = self.passes.saturating_sub(1);
         self.let_in.push_back(now);
-        self.admitted += 1;
+        self.window.admitted += 1;
     }
 
     fn call_next(&mut self, now: Instant) {
-        if let Some(span) = self.window.steer(now) {
-            let admitted = f64::from(std::mem::take(&mut self.admitted));
-            self.rate = (self.rate * RATE_SMOOTHING + admitted) / (RATE_SMOOTHING + span.as_secs_f64());
-        }
+        self.window.steer(now);
         while !self.waiting.is_empty() && self.is_open(now) {
             if self.waiting.pop_first().is_some_and(|(_, call)| call.send(()).is_ok()) {
                 self.admit(now);
@@ -193,7 +192,7 @@ impl State {
 
     /// How many a second are expected to get in.
     fn pace(&self) -> f64 {
-        self.rate.max(self.least_rate)
+        self.window.rate.max(self.least_rate)
     }
 
     /// If nobody has been refused for a while, those who have yet to come back are in nobody's way.
@@ -301,6 +300,24 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_stall_that_shuts_the_door_does_not_shrink_the_window() {
+        let mut window = Window::new(Instant::now());
+        let mut after = async |ticks, admitted, queue| {
+            for _ in 0..ticks {
+                sleep(TICK).await;
+                (0..3).for_each(|_| window.note(Queue::Thread, Duration::from_secs_f64(queue)));
+                window.admitted = admitted;
+                window.has_room(1000, Instant::now());
+                window.steer(Instant::now());
+            }
+            window.size().unwrap()
+        };
+        let before = after(30, 500, 1.1 * TARGET).await;
+        assert_eq!(after(20, 5, 1.0).await, before);
+        assert!(after(5, 500, 1.0).await < before / 2);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn hiccups_below_capacity_make_nobody_wait() {
         for (pause, period) in [(200, 2700), (10, 30), (300, 2000)] {
             let it = serve(300, 60, (pause, period)).await;
@@ -343,7 +360,7 @@ mod tests {
             for probe in 0..600 {
                 sleep(PROBE).await;
                 match probe % 60 {
-                    ..20 => door.note(Queue::View, Duration::from_millis(400)),
+                    ..30 => door.note(Queue::View, Duration::from_millis(400)),
                     _ if catches_up => door.note(Queue::View, Duration::from_millis(5)),
                     _ => {}
                 }

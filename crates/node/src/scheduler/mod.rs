@@ -3,6 +3,7 @@
 mod door;
 pub mod errand;
 mod occupancy;
+mod pressure;
 mod rest;
 mod shares;
 mod tuning;
@@ -164,17 +165,23 @@ impl Scheduler {
         self.door.has_window()
     }
 
+    /// See [`News::pressure`](ogv_core::api::News::pressure).
+    pub fn pressure(&self) -> u8 {
+        self.door.pressure()
+    }
+
     /// How long new work that is put off has to wait.
     pub fn delay(&self) -> Duration {
         self.door.delay()
     }
 
-    pub fn metrics(&self) -> [(&'static str, f64); 6] {
+    pub fn metrics(&self) -> [(&'static str, f64); 7] {
         [
             ("requests_in_hand", self.shares.requests() as f64),
             ("toll_seconds", self.delay().as_secs_f64()),
             ("queue_seconds", self.door.queue_delay().as_secs_f64()),
             ("admission_window", self.door.window().unwrap_or(0) as f64),
+            ("pressure", f64::from(self.pressure()) / 100.0),
             ("work_bytes", self.budget.used() as f64),
             ("work_limit_bytes", self.budget.room() as f64),
         ]

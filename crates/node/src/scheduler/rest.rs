@@ -33,6 +33,6 @@ fn rest(used: Duration, queue: Duration) -> Duration {
 #[test]
 fn work_rests_only_while_requests_queue_and_never_for_long() {
     let ms = Duration::from_millis;
-    assert_eq!([0, 3, 20, 5000].map(|queue| rest(ms(10), ms(queue))), [0, 0, 90, 90].map(ms));
+    assert_eq!([0, 3, 30, 5000].map(|queue| rest(ms(10), ms(queue))), [0, 0, 90, 90].map(ms));
     assert_eq!(rest(ms(60_000), ms(20)), LONGEST_REST);
 }

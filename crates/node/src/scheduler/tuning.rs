@@ -37,9 +37,9 @@ pub const LONGEST_REST: Duration = Duration::from_secs(1);
 /// How often the window is steered.
 pub const TICK: Duration = Duration::from_millis(100);
 /// The time in the queues that it aims for, in seconds.
-pub const TARGET: f64 = 0.012;
+pub const TARGET: f64 = 0.025;
 /// A wait for a thread counts not at all if the threads have work for less of their time than this, and fully if for more.
-pub const BUSY: RangeInclusive<f64> = 0.4..=0.8;
+pub const BUSY: RangeInclusive<f64> = 0.6..=0.9;
 /// That share is averaged over about this many seconds.
 pub const OCCUPANCY_SMOOTHING: f64 = 0.2;
 /// There is no window until that has mostly been exceeded for this long, so a hiccup makes nobody wait.
@@ -71,11 +71,21 @@ pub const LEAST_WRITES: usize = 512;
 pub const SHUT: Duration = Duration::from_millis(250);
 pub const PASSES: u32 = 16;
 
+/// The window shrinks no further while the door lets in less than this share of its usual rate.
+pub const THROTTLED: f64 = 0.6;
+
+/// The time in the queues that the pressure aims for, in seconds, and the most that it rises and falls in a second.
+pub const PRESSURE_TARGET: f64 = 0.016;
+pub const PRESSURE_RISE: f64 = 0.8;
+pub const PRESSURE_FALL: f64 = 0.4;
+/// So much of its rise is not passed on to clients.
+pub const HICCUP: f64 = 0.3;
+
 /// New work waits at the door for as long as it has waited before, within these bounds. A client that has not been
 /// told of the overload would take more than the first for a fault.
 pub const HOLD: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(1);
 /// The rate at which it gets in is averaged over about this many seconds.
-pub const RATE_SMOOTHING: f64 = 1.0;
+pub const RATE_SMOOTHING: f64 = 3.0;
 /// However few get in, so many a second are told to come back. It costs little to refuse those again.
 pub const RETURNS_PER_CORE: f64 = 50.0;
 /// Nobody is told to wait for longer.

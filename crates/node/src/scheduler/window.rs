@@ -6,11 +6,14 @@
 //! When other programs have the cores, even an idle thread is slow to start. Fewer calls would not shorten that wait, so
 //! it counts only as far as the node's threads have work. Nor would they shorten a stall of the view or of slow work, so
 //! with idle threads a queue for those counts only once it has lasted.
+//!
+//! A queue outlasts its cause. So once the door lets in far less than it usually does, the window waits for the effect.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::scheduler::pressure::Pressure;
 use crate::scheduler::tuning::*;
 
 pub struct Window {
@@ -30,6 +33,10 @@ pub struct Window {
     filled: Instant,
     /// See [`Occupancy`](super::occupancy::Occupancy).
     pub occupancy: f64,
+    pub pressure: Pressure,
+    /// How many calls have been let in since it was last steered, and lately in a second.
+    pub admitted: u32,
+    pub rate: f64,
 }
 
 const QUEUES: usize = Queue::Job as usize + 1;
@@ -41,6 +48,8 @@ pub enum Queue {
     Connection,
     /// A task is ready, and no thread has taken it. Calls that have a connection each wait only here.
     Thread,
+    /// A small write has taken far longer than a round trip. Once a node is far behind, most of its queue stands between the stages of its writes.
+    Save,
     /// A write is saved, and the read that follows it has not been answered. This shows a view that cannot keep up.
     View,
     /// Slow work waits for other slow work to end.
@@ -52,7 +61,20 @@ pub enum Queue {
 impl Window {
     pub fn new(now: Instant) -> Self {
         let (size, queued, backed_up, delay, standing, peak) = Default::default();
-        Self { size, steered: now, queued, backed_up, delay, standing, peak, filled: now, occupancy: 1.0 }
+        Self {
+            size,
+            steered: now,
+            queued,
+            backed_up,
+            delay,
+            standing,
+            peak,
+            filled: now,
+            occupancy: 1.0,
+            pressure: Pressure::NONE,
+            admitted: 0,
+            rate: 0.0,
+        }
     }
 
     /// `None` unless the node is overloaded.
@@ -79,11 +101,14 @@ impl Window {
         !is_full
     }
 
-    /// If it is time to, steers, and says how long ago it last did.
-    pub fn steer(&mut self, now: Instant) -> Option<Duration> {
-        let span = Some(now - self.steered).filter(|&span| span >= TICK)?;
+    /// Does nothing until a tick has passed.
+    pub fn steer(&mut self, now: Instant) {
+        let Some(span) = Some(now - self.steered).filter(|&span| span >= TICK) else { return };
+        let admitted = f64::from(std::mem::take(&mut self.admitted));
+        let is_throttled = admitted + FEWEST_SAMPLES < THROTTLED * self.rate * span.as_secs_f64();
+        self.rate = (self.rate * RATE_SMOOTHING + admitted) / (RATE_SMOOTHING + span.as_secs_f64());
         let (queued, peak) = (std::mem::take(&mut self.queued), std::mem::take(&mut self.peak) as f64);
-        let [connection, thread, view, turn, job] =
+        let [connection, thread, save, view, turn, job] =
             queued.map(|(seconds, count)| seconds / count.max(FEWEST_SAMPLES));
         // A view that is far behind applies long batches, and few reads end between them.
         let is_mid_batch = queued[Queue::View as usize].1 < peak * FEW_ENDED;
@@ -95,7 +120,7 @@ impl Window {
         };
         let busy = ((self.occupancy - BUSY.start()) / (BUSY.end() - BUSY.start())).clamp(0.0, 1.0);
         let lasting = if self.backed_up >= STALL { 1.0 } else { busy };
-        let delay = busy * (connection + thread + job) + lasting * (view + turn);
+        let delay = busy * (connection + thread + save + job) + lasting * (view + turn);
         let kept = SMOOTHING / (SMOOTHING + span.as_secs_f64());
         (self.steered, self.delay) = (now, kept * self.delay + (1.0 - kept) * delay);
         // A pause of the whole process is not a long time of overload.
@@ -103,6 +128,9 @@ impl Window {
             true => (self.standing + span.min(2 * TICK)).min(ONSET),
             false => self.standing.saturating_sub(span),
         };
+        // Nobody is called back to a door that is shut.
+        let least = if self.size.is_some() && now - self.filled <= span { PRESSURE_TARGET } else { 0.0 };
+        self.pressure.steer(if peak >= LEAST_WINDOW { delay.max(least) } else { 0.0 }, span);
         let factor = (1.0 + GAIN * (1.0 - self.delay / TARGET)).max(1.0 - GAIN);
         self.size = match self.size {
             None if self.standing < ONSET => None,
@@ -112,6 +140,7 @@ impl Window {
                     self.occupancy,
                     connection,
                     thread,
+                    save,
                     view,
                     turn,
                     job,
@@ -121,10 +150,10 @@ impl Window {
                 Some(peak)
             }
             Some(_) if now - self.filled > CALM && self.standing.is_zero() => None,
+            Some(size) if factor < 1.0 && is_throttled => Some(size),
             Some(size) if factor < 1.0 => Some((size.min(peak) * factor).max(LEAST_WINDOW)),
             Some(size) if now - self.filled <= span && !is_backed_up => Some(size * factor),
             size => size,
         };
-        Some(span)
     }
 }

@@ -264,11 +264,13 @@ impl LiveView {
 
     /// Whether it lacks `packs`, and will for longer than a request would wait.
     pub fn is_far_from(&self, packs: &Cut) -> bool {
-        match self.lacking(packs) {
-            0 => false,
-            FAR.. => true,
-            _ => self.lag.busy_since.lock().is_some_and(|since| since.elapsed() > REACH_WAIT),
-        }
+        let is_stuck = || self.lag.busy_since.lock().is_some_and(|since| since.elapsed() > REACH_WAIT);
+        self.lacking(packs) > 0 && (self.is_catching_up_with(packs) || is_stuck())
+    }
+
+    /// The same, and not because of one large pack, which would keep any other view as long.
+    pub fn is_catching_up_with(&self, packs: &Cut) -> bool {
+        self.lacking(packs) >= if self.lag.has_backlog() { BEHIND } else { FAR }
     }
 
     /// Whether a write that has seen `packs` is better off at another node of the region.

@@ -166,6 +166,9 @@ impl Claims {
         let Plea { attempt, cut, tried_at, has_condition, in_doubt } = plea;
         let cluster = self.query.peers.topology().layout().cluster;
         let (live, asked) = (self.query.views.any()?, Instant::now());
+        if live.is_catching_up_with(&cut) {
+            fail!(Behind, "this seat has a backlog to apply");
+        }
         reach(&live, &cut).await?;
         let age = Duration::from_millis(self.signer.clock.now().saturating_sub(tried_at));
         let is_old = match in_doubt {

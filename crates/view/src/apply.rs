@@ -232,8 +232,9 @@ impl<'a> Batch<'a> {
             patch;
         let View { storage, files, namespace, history, chains, .. } = self.view;
         let (ix, op) = (files.find_or_add(file), head.op);
-        if self.pass.has_track(file, TrackKind::Content) {
-            history.add_patch(ix, (op, head.stamp), self.cursor(place), &mut self.rows);
+        if self.pass.has_track(file, TrackKind::Content)
+            && history.add_patch(ix, (op, head.stamp), self.cursor(place), &mut self.rows)
+        {
             history.add_work(if file.0.op == op { Work::Created } else { Work::Edited }, head.author, ix);
         }
         if !self.pass.has_track(file, track) {

@@ -30,7 +30,7 @@ const LIST_PAUSE: Duration = Duration::from_millis(1);
 const SHEDDING_REST: u32 = 7;
 /// Past these, the logs are synced and the view is committed before its time.
 const SYNC_BYTES: usize = 4 << 20;
-const COMMIT_ROWS: usize = 250_000;
+const COMMIT_ROWS: usize = 400_000;
 
 /// The error of the first task that has one.
 pub(super) async fn first_failure(tasks: &mut JoinSet<Result<()>>) -> Error {

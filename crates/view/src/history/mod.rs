@@ -184,10 +184,13 @@ impl History {
         self.storage.rows.put_raw(self.key(Timing::of(stamp, at.time).mark(term), &at), &row);
     }
 
-    fn add(&self, term: Term, stamp: u64, at: LogCursor, rows: &mut Copies) {
-        if rows.add(&term, stamp, at) {
+    /// Says whether the row differs from the last.
+    fn add(&self, term: Term, stamp: u64, at: LogCursor, rows: &mut Copies) -> bool {
+        let is_new = rows.add(&term, stamp, at);
+        if is_new {
             self.put(term, stamp, at, &[]);
         }
+        is_new
     }
 
     pub fn add_operation(&self, Sighting { id, about, .. }: &Sighting, at: LogCursor, rows: &mut Rows) {
@@ -198,14 +201,17 @@ impl History {
             .into_iter()
             .chain(vouched)
             .chain(labels);
-        terms.for_each(|term| self.add(on_branches(term, about.is_on_branch), about.stamp, at, rows.of(*id)));
+        terms.for_each(|term| {
+            _ = self.add(on_branches(term, about.is_on_branch), about.stamp, at, rows.of(*id))
+        });
         if Timing::of(about.stamp, at.time) != Timing::OnTime && !about.is_on_branch {
             self.put(dated(), about.stamp, LogCursor { time: about.stamp, ..at }, &[]);
         }
     }
 
-    pub fn add_patch(&self, ix: FileIx, (op, stamp): (OpId, u64), at: LogCursor, rows: &mut Rows) {
-        self.add(file(ix), stamp, at, rows.of(op));
+    /// Says whether this is news, as it is not for the second track of a file.
+    pub fn add_patch(&self, ix: FileIx, (op, stamp): (OpId, u64), at: LogCursor, rows: &mut Rows) -> bool {
+        self.add(file(ix), stamp, at, rows.of(op))
     }
 
     pub fn add_work(&self, work: Work, author: OpId, ix: FileIx) {

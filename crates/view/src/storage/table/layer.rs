@@ -1,7 +1,7 @@
 //! The rows of one kind that are in memory.
 //!
-//! Most are never scanned before they are committed. So a row is only appended and hashed, and whoever first needs the
-//! rows in order sorts them, under a lock that no writer takes.
+//! Most are never read before they are committed. So a row is only appended, and hashed if it is often looked up. Whoever
+//! first needs the rows in order sorts them, under a lock that no writer takes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Included, Unbounded};
@@ -18,15 +18,21 @@ const KEYS_PER_LOCK: usize = 1024;
 #[derive(Default)]
 pub struct Layer {
     rows: RwLock<Rows>,
-    /// The numbers of the oldest rows, by their keys.
-    order: RwLock<BTreeMap<KeyBytes, u32>>,
+    order: RwLock<Order>,
+}
+
+/// Of the first `count` rows, the number of the last with each key.
+#[derive(Default)]
+struct Order {
+    count: usize,
+    numbers: BTreeMap<KeyBytes, u32>,
 }
 
 #[derive(Default)]
 struct Rows {
     /// Each key, and then its value.
     bytes: Vec<u8>,
-    /// By number, which is the order in which keys first came.
+    /// By number, which is the order in which they came. Only a key that is not hashed may be here twice.
     slots: Vec<Slot>,
     /// Each row's [`short_hash`], so that this grows without a look at any key, and its number.
     numbers: HashTable<(u32, u32)>,
@@ -38,6 +44,10 @@ struct Slot {
     key: u32,
     /// One more than the length of the value, or 0 for a deleted row.
     tag: u32,
+}
+
+fn tag_of(value: Option<&[u8]>) -> u32 {
+    value.map_or(0, |value| value.len() as u32 + 1)
 }
 
 fn short_hash(key: &[u8]) -> u32 {
@@ -74,9 +84,17 @@ impl Layer {
         self.rows.read().slots.len()
     }
 
-    /// `None` deletes the row.
+    /// For a key that is never [put](Layer::put). `None` deletes the row.
+    pub fn append(&self, key: &[u8], value: Option<&[u8]>) {
+        let Rows { bytes, slots, .. } = &mut *self.rows.write();
+        slots.push(Slot { start: bytes.len(), key: key.len() as u32, tag: tag_of(value) });
+        bytes.extend_from_slice(key);
+        bytes.extend_from_slice(value.unwrap_or_default());
+    }
+
+    /// The same, for a row that [`Layer::get`] must find.
     pub fn put(&self, key: &[u8], value: Option<&[u8]>) {
-        let (hash, tag) = (short_hash(key), value.map_or(0, |value| value.len() as u32 + 1));
+        let (hash, tag) = (short_hash(key), tag_of(value));
         let (Rows { bytes, slots, numbers }, value) = (&mut *self.rows.write(), value.unwrap_or_default());
         let is_it = |&(other, number): &(u32, u32)| other == hash && slots[number as usize].key(bytes) == key;
         let new = Slot { start: bytes.len(), key: key.len() as u32, tag };
@@ -106,23 +124,34 @@ impl Layer {
         }
     }
 
+    /// The same for a row that was [appended](Layer::append).
+    pub fn search<T, F: FnOnce(&[u8]) -> T>(&self, key: &[u8], look: F) -> Result<Option<T>, F> {
+        match self.order().numbers.get(key) {
+            Some(&number) => Ok(self.rows.read().value(number).map(look)),
+            None => Err(look),
+        }
+    }
+
     /// With every row that was put before this call.
-    fn order(&self) -> RwLockReadGuard<'_, BTreeMap<KeyBytes, u32>> {
+    fn order(&self) -> RwLockReadGuard<'_, Order> {
         let (count, order) = (self.len(), self.order.read());
-        if order.len() >= count {
+        if order.count >= count {
             return order;
         }
         drop(order);
         let mut order = self.order.write();
-        let mut new = Vec::with_capacity(count.saturating_sub(order.len()));
-        for first in (order.len()..count).step_by(KEYS_PER_LOCK) {
+        let mut new = Vec::with_capacity(count.saturating_sub(order.count));
+        for first in (order.count..count).step_by(KEYS_PER_LOCK) {
             let (rows, numbers) = (self.rows.read(), first as u32..count.min(first + KEYS_PER_LOCK) as u32);
             new.extend(numbers.map(|number| (KeyBytes::from_slice(rows.key(number)), number)));
         }
-        if new.len() > order.len() {
-            order.append(&mut BTreeMap::from_iter(new));
+        order.count += new.len();
+        if new.len() > order.numbers.len() {
+            new.sort_unstable_by(|a, b| (&a.0[..], b.1).cmp(&(&b.0[..], a.1)));
+            new.dedup_by(|a, b| a.0 == b.0);
+            order.numbers.append(&mut BTreeMap::from_iter(new));
         } else {
-            order.extend(new);
+            order.numbers.extend(new);
         }
         RwLockWriteGuard::downgrade(order)
     }
@@ -135,7 +164,7 @@ impl Layer {
         most: usize,
     ) -> (VecDeque<(KeyBytes, Option<Value>)>, Option<KeyBytes>) {
         let order = self.order();
-        let keys = order.range::<[u8], _>((Included(first), Unbounded));
+        let keys = order.numbers.range::<[u8], _>((Included(first), Unbounded));
         let (mut keys, mut rows) = (keys.take_while(|(key, _)| key.starts_with(prefix)).fuse(), None);
         let copied = VecDeque::from_iter(keys.by_ref().take(most).map(|(key, &number)| {
             (key.clone(), rows.get_or_insert_with(|| self.rows.read()).value(number).map(Value::from_slice))
@@ -166,7 +195,7 @@ pub fn in_order(layers: &[&Layer], mut visit: impl FnMut(&[u8], Option<&[u8]>)) 
     all.sort_unstable_by_key(|&(start, ..)| start);
     let key = |&(_, layer, number): &(u128, usize, u32)| layers[layer].key(number);
     for alike in all.chunk_by_mut(|a, b| a.0 == b.0) {
-        alike.sort_unstable_by_key(|row| (key(row), row.1));
+        alike.sort_unstable_by_key(|row| (key(row), row.1, !row.2));
         for same in alike.chunk_by(|a, b| key(a) == key(b)) {
             visit(key(&same[0]), layers[same[0].1].value(same[0].2));
         }

@@ -67,18 +67,20 @@ impl Table {
 
     /// `None` deletes the row.
     pub fn put(&self, key: &[u8], value: Option<&[u8]>) {
-        self.fresh(kind_of(key)).read().put(key, value);
+        let put = if (self.filtered)(key).is_some() { Layer::put } else { Layer::append };
+        put(&self.fresh(kind_of(key)).read(), key, value);
     }
 
     pub fn get<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> Result<T>) -> Result<Option<T>> {
         let kind = kind_of(key);
-        let mut read = match self.fresh(kind).read().get(key, read) {
+        let get = if (self.filtered)(key).is_some() { Layer::get } else { Layer::search };
+        let mut read = match get(&self.fresh(kind).read(), key, read) {
             Ok(value) => return value.transpose(),
             Err(read) => read,
         };
         let layers = self.layers.read();
         for layer in layers.frozen.iter().filter_map(|frozen| frozen.get(&kind)) {
-            read = match layer.get(key, read) {
+            read = match get(layer, key, read) {
                 Ok(value) => return value.transpose(),
                 Err(read) => read,
             };

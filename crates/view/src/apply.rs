@@ -194,10 +194,10 @@ impl<'a> Batch<'a> {
                 }
             }
             Item::Step { op, claim, step } => {
-                if step == Step::Publish {
-                    history.add_publish(claim, self.cursor(0))?;
-                }
                 let (mut members, change) = self.add_step((claim, Kind::Claim), step, op)?;
+                if step == Step::Publish {
+                    history.add_publish(claim, change, self.cursor(0))?;
+                }
                 if let (Step::Publish, Some(change)) = (step, change) {
                     self.view.branches.add_publish(change, pack, self.pass)?;
                 }

@@ -2,13 +2,16 @@
 //!
 //! Its rows are written again at each `Publish`. A row names the packs that supersede it, so every cut has just one.
 
+use std::borrow::Cow;
+
 use ogv_core::api::LogCursor;
 use ogv_core::{OpId, Result};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{History, Term};
 use crate::slice::ClaimOutline;
-use crate::storage::Key;
+use crate::storage::{Key, ShortPosition};
 
 /// The rows that the operation which is being applied has got so far.
 #[derive(Default)]
@@ -18,7 +21,7 @@ pub struct Rows {
 }
 
 /// The copies of an operation, each with its stamp, its place and the terms of its rows.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(super) struct Copies(Vec<(u64, LogCursor, Vec<Term>)>);
 
 impl Copies {
@@ -47,7 +50,7 @@ impl Rows {
 }
 
 /// What is kept of a claim or a part.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 struct Listed {
     /// Of a claim, its change.
     change: Option<OpId>,
@@ -58,9 +61,36 @@ struct Listed {
     landings: Vec<LogCursor>,
 }
 
+/// A [`LogCursor`] that is not of a landing's row: its time, height, pack and place.
+type ShortCursor = (u64, u64, ShortPosition, u32);
+
+/// A [`Listed`] as its row has it.
+#[derive(Serialize, Deserialize)]
+struct Row<'a> {
+    /// With no id if that is its own.
+    change: Option<Option<OpId>>,
+    others: Cow<'a, [OpId]>,
+    rows: SmallVec<[(u64, ShortCursor, Terms<'a>); 1]>,
+    landings: SmallVec<[ShortCursor; 1]>,
+}
+
+type Terms<'a> = Cow<'a, [Term]>;
+
 impl History {
     fn listed(&self, op: OpId) -> Result<Option<Listed>> {
-        self.storage.rows.get(Key::Landing(op))
+        let Some(Row { change, others, rows, landings }) = self.storage.rows.get(Key::Landing(op))? else {
+            return Ok(None);
+        };
+        let whole = |(time, height, position, place): ShortCursor| -> Result<_> {
+            Ok(LogCursor { time, height, position: self.storage.position(position)?, place, stored: None })
+        };
+        let rows = rows.into_iter().map(|(stamp, at, terms)| Ok((stamp, whole(at)?, terms.into_owned())));
+        Ok(Some(Listed {
+            change: change.map(|other| other.unwrap_or(op)),
+            others: others.into_owned(),
+            rows: Copies(rows.collect::<Result<_>>()?),
+            landings: landings.into_iter().map(whole).collect::<Result<_>>()?,
+        }))
     }
 
     fn save(&self, op: OpId, listed: &Listed) {
@@ -76,7 +106,14 @@ impl History {
                 self.put(term.clone(), *stamp, at, &packs[..earlier]);
             }
         }
-        self.storage.rows.put(Key::Landing(op), listed);
+        let short = |at: &LogCursor| (at.time, at.height, self.storage.shorten(at.position), at.place);
+        let row = Row {
+            change: listed.change.map(|change| Some(change).filter(|it| *it != op)),
+            others: Cow::Borrowed(&listed.others),
+            rows: listed.rows.0.iter().map(|(stamp, at, terms)| (*stamp, short(at), terms.into())).collect(),
+            landings: listed.landings.iter().map(short).collect(),
+        };
+        self.storage.rows.put(Key::Landing(op), &row);
     }
 
     pub fn add_part(&self, op: OpId, rows: &mut Rows) -> Result<()> {
@@ -93,10 +130,14 @@ impl History {
         listed.others =
             claim.lists.iter().map(|it| it.op).chain([change]).filter(|op| *op != claim.id).collect();
         listed.others.dedup();
-        // In a large region, most views have no row of it or of what it lands.
-        let mut has_rows = !listed.rows.0.is_empty();
-        for &other in &listed.others {
-            has_rows = has_rows || self.listed(other)?.is_some();
+        // In a large region, most views have no row of it or of what it lands. Nor does an attempt need one to say
+        // that it lands just its own change.
+        let (mut has_rows, attempted) = (!listed.rows.0.is_empty(), claim.attempt().map(|it| it.change));
+        if !has_rows && attempted == Some(change) && listed.others == [change] {
+            return Ok(());
+        }
+        for &other in listed.others.iter().chain(&attempted) {
+            has_rows = has_rows || self.storage.rows.has(&Key::Landing(other).bytes())?;
         }
         if has_rows {
             self.save(claim.id, &listed);
@@ -104,8 +145,10 @@ impl History {
         Ok(())
     }
 
-    pub fn add_publish(&self, claim: OpId, at: LogCursor) -> Result<()> {
-        let Listed { change, others, .. } = self.listed(claim)?.unwrap_or_default();
+    /// If `claim` is a node's attempt, `attempted` is its change.
+    pub fn add_publish(&self, claim: OpId, attempted: Option<OpId>, at: LogCursor) -> Result<()> {
+        let plain = || Listed { change: attempted, others: Vec::from_iter(attempted), ..Listed::default() };
+        let Listed { change, others, .. } = self.listed(claim)?.unwrap_or_else(plain);
         for op in others.into_iter().chain([claim]) {
             if let Some(mut listed) = self.listed(op)?.filter(|it| it.change.is_none() || it.change == change)
                 && let Err(place) = listed.landings.binary_search(&at)

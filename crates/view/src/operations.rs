@@ -83,9 +83,10 @@ impl Operations {
         cache_bytes: u64,
         saved: Frontier,
     ) -> Self {
-        let running =
-            Mutex::new(Running { frontier: saved, recent: VecDeque::new(), forgotten: timeline.tick() });
         let most_recent = (cache_bytes / RECENT_SHARE) as usize / size_of::<Copy>();
+        // To move it as it grew would hold up the view. Its memory is only taken as it fills.
+        let recent = VecDeque::with_capacity(most_recent);
+        let running = Mutex::new(Running { frontier: saved, recent, forgotten: timeline.tick() });
         Self { storage, timeline, genesis, shards, most_recent, running, removed: Mutex::default() }
     }
 
@@ -133,7 +134,8 @@ impl Operations {
 
     pub fn forget_recent(&self) {
         let mut running = self.running.lock();
-        (running.recent, running.forgotten) = (VecDeque::new(), self.timeline.tick());
+        running.recent.clear();
+        running.forgotten = self.timeline.tick();
     }
 
     fn copies(&self, row: &Row) -> Result<SmallVec<[Position; 1]>> {

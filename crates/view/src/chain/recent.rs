@@ -15,21 +15,28 @@ use super::TrackId;
 #[repr(align(64))]
 struct Bucket([[u64; 2]; 4]);
 
-const FIRST_BUCKETS: usize = 1024;
+/// Each grows by itself. All at once would hold up the view for a quarter of a second.
+const PARTS: usize = 256;
 
 pub struct RecentOperations {
     hasher: SipHasher13,
-    buckets: Vec<Bucket>,
+    parts: Vec<Part>,
+    /// Of one part.
     most_buckets: usize,
+}
+
+#[derive(Clone)]
+struct Part {
+    buckets: Vec<Bucket>,
     noted: usize,
 }
 
 impl RecentOperations {
     pub fn new(secret: &ReceiptKey, bytes: u64) -> Self {
         let key = Hash::of(&[&secret.0[..], b"recent operations"].concat()).0.as_chunks().0[0];
-        let most_buckets = (bytes as usize / size_of::<Bucket>()).max(4);
-        let buckets = vec![Bucket::default(); most_buckets.min(FIRST_BUCKETS)];
-        Self { hasher: SipHasher13::new_with_key(&key), buckets, most_buckets, noted: 0 }
+        let buckets = (bytes as usize / size_of::<Bucket>()).max(4);
+        let parts = vec![Part { buckets: vec![Bucket::default()], noted: 0 }; PARTS.min(buckets)];
+        Self { hasher: SipHasher13::new_with_key(&key), most_buckets: buckets / parts.len(), parts }
     }
 
     fn hash(&self, id: TrackId, op: OpId) -> u64 {
@@ -39,26 +46,34 @@ impl RecentOperations {
         hasher.finish()
     }
 
-    fn place(&self, hash: u64) -> usize {
-        ((u128::from(hash) * self.buckets.len() as u128) >> 64) as usize
-    }
-
     pub fn find(&self, id: TrackId, op: OpId) -> Option<u64> {
         let hash = self.hash(id, op);
-        let Bucket(entries) = &self.buckets[self.place(hash)];
+        let part = &self.parts[hash as usize % self.parts.len()];
+        let Bucket(entries) = &part.buckets[part.place(hash)];
         entries.iter().find(|entry| entry[0] == hash && entry[1] != 0).map(|entry| entry[1])
     }
 
     /// Keeps the earlier of two links of one operation, which is the one that has its id.
     pub fn note(&mut self, id: TrackId, op: OpId, offset: u64) {
-        self.noted += 1;
-        if self.noted > 2 * self.buckets.len() && self.buckets.len() < self.most_buckets {
-            let larger = vec![Bucket::default(); self.most_buckets.min(2 * self.buckets.len())];
-            for Bucket(entries) in std::mem::replace(&mut self.buckets, larger) {
-                entries.into_iter().rev().filter(|entry| entry[1] != 0).for_each(|entry| self.insert(entry));
+        let hash = self.hash(id, op);
+        let number = hash as usize % self.parts.len();
+        let part = &mut self.parts[number];
+        let size = part.buckets.len();
+        part.noted += 1;
+        // Parts fill alike, so each grows at another fullness.
+        if part.noted > size + size * number / PARTS + size / 2 && size < self.most_buckets {
+            let larger = vec![Bucket::default(); self.most_buckets.min(2 * size)];
+            for Bucket(entries) in std::mem::replace(&mut part.buckets, larger) {
+                entries.into_iter().rev().filter(|entry| entry[1] != 0).for_each(|entry| part.insert(entry));
             }
         }
-        self.insert([self.hash(id, op), offset]);
+        part.insert([hash, offset]);
+    }
+}
+
+impl Part {
+    fn place(&self, hash: u64) -> usize {
+        ((u128::from(hash) * self.buckets.len() as u128) >> 64) as usize
     }
 
     fn insert(&mut self, entry: [u64; 2]) {

@@ -8,6 +8,7 @@ use std::ops::Bound::{Included, Unbounded};
 
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
+use ogv_core::Result;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::{KeyBytes, Value, filter};
@@ -180,7 +181,7 @@ impl Layer {
 
 /// Visits the rows of some layers of one kind by ascending key. The first layer that has a key decides. Nothing may be
 /// put in them meanwhile.
-pub fn in_order(layers: &[&Layer], mut visit: impl FnMut(&[u8], Option<&[u8]>)) {
+pub fn in_order(layers: &[&Layer], mut visit: impl FnMut(&[u8], Option<&[u8]>) -> Result<()>) -> Result<()> {
     let layers = Vec::from_iter(layers.iter().map(|layer| layer.rows.read()));
     // Nearly all keys differ in these bytes, so sorting seldom has to look at one.
     let start_of = |key: &[u8]| {
@@ -197,7 +198,8 @@ pub fn in_order(layers: &[&Layer], mut visit: impl FnMut(&[u8], Option<&[u8]>)) 
     for alike in all.chunk_by_mut(|a, b| a.0 == b.0) {
         alike.sort_unstable_by_key(|row| (key(row), row.1, !row.2));
         for same in alike.chunk_by(|a, b| key(a) == key(b)) {
-            visit(key(&same[0]), layers[same[0].1].value(same[0].2));
+            visit(key(&same[0]), layers[same[0].1].value(same[0].2))?;
         }
     }
+    Ok(())
 }

@@ -19,6 +19,11 @@ const LIST: &str = "runs";
 const GROWTH: u64 = 3;
 /// Smaller runs count as this large, so that few of them pile up.
 const LEAST_RUN_BYTES: u64 = 256 << 10;
+/// A merge needs as much disk again while it lasts. So it takes at most this part of the table, or else so many bytes.
+const MERGED_SHARE: u64 = 4;
+const MERGED_BYTES: u64 = 1 << 30;
+/// A commit hands its run to the file in pieces of this size, so as to use the same memory for each.
+const PIECE_BYTES: usize = 256 << 10;
 /// A compaction syncs after so much, so that no other sync of the disk waits long behind it.
 const STEP_BYTES: usize = 8 << 20;
 
@@ -136,7 +141,10 @@ impl Table {
             let (draft, mut writer) = Draft::begin(&table, filtered_keys.sum::<usize>() as u64)?;
             for kind in 0..=u8::MAX {
                 let layers = Vec::from_iter(frozen.iter().filter_map(|kinds| Some(&**kinds.get(&kind)?)));
-                in_order(&layers, |key, value| writer.add(key, value));
+                in_order(&layers, |key, value| {
+                    writer.add(key, value);
+                    if writer.buffered() < PIECE_BYTES { Ok(()) } else { writer.flush() }
+                })?;
             }
             Ok((draft, writer.finish()?))
         };
@@ -146,10 +154,10 @@ impl Table {
 
     /// How many of the newest runs are worth merging.
     pub fn runs_to_compact(&self) -> usize {
-        let (mut newer, mut count) = (0, 0);
+        let (most, mut newer, mut count) = (MERGED_BYTES.max(self.stored_bytes() / MERGED_SHARE), 0, 0);
         for (before, run) in self.layers.read().runs.iter().enumerate() {
             let size = run.listing.footer.end.max(LEAST_RUN_BYTES);
-            count = if newer >= GROWTH * size { before + 1 } else { count };
+            count = if newer >= GROWTH * size && newer + size <= most { before + 1 } else { count };
             newer += size;
         }
         count

@@ -142,9 +142,11 @@ impl View {
         let mut table = self.files.write();
         manifest.files = table.len();
         self.storage.freeze(&manifest);
-        let mut unsaved = table.take_unsaved();
+        let (mut unsaved, first_new) = table.take_unsaved();
         drop((table, running, applying));
         unsaved.sort_unstable_by_key(|(ix, _)| *ix);
+        let new = unsaved.iter().filter(|(ix, _)| *ix >= first_new);
+        self.storage.freeze_also(new.map(|(ix, file)| (Key::FileId(*ix), file.id)));
         self.storage.freeze_also(unsaved.into_iter().map(|(ix, file)| (Key::File(ix), file)));
         Ok(())
     }

@@ -22,6 +22,8 @@ const RECENT_CHANGES: usize = 1 << 17;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct File {
+    /// It has a row of its own, which is written once.
+    #[serde(skip)]
     pub id: FileId,
     pub names: Chain,
     /// Empty if the file is in another node's shard.
@@ -93,6 +95,8 @@ pub struct FileTable {
     /// Those that the next commit must save, as a list and as bits.
     unsaved: Vec<FileIx>,
     is_unsaved: Vec<u64>,
+    /// How many there were at the last commit.
+    saved: FileIx,
     /// Files of this view's shards that got a link, with every one since the tick `forgotten`.
     recent: VecDeque<(Tick, FileIx)>,
     forgotten: Tick,
@@ -153,10 +157,12 @@ impl FileTable {
         (self.recent, self.forgotten) = (VecDeque::new(), tick);
     }
 
-    /// The rows that a commit must save.
-    pub fn take_unsaved(&mut self) -> Vec<(FileIx, File)> {
+    /// The files that a commit must save, and the first whose id it must save too.
+    pub fn take_unsaved(&mut self) -> (Vec<(FileIx, File)>, FileIx) {
         self.is_unsaved.fill(0);
-        std::mem::take(&mut self.unsaved).into_iter().map(|ix| (ix, *self.get(ix))).collect()
+        let unsaved = std::mem::take(&mut self.unsaved).into_iter().map(|ix| (ix, *self.get(ix))).collect();
+        let count = self.len();
+        (unsaved, std::mem::replace(&mut self.saved, count))
     }
 
     pub fn has_unsaved(&self) -> bool {
@@ -170,9 +176,14 @@ impl Files {
         let mut table = FileTable {
             by_id: HashTable::with_capacity(count as usize),
             forgotten: tick,
+            saved: count,
             ..FileTable::default()
         };
-        storage.rows.each(&Key::File(0).kind(), |_, file| _ = table.push(file))?;
+        let mut ids = Vec::<FileId>::with_capacity(count as usize);
+        storage.rows.each(&Key::FileId(0).kind(), |_, id| ids.push(id))?;
+        storage.rows.each(&Key::File(0).kind(), |_, file| {
+            _ = table.push(File { id: ids[table.len() as usize], ..file })
+        })?;
         Ok(Files { storage, shards, table: RwLock::new(table) })
     }
 

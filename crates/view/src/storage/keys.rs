@@ -39,6 +39,7 @@ pub enum Key<'a> {
     Event(u64),
     Extent(Space, u32),
     File(FileIx),
+    FileId(FileIx),
     Grant(OpId),
     /// A key's grants, and whether it is revoked.
     Holder(PublicKey),
@@ -101,6 +102,7 @@ impl Key<'_> {
             Key::Event(number) => join(&[b"e", &number.to_be_bytes()]),
             Key::Extent(space, index) => join(&[b"x", &space.0.to_be_bytes(), &index.to_be_bytes()]),
             Key::File(ix) => join(&[b"f", &ix.to_be_bytes()]),
+            Key::FileId(ix) => join(&[b"F", &ix.to_be_bytes()]),
             Key::Grant(op) => join(&[b"g", &op.0]),
             Key::Holder(key) => join(&[b"k", &key.0]),
             Key::Listed(kind, name, op) => join(&[&[b'G', kind], &name, &op.0]),

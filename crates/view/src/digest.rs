@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use ogv_core::{FileId, Leaves, Result, Shard, ShardSet, Sums};
+use ogv_core::{Cut, FileId, Leaves, Result, Shard, ShardSet, Sums};
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::content::{Contents, Effort};
 use crate::files::{File, Files};
 use crate::namespace::Namespace;
-use crate::operations::Operations;
+use crate::operations::{Frontier, Operations};
 use crate::shards::without;
 use crate::storage::keys::path_and_file;
 use crate::storage::{FileIx, Key, Rows};
@@ -66,7 +66,18 @@ pub struct Digests {
     pub state: State,
 }
 
+/// What is done of a digest that is being taken in steps.
+struct Begun {
+    cut: Arc<Cut>,
+    shards: ShardSet,
+    frontier: Frontier,
+    /// The files whose rows are for just that cut.
+    done: FxHashSet<FileIx>,
+}
+
 pub struct State {
+    /// Its files change only with `running` locked.
+    begun: Mutex<Option<Begun>>,
     /// A file's row changes only with this locked.
     running: Mutex<Running>,
     /// The ticks of the rows.
@@ -80,7 +91,12 @@ impl State {
         let mut hashed = FxHashMap::default();
         let note = |key: &[u8], (tick, _): Row| _ = hashed.insert(path_and_file(key).1, tick);
         rows.each(&Key::Leaves(0).kind(), note)?;
-        Ok(State { running: Mutex::new(running), hashed: RwLock::new(hashed), digesting: RwLock::default() })
+        Ok(State {
+            begun: Mutex::default(),
+            running: Mutex::new(running),
+            hashed: RwLock::new(hashed),
+            digesting: RwLock::default(),
+        })
     }
 }
 
@@ -99,17 +115,36 @@ impl Digests {
         let version = self.version(ix, file);
         version <= snapshot.lower
             && self.state.hashed.read().get(&ix).is_some_and(|&hashed| hashed >= Some(version))
+            || self
+                .state
+                .begun
+                .lock()
+                .as_ref()
+                .is_some_and(|it| it.done.contains(&ix) && it.cut == snapshot.cut)
+    }
+
+    /// Begins a digest, and gives the batches for [`Digests::hash_at`]. After those, [`Digests::sums`] is quick.
+    pub fn begin(&self, shards: ShardSet, snapshot: &Snapshot) -> Result<Vec<Unhashed>> {
+        // This comes first, as it is quick only while the cut is recent.
+        let frontier = self.operations.frontier_at(shards, snapshot)?;
+        *self.state.begun.lock() =
+            Some(Begun { cut: snapshot.cut.clone(), shards, frontier, done: Default::default() });
+        let files = self.files.select(shards, |ix, file| !self.is_hashed(ix, file, snapshot));
+        Ok(files.chunks(FILES_PER_BATCH).map(|some| Unhashed(some.into())).collect())
     }
 
     /// Hashes again only the files that may differ from when they were last hashed.
     pub fn sums(&self, shards: ShardSet, snapshot: &Snapshot) -> Result<PartSums> {
         let _one_at_a_time = self.state.digesting.write();
-        let frontier = self.operations.frontier_at(shards, snapshot)?;
+        let is_it = |it: &&Begun| it.shards == shards && it.cut == snapshot.cut;
+        let known = self.state.begun.lock().as_ref().filter(is_it).map(|it| it.frontier.clone());
+        let frontier = known.map_or_else(|| self.operations.frontier_at(shards, snapshot), Ok)?;
         for some in
             self.files.select(shards, |ix, file| !self.is_hashed(ix, file, snapshot)).chunks(FILES_PER_BATCH)
         {
             self.rehash(some, snapshot)?;
         }
+        *self.state.begun.lock() = None;
         let mut running = self.running().clone();
         if !self.files.shards.are_all(shards) {
             let has_row = |ix, _: &File| self.state.hashed.read().contains_key(&ix);
@@ -137,8 +172,12 @@ impl Digests {
 
     /// Hashes files as they are now, which is far cheaper than as they were a minute ago. The next digest then
     /// has few left. It does nothing while one is being taken.
-    pub fn hash_ahead(&self, Unhashed(files): &Unhashed) -> Result<()> {
-        self.state.digesting.try_read().map_or(Ok(()), |_no_digest| self.rehash(files, &self.timeline.now()))
+    pub fn hash_ahead(&self, files: &Unhashed) -> Result<()> {
+        self.hash_at(files, &self.timeline.now())
+    }
+
+    pub fn hash_at(&self, Unhashed(files): &Unhashed, snapshot: &Snapshot) -> Result<()> {
+        self.state.digesting.try_read().map_or(Ok(()), |_no_digest| self.rehash(files, snapshot))
     }
 
     pub fn leaves(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Leaves> {
@@ -154,6 +193,7 @@ impl Digests {
     /// Takes files that are served no more out of the sums.
     pub fn remove(&self, files: &[FileIx]) -> Result<()> {
         let _no_digest = self.state.digesting.write();
+        *self.state.begun.lock() = None;
         for &ix in files {
             let (id, mut running) = (self.files.get(ix).id, self.running());
             if let Some((_, old)) = self.rows.get::<Row>(Key::Leaves(ix))? {
@@ -179,6 +219,11 @@ impl Digests {
             running.replace(file.id, &old, &leaves);
             self.rows.put(Key::Leaves(ix), &(tick, leaves));
             self.state.hashed.write().insert(ix, tick);
+            match &mut *self.state.begun.lock() {
+                Some(begun) if begun.cut == snapshot.cut => _ = begun.done.insert(ix),
+                Some(begun) => _ = begun.done.remove(&ix),
+                None => {}
+            }
         }
         Ok(())
     }

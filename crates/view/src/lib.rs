@@ -389,6 +389,15 @@ impl View {
         self.digests.sums(shards, snapshot)
     }
 
+    /// Begins a digest in steps. Once each batch has been [hashed](View::hash_at), [`View::sums`] is quick.
+    pub fn begin_sums(&self, shards: ShardSet, snapshot: &Snapshot) -> Result<Vec<Unhashed>> {
+        self.digests.begin(shards, snapshot)
+    }
+
+    pub fn hash_at(&self, files: &Unhashed, snapshot: &Snapshot) -> Result<()> {
+        self.digests.hash_at(files, snapshot)
+    }
+
     /// The files that a digest at `snapshot` would have to hash, less those that have changed since, in small batches.
     pub fn unhashed(&self, snapshot: &Snapshot) -> Result<Vec<Unhashed>> {
         Ok(self.digests.unhashed(snapshot))

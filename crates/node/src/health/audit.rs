@@ -74,7 +74,8 @@ impl Auditor {
     async fn hash_ahead(&self) {
         let topology = self.peers.topology();
         let nodes = &topology.nearest;
-        // While one is slow, the others' files change again.
+        let mut last = Duration::MAX;
+        // While one is slow, the others' files change again. Under a heavy load, so many do that rounds gain nothing.
         for _ in 0..MOST_ROUNDS {
             let (began, question) = (Instant::now(), Question::HashAhead);
             let calls = nodes.iter().map(async |&id| {
@@ -84,7 +85,9 @@ impl Auditor {
                     .await
             });
             join_all(calls).await;
-            if began.elapsed() < SHORT_ROUND {
+            if began.elapsed() < SHORT_ROUND
+                || began.elapsed() > std::mem::replace(&mut last, began.elapsed()) / 3
+            {
                 return;
             }
         }

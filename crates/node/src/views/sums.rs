@@ -59,13 +59,16 @@ impl LiveView {
         Ok(true)
     }
 
-    /// This view's part of the digests. Files that have left the cache are read from the disk, so several
-    /// threads hash what they can first.
+    /// This view's part of the digests. It goes in short steps, which rest while requests queue. Files that have left
+    /// the cache are read from the disk, so several threads take those.
     pub async fn sums(&self, shards: ShardSet, snapshot: Snapshot) -> Result<PartSums> {
         let (_one_at_a_time, at) = (self.turn(Work::Digest).await?, snapshot.clone());
         *self.digested.lock() = Some(Instant::now());
-        let batches = self.gently(move |view| view.unhashed(&at)).await?;
-        let hash = |files| self.gently(move |view| view.hash_ahead(&files));
+        let batches = self.gently(move |view| view.begin_sums(shards, &at)).await?;
+        let hash = |files| {
+            let at = snapshot.clone();
+            self.gently(move |view| view.hash_at(&files, &at))
+        };
         stream::iter(batches).map(Ok).try_for_each_concurrent(HASHERS, hash).await?;
         self.gently(move |view| view.sums(shards, &snapshot)).await
     }

@@ -125,6 +125,13 @@ fn check(views: &[Arc<View>], world: &World, (token, cut): &(Token, Cut), (since
     for view in views {
         let snapshot = view.at(token).unwrap();
         assert_eq!(*snapshot.cut, *cut);
+        // A digest in steps is not misled by hashing at another cut in between.
+        for (number, files) in view.begin_sums(view.shards(), &snapshot).unwrap().iter().enumerate() {
+            view.hash_at(files, &snapshot).unwrap();
+            if (number + now.len()).is_multiple_of(2) {
+                view.hash_at(files, &view.at(since).unwrap()).unwrap();
+            }
+        }
         sums.merge(&view.sums(view.shards(), &snapshot).unwrap().sums);
         conflicted.extend(view.conflicted(&sought(), &snapshot).unwrap().items.iter().map(|it| it.view.file));
         let since = view.at(since).unwrap();

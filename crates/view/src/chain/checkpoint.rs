@@ -15,6 +15,8 @@ use crate::timeline::{Snapshot, Tick};
 const PATCH_BYTES_PER_HEAD_BYTE: usize = 3;
 /// Past this many, a read at a past cut would replay for too long, and it waits only for twice its size.
 const MANY_PATCHES: u32 = 1024;
+/// An image waits for this many times as much. It spares no replay once any later patch needs the track.
+const IMAGE_WAIT: u32 = 2;
 
 /// The state of a track after the link at `through`, which has `tick`. It is logged at `state`.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -161,6 +163,11 @@ impl Chains {
     pub fn checkpoint_is_due(&self, progress: &Progress) -> bool {
         let ratio = if progress.patches >= MANY_PATCHES { 2 } else { PATCH_BYTES_PER_HEAD_BYTE };
         progress.patches >= self.checkpoint_patches && progress.bytes / ratio >= progress.head_bytes
+    }
+
+    pub fn image_is_due(&self, progress: &Progress) -> bool {
+        let (patches, bytes) = (progress.patches / IMAGE_WAIT, progress.bytes / IMAGE_WAIT as usize);
+        self.checkpoint_is_due(&Progress { patches, bytes, ..*progress })
     }
 
     /// Logs what `save` gives: a state that has every link as far as `progress`, and the rows of what it has spilled.

@@ -6,7 +6,7 @@ use ogv_reduce::{FirstName, Image, Outset};
 
 use super::checkpoint::Head;
 use super::{Chain, Chains, Changes, Link, Prepared, Progress, Reduced, TrackId, with_edits};
-use crate::storage::{decode, noted, uncompressed, with_note};
+use crate::storage::{decode, noted, with_note};
 use crate::timeline::Snapshot;
 
 /// An image, and how far along its chain that is.
@@ -130,7 +130,7 @@ impl Chains {
 
     pub fn prepare_image(&self, imaged: &Imaged, chain: &Chain) -> Result<Option<Prepared>> {
         self.prepare(&imaged.progress, chain, false, || {
-            (uncompressed(codec::encode(&imaged.image)), Vec::new())
+            (self.storage.compressor.compress(codec::encode(&imaged.image)), Vec::new())
         })
     }
 }

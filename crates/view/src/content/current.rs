@@ -92,7 +92,7 @@ impl Contents {
     }
 
     pub(super) fn checkpoint_is_due(&self, Loaded { names, content, .. }: &Loaded) -> bool {
-        self.chains.checkpoint_is_due(&content.progress)
+        self.chains.image_is_due(&content.progress)
             || names.track().is_some_and(|it| self.chains.checkpoint_is_due(&it.progress))
     }
 
@@ -253,7 +253,7 @@ impl Contents {
                 drop(guard);
                 self.checkpoint_track(&cached, Arc::unwrap_or_clone(track), &file.content)
             }
-            None if chains.checkpoint_is_due(&loaded.content.progress) => {
+            None if chains.image_is_due(&loaded.content.progress) => {
                 let prepared = chains.prepare_image(&loaded.content, &file.content)?;
                 prepared
                     .and_then(|it| self.files.install(it))

@@ -63,7 +63,7 @@ pub fn noted(stored: &[u8]) -> Option<(&[u8], &[u8])> {
     Some((frame, rest.strip_prefix(&SKIPPABLE)?.get(size_of::<u32>()..)?))
 }
 
-pub fn uncompressed(mut bytes: Vec<u8>) -> Vec<u8> {
+fn uncompressed(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.push(PLAIN);
     bytes
 }

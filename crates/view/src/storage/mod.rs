@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use compress::Compressor;
-pub use compress::{expanded_size, for_sending, noted, uncompressed, with_note};
+pub use compress::{expanded_size, for_sending, noted, with_note};
 pub use keys::{BranchKey, FileIx, Key};
 pub use log::Space;
 use log::{Ends, Logs};

@@ -384,6 +384,7 @@ impl<'a> Batch<'a> {
     fn touch(&mut self, ix: FileIx, track: TrackKind, effect: Effect, is_news: bool) -> &mut File {
         let tick = self.pack.tick;
         let Touched { file, may_conflict, has_content } = self.touched(ix);
+        file.content_links = file.content_links.saturating_add((track == TrackKind::Content).into());
         file.has_more_names |= track == TrackKind::Name && file.names.tail != 0;
         if let (Effect::Creates(place), 0) = (effect, file.chain(track).tail) {
             if track == TrackKind::Name {

@@ -41,10 +41,17 @@ impl Contents {
         let current = loaded.as_mut().expect("it is loaded");
         let is_done = self.move_on(current, file, &links, effort).inspect_err(|_| *loaded = None)?;
         if let Some(current) = loaded.as_ref().filter(|_| effort == Effort::Full && replayed >= STASHED_LINKS)
+            && self.may_leave(current)
         {
             self.chains.stash(&current.names, &current.content);
         }
         Ok(loaded.as_mut().filter(|_| is_done))
+    }
+
+    /// Whether a file is likely to be put out of memory. After a restart none is, and the disk has enough to do.
+    fn may_leave(&self, loaded: &Loaded) -> bool {
+        self.images.weight() > self.images.capacity() / 4 * 3
+            || loaded.weight() > self.images.shard_capacity() / 4
     }
 
     fn links_after(&self, loaded: &Loaded, file: &File) -> Result<Vec<Link>> {
@@ -61,6 +68,9 @@ impl Contents {
             let links = self.links_after(&loaded, file)?;
             let replayed = links.len() + usize::from(loaded.names.through() != file.names.tail);
             return Ok(Some((loaded, links, replayed)));
+        }
+        if effort == Effort::Quick && usize::from(file.content_links) > QUICK_LOAD_LINKS {
+            return Ok(None);
         }
         let most_links = (effort == Effort::Quick).then_some(QUICK_LOAD_LINKS);
         let Some(Begun { imaged, links, track, name }) =

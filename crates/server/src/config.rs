@@ -60,7 +60,9 @@ impl Config {
         let sharing = layout.ids().filter(|&other| host(other) == host(id)).count() as u64;
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
         let quarter = (cores << 30).min(limit / 4) / if self.memory_mib.is_some() { 1 } else { sharing };
-        (self.cache_mib.map_or(quarter, |mib| u64::from(mib) << 20), quarter)
+        // What else a process needs does not grow with its memory, so a larger one can spare more.
+        let cache = quarter + quarter.saturating_sub(1 << 30).min(quarter / 2);
+        (self.cache_mib.map_or(cache, |mib| u64::from(mib) << 20), quarter)
     }
 }
 

@@ -169,6 +169,11 @@ impl View {
         self.storage.sync().await
     }
 
+    /// The same without a sync, so it may run beside a commit. What it cannot write stays in memory.
+    pub fn write_out(&self) {
+        self.storage.logs.flush().ok();
+    }
+
     /// Merges the table's files until few are left. One call at a time. A failure changes nothing.
     pub async fn compact(&self) -> Result<()> {
         self.storage.compact().await

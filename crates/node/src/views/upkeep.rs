@@ -101,6 +101,7 @@ impl Upkeep {
         let (upkeep, mut tasks) = (Arc::new(self), JoinSet::new());
         tasks.spawn(upkeep.clone().keep_compacting());
         tasks.spawn(upkeep.clone().keep_shedding());
+        tasks.spawn(upkeep.clone().keep_writing());
         tasks.spawn(upkeep.keep_committing(random));
         tasks
     }
@@ -112,6 +113,17 @@ impl Upkeep {
                 let (view, began) = (self.view.clone(), Instant::now());
                 blocking(move || view.shed()).await?;
                 sleep(SHEDDING_REST * began.elapsed()).await;
+            }
+        }
+    }
+
+    /// While a commit lasts, the logs would fill up until those who apply packs had to write them out.
+    async fn keep_writing(self: Arc<Self>) -> Result<()> {
+        loop {
+            sleep(TICK).await;
+            if self.view.unwritten_bytes() > 2 * SYNC_BYTES {
+                let view = self.view.clone();
+                blocking(move || view.write_out()).await;
             }
         }
     }

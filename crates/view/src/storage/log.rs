@@ -201,6 +201,10 @@ impl Logs {
         self.logs.iter().map(|log| log.read()).map(|log| log.end() - log.start).sum()
     }
 
+    pub fn is_flushing(&self) -> bool {
+        self.flushing.is_locked()
+    }
+
     /// Hands the buffers to the file, which it returns for syncing. Readers and appends go on meanwhile. After a
     /// failure, what was not written stays in memory.
     pub fn flush(&self) -> Result<Arc<dyn File>> {

@@ -107,7 +107,8 @@ impl Storage {
     /// Bounds the logs' buffers. Call it with no lock held.
     pub fn make_room(&self) -> Result<()> {
         let buffered = self.logs.buffered();
-        match (buffered >= BUFFER_BYTES).then(|| self.logs.flush()) {
+        let most = if self.logs.is_flushing() { 4 * BUFFER_BYTES } else { BUFFER_BYTES };
+        match (buffered >= most).then(|| self.logs.flush()) {
             Some(Err(error)) if buffered >= UNWRITTEN_BYTES => Err(error),
             _ => Ok(()),
         }

@@ -30,7 +30,7 @@ pub struct Overrides {
     /// Serve /metrics, /livez, /readyz and /healthz on this host:port, over plain HTTP
     #[arg(long, value_name = "ADDR")]
     pub monitor: Option<String>,
-    /// Memory for reduced files [default: 1024 a core, up to a quarter of the node's memory]
+    /// Memory for reduced files [default: a quarter to three eighths of the node's memory, up to 1536 a core]
     #[arg(long, env = "OGV_CACHE_MIB", value_name = "MIB")]
     pub cache_mib: Option<u32>,
     /// The most memory that the node may take [default: the machine's, or the limit on the process]

@@ -37,5 +37,5 @@ Three more failures were faults of the product: [a long read](long-chain-is-no-q
 **Cost.** None to the product. The scripts need `nsenter`, which comes with `unshare`.
 
 **A later cause.** `two-own-drops-leave-a-side.py` failed its set-up again, when a second ended between two rival edits. Ranking goes by whole seconds, so the other edit won.
-Making every write wait for a new second showed that each time. Of 40 scripts with rivals that do not see each other, one more failed so: `deletion-survives-a-repeated-decision.py`.
-The first now signs both edits within one second, and the other starts its pair as a second begins. Their verdicts are unchanged.
+Making every write wait for a new second showed that each time. Of about 70 scripts with rivals that may not see each other, two more failed so: `watch-tells-of-displaced-and-dropped.py` and `deletion-survives-a-repeated-decision.py`.
+Two now sign their rivals with `in_one_second`, and the last starts its pair as a second begins. Their verdicts are unchanged.

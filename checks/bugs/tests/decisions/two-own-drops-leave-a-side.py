@@ -31,13 +31,10 @@ def sees_own_held(client, name):
 
 only_cut("west")
 until_apart(ada, bob, cy)
-while True:  # Bob's edit, as the older, wins only if both are signed in one second.
-    second = int(time.time())
-    bobs = bob.sign(bob.read("f").replace("2", "BOB"), message="Bob")
-    time.sleep(0.003)
-    adas = ada.sign(ada.read("f").replace("2", "ADA"), message="Ada")
-    if int(time.time()) == second:
-        break
+bobs, adas = in_one_second(
+    lambda: bob.sign(bob.read("f").replace("2", "BOB"), message="Bob"),
+    lambda: ada.sign(ada.read("f").replace("2", "ADA"), message="Ada"),
+)
 assert not bob.send(bobs).held
 landed = ada.send(adas)
 cy.observe(landed.token)

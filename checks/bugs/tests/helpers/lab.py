@@ -69,6 +69,17 @@ def until(test, seconds, pause=0.1):
     return found
 
 
+def in_one_second(*signers):
+    """What each of these signs, in turn and within one second of the clock. Only then does the first of equal rivals win."""
+    while True:
+        second, changes = int(time.time()), []
+        for sign in signers:
+            changes.append(sign())
+            time.sleep(0.003)
+        if int(time.time()) == second:
+            return changes
+
+
 def spawn(*command, **options):
     child = subprocess.Popen(list(map(str, command)), **options)
     atexit.register(lambda: (child.kill(), child.wait()))

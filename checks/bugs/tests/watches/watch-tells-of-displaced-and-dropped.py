@@ -16,9 +16,9 @@ urls = cluster.urls()
 ada, bob = cluster.agent("ada", urls["east"]), cluster.agent("bob", urls["west"])
 ada.land(ogv.create("f", "one\n"), message="start")
 bob.latest()
-first, second = (
-    ada.sign(ada.read("f").write("ada\n"), message="a"),
-    bob.sign(bob.read("f").write("bob\n"), message="b"),
+first, second = in_one_second(
+    lambda: ada.sign(ada.read("f").write("ada\n"), message="a"),
+    lambda: bob.sign(bob.read("f").write("bob\n"), message="b"),
 )
 with ThreadPoolExecutor() as pool:
     _, landed = pool.map(lambda pair: pair[0].send(pair[1]), [(ada, first), (bob, second)])

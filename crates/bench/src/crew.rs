@@ -15,6 +15,8 @@ const RATE_PER_THREAD: f64 = 1200.0;
 const WRITERS_PER_THREAD: f64 = 8.0;
 /// What an edit of the hot file costs more than another, with its share of decisions.
 const HOT_SURCHARGE: f64 = 4.0;
+/// Likewise for a change that edits the lock file, times the share of operations that change several files.
+const LOCK_SURCHARGE: f64 = 20.0 * 0.08;
 
 /// Enough threads for so many of the load's clients, but no more than the process has workers.
 pub fn threads(load: &Load, clients: usize) -> Result<Vec<Handle>> {
@@ -23,7 +25,7 @@ pub fn threads(load: &Load, clients: usize) -> Result<Vec<Handle>> {
     let paced = (load.rate + HOT_SURCHARGE * load.hot_rate) / RATE_PER_THREAD;
     let for_all = match load.shape {
         Shape::Simple => f64::from(load.clients) / WRITERS_PER_THREAD,
-        Shape::Fleet => 2.0 * paced,
+        Shape::Fleet => 2.0 * (paced + LOCK_SURCHARGE * load.lock_share * load.rate / RATE_PER_THREAD),
         Shape::Peak | Shape::Append => paced,
     };
     let needed = (for_all * clients as f64 / f64::from(load.clients)).ceil() as usize;

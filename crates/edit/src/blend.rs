@@ -18,6 +18,7 @@ use crate::pool::Pool;
 use crate::reorder::other_halves;
 use crate::retyped::use_later_lines;
 use crate::rewrite::Rewrite;
+use crate::standing::Present;
 use crate::swaps::Doubts;
 use crate::version::{Version, versions_of, versions_to_merge};
 use crate::{Change, Draft, Grain, diff_lines};
@@ -32,7 +33,7 @@ pub(crate) struct Blend<'a> {
     /// What the decision settles. Only it can place the lines that these wrote.
     settled: FxHashSet<EditId>,
     /// The lines that are in the file, or will be.
-    pub present: LineSet,
+    pub present: Present<'a>,
     /// The lines that those only copy. Rival decisions may each have given one a place of its own.
     copied: FxHashSet<LineId>,
 }
@@ -40,7 +41,7 @@ pub(crate) struct Blend<'a> {
 impl<'a> Blend<'a> {
     pub fn new(view: &'a FileView, settled: &[&Contender]) -> Self {
         let rewrite = Rewrite::new(view);
-        let (present, edits) = (LineSet::of(view, &view.lines.origins), settled.iter());
+        let (present, edits) = (Present::of(view), settled.iter());
         let copied = edits.clone().flat_map(|each| copied_lines(view, each)).collect();
         Self {
             view,
@@ -83,11 +84,7 @@ impl<'a> Blend<'a> {
         if going.is_empty() {
             return;
         }
-        for at in 0..self.rewrite.standing.len() {
-            if self.rewrite.standing[at].id().is_some_and(|id| going.contains(&id)) {
-                self.rewrite.take_out(at);
-            }
-        }
+        self.rewrite.standing.places_of(&going).into_iter().for_each(|at| self.rewrite.take_out(at));
     }
 
     /// Takes back the other end of each rival's move into or out of the stretches of `versions`.

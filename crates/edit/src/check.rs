@@ -66,7 +66,8 @@ impl Draft {
         let Some(file) = self.changed.get(&view.file) else { return BTreeSet::new() };
         let old = contenders(view).flat_map(sides).flat_map(|side| line_ids(view, &side.base));
         let mut restored = BTreeSet::from_iter(old.filter(|id| file.placed.contains(id)));
-        line_ids(view, &view.lines).for_each(|id| _ = restored.remove(&id));
+        let mut present = crate::standing::Present::of(view);
+        restored.retain(|&id| present.insert(id));
         restored
     }
 

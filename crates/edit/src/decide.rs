@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use crate::blend::Blend;
 use crate::contest::{
     Contest, chosen_by, contenders, copied_lines, ends, find_conflict, has_hunks, in_tree, is_decision,
-    sides, with_sides,
+    lines_by, sides, with_sides,
 };
 use crate::decision::{Decision, Treatment};
 use crate::draft::has_lines;
@@ -23,6 +23,7 @@ use crate::line::{ids, join, lines_of};
 use crate::line_set::LineSet;
 use crate::replacement::Replacement;
 use crate::rewrite::Rewrite;
+use crate::standing::Present;
 use crate::version::{Version, families, versions_to_merge};
 use crate::{Case, Draft, Left, is_written_merge};
 
@@ -355,10 +356,11 @@ impl Draft {
             settled.retain(|each| subjects.contains(&each.source));
         }
         if !settled.is_empty() && !matches!(treatment, Treatment::Combine { .. }) {
-            let mut present = LineSet::of(view, &view.lines.origins);
+            let mut present = Present::of(view);
             present.extend(placed);
             ids(&removed).for_each(|id| present.remove(&id));
-            self.account.drop(view, &settled, &present);
+            let theirs = settled.iter().flat_map(|each| lines_by(view, each)).filter_map(|line| line.id());
+            self.account.drop(view, &settled, &present.enough_for(theirs));
         }
         for line in passed {
             let reason =

@@ -125,13 +125,23 @@ pub(crate) fn lines_of<'a>(view: &'a FileView, lines: &'a Lines) -> Vec<Line<'a>
 }
 
 pub(crate) fn each_line<'a>(view: &'a FileView, lines: &'a Lines) -> impl Iterator<Item = Line<'a>> {
-    let mut texts = split_lines(&lines.text);
-    let all = lines.origins.iter().flat_map(|&run| run_of(view, run));
+    lines_in(view, &lines.text, lines.blob.as_ref(), lines.origins.iter().copied())
+}
+
+/// The lines of some runs of origins, with whose first line `text` starts.
+pub(crate) fn lines_in<'a>(
+    view: &'a FileView,
+    text: &'a [u8],
+    blob: Option<&'a Blob>,
+    runs: impl IntoIterator<Item = Span<SourceIx>>,
+) -> impl Iterator<Item = Line<'a>> {
+    let mut texts = split_lines(text);
+    let all = runs.into_iter().flat_map(|run| run_of(view, run));
     all.map(move |line| {
         let text = texts.next().unwrap_or_default();
         let is_lent = |&(edit, number): &_| view.lent.contains(&(view.source(edit).edit, number));
         let copy = line.copy.filter(|it| !is_lent(it) || lacks_newline(text));
-        Line { text: text.into(), blob: lines.blob.as_ref(), copy, ..line }
+        Line { text: text.into(), blob, copy, ..line }
     })
 }
 

@@ -16,10 +16,14 @@ fn place((writer, number): LineId) -> ((EditId, u32), u64) {
 impl LineSet {
     /// The lines of some runs of a view's origins.
     pub fn of<'a>(view: &FileView, runs: impl IntoIterator<Item = &'a Span<SourceIx>>) -> Self {
-        let (mut set, runs) = (Self::default(), runs.into_iter());
-        set.0.reserve(runs.size_hint().0);
-        runs.for_each(|run| set.add_run(view.source(run.edit).edit, run.start..run.start + run.count));
+        let mut set = Self::default();
+        set.add_runs(view, runs.into_iter());
         set
+    }
+
+    pub fn add_runs<'a>(&mut self, view: &FileView, runs: impl Iterator<Item = &'a Span<SourceIx>>) {
+        self.0.reserve(runs.size_hint().0);
+        runs.for_each(|run| self.add_run(view.source(run.edit).edit, run.start..run.start + run.count));
     }
 
     fn add_run(&mut self, writer: EditId, mut numbers: std::ops::Range<u32>) {

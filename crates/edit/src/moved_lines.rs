@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use ogv_core::{Conflict, Contender, EditId, FileView};
+use ogv_core::{Conflict, Contender, EditId, FileView, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contest::sides;
@@ -13,6 +13,7 @@ use crate::line::{Line, ids_within, lines_of};
 use crate::line_set::LineSet;
 use crate::rewrite::Rewrite;
 use crate::sieve::Sieve;
+use crate::standing::Standing;
 use crate::{Draft, Left};
 
 /// Those who have written since in the stretches that keeping a held side would replace. Their moves are on no side, so
@@ -27,18 +28,21 @@ pub fn later_writers(view: &FileView, conflict: &Conflict) -> BTreeSet<EditId> {
     lines.filter(|id| !shown.contains(id)).map(|id| id.0).collect()
 }
 
-/// Some lines by their text. One that several sides show is there once.
-struct ByText<'l>(FxHashMap<&'l [u8], FxHashSet<&'l Line<'l>>>);
+/// Some lines by their text: the first, and any others. One that several sides show is there once.
+struct ByText<'l>(FxHashMap<&'l [u8], (&'l Line<'l>, FxHashSet<&'l Line<'l>>)>);
 
 impl<'l> ByText<'l> {
     fn of(lines: &'l [Line]) -> Self {
-        let mut all = FxHashMap::<_, FxHashSet<_>>::default();
-        lines.iter().for_each(|line| _ = all.entry(text(line)).or_default().insert(line));
+        let mut all = FxHashMap::with_capacity_and_hasher(lines.len(), Default::default());
+        for line in lines {
+            let (first, others) = all.entry(text(line)).or_insert_with(|| (line, FxHashSet::default()));
+            others.extend((*first != line).then_some(line));
+        }
         Self(all)
     }
 
     fn like(&self, line: &Line) -> impl Iterator<Item = &'l Line<'l>> {
-        self.0.get(text(line)).into_iter().flatten().copied()
+        self.0.get(text(line)).into_iter().flat_map(|(first, others)| others.iter().chain([first])).copied()
     }
 
     fn has(&self, line: &Line) -> bool {
@@ -60,14 +64,19 @@ fn shown<'a>(view: &'a FileView, edits: &[&'a Contender]) -> [Vec<Line<'a>>; 2] 
 }
 
 /// The places among the standing lines of those that count, and that a rewrite would leave nowhere, or twice.
-fn lost_and_doubled(rewrite: &Rewrite) -> [Vec<usize>; 2] {
-    let mut counts = FxHashMap::<&[u8], (isize, Vec<usize>)>::default();
-    for (line, change) in rewrite.balance().filter(|(line, _)| line.text.iter().any(is_letter)) {
-        counts.entry(text(line)).or_default().0 += change;
+/// The file is searched only for the text of a line that `matters`, among those that it takes out or puts in.
+fn lost_and_doubled(rewrite: &Rewrite, matters: impl Fn(&Line) -> bool) -> [Vec<usize>; 2] {
+    let sought = rewrite.balance().filter(|(line, _)| line.text.iter().any(is_letter) && matters(line));
+    let mut counts = FxHashMap::from_iter(sought.map(|(line, _)| (text(line), (0isize, Vec::new()))));
+    for (line, change) in rewrite.balance() {
+        counts.entry(text(line)).and_modify(|count| count.0 += change);
     }
     counts.retain(|_, (change, _)| *change != 0);
-    let sieve = Sieve::of(counts.keys().copied());
-    for (at, text) in rewrite.standing.iter().map(text).enumerate().filter(|it| sieve.may_have(it.1)) {
+    if counts.is_empty() {
+        return Default::default();
+    }
+    let (sieve, file) = (Sieve::of(counts.keys().copied()), split_lines(&rewrite.view.lines.text));
+    for (at, text) in file.map(<[u8]>::trim_ascii_end).enumerate().filter(|it| sieve.may_have(it.1)) {
         if let Some((_, places)) = counts.get_mut(text).filter(|(_, places)| places.len() < 2) {
             places.push(at);
         }
@@ -84,12 +93,12 @@ fn is_letter(byte: &u8) -> bool {
 
 /// Some places among the standing lines, with their neighbours by the same writer that do not count and `go_along`.
 fn with_neighbours(
-    standing: &[Line],
+    standing: &Standing,
     mut todo: Vec<usize>,
     go_along: impl Fn(&Line) -> bool,
 ) -> BTreeSet<usize> {
     let (mut all, file) =
-        (BTreeSet::from_iter(todo.clone()), ByText::of(if todo.is_empty() { &[] } else { standing }));
+        (BTreeSet::from_iter(todo.clone()), ByText::of(if todo.is_empty() { &[] } else { &standing[..] }));
     let writer = |line: &Line| line.id().map(|id| id.0);
     while let Some(at) = todo.pop() {
         for next in [at.wrapping_sub(1), at + 1] {
@@ -114,10 +123,7 @@ impl Draft {
         kept: &[&'a Contender],
         rivals: &[&'a Contender],
     ) {
-        let (view, [mut lost, mut doubled]) = (rewrite.view, lost_and_doubled(rewrite));
-        if lost.is_empty() && doubled.is_empty() {
-            return;
-        }
+        let view = rewrite.view;
         let (own, theirs) = (shown(view, kept), shown(view, rivals));
         let [[base, side], [their_base, their_side]] =
             [&own, &theirs].map(|it| it.each_ref().map(|it| ByText::of(it)));
@@ -131,13 +137,12 @@ impl Draft {
                 line.id().and_then(|id| self.moved.get(&id.0)).is_some_and(|it| it.contains(text(line)));
             was_elsewhere(line) || by_its_writer && !their_side.like(line).any(is_rivals)
         };
-        let standing = &rewrite.standing;
-        lost.retain(
-            |&at| if base.has(&standing[at]) { side.has(&standing[at]) } else { is_moved(&standing[at]) },
-        );
+        let stays = |line: &Line| if base.has(line) { side.has(line) } else { is_moved(line) };
+        let (standing, [mut lost, mut doubled]) = (&rewrite.standing, lost_and_doubled(rewrite, stays));
+        lost.retain(|&at| stays(standing.at(at)));
         let is_back =
             |line: &Line| is_rivals(line) && was_elsewhere(line) && base.has(line) && side.has(line);
-        doubled.retain(|&at| is_back(&standing[at]));
+        doubled.retain(|&at| is_back(standing.at(at)));
 
         let (staying, going) =
             (with_neighbours(standing, lost, is_moved), with_neighbours(standing, doubled, is_back));
@@ -148,14 +153,12 @@ impl Draft {
 
     /// Names the lines that `rewrite` leaves twice, as one of `edits` has them in another place than the tree.
     pub(crate) fn name_doubled_lines<'a>(&mut self, rewrite: &Rewrite<'a>, edits: &[&'a Contender]) {
-        let (view, [_, mut doubled]) = (rewrite.view, lost_and_doubled(rewrite));
-        let lines = shown(view, if doubled.is_empty() { &[] } else { edits });
+        let (view, lines) = (rewrite.view, shown(rewrite.view, edits));
         let [base, side] = lines.each_ref().map(|it| ByText::of(it));
         // Equal lines that two authors have each written are two lines.
         let own = FxHashSet::from_iter(edits.iter().map(|it| view.source(it.source).edit));
         let is_older = |line: &Line| line.id().is_some_and(|id| !own.contains(&id.0));
-        doubled
-            .retain(|&at| base.has(&rewrite.standing[at]) || side.like(&rewrite.standing[at]).any(is_older));
+        let [_, doubled] = lost_and_doubled(rewrite, |line| base.has(line) || side.like(line).any(is_older));
         self.remark(view, doubled, |lines| {
             format!("{lines} had been moved there, and is now in the file twice")
         });

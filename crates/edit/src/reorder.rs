@@ -3,6 +3,8 @@
 //! A move is stored as a removal and an insertion, and only their text ties the two. Whoever takes one half without the
 //! other has the line twice, or not at all.
 
+use std::cell::LazyCell;
+
 use ogv_core::{Contender, Result, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -34,7 +36,7 @@ pub(crate) fn other_halves<'a>(
     };
     let (replaced, others): (Vec<_>, Vec<_>) =
         sides.iter().map(|side| Version::of(rewrite.view, side)).partition(is_replaced);
-    let ([added, removed], texts) = (changed_texts(&replaced), Texts::of(file));
+    let ([added, removed], texts) = (changed_texts(&replaced), LazyCell::new(|| Texts::of(file.iter())));
     let is_half = |side: &&Version| {
         let [arrived, left] = changed_texts([*side]);
         removed.covers(&arrived)

@@ -7,13 +7,14 @@ use rustc_hash::FxHashSet;
 
 use crate::diff::diff;
 use crate::hunks::{FileDraft, replacement, require_lines};
-use crate::line::{Line, LineId, ending, finished, ids, lines_of};
+use crate::line::{Line, LineId, ending, finished, ids};
 use crate::replacement::Replacement;
+use crate::standing::Standing;
 
 pub(crate) struct Rewrite<'a> {
     pub view: &'a FileView,
     /// The view's lines.
-    pub standing: Vec<Line<'a>>,
+    pub standing: Standing<'a>,
     /// They do not overlap.
     changes: Vec<(Range<u32>, Vec<Line<'a>>)>,
     spent: Vec<Range<u32>>,
@@ -23,13 +24,7 @@ pub(crate) struct Rewrite<'a> {
 
 impl<'a> Rewrite<'a> {
     pub fn new(view: &'a FileView) -> Self {
-        Self {
-            view,
-            standing: lines_of(view, &view.lines),
-            changes: Vec::new(),
-            spent: Vec::new(),
-            ending: b"\n",
-        }
+        Self { view, standing: Standing::of(view), changes: Vec::new(), spent: Vec::new(), ending: b"\n" }
     }
 
     /// The lines that stand there.
@@ -38,7 +33,7 @@ impl<'a> Rewrite<'a> {
         if at.start < first || (at.end - first) as usize > self.standing.len() {
             require_lines(self.view, at)?;
         }
-        Ok(&self.standing[(at.start - first) as usize..(at.end - first) as usize])
+        Ok(self.standing.within((at.start - first) as usize..(at.end - first) as usize))
     }
 
     /// Replaces just these lines.
@@ -85,10 +80,9 @@ impl<'a> Rewrite<'a> {
     /// An undo opens a held edit again before it removes that edit's lines. A decision that is made between the two
     /// has nothing to put in, and only this makes it contend with the removal.
     pub fn count_on(&mut self, lines: &FxHashSet<LineId>) -> bool {
-        let (places, before) = ((self.view.first_line..).zip(&self.standing), self.spent.len());
-        let standing = places.filter(|(_, line)| line.id().is_some_and(|id| lines.contains(&id)));
-        self.spent.extend(standing.map(|(at, _)| at..at + 1));
-        self.spent.len() > before
+        let places = self.standing.places_of(lines);
+        self.spent.extend(places.iter().map(|&at| self.view.first_line + at as u32).map(|at| at..at + 1));
+        !places.is_empty()
     }
 
     /// Each stretch that it replaces, with its new lines.
@@ -115,7 +109,7 @@ impl<'a> Rewrite<'a> {
 
     /// Leaves a line where it stands, if it would take that out for good. `index` is its place in `standing`.
     pub fn spare(&mut self, index: usize) {
-        let (line, id) = (self.view.first_line + index as u32, self.standing[index].id());
+        let (line, id) = (self.view.first_line + index as u32, self.standing.at(index).id());
         if self.changes.iter().flat_map(|(_, new)| new).all(|it| it.id() != id)
             && let Some((at, _)) = self.changes.iter_mut().find(|(at, _)| at.contains(&line))
         {
@@ -127,7 +121,7 @@ impl<'a> Rewrite<'a> {
 
     /// Takes a line out, wherever it would leave that. `index` is its place in `standing`.
     pub fn take_out(&mut self, index: usize) {
-        let (line, id) = (self.view.first_line + index as u32, self.standing[index].id());
+        let (line, id) = (self.view.first_line + index as u32, self.standing.at(index).id());
         self.changes.iter_mut().for_each(|(_, new)| new.retain(|it| it.id() != id));
         if !self.changes.iter().any(|(at, _)| at.contains(&line)) {
             self.put(line..line + 1, Vec::new());
@@ -157,7 +151,8 @@ impl<'a> Rewrite<'a> {
             return false;
         }
         let replaced = FxHashSet::from_iter(self.changes.iter().flat_map(|(at, _)| at.clone()));
-        let kept = (0..).zip(&self.standing).filter(|(at, _)| !replaced.contains(at)).map(|(_, line)| line);
+        let kept =
+            (0..).zip(self.standing.iter()).filter(|(at, _)| !replaced.contains(at)).map(|(_, line)| line);
         self.changes
             .iter()
             .flat_map(|(_, lines)| lines)

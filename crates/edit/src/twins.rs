@@ -11,6 +11,7 @@ use crate::contest::{contenders, lines_by};
 use crate::diff::diff;
 use crate::line::{Line, LineId, bare, each_line, ids};
 use crate::sieve::Sieve;
+use crate::standing::Standing;
 use crate::version::Version;
 
 /// Its value names the held edits that a land replaces, in runs such as `0123456789ab:0-2`: the short id of an operation,
@@ -76,7 +77,7 @@ impl Draft {
     pub(crate) fn use_twins<'a>(
         &self,
         versions: &mut [Version<'a>],
-        standing: &[Line<'a>],
+        standing: &Standing<'a>,
         will_be_placed: impl Fn(LineId) -> bool,
     ) {
         if self.replaces.is_empty() {

@@ -323,8 +323,9 @@ impl Snapshot {
                 ops.extend(has_sides.then_some(source.edit.op));
                 grants.push(source.author);
             }
-            // Anyone who has written in the file may have done so in a contested stretch.
-            grants.extend(view.sources.iter().filter(|_| has_sides).map(|source| source.author));
+            if has_sides {
+                grants.extend(ogv_edit::involved(view).map(|source| source.author));
+            }
         }
         let (authors, operations) =
             futures::try_join!(self.authors(grants), self.operations_for(reading, ops))?;

@@ -154,12 +154,12 @@ impl Client {
         Ok(undos)
     }
 
-    /// An empty draft that knows which of the writers of some files have one key.
+    /// An empty draft that knows which of those involved in some files' conflicts have one key.
     pub(crate) fn draft_for<'a>(
         &self,
         views: impl IntoIterator<Item = &'a FileView>,
     ) -> impl Future<Output = Result<Draft>> {
-        let grants = Vec::from_iter(views.into_iter().flat_map(|view| &view.sources).map(|it| it.author));
+        let grants = Vec::from_iter(views.into_iter().flat_map(ogv_edit::involved).map(|it| it.author));
         async move {
             let mut draft = Draft::new();
             draft.keys.extend(self.authors(grants).await?.0.iter().map(|(grant, it)| (*grant, it.grant.key)));

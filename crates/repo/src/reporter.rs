@@ -8,8 +8,8 @@ use bytes::Bytes;
 use ogv_core::{
     ConflictId, ConflictKind, Entry, FileView, Hash, Lines, Mode, OpId, Proposal, Signed, Source,
 };
-use ogv_core::{SourceIx, Span, TrackKind, split_lines};
-use ogv_edit::{Implied, chosen_by, held_name, is_binary, is_taken_back, only_adds};
+use ogv_core::{SourceIx, Span, TrackKind};
+use ogv_edit::{Implied, LineStarts, chosen_by, held_name, is_binary, is_taken_back, only_adds};
 
 use crate::decide::sides_to_merge;
 use crate::reading::Reading;
@@ -40,8 +40,7 @@ pub(crate) struct Reporter<'a> {
 /// A whole file, with the places of its lines.
 struct Page<'a> {
     view: &'a FileView,
-    /// Where each line starts in the text, and where the last ends.
-    offsets: Vec<usize>,
+    starts: LineStarts<'a>,
     /// The line after each run of origins.
     run_ends: Vec<u32>,
     /// Likewise for the runs of gaps.
@@ -348,18 +347,14 @@ impl Reporter<'_> {
 
 impl<'a> Page<'a> {
     fn of(view: &'a FileView) -> Self {
-        fn ends<T: Copy + Default + std::ops::AddAssign>(
-            lengths: impl Iterator<Item = T>,
-        ) -> impl Iterator<Item = T> {
-            lengths.scan(T::default(), |end, length| {
-                *end += length;
-                Some(*end)
-            })
-        }
-        let offsets = [0].into_iter().chain(ends(split_lines(&view.lines.text).map(<[u8]>::len))).collect();
-        let [run_ends, gap_ends] =
-            [&view.lines.origins, &view.gaps].map(|runs| ends(runs.iter().map(|run| run.count)).collect());
-        Self { view, offsets, run_ends, gap_ends, told: RefCell::default() }
+        let [run_ends, gap_ends] = [&view.lines.origins, &view.gaps].map(|runs| {
+            let mut end = 0;
+            Vec::from_iter(runs.iter().map(|run| {
+                end += run.count;
+                end
+            }))
+        });
+        Self { view, starts: LineStarts::of(&view.lines.text), run_ends, gap_ends, told: RefCell::default() }
     }
 
     /// The edits of some of its lines or gaps, by operation.
@@ -371,7 +366,7 @@ impl<'a> Page<'a> {
     }
 
     fn text(&self, lines: Range<u32>) -> Bytes {
-        let offset = |line: u32| self.offsets[(line as usize).min(self.offsets.len() - 1)];
+        let offset = |line: u32| self.starts.get(line as usize);
         self.view.lines.text.slice(offset(lines.start)..offset(lines.end))
     }
 }

@@ -285,9 +285,8 @@ impl View {
         after: Option<FileId>,
         cuts: [&Snapshot; 2],
     ) -> Result<Vec<FileId>> {
-        let files = self.conflicts.files_with_news(subject, &self.grants_of(subject), cuts)?;
-        let files = self.files.by_id(files, after).into_iter();
-        Ok(files.map(|(file, _)| file).filter(|&file| shards.contains(Shard::of_file(file))).collect())
+        let files = self.conflicts.files_with_news(subject, &self.grants_of(subject), shards, cuts)?;
+        Ok(self.files.by_id(files, after).into_iter().map(|(file, _)| file).collect())
     }
 
     /// What has happened to the subject's edits of one file, from the first cut to the second.

@@ -8,7 +8,7 @@ use ogv_reduce::{ConflictChange, Image, Recent, Track};
 
 use super::checkpoint::Head;
 use super::{Chain, Chains, Link, Prepared, Progress, TrackId};
-use crate::timeline::Snapshot;
+use crate::timeline::{Snapshot, Tick};
 
 /// A rewind takes back at most this many links, and one more for so many bytes of the track's checkpoint. That
 /// is about half of the links between two checkpoints.
@@ -116,7 +116,14 @@ impl Chains {
     }
 
     /// The edits that ceased to wait at some pack between two cuts, in the order in which this view applied the packs.
-    pub fn released(&self, id: TrackId, chain: &Chain, [since, now]: [&Snapshot; 2]) -> Result<Vec<Source>> {
+    /// `at_hand` may give the track with no link beyond some tick, which spares replaying it from a checkpoint.
+    pub fn released(
+        &self,
+        id: TrackId,
+        chain: &Chain,
+        [since, now]: [&Snapshot; 2],
+        at_hand: impl FnOnce(Tick) -> Option<Arc<Reduced>>,
+    ) -> Result<Vec<Source>> {
         let mut links = self.links_after(id, *chain, since.lower).collect::<Result<Vec<_>>>()?;
         links.retain(|it| now.cut.contains(it.pack.position) && !since.cut.contains(it.pack.position));
         links.reverse();
@@ -126,9 +133,15 @@ impl Chains {
         if packs.clone().nth(1).is_none() {
             return Ok(Vec::new());
         }
-        let mut reduced = match earlier.last() {
-            Some(last) => self.reduce(id, chain, last.offset)?,
-            None => self.reduce_at(id, chain, since)?,
+        let start = at_hand(earlier.last().map_or(since.lower, |last| last.pack.tick - 1));
+        let mut reduced = match (earlier.last(), start.map(Arc::unwrap_or_clone)) {
+            (Some(last), None) => self.reduce(id, chain, last.offset)?,
+            (None, None) => self.reduce_at(id, chain, since)?,
+            (last, Some(mut reduced)) => {
+                let (tail, within) = last.map_or((chain.tail, Some(since)), |last| (last.offset, None));
+                let links = self.links_between(id, reduced.progress.through, tail, within)?;
+                self.add(&mut reduced, &links, None, None, &mut None).map(|()| reduced)?
+            }
         };
         let mut changes = Some(Noted::default());
         for pack in packs {

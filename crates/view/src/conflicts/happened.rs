@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{Notice, Subject};
-use ogv_core::{ConflictId, EditId, Fate, FileId, OpId, Result, Role, Source, Step, TrackKind, Wanted};
+use ogv_core::{
+    ConflictId, EditId, Fate, FileId, OpId, Result, Role, Shard, ShardSet, Source, Step, TrackKind, Wanted,
+};
 use ogv_reduce::Settlement;
 
 use super::index::{Move, Party, Seat, moved};
@@ -113,16 +115,20 @@ impl Conflicts {
         Ok(notices)
     }
 
-    /// The subject's files whose conflicts may have changed between two cuts, with repeats.
+    /// The subject's files in `shards` whose conflicts may have changed between two cuts, with repeats.
     pub fn files_with_news(
         &self,
         subject: &Subject,
         grants: &[OpId],
+        shards: ShardSet,
         [since, now]: [&Snapshot; 2],
     ) -> Result<Vec<FileIx>> {
         let both =
             Snapshot { lower: since.lower.min(now.lower), upper: since.upper.max(now.upper), ..now.clone() };
-        let unsure = self.index.lock().unsure_at(&both);
+        let mut unsure = self.index.lock().unsure_at(&both);
+        let table = self.files.read();
+        unsure.retain(|&ix| shards.contains(Shard::of_file(table.get(ix).id)));
+        drop(table);
         let scope = match subject {
             Subject::Author(_) => {
                 let files = BTreeSet::from_iter(unsure);
@@ -187,7 +193,13 @@ impl Conflicts {
         let mut released = self.notices.lock().released(file.id, grants, since.upper, now.lower);
         // Only an author is told of those, and it takes a replay to find them.
         for kind in TrackKind::BOTH.into_iter().filter(|_| !matches!(subject, Subject::Scope(_))) {
-            released.extend(self.chains.released(file.track(ix, kind), file.chain(kind), [since, now])?);
+            let at_hand = |tick| self.contents.version_until(ix, tick).filter(|_| kind == TrackKind::Content);
+            released.extend(self.chains.released(
+                file.track(ix, kind),
+                file.chain(kind),
+                [since, now],
+                at_hand,
+            )?);
         }
         released.retain(|edit| is_meant(edit.author));
         let mut notices = self.tell_of(file.id, &seen, moves, settlements, &BTreeMap::new(), released)?;

@@ -284,7 +284,11 @@ impl Contents {
     ) -> Result<Looked<'_, T>> {
         let (chains, id) = (&self.chains, file.track(ix, TrackKind::Content));
         let (names, rival) = self.names_at(ix, file, names, &snapshot)?;
-        let mut content = match self.tracks.peek(&ix).and_then(|tracked| tracked.earlier.rewound(&snapshot)) {
+        let mut content = match self
+            .tracks
+            .peek(&ix)
+            .and_then(|tracked| tracked.earlier.rewound(&snapshot, &tracked.current))
+        {
             None => later.map(|later| self.rewound(&later, &snapshot)).transpose()?.flatten(),
             known => known,
         };
@@ -373,6 +377,11 @@ impl Contents {
             Some(Looked::Track(seen)) => Some(*seen),
             _ => None,
         })
+    }
+
+    /// A busy file's content track as it was a little before this tick, if that is in memory.
+    pub fn version_until(&self, ix: FileIx, tick: Tick) -> Option<Arc<Reduced>> {
+        self.tracks.peek(&ix)?.earlier.until(tick).cloned()
     }
 
     /// Makes the next [news](Contents::take_news) of a file come with its tracks.

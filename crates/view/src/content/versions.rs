@@ -13,16 +13,19 @@ use crate::timeline::{Snapshot, Tick};
 /// One is kept after each so many patches, for so many milliseconds by their stamps.
 pub const PATCHES_PER_VERSION: u32 = 32;
 const SPACED_MS: u64 = 30_000;
-/// Past so many, every other one of the older half goes.
+/// Past so many, they are thinned out.
 const MOST_SPACED: usize = 96;
 /// A crowded file also has every version of the last moments, as its conflicts are decided at the cuts of their reads.
 const RECENT_MS: u64 = 4000;
 const MOST_RECENT: usize = 1024;
-/// Whoever has listed a file's conflicts goes on to read them at that cut, so some rewound tracks are kept as long.
+/// Whoever has listed a file's conflicts goes on to read them at that cut, so some rewound tracks are kept until they
+/// have gone unread for as long.
 const MOST_REWOUND: usize = 48;
 /// What a version does not share with the next is about this part of its weight, and so many bytes.
 const UNSHARED: usize = 32;
 const UNSHARED_BYTES: usize = 32 << 10;
+/// And so many for each patch between the two, up to all of its weight.
+const UNSHARED_PER_PATCH: usize = 1 << 10;
 /// Only a few patches come between two recent ones.
 const RECENT_UNSHARED: usize = 96;
 
@@ -44,18 +47,25 @@ pub struct Recent {
 struct Rewound {
     cut: Arc<Cut>,
     reduced: Arc<Reduced>,
-    /// The file's greatest stamp when this was made. The older it is, the less it shares with the other versions.
-    made: u64,
+    /// The file's greatest stamp when this was last read.
+    read: u64,
+}
+
+#[derive(Clone)]
+struct Spaced {
+    reduced: Arc<Reduced>,
+    /// How many patches it has, counted from any start.
+    patches: usize,
 }
 
 /// Each list is oldest first.
 #[derive(Clone, Default)]
 pub struct Versions {
-    spaced: Vec<Arc<Reduced>>,
+    spaced: Vec<Spaced>,
     recent: VecDeque<Arc<Recent>>,
     /// Where the last of those that are spaced out was due, and the file's greatest stamp then.
     last: Option<(Progress, u64)>,
-    /// What those hold that no later one shares, since a checkpoint makes a track anew.
+    /// What those hold that later patches have replaced, or a checkpoint, which makes a track anew.
     outdated: usize,
     /// Readers add to this without the file's lock.
     rewound: Arc<Mutex<VecDeque<Rewound>>>,
@@ -68,6 +78,15 @@ fn is_within(version: &Reduced, now: &Reduced, ms: u64) -> bool {
     now.track.latest().saturating_sub(version.track.latest()) < ms
 }
 
+/// Of some versions, by their counts of patches, the one whose going leaves the shortest gap for its age. So no reader takes
+/// back more than a small part of what has come since its cut. The oldest and the newest stay.
+fn least_missed(patches: &[usize]) -> usize {
+    // Readers of the last moments have every version.
+    let age = |of: usize| (patches[patches.len() - 1] - of + MOST_RECENT) as f64;
+    let gaps = patches.windows(3).map(|three| (three[2] - three[0]) as f64 / age(three[1]));
+    gaps.zip(1..).min_by(|a, b| a.0.total_cmp(&b.0)).map_or(0, |(_, place)| place)
+}
+
 impl Versions {
     pub fn weight(&self) -> usize {
         (self.spaced.len() + self.rewound.lock().len()) * self.each_weight
@@ -77,32 +96,43 @@ impl Versions {
 
     /// Whether enough patches have come since the last of those that are spaced out.
     pub fn is_due(&self, now: &Reduced) -> bool {
-        let (now, last) = (now.progress, self.last.map(|(last, _)| last));
-        let before = last.filter(|it| it.head == now.head).map_or(0, |it| it.patches);
-        now.patches >= before + PATCHES_PER_VERSION && last.is_none_or(|last| last.through < now.through)
+        self.patches_since_last(now) >= PATCHES_PER_VERSION
+            && self.last.is_none_or(|(last, _)| last.through < now.progress.through)
     }
 
-    /// Those that are spaced out take about `room` bytes at most, and their checkpoints half as many.
+    fn patches_since_last(&self, Reduced { progress: now, .. }: &Reduced) -> u32 {
+        now.patches
+            .saturating_sub(self.last.filter(|(it, _)| it.head == now.head).map_or(0, |(it, _)| it.patches))
+    }
+
+    /// Those that are spaced out take about `room` bytes at most, and what is outdated in them as many.
     pub fn keep(&mut self, now: Arc<Reduced>, room: usize) {
         self.each_weight = unshared_weight(&now, UNSHARED);
-        self.spaced.retain(|version| is_within(version, &now, SPACED_MS));
+        self.spaced.retain(|version| is_within(&version.reduced, &now, SPACED_MS));
         self.trim_recent(&now, room);
-        self.rewound.lock().retain(|it| now.track.latest().saturating_sub(it.made) < RECENT_MS);
-        let (most, mut places) = (MOST_SPACED.min(room / self.each_weight), 0..);
-        if self.spaced.len() >= most {
-            self.spaced.retain(|_| places.next().is_some_and(|at| at % 2 == 1 || at > most / 2));
+        self.rewound.lock().retain(|it| now.track.latest().saturating_sub(it.read) < RECENT_MS);
+        while self.spaced.len() >= (room / self.each_weight).clamp(1, MOST_SPACED) {
+            self.spaced.remove(least_missed(&Vec::from_iter(self.spaced.iter().map(|it| it.patches))));
         }
+        let patches = self.spaced.last().map_or(0, |it| it.patches) + self.patches_since_last(&now) as usize;
         // A file that took long to get here has too few patches to take back for a version to be of use.
         let (latest, last) = (now.track.latest(), self.last.replace((now.progress, now.track.latest())));
-        self.spaced
-            .extend(last.is_some_and(|(_, then)| latest.saturating_sub(then) < SPACED_MS).then_some(now));
-        let by_head = self.spaced.chunk_by(|one, other| one.progress.head == other.progress.head).rev();
+        let is_busy = last.is_some_and(|(_, then)| latest.saturating_sub(then) < SPACED_MS);
+        self.spaced.extend(is_busy.then_some(Spaced { reduced: now, patches }));
+        let by_head = self.spaced.chunk_by(|a, b| a.reduced.progress.head == b.reduced.progress.head).rev();
         let (mut kept, mut outdated) = (0, 0);
-        for versions in by_head {
-            if outdated > room / 2 {
-                break;
+        'heads: for versions in by_head {
+            let whole = versions[0].reduced.track.weight();
+            let replaced = versions
+                .windows(2)
+                .map(|two| whole.min((two[1].patches - two[0].patches) * UNSHARED_PER_PATCH));
+            let replaced = replaced.map(|bytes| bytes.saturating_sub(self.each_weight));
+            for bytes in [whole].into_iter().chain(replaced.rev()) {
+                if kept > 0 && outdated + bytes > room {
+                    break 'heads;
+                }
+                (kept, outdated) = (kept + 1, outdated + bytes);
             }
-            (kept, outdated) = (kept + versions.len(), outdated + versions[0].track.weight());
         }
         self.spaced.drain(..self.spaced.len() - kept);
         self.outdated = outdated;
@@ -132,19 +162,22 @@ impl Versions {
 
     /// A file that has no other versions is quiet, and would keep these for ever.
     pub fn keep_rewound(&self, snapshot: &Snapshot, reduced: Arc<Reduced>, now: &Reduced) {
-        let (mut rewound, made) = (self.rewound.lock(), now.track.latest());
+        let (mut rewound, read) = (self.rewound.lock(), now.track.latest());
         if rewound.len() >= MOST_REWOUND.min(self.spaced.len()) {
             rewound.pop_front();
         }
         rewound.extend((!self.spaced.is_empty()).then(|| Rewound {
             cut: snapshot.cut.clone(),
             reduced,
-            made,
+            read,
         }));
     }
 
-    pub fn rewound(&self, snapshot: &Snapshot) -> Option<Arc<Reduced>> {
-        self.rewound.lock().iter().rfind(|it| it.cut == snapshot.cut).map(|it| it.reduced.clone())
+    pub fn rewound(&self, snapshot: &Snapshot, now: &Reduced) -> Option<Arc<Reduced>> {
+        let mut all = self.rewound.lock();
+        let found = all.iter().rposition(|it| it.cut == snapshot.cut).and_then(|at| all.remove(at))?;
+        all.push_back(Rewound { read: now.track.latest(), ..found });
+        all.back().map(|it| it.reduced.clone())
     }
 
     /// The one that has just the links of `snapshot`, if that is known.
@@ -155,9 +188,31 @@ impl Versions {
 
     /// The oldest that has a link beyond this tick, and so every link up to it.
     pub fn past(&self, tick: Tick) -> Option<&Arc<Reduced>> {
-        let spaced = self.spaced.get(self.spaced.partition_point(|version| version.progress.tick <= tick));
+        let spaced =
+            self.spaced.get(self.spaced.partition_point(|version| version.reduced.progress.tick <= tick));
         let recent =
             self.recent.get(self.recent.partition_point(|version| version.reduced.progress.tick <= tick));
-        spaced.into_iter().chain(recent.map(|it| &it.reduced)).min_by_key(|version| version.progress.through)
+        let both = spaced.map(|it| &it.reduced).into_iter().chain(recent.map(|it| &it.reduced));
+        both.min_by_key(|version| version.progress.through)
+    }
+
+    /// The newest that has no link beyond this tick.
+    pub fn until(&self, tick: Tick) -> Option<&Arc<Reduced>> {
+        self.spaced.iter().map(|it| &it.reduced).rfind(|it| it.progress.tick <= tick)
+    }
+}
+
+#[test]
+fn the_gaps_between_versions_stay_a_small_part_of_their_age() {
+    let mut kept = Vec::new();
+    for patches in (0..50_000).step_by(PATCHES_PER_VERSION as usize) {
+        if kept.len() == MOST_SPACED {
+            kept.remove(least_missed(&kept));
+        }
+        kept.push(patches);
+        assert!(
+            kept[0] == 0
+                && kept.windows(2).all(|two| two[1] - two[0] <= (patches - two[0] + MOST_RECENT) / 12)
+        );
     }
 }

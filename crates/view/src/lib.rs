@@ -56,7 +56,7 @@ use std::sync::atomic::Ordering;
 
 pub use auth::{Catalog, Guard};
 pub use check::{Checked, Checking};
-pub use conflicts::{From, Heard, Listing, Sought};
+pub use conflicts::{From, Heard, Listing, Making, Sought};
 pub use content::Effort;
 pub use digest::{PartSums, Unhashed};
 pub use history::Found;

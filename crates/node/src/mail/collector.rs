@@ -26,6 +26,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// The least time between two calls to another node, so that a busy one gives more notices rather than more answers.
 const SPACING: Duration = Duration::from_millis(100);
 const PROBE: Duration = Duration::from_secs(1);
+/// While others stand in for a node, it must pass so many probes. By then they have passed a mark beyond the notices that it
+/// made in catching up, for each of which a watcher would otherwise have it work out what has happened.
+const PROBATION: u32 = 6;
 /// A mailbox is closed when nobody has used it for this long.
 const IDLE: Duration = Duration::from_secs(60);
 
@@ -49,6 +52,8 @@ struct Doubt {
     serves: ShardSet,
     /// `None` while it is being probed.
     probe_at: Option<Instant>,
+    /// How many probes in a row it has passed.
+    passed: u32,
 }
 
 enum Event {
@@ -199,7 +204,7 @@ impl Collector {
             let call = PeerCall::Ask(Token::default(), Ask::Notices(collecting));
             let batch: Result<Batch> = peers.call_within(BEAT + PATIENCE, node, &call).await;
             // Then this node knows the addressees' grants, and can serve the token that they are given.
-            if let Some((newest, _)) = batch.as_ref().ok().and_then(|batch| batch.notices.last()) {
+            if let Some((newest, ..)) = batch.as_ref().ok().and_then(|batch| batch.notices.last()) {
                 live.until(|cut| cut.covers(&newest.packs)).await;
             }
             event(node, batch)
@@ -225,9 +230,9 @@ impl Collector {
         }
         let was_level = source.is_level && source.place.is_some_and(|(view, _)| view == place.0);
         source.is_level = was_level || is_all;
-        for (made_at, notices) in notices {
+        for (made_at, is_news, notices) in notices {
             let catalog = self.live.view.catalog();
-            self.mailbox.deliver(made_at, notices, was_level, |grant| catalog.key_of(grant));
+            self.mailbox.deliver(made_at, notices, was_level || is_news, |grant| catalog.key_of(grant));
         }
         if let Some(mark) = source.mark.take_if(|_| has_passed_mark) {
             for shard in source.shards.iter() {
@@ -246,7 +251,7 @@ impl Collector {
 
     fn doubt(&mut self, node: NodeId, serves: ShardSet) {
         let probe_at = Some(Instant::now() + PROBE);
-        self.doubts.entry(node).or_insert(Doubt { serves, probe_at }).serves = serves;
+        self.doubts.entry(node).or_insert(Doubt { serves, probe_at, passed: 0 }).serves = serves;
         self.chosen_by = None;
     }
 
@@ -254,11 +259,21 @@ impl Collector {
         let (serves, before) =
             (batch.as_ref().map_or(ShardSet::default(), |it| it.serves), self.doubts.remove(&node));
         let is_sound = batch.is_ok() && serves.covers(&self.peers.topology().layout().node(node).shards);
+        let heard = self.sources.values().fold(ShardSet::default(), |all, it| all.union(&it.shards));
+        if let Some(&Doubt { serves, passed, .. }) = before.as_ref()
+            && is_sound
+            && passed + 1 < PROBATION
+            && heard == ShardSet::ALL
+        {
+            let probe_at = Some(Instant::now() + PROBE);
+            self.doubts.insert(node, Doubt { serves, probe_at, passed: passed + 1 });
+            return;
+        }
         if is_sound || before.is_some_and(|it| it.serves != serves) {
             self.chosen_by = None;
         }
         if !is_sound && !self.peers.topology().layout().node(node).is_removed() {
-            self.doubts.insert(node, Doubt { serves, probe_at: Some(Instant::now() + PROBE) });
+            self.doubts.insert(node, Doubt { serves, probe_at: Some(Instant::now() + PROBE), passed: 0 });
         }
     }
 }

@@ -1,11 +1,10 @@
 //! A view hands its notices to a collector.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::Notice;
 use ogv_core::{Result, ShardSet, Token, fail};
-use ogv_view::{From, Heard};
+use ogv_view::{From, Heard, Making};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
@@ -19,8 +18,8 @@ pub const BEAT: Duration = Duration::from_secs(2);
 pub struct Batch {
     /// The view's shards. The rest is about those of them that were asked for.
     pub serves: ShardSet,
-    /// Oldest first, by the cut at which they were made.
-    pub notices: Vec<(Token, Vec<Notice>)>,
+    /// Oldest first, by the cut at which they were made, and by whether they [are news](Making::is_news).
+    pub notices: Vec<(Token, bool, Vec<Notice>)>,
     /// If some are left out before these, a cut that has all their causes.
     pub missed: Option<Token>,
     pub place: (u64, u64),
@@ -63,16 +62,19 @@ pub async fn hand_over(
                 .is_some_and(|it| live.view.at(it).is_ok_and(|it| live.view.files_behind(&it) == 0));
         let Heard { notices, next: number, is_all, missed } = live.view.notices(from, shards, homes);
         if !notices.is_empty() || missed.is_some() || is_new || !is_served || Instant::now() >= deadline {
-            let mut by_cut = Vec::<(Arc<Token>, Vec<Notice>)>::new();
-            for (notice, cut) in notices {
-                match by_cut.last_mut().filter(|(last, _)| Arc::ptr_eq(last, &cut)) {
+            let mut by_cut = Vec::<(Making, Vec<Notice>)>::new();
+            for (notice, making) in notices {
+                match by_cut.last_mut().filter(|(last, _)| *last == making) {
                     Some((_, same)) => same.push(notice),
-                    None => by_cut.push((cut, vec![notice])),
+                    None => by_cut.push((making, vec![notice])),
                 }
             }
             return live.watch(Ok(Batch {
                 serves: live.shards,
-                notices: by_cut.into_iter().map(|(cut, notices)| (Token::clone(&cut), notices)).collect(),
+                notices: by_cut
+                    .into_iter()
+                    .map(|(it, notices)| (Token::clone(&it.cut), it.is_news, notices))
+                    .collect(),
                 missed: missed.as_deref().cloned(),
                 place: (id, number),
                 is_all,

@@ -16,7 +16,7 @@ pub use change::Outlines;
 pub use index::Index;
 use index::{Party, Update};
 pub use list::{Listing, Pending, Sought};
-pub use notices::{From, Heard, Notices};
+pub use notices::{From, Heard, Making, Notices};
 use ogv_core::{ConflictId, ConflictKind, OpId, Result, Source, TrackKind};
 use parking_lot::{Mutex, RwLock};
 pub use queue::Stir;
@@ -112,7 +112,7 @@ impl Conflicts {
         let mut index = self.index.lock();
         let (is_open, is_restored) = (index.is_open(ix), index.take_restored(ix));
         // Of a restored file, nothing is told from the operations: its subscribers hear that they have missed some.
-        let since = if is_restored { Tick::MAX } else { since };
+        let (after, since) = if is_restored { (0, Tick::MAX) } else { (since, since) };
         drop(index);
         let is_decided = stir.is_renamed && self.has_name_decision(ix, since)?;
         if is_decided {
@@ -137,7 +137,7 @@ impl Conflicts {
                     Some(noted) => noted.decisions.iter().copied().collect(),
                     None => self.operations_after(ix, since, |link| link.pack.tick <= tick)?,
                 };
-                (is_gone, told) = (self.tell(ix, &seen, changes, decisions)?, tick)
+                (is_gone, told) = (self.tell(ix, (after, &seen), changes, decisions)?, tick)
             }
             News::Quiet { .. } if stir.is_renamed => self.index.lock().note_contested(ix, tick),
             News::Quiet { .. } => {}
@@ -184,9 +184,15 @@ impl Conflicts {
             && self.namespace.rival(ix, snapshot)?.is_none())
     }
 
-    /// Brings the index up to date with a file, and makes the notices of what has happened there and of what `decisions`
-    /// have done. Says whether it is deleted and has no conflict.
-    fn tell(&self, ix: FileIx, seen: &Seen, changes: Changes, decisions: BTreeSet<OpId>) -> Result<bool> {
+    /// Brings the index up to date with a file, and makes the notices of what has happened there `after` a tick and of
+    /// what `decisions` have done. Says whether it is deleted and has no conflict.
+    fn tell(
+        &self,
+        ix: FileIx,
+        (after, seen): (Tick, &Seen),
+        changes: Changes,
+        decisions: BTreeSet<OpId>,
+    ) -> Result<bool> {
         let noted = || changes.iter().flat_map(|it| &it.moves);
         let waited = noted().filter_map(|(_, it)| Some((it.edit.edit, it.before?)));
         let (waited, tick, state) = (BTreeMap::from_iter(waited), seen.snapshot.lower, seen.state());
@@ -196,7 +202,7 @@ impl Conflicts {
         let moves = self.index.lock().update(ix, tick, update);
         let settlements = state.settlements(decisions)?;
         let made = self.tell_of(self.files.get(ix).id, seen, moves, settlements, &waited, released)?;
-        made.into_iter().for_each(|notice| self.notices.lock().push(notice, &seen.snapshot));
+        made.into_iter().for_each(|notice| self.notices.lock().push(notice, after, &seen.snapshot));
         Ok(!state.names.has_path() && state.open_conflicts()? == 0)
     }
 }

@@ -24,14 +24,21 @@ pub enum From<'a> {
 }
 
 pub struct Heard {
-    /// Each with the cut at which it was made.
-    pub notices: Vec<(Notice, Arc<Token>)>,
+    pub notices: Vec<(Notice, Making)>,
     /// The number to go on with.
     pub next: u64,
     /// Whether none has been made after these.
     pub is_all: bool,
     /// If some are left out before these, a cut that has all their causes.
     pub missed: Option<Arc<Token>>,
+}
+
+/// How a notice came about.
+#[derive(PartialEq)]
+pub struct Making {
+    pub cut: Arc<Token>,
+    /// It is known to tell only of what has happened [beyond](From::Beyond) the follower's cut.
+    pub is_news: bool,
 }
 
 /// How far the view was.
@@ -54,6 +61,8 @@ struct Kept {
     notice: Notice,
     /// It never falls from one notice to the next.
     made: Moment,
+    /// It tells of what happened after this tick.
+    after: Tick,
     /// The number of the one before it whose edit has the same author.
     previous: Option<u64>,
 }
@@ -79,7 +88,7 @@ impl Notices {
         self.first + self.kept.len() as u64
     }
 
-    pub fn push(&mut self, notice: Notice, at: &Snapshot) {
+    pub fn push(&mut self, notice: Notice, after: Tick, at: &Snapshot) {
         if self.kept.len() == self.most {
             self.kept.pop_front().inspect(|oldest| self.forgotten.raise(&oldest.made));
             self.first += 1;
@@ -87,7 +96,7 @@ impl Notices {
         let (previous, mut made) =
             (self.last_by_author.insert(notice.edit.author, self.next()), Moment::of(at));
         self.kept.back().inspect(|last| made.raise(&last.made));
-        self.kept.push_back(Kept { notice, made, previous });
+        self.kept.push_back(Kept { notice, made, after, previous });
     }
 
     /// Notes that something which has happened by `now` may have no notice.
@@ -135,7 +144,11 @@ impl Notices {
         });
         let next = self.next().min(start + NOTICES_PER_ANSWER);
         let found = (start..next).filter_map(|number| self.get(number)).filter(|it| is_wanted(&it.notice));
-        let notices = found.map(|it| (it.notice.clone(), it.made.1.clone())).collect();
+        let making = |it: &Kept| {
+            let is_news = matches!(from, From::Beyond(cut) if it.after >= cut.upper);
+            Making { cut: it.made.1.clone(), is_news }
+        };
+        let notices = found.map(|it| (it.notice.clone(), making(it))).collect();
         Heard { notices, next, is_all: next == self.next(), missed }
     }
 }

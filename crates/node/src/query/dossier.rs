@@ -1,15 +1,19 @@
 //! One conflict with all that bears on it, in one answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ogv_core::api::{
     Answer, Call, DOSSIER_ITEMS, Dossier, FileAnswer, Inquiry, Reading, Reply, Request, Response, Sites,
     Target,
 };
-use ogv_core::{Conflict, EditId, FileId, OpId, Proposal, RepoPath, Result, Signed, Token, Wanted, codec};
+use ogv_core::{
+    Code, Conflict, EditId, FileId, OpId, Position, Proposal, RepoPath, Result, Signed, Token, Wanted, codec,
+};
 use ogv_view::Snapshot;
 
+use crate::cluster::PeerCall;
 use crate::query::Query;
 use crate::query::bounds::{ANSWER_BYTES, page};
 use crate::views::LiveView;
@@ -27,6 +31,17 @@ fn reading(inquiry: &Inquiry, file: FileId) -> Reading {
 
 fn conflict_in(answer: &FileAnswer) -> Option<&Conflict> {
     answer.head().conflicts.first()
+}
+
+/// The pack with which each contender came into its file. Only a part that was staged is stored in another.
+fn packs_of<'a>(files: impl IntoIterator<Item = &'a FileAnswer>) -> BTreeMap<OpId, Position> {
+    let sources = |file: &'a FileAnswer| {
+        conflict_in(file)
+            .into_iter()
+            .flat_map(|it| &it.contenders)
+            .map(|each| file.head().source(each.source))
+    };
+    files.into_iter().flat_map(sources).map(|it| (it.edit.op, it.receipt.position)).collect()
 }
 
 /// Takes `items` while there is `room` for them.
@@ -79,9 +94,11 @@ impl Query {
             BTreeSet::from_iter(change.flat_map(|it| it.attempts.iter().copied().chain([it.age.first])));
         let (mut wanted, mut asked, mut files) =
             (&own | &contenders(file).into_iter().collect(), BTreeSet::new(), BTreeSet::new());
+        let packs = packs_of([file]);
         for _ in 0..2 {
             let ops = Vec::from_iter(&wanted - &asked);
-            for (op, bytes) in ops.iter().zip(fitting(self.few_operations(&ops, &snapshot).await?, &mut room))
+            for (op, bytes) in
+                ops.iter().zip(fitting(self.few_operations(&ops, &packs, token).await?, &mut room))
             {
                 if own.contains(op) {
                     let signed = Signed::decode_known(bytes.clone(), Some(*op))?;
@@ -115,17 +132,41 @@ impl Query {
         *sites =
             quick_sites(any, &Vec::from_iter(BTreeSet::from_iter(paths)), &snapshot)?.unwrap_or_default();
         let rest = others.iter().flat_map(contenders).filter(|op| !asked.contains(op));
-        let rest = self.few_operations(&Vec::from_iter(BTreeSet::from_iter(rest)), &snapshot).await?;
+        let rest = Vec::from_iter(BTreeSet::from_iter(rest));
+        let rest = self.few_operations(&rest, &packs_of(&*others), token).await?;
         operations.extend(fitting(rest, &mut room));
         Ok(())
     }
 
-    /// A prefix of them, or none if they are many.
-    async fn few_operations(&self, ops: &[OpId], snapshot: &Snapshot) -> Result<Vec<bytes::Bytes>> {
+    /// A prefix of them, or none if they are many. It looks in the `likely` packs first, as each operation's row in the
+    /// index is at another node.
+    async fn few_operations(
+        &self,
+        ops: &[OpId],
+        likely: &BTreeMap<OpId, Position>,
+        token: &Token,
+    ) -> Result<Vec<Bytes>> {
         if !(1..=DOSSIER_ITEMS).contains(&ops.len()) {
             return Ok(Vec::new());
         }
-        Ok(self.operations(ops, snapshot).await?.into_iter().map(|stored| stored.op).collect())
+        match self.fetch_from(ops, likely.clone(), token).await {
+            Err(error) if error.code == Code::Corrupt => {
+                Box::pin(self.fetch_from(ops, BTreeMap::new(), token)).await
+            }
+            fetched => fetched,
+        }
+    }
+
+    async fn fetch_from(
+        &self,
+        ops: &[OpId],
+        mut packs: BTreeMap<OpId, Position>,
+        token: &Token,
+    ) -> Result<Vec<Bytes>> {
+        let unknown = Vec::from_iter(ops.iter().copied().filter(|op| !packs.contains_key(op)));
+        let located = self.locate_all(&unknown, token).await?;
+        packs.extend(unknown.into_iter().zip(located).map(|(op, found)| (op, found.position)));
+        self.ask_stores(ops, |at| packs[&ops[at]], PeerCall::Fetch, Bytes::len).await
     }
 
     pub(super) async fn sites(

@@ -225,7 +225,8 @@ impl Query {
         snapshot: &Snapshot,
     ) -> Result<Vec<Summary>> {
         let (ops, located): (Vec<OpId>, Vec<Located>) = found.iter().map(|&(op, at, _)| (op, at)).unzip();
-        let items = self.ask_stores(&ops, &located, PeerCall::Summarise, summary_bytes).await?;
+        let items =
+            self.ask_stores(&ops, |at| located[at].position, PeerCall::Summarise, summary_bytes).await?;
         let mut named = self.with_paths(owner, items, RepoPath::default(), snapshot).await?.0;
         named.iter_mut().for_each(as_edits);
         Ok(named)

@@ -93,7 +93,7 @@ impl Query {
     pub(super) async fn ask_stores<T: DeserializeOwned + Send>(
         &self,
         ops: &[OpId],
-        located: &[Located],
+        position: impl Fn(usize) -> Position + Sync,
         call: fn(Vec<(OpId, Position)>) -> PeerCall,
         size: fn(&T) -> usize,
     ) -> Result<Vec<T>> {
@@ -101,16 +101,15 @@ impl Query {
         let route = |at: Position| {
             if at.number == 0 { Ok(&topology.nearest) } else { topology.holding_stream(at.stream) }
         };
-        let routes = located.iter().map(|found| route(found.position)).collect::<Result<Vec<_>>>()?;
-        let ask =
-            |indexes: &[usize]| call(indexes.iter().map(|&at| (ops[at], located[at].position)).collect());
+        let routes = (0..ops.len()).map(|at| route(position(at))).collect::<Result<Vec<_>>>()?;
+        let ask = |indexes: &[usize]| call(indexes.iter().map(|&at| (ops[at], position(at))).collect());
         Ok(in_order(all_of(self.peers.scatter(routes, SLOW_HEDGE_DELAY, &ask).await)?, size))
     }
 
     pub async fn operations(&self, ids: &[OpId], snapshot: &Snapshot) -> Result<Vec<Stored>> {
         let ids = &ids[..ids.len().min(OPERATIONS_PER_CALL)];
         let located = self.locate_all(ids, &snapshot.token).await?;
-        let fetched = self.ask_stores(ids, &located, PeerCall::Fetch, Bytes::len).await?;
+        let fetched = self.ask_stores(ids, |at| located[at].position, PeerCall::Fetch, Bytes::len).await?;
         let receipts = ids.iter().zip(located).map(|(&id, Located { position, standing })| match standing {
             Standing::Counts(counts) => self.receipts.issue(id, counts),
             Standing::Unpublished => Receipt::unsealed(position),

@@ -216,6 +216,7 @@ impl Snapshot {
         read_back: ReadBack<'_>,
         sent: Option<(FileReads, Result<Response>)>,
     ) -> Landed {
+        self.known.met.note_landing();
         let unread =
             Landed { op: read_back.op, saved: true, held: !read_back.files.is_empty(), ..Landed::default() };
         self.outcome_in(read_back, sent).await.unwrap_or_else(|_| Landed { token: self.token(), ..unread })
@@ -227,7 +228,8 @@ impl Snapshot {
         sent: Option<(FileReads, Result<Response>)>,
     ) -> Result<Landed> {
         let own = BTreeSet::from_iter(read_back.files.values().flatten().copied());
-        if read_back.is_wide() {
+        let is_all = !read_back.is_wide();
+        if !is_all {
             let filter = ConflictFilter {
                 author: Some(read_back.author),
                 pending_before: u64::MAX,
@@ -268,7 +270,11 @@ impl Snapshot {
             files.sort_by_key(|view| !read_back.obstacles.contains_key(&view.file));
             landed.conflicts.push(id);
             let count = read_back.files.len().max(files.len());
-            landed.met.push(Box::pin(self.outline_for(Purpose::Deciding, id, &files, count, &cut)).await?);
+            let outline = Box::pin(self.outline_for(Purpose::Deciding, id, &files, count, &cut)).await?;
+            if is_all {
+                self.known.met.note_held(&outline, &files, self.cluster().now());
+            }
+            landed.met.push(outline);
         }
         for view in views.into_iter().filter(|view| !view.last_entry.is_note()) {
             let is_counted = |edit: EditId, fate: Fate| {

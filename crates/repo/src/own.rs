@@ -15,9 +15,10 @@ type Outlines = (Vec<OpenConflict>, Token);
 
 impl Snapshot {
     pub(crate) fn pushed(&self, since: Token, author: OpId, scope: RepoPath) -> Stream<Update> {
-        let wants_outlines = scope.0.is_empty();
+        let (wants_outlines, known) = (scope.0.is_empty(), self.known.clone());
+        let knows_own = move || known.met.has_landed();
         let (client, polls) =
-            (self.clone(), self.polls(Subject::Author(author), since.clone(), wants_outlines));
+            (self.clone(), self.polls(Subject::Author(author), since.clone(), wants_outlines, knows_own));
         let updates = stream::try_unfold((since, polls), move |(since, mut polls)| {
             let (client, scope) = (client.clone(), scope.clone());
             async move {
@@ -105,7 +106,15 @@ impl Snapshot {
     async fn as_outlined(&self, (conflicts, token): Outlines) -> Result<Vec<Conflict>> {
         let mut all = Vec::new();
         for OpenConflict { id, files, file_count, .. } in &conflicts {
-            all.push(self.outline(*id, &Vec::from_iter(files), *file_count as usize, &token).await?);
+            let files = Vec::from_iter(files);
+            if *file_count == 0 {
+                self.known.met.expect_held(*id).await;
+            }
+            all.push(match (self.known.met.held(*id, &files, self.cluster().now()), *file_count) {
+                (Some(own), _) => own,
+                (None, 0) => Box::pin(self.outline_from_some(*id, &files, files.len(), &token, true)).await?,
+                (None, count) => self.outline(*id, &files, count as usize, &token).await?,
+            });
         }
         Ok(all)
     }

@@ -204,17 +204,30 @@ impl Client {
     /// What happens to the subject's edits in conflicts after `since`. It waits out outages, and may then repeat some.
     /// This client's reads see all that it has been told of.
     pub fn notices(&self, subject: Subject, since: Token) -> Stream<Notices> {
-        let heard = self.polls(subject, since, false);
+        let heard = self.polls(subject, since, false, || false);
         heard
             .try_filter(|heard| std::future::ready(!heard.notices.is_empty() || !heard.is_complete()))
             .boxed()
     }
 
     /// The same with the answers that have no news. Each poll goes first to the node of this client's key.
-    pub fn polls(&self, subject: Subject, since: Token, wants_outlines: bool) -> Stream<Notices> {
+    /// See [`Subscription`] for the rest.
+    pub fn polls(
+        &self,
+        subject: Subject,
+        since: Token,
+        wants_outlines: bool,
+        knows_own: impl Fn() -> bool + Send + 'static,
+    ) -> Stream<Notices> {
         let (client, home) = (self.live().with_timeout(Duration::MAX), Shard::of_key(self.key().public()));
         let poll = move |cursor| {
-            let subscription = Subscription { subject: subject.clone(), home, cursor, wants_outlines };
+            let subscription = Subscription {
+                subject: subject.clone(),
+                home,
+                cursor,
+                wants_outlines,
+                knows_own: knows_own(),
+            };
             let (client, call) = (client.clone(), Call::Query(Query::Notices(subscription)));
             start(async move {
                 let response =

@@ -8,7 +8,7 @@ use ogv_core::api::{
     Answer, Call, ConflictFilter, FileAnswer, NOTICE_WAIT, Notice, NoticeCursor, Notices, OpenConflict,
     Reading, Reply, Request, Response, Subject, Subscription,
 };
-use ogv_core::{FileView, Result, Shard, ShardSet, Token, codec, fail};
+use ogv_core::{Fate, FileView, OpId, Result, Shard, ShardSet, Token, codec, fail};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::mail::{Mail, Reader};
@@ -41,7 +41,11 @@ impl Query {
         let mut token = Token { cluster: self.peers.topology().layout().cluster, packs: causes };
         let mut outlines = None;
         if subscription.wants_outlines && missed == ShardSet::default() {
-            let outlining = timeout(OUTLINING, Box::pin(self.outlines(live, &notices, &token)));
+            let lander = match subscription.subject {
+                Subject::Author(grant) if subscription.knows_own => Some(grant),
+                _ => None,
+            };
+            let outlining = timeout(OUTLINING, Box::pin(self.outlines(live, &notices, lander, &token)));
             outlines = outlining.await.ok().and_then(Result::ok);
             outlines.iter().for_each(|(_, shown)| token.packs.join(&shown.packs));
         }
@@ -93,11 +97,13 @@ impl Query {
         Ok(None)
     }
 
-    /// The conflicts in which the edits of some notices wait, at one cut that has `token`.
+    /// The conflicts in which the edits of some notices wait, at one cut that has `token`. The other files of a
+    /// change by `lander` are left out.
     async fn outlines(
         &self,
         live: Arc<LiveView>,
         notices: &[Notice],
+        lander: Option<OpId>,
         token: &Token,
     ) -> Result<(Vec<OpenConflict>, Token)> {
         let readings = Notice::readings(notices).into_iter();
@@ -123,7 +129,10 @@ impl Query {
         }
         let (mut all, mut bytes) = (Vec::new(), 0);
         for (id, mut files) in by_id {
-            if let Some(filter) = ConflictFilter::rest_of(id, files.values()) {
+            let mut rest = ConflictFilter::rest_of(id, files.values());
+            let is_landers = |it: &Notice| it.fate == Fate::Open(id) && Some(it.edit.author) == lander;
+            let is_part = rest.take_if(|_| notices.iter().any(is_landers)).is_some();
+            if let Some(filter) = rest {
                 let snapshot = live.snapshot(&shown, true).await?;
                 let rest = self.open_conflicts(filter, None, 1, (&snapshot, true)).await?.items;
                 for outline in rest.iter().flat_map(|it| &it.files) {
@@ -132,7 +141,7 @@ impl Query {
             }
             let conflict = OpenConflict {
                 id,
-                file_count: files.len() as u32,
+                file_count: if is_part { 0 } else { files.len() as u32 },
                 files: files.into_values().collect(),
                 token: None,
             };

@@ -91,6 +91,9 @@ pub struct Subscription {
     pub cursor: NoticeCursor,
     /// As an outline has all of a change's files, an author may then be told of only one of them.
     pub wants_outlines: bool,
+    /// The subscriber lands the author's changes itself, and so has outlined those that were held. Their outlines then
+    /// have only the files of the notices, and a `file_count` of 0.
+    pub knows_own: bool,
 }
 
 /// How far a subscriber has heard.

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{
-    Answer, Call, ConflictFilter, FileAnswer, FileChanges, FileNotices, LogCursor, LogFilter, LogPage,
-    Notice, NoticeCursor, Notices, OpenConflict, Page, Query, Reading, Reply, Request, Response, SetFacts,
-    Subject, Subscription, Summary, Target,
+    Answer, Call, ConflictFilter, FileAnswer, FileChanges, FileNotices, ListedConflict, LogCursor, LogFilter,
+    LogPage, Notice, NoticeCursor, Notices, OpenConflict, Page, Query, Reading, Reply, Request, Response,
+    SetFacts, Subject, Subscription, Summary, Target,
 };
 use ogv_core::{Code, ConflictId, FileView, OpId, RepoPath, Result, Shard, ShardSet, Token, Wanted};
 
@@ -35,7 +35,7 @@ macro_rules! answer {
 
 fn conflicts_of(reply: Reply) -> Result<Page<OpenConflict>> {
     let Page { items, more } = answer!(reply, Conflicts);
-    Ok(Page { items: items.iter().map(|it| it.decode()).collect::<Result<_>>()?, more })
+    Ok(Page { items: ListedConflict::decode_all(&items)?, more })
 }
 
 /// A read of some files that is about to be sent, alone or in a chain.

@@ -59,9 +59,11 @@ impl Query {
         let answer = match query {
             Files { .. } | Dossier(_) | Notices(_) => unreachable!("those choose their own cuts"),
             Sites { paths, limit } => Answer::Sites(self.sites(&live, paths, limit, snapshot).await?),
-            Conflicts { filter, after, limit } => Answer::Conflicts(
-                self.open_conflicts(filter, after, limit, (&snapshot, request.exact)).await?,
-            ),
+            Conflicts { filter, after, limit } => {
+                let mut page = self.open_conflicts(filter, after, limit, (&snapshot, request.exact)).await?;
+                ogv_core::api::ListedConflict::leave_out_repeats(&mut page.items);
+                Answer::Conflicts(page)
+            }
             Set(op) => Answer::Set(self.set(op, &token).await?),
             Log { filter, before, limit } => {
                 filter.since.iter().try_for_each(|since| self.check_token(since))?;

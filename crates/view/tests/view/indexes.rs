@@ -125,7 +125,7 @@ fn listed_whole(
         let (filter, after) = (filter.clone(), found.last().map(|it| it.id));
         let listing = ogv_view::Listing { filter, shards, after, limit, is_exact, is_live };
         let page = view.conflicts(&listing, &snapshot).unwrap();
-        for conflict in page.items.iter().map(|it| it.decode().unwrap()) {
+        for conflict in ogv_core::api::ListedConflict::decode_all(&page.items).unwrap() {
             assert!(
                 conflict.files.iter().all(|it| it.conflicts[0].id == conflict.id)
                     && conflict.file_count as usize == conflict.files.len()

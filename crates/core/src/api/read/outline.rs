@@ -18,11 +18,13 @@ pub struct ListedConflict {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outline {
     pub file: FileId,
-    /// From [`Outline::encode_head`].
+    /// From [`Outline::encode_head`]. It may be [left out](ListedConflict::leave_out_repeats).
     pub head: Bytes,
     /// From [`Outline::encode_conflict`].
     pub conflict: Bytes,
 }
+
+type Head = (FileView, Option<Token>);
 
 impl Outline {
     /// The file with no lines and no conflicts, and the cut that it was read at if that is later than the page's.
@@ -37,9 +39,13 @@ impl Outline {
 
     /// The file with this conflict, and the later cut if there is one.
     pub fn decode(&self) -> Result<(FileView, Option<Token>)> {
-        let (mut view, later): (FileView, _) = codec::decode(&self.head)?;
+        self.decode_onto(codec::decode(&self.head)?)
+    }
+
+    fn decode_onto(&self, (mut view, later): Head) -> Result<(FileView, Option<Token>)> {
         let (mut conflict, sources): (Conflict, Vec<Source>) = codec::decode(&self.conflict)?;
         let (in_head, mut numbers) = (view.sources.len(), Vec::with_capacity(sources.len()));
+        view.sources.reserve_exact(sources.len());
         for source in sources {
             let known = view.sources[..in_head].iter().position(|it| it.edit == source.edit);
             numbers.push(known.unwrap_or(view.sources.len()) as SourceIx);
@@ -59,13 +65,27 @@ impl Outline {
 }
 
 impl ListedConflict {
-    pub fn decode(&self) -> Result<OpenConflict> {
-        let (mut files, mut token) = (Vec::with_capacity(self.files.len()), None);
-        for outline in &self.files {
-            let (view, later) = outline.decode()?;
-            files.push(view);
-            token = token.or(later);
+    /// Empties each head that is the same as the one before, as all are in a list of one file.
+    pub fn leave_out_repeats(page: &mut [Self]) {
+        let mut last = Bytes::new();
+        for Outline { head, .. } in page.iter_mut().flat_map(|it| &mut it.files) {
+            if *head == last { *head = Bytes::new() } else { last = head.clone() }
         }
-        Ok(OpenConflict { id: self.id, files, file_count: self.file_count, token })
+    }
+
+    pub fn decode_all(page: &[Self]) -> Result<Vec<OpenConflict>> {
+        let (mut later_heads, mut repeated) = (page.iter().flat_map(|it| &it.files).skip(1), None::<Head>);
+        let decode = |&Self { id, files: ref outlines, file_count }: &Self| {
+            let (mut files, mut token) = (Vec::with_capacity(outlines.len()), None);
+            for outline in outlines {
+                let head = repeated.take().map_or_else(|| codec::decode(&outline.head), Ok)?;
+                repeated = later_heads.next().filter(|next| next.head.is_empty()).map(|_| head.clone());
+                let (view, later) = outline.decode_onto(head)?;
+                files.push(view);
+                token = token.or(later);
+            }
+            Ok(OpenConflict { id, files, file_count, token })
+        };
+        page.iter().map(decode).collect()
     }
 }

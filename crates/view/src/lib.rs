@@ -348,7 +348,7 @@ impl View {
 
     /// How many files have changed by `snapshot` and are not materialised.
     pub fn files_behind(&self, snapshot: &Snapshot) -> usize {
-        self.conflicts.index.lock().queue.behind(snapshot.upper).count()
+        self.conflicts.index.lock().queue.count_behind(snapshot.upper)
     }
 
     /// The files that have open conflicts, by ascending id.

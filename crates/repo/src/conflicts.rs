@@ -6,12 +6,12 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{ConflictFilter, OpenConflict, Response, Sites, Target};
 use ogv_core::{
-    Code, ConflictId, ConflictKind, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted,
-    WantedConflicts, fail,
+    Code, ConflictId, ConflictKind, FileId, FileView, OpId, Proposal, RepoPath, Result, Signed, Token,
+    Wanted, WantedConflicts, fail,
 };
 
 use ogv_core::periods::CLAIM_STALLED;
-use ogv_edit::held_name;
+use ogv_edit::{UNDO_LABEL, held_name};
 use ogv_transport::FileReads;
 
 use crate::reading::{Reading, WHOLE_FILES, deciding};
@@ -250,9 +250,20 @@ impl Snapshot {
             let mut contenders = view.conflict(id).into_iter().flat_map(|it| &it.contenders);
             count > 1 && contenders.any(|each| each.in_tree && !each.settles.is_empty())
         };
-        let is_unexplained =
-            !has_rival(first) || files.iter().any(has_met_a_decision) || files.iter().any(may_have_met_more);
         let (then, is_kept) = (self.at(token.clone()), purpose == Purpose::Deciding);
+        let deleted = Vec::from_iter(files.iter().copied().filter(may_have_met_more));
+        let decided = Vec::from_iter(files.iter().copied().filter(has_met_a_decision));
+        // A dossier takes a dozen calls between nodes, and as a rule one or two show that it would add nothing.
+        let is_unexplained = async || {
+            Result::<_>::Ok(match has_rival(first) {
+                true if deleted.is_empty() && decided.is_empty() => false,
+                true if !is_kept && deleted.len() <= 1 => {
+                    !Box::pin(then.deletes_untouched(id, &deleted)).await?
+                        || Box::pin(then.may_be_an_undo(id, &decided)).await?
+                }
+                _ => true,
+            })
+        };
         let paths = files.iter().filter_map(|view| Some(held_name(view, id)?.1.as_ref()?.path.clone()));
         let paths = BTreeSet::from_iter(paths);
         // Whoever is about to decide needs the dossier anyway, and that has the sites.
@@ -260,7 +271,7 @@ impl Snapshot {
             let is_free = |sites: Sites| sites.notes.is_empty() && sites.occupants.is_empty();
             Result::<_>::Ok(paths.is_empty() || !is_kept && is_free(then.sites(paths.clone(), 1).await?))
         };
-        if count <= WHOLE_FILES && (is_unexplained || !are_free().await?) {
+        if count <= WHOLE_FILES && (is_unexplained().await? || !are_free().await?) {
             let reading = Arc::new(then.read_conflict_as(first.file, id, deciding(id), is_kept).await?.0);
             let seen =
                 Seen { file: Some(reading.view.file), reading: is_kept.then(|| reading.clone()), ..seen };
@@ -271,6 +282,36 @@ impl Snapshot {
         });
         let authors = self.authors(Vec::from_iter(contenders.map(|source| source.author))).await?;
         Ok(Reporter { id, files, count, authors: &authors, reading: None, operations: None }.report(seen))
+    }
+
+    /// Whether a held change deletes all of some files, and they are just as they were created.
+    async fn deletes_untouched(&self, id: ConflictId, files: &[&FileView]) -> Result<bool> {
+        let is_untouched = |view: &FileView| {
+            let mut makers = view.gaps.iter().map(|run| run.edit).chain([view.deepest_content]);
+            view.in_tree && makers.all(|maker| view.source(maker).edit == view.file.0)
+        };
+        for view in files {
+            if held_name(view, id).is_none()
+                || !is_untouched(view)
+                || !is_untouched(&self.read(Target::File(view.file), Wanted::default()).await?)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether in one of some files, a held change has nothing but an undo's edits and drops.
+    async fn may_be_an_undo(&self, id: ConflictId, files: &[&FileView]) -> Result<bool> {
+        let writers = |view: &&FileView| {
+            let all = view.conflict(id).into_iter().flat_map(|it| &it.contenders);
+            let held = all.filter(|each| !each.in_tree && each.proposal != Proposal::Drop);
+            Vec::from_iter(held.map(|each| view.source(each.source).edit.op))
+        };
+        let by_file = Vec::from_iter(files.iter().map(writers));
+        let operations = self.by_id(by_file.concat().into_iter().collect()).await?;
+        let is_undo = |op| operations.get(op).is_none_or(|it| it.op.labels.contains_key(UNDO_LABEL));
+        Ok(by_file.iter().any(|ops| ops.iter().all(is_undo)))
     }
 
     /// The one open conflict whose id starts with these hexadecimal digits, with its sides.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ogv_core::api::{Aim, Pace, Response, Ticket};
+use ogv_core::api::{Aim, Pace, Query, Response, Saved, Ticket};
 use ogv_core::api::{Answers, Approach, Call, Chain, Envelope, Frame, News, Proof, Reply, Request};
-use ogv_core::{PublicKey, Purpose, Result, Shard, Signature, Token, codec, error, fail};
+use ogv_core::{PublicKey, Purpose, Result, Shard, Signature, Step, Token, codec, error, fail};
 use ogv_net::{Connection, Gate};
 use tokio::time::Instant;
 
@@ -141,7 +141,10 @@ impl Service {
                 matches!(replies.last(), Some(Ok(Reply::Save(_)))) && call.aim().1 == Pace::Quick;
             let is_small_write = matches!(&call, Call::Save(it) if it.driving.is_none() && matches!(&it.ops[..], [only] if only.op.len() <= SMALL_WRITE));
             let entry = self.vitals.calls.begin(kind, began);
-            let request = Request { token: token.clone(), exact, call };
+            let mut request = Request { token: token.clone(), exact, call };
+            if reads_back && replies.last().is_some_and(is_voided) {
+                Box::pin(self.fix_cut(&mut request)).await;
+            }
             let answer = match is_first {
                 true => entry.charge(pin!(self.receive(caller, approach, request, arrived))).await,
                 false => entry.charge(pin!(self.answer_or_forward(caller, request))).await,
@@ -172,6 +175,17 @@ impl Service {
         });
         let authors = if approach.lacks_authors { self.authors_in(&replies) } else { Vec::new() };
         Ok(Answers { token, replies, authors, news: self.news(), ticket })
+    }
+
+    /// Has the files of a held change read at one cut from the start. They would otherwise be read twice.
+    async fn fix_cut(&self, request: &mut Request) {
+        if matches!(&request.call, Call::Query(Query::Files { readings, .. }) if readings.len() > 1)
+            && let Ok(live) = self.views.any()
+            && !live.is_far_from(&request.token.packs)
+            && let Ok(now) = live.snapshot(&request.token, request.exact).await
+        {
+            (request.token, request.exact) = (Token::clone(&now.token), true);
+        }
     }
 
     pub fn news(&self) -> News {
@@ -216,6 +230,11 @@ impl Service {
         }
         self.answer_or_forward(caller, request).await
     }
+}
+
+fn is_voided(reply: &Result<Reply>) -> bool {
+    let is_voided = |saved: &Saved| matches!(saved, Saved::Driven(_, it) if it.step == Some(Step::Void));
+    matches!(reply, Ok(Reply::Save(all)) if all.iter().flatten().any(is_voided))
 }
 
 fn only_reads(Frame(_, chain): &Frame) -> bool {

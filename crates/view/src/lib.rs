@@ -233,13 +233,8 @@ impl View {
 
     /// Some of the open conflicts, by ascending id. It is quickest once no file [is behind](View::files_behind).
     pub fn conflicts(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<ListedConflict>> {
-        if let Some((id, attempts)) = listing.filter.one_change() {
-            let found =
-                self.conflicts.in_files(id, self.files_of_claims(attempts)?, listing.shards, snapshot)?;
-            return Ok(Page {
-                items: Vec::from_iter(found.filter(|_| listing.after < Some(id))),
-                more: false,
-            });
+        if let Some(page) = self.conflict_of_change(listing, snapshot, Effort::Sweep)? {
+            return Ok(page);
         }
         let Some(author) = listing.filter.author else { return self.conflicts_by_grant(listing, snapshot) };
         let (grants, mut items, mut ends) = (self.catalog().of_same_key(author), Vec::new(), Vec::new());
@@ -254,6 +249,24 @@ impl View {
         items.dedup_by_key(|it| it.id);
         let page = Page::of(items, listing.limit);
         Ok(Page { more: page.more || !ends.is_empty(), ..page })
+    }
+
+    /// The same, if `listing` asks for one change's conflict, and `effort` is enough.
+    pub fn conflict_of_change(
+        &self,
+        listing: &Listing,
+        snapshot: &Snapshot,
+        effort: Effort,
+    ) -> Result<Option<Page<ListedConflict>>> {
+        let Some((id, attempts)) = listing.filter.one_change() else { return Ok(None) };
+        let found = self.conflicts.in_files(
+            id,
+            self.files_of_claims(attempts)?,
+            listing.shards,
+            (snapshot, effort),
+        )?;
+        let is_listed = |it: &ListedConflict| !it.files.is_empty() && listing.after < Some(id);
+        Ok(found.map(|it| Page { items: Vec::from_iter(Some(it).filter(is_listed)), more: false }))
     }
 
     /// The grants whose edits a subject means. A scope names none.

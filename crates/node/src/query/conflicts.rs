@@ -2,7 +2,7 @@
 
 use ogv_core::api::{ConflictFilter, FileNotices, LISTED_FILES, ListedConflict, Page, Subject};
 use ogv_core::{Code, ConflictId, FileId, Result, Shard, ShardSet, Token};
-use ogv_view::{Listing, Snapshot, View};
+use ogv_view::{Effort, Listing, Snapshot, View};
 
 use crate::cluster::Ask;
 use crate::cluster::SLOW_HEDGE_DELAY;
@@ -13,6 +13,8 @@ use crate::scheduler::Work;
 const CONFLICTS_PER_PAGE: u32 = 1000;
 /// Each view is asked for its share of a page and this many more, as conflicts' ids are spread evenly.
 const SPARE_CONFLICTS: u32 = 16;
+/// A change with no more is outlined on the caller's thread, if its files allow.
+const QUICK_ATTEMPTS: usize = 8;
 /// A view looks at no more files in one turn.
 const FILES_PER_CATCH_UP: u32 = 1000;
 
@@ -87,7 +89,14 @@ impl Query {
     ) -> Result<Page<ListedConflict>> {
         let live = self.views.covering(listing.shards)?;
         let work = if listing.filter.ids.is_some() { Work::Find } else { Work::List };
-        let (snapshot, _turn) = (live.snapshot(token, true).await?, live.turn_with_room(work).await?);
+        let snapshot = live.snapshot(token, true).await?;
+        if listing.filter.attempts.len() <= QUICK_ATTEMPTS
+            && let Some(page) =
+                live.watch(live.view.conflict_of_change(&listing, &snapshot, Effort::Quick))?
+        {
+            return Ok(page);
+        }
+        let _turn = live.turn_with_room(work).await?;
         // A list of a few files looks at those by itself.
         if listing.filter.one_change().is_none() && live.shards.iter().all(|it| listing.shards.contains(it)) {
             live.materialise_by(&snapshot).await?;

@@ -5,11 +5,13 @@
 
 use ogv_core::api::{ListedConflict, Outline};
 use ogv_core::{ConflictId, Result, Shard, ShardSet, api};
+use ogv_reduce::ImageState;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use super::Conflicts;
 use super::look::Look;
+use crate::content::{Effort, Looked};
 use crate::storage::FileIx;
 use crate::timeline::{Snapshot, Tick};
 
@@ -18,6 +20,8 @@ const BYTES: u64 = 8 << 20;
 const OVERHEAD: u64 = 512;
 /// Those of a change with fewer files in this view are quickly made again.
 const WIDE: usize = 8;
+/// A file may be named once for each of its tracks, and in each attempt.
+const QUICK_MEMBERS: usize = 8 * WIDE;
 
 /// With the ticks of the last links of the file's two tracks.
 type Key = (ConflictId, FileIx, [Tick; 2]);
@@ -40,26 +44,35 @@ impl Default for Outlines {
 }
 
 impl Conflicts {
-    /// A conflict as it is at `snapshot`, in `files` and wherever the index has it.
+    /// A conflict as it is at `snapshot`, in `files` and wherever the index has it. A quick look may give up.
     pub fn in_files(
         &self,
         id: ConflictId,
         mut files: Vec<FileIx>,
         shards: ShardSet,
-        snapshot: &Snapshot,
+        (snapshot, effort): (&Snapshot, Effort),
     ) -> Result<Option<ListedConflict>> {
+        if effort == Effort::Quick && files.len() > QUICK_MEMBERS {
+            return Ok(None);
+        }
         let only = api::ConflictFilter { ids: Some(id..=id), ..Default::default() };
         files.extend(self.index.lock().find(&only, id, 1, |_| true).into_iter().map(|(_, ix)| ix));
         let (files, mut views) = (self.files.by_id(files, None), Vec::new());
         let is_wide = files.len() >= WIDE;
         for (_, ix) in files.into_iter().filter(|&(file, _)| shards.contains(Shard::of_file(file))) {
-            views.extend(if is_wide {
-                self.kept_outline(id, ix, snapshot)?
-            } else {
-                self.outline(id, ix, snapshot)?
+            let is_calm = |state: ImageState| Ok(state.is_calm(true)?.then_some(()));
+            views.extend(match effort {
+                Effort::Quick if is_wide => return Ok(None),
+                Effort::Quick => match self.contents.look(ix, Some(snapshot), effort, is_calm)? {
+                    Some(Looked::Track(seen)) => Look::new(*seen, snapshot)?.outline(id)?,
+                    Some(Looked::Image(..)) => None,
+                    None => return Ok(None),
+                },
+                _ if is_wide => self.kept_outline(id, ix, snapshot)?,
+                _ => self.outline(id, ix, snapshot)?,
             });
         }
-        Ok((!views.is_empty()).then_some(ListedConflict { id, file_count: views.len() as u32, files: views }))
+        Ok(Some(ListedConflict { id, file_count: views.len() as u32, files: views }))
     }
 
     fn outline(&self, id: ConflictId, ix: FileIx, snapshot: &Snapshot) -> Result<Option<Outline>> {

@@ -27,6 +27,9 @@ use crate::timeline::{Snapshot, Tick, Timeline};
 
 /// What a quick look will wait for.
 const QUICK_WAIT: Duration = Duration::from_micros(300);
+/// It takes back so many links, of a track that has no more bytes than this.
+const QUICK_REWIND_LINKS: usize = 6;
+const QUICK_REWIND_BYTES: u64 = 256 << 10;
 /// Tracks get this part of the memory, and images the rest.
 const TRACKS_SHARE: u64 = 4;
 /// A lighter track is quickly read at any cut.
@@ -244,7 +247,7 @@ impl Contents {
             let names = self.name_track(current, &file)?;
             return Ok(Some(Looked::Track(self.seen(names, content, rival, snapshot))));
         }
-        if effort == Effort::Quick {
+        if effort == Effort::Quick && !self.is_just_past(ix, &file, &snapshot) {
             return Ok(None);
         }
         // The name of a file in many changes has a long track.
@@ -258,6 +261,9 @@ impl Contents {
             Some(tracked) => (tracked.earlier.at(&snapshot), tracked.version_past(snapshot.upper)),
             None => (None, None),
         };
+        if effort == Effort::Quick && names.is_none() {
+            return Ok(None);
+        }
         if let Some(then) = then {
             drop(loaded);
             let (names, rival) = self.names_at(ix, &file, names, &snapshot)?;
@@ -266,11 +272,21 @@ impl Contents {
             return Ok(Some(Looked::Track(seen)));
         }
         if later.is_none() && loaded.is_some() && self.has_track(ix) {
-            let current = self.catch_up(&mut loaded, ix, &file, effort)?.expect("only a quick look gives up");
+            let Some(current) = self.catch_up(&mut loaded, ix, &file, effort)? else { return Ok(None) };
             later = self.track(current, &file, effort, true)?;
         }
         drop(loaded);
+        if effort == Effort::Quick && later.is_none() {
+            return Ok(None);
+        }
         self.look_back(ix, &file, [names, later], snapshot, ask).map(Some)
+    }
+
+    /// Whether a file is small, and has gained only a few links since `snapshot`.
+    fn is_just_past(&self, ix: FileIx, file: &File, snapshot: &Snapshot) -> bool {
+        let links = |kind| self.chains.links_after(file.track(ix, kind), *file.chain(kind), snapshot.lower);
+        self.tracks.peek(&ix).is_some_and(|it| it.size_by(file) <= QUICK_REWIND_BYTES)
+            && TrackKind::BOTH.into_iter().all(|kind| links(kind).nth(QUICK_REWIND_LINKS).is_none())
     }
 
     /// `later` is the content's track with at least the links of `snapshot`, if one is at hand.

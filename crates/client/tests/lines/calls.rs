@@ -87,8 +87,7 @@ fn a_held_change_with_new_paths_asks_about_those_once() {
             create("src/new/d", "d\n"),
         ];
         let made = calls(&world, land_and_keep(&world.authors[1], changes)).await.1;
-        // The decision has a part, which is saved first.
-        assert_eq!(made, "dossier_at save save save sites");
+        assert_eq!(made, "dossier_at save save sites");
     })
 }
 

@@ -11,6 +11,7 @@ use crate::output::{self, Safe, style};
 use crate::stdio::Patient;
 
 const USAGE: u8 = 2;
+const HELD: u8 = 3;
 const RETRYABLE: u8 = 75;
 
 /// As with `grep`, only the exit status says so. It also stands for a test that has failed.
@@ -25,6 +26,18 @@ impl std::fmt::Display for NothingFound {
 
 impl std::error::Error for NothingFound {}
 
+/// For `land --fail-if-held`, whose result has been printed.
+#[derive(Debug)]
+pub struct Held;
+
+impl std::fmt::Display for Held {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.write_str("the change is held")
+    }
+}
+
+impl std::error::Error for Held {}
+
 pub fn is_closed_pipe(failure: &anyhow::Error) -> bool {
     let io = failure.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
     io.is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe)
@@ -34,6 +47,8 @@ pub fn is_closed_pipe(failure: &anyhow::Error) -> bool {
 pub fn report(failure: &anyhow::Error, as_json: bool) -> ExitCode {
     if failure.is::<NothingFound>() {
         return ExitCode::FAILURE;
+    } else if failure.is::<Held>() {
+        return HELD.into();
     }
     let io = failure.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
     if is_closed_pipe(failure) {

@@ -90,7 +90,7 @@ fn main() -> ExitCode {
     let runtime = startup::runtime(command.network_threads()).map_err(Into::into);
     let outcome = runtime.and_then(|runtime| runtime.block_on(command.run(&context)));
     // A command may have failed for a token that was mistyped, which no later one must wait for.
-    if outcome.is_ok() {
+    if outcome.as_ref().err().is_none_or(|failure| failure.is::<failure::Held>()) {
         context.remember_token();
     }
     if context.connected().is_some_and(|client| !client.is_complete()) {

@@ -28,6 +28,21 @@ pub struct TestArgs {
     /// The name by which rules ask for this test
     #[arg(long = "as", value_name = "TEST")]
     pub test: String,
+    #[command(flatten)]
+    run: RunArgs,
+}
+
+impl TestArgs {
+    pub fn tester(&self, jobs: usize) -> Result<Tester<'_>> {
+        if self.test.is_empty() || self.test.contains(char::is_control) {
+            fail!(Malformed, "{:?} cannot be the name of a test", self.test; "give one such as `--as unit`");
+        }
+        Tester::new(&self.run, jobs)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct RunArgs {
     /// A test that takes longer is killed, and fails
     #[arg(long, value_name = "SECONDS", default_value = "1800", value_parser = crate::context::seconds)]
     time_limit: Duration,
@@ -36,8 +51,14 @@ pub struct TestArgs {
     command: Vec<OsString>,
 }
 
+pub struct Failure {
+    pub why: String,
+    /// If the command has exited.
+    pub status: Option<i32>,
+}
+
 pub struct Tester<'a> {
-    args: &'a TestArgs,
+    args: &'a RunArgs,
     /// The command's output goes to standard error as it comes.
     pub echoes: bool,
     scratches: Vec<Mutex<Scratch>>,
@@ -57,10 +78,7 @@ fn at_our_end(script: &str, argument: &Path) -> io::Result<Child> {
 }
 
 impl<'a> Tester<'a> {
-    pub fn new(args: &'a TestArgs, jobs: usize) -> Result<Self> {
-        if args.test.is_empty() || args.test.contains(char::is_control) {
-            fail!(Malformed, "{:?} cannot be the name of a test", args.test; "give one such as `--as unit`");
-        }
+    pub fn new(args: &'a RunArgs, jobs: usize) -> Result<Self> {
         // A test runs as the same user, who could otherwise read the key from this process's memory or open files.
         set_dumpable_behavior(DumpableBehavior::NotDumpable).map_err(io::Error::from)?;
         let directory = TempDir::with_prefix("ogv-test-")?;
@@ -71,21 +89,21 @@ impl<'a> Tester<'a> {
     }
 
     /// Why the tree fails, if it does.
-    pub async fn test(&self, job: usize, mut tree: TreeToTest) -> Result<Option<String>> {
+    pub async fn test(&self, job: usize, mut tree: TreeToTest) -> Result<Option<Failure>> {
         let mut scratch = self.scratches[job].lock().await;
         match scratch.fill(&tree).await {
             // If main can be written, a branch has a file that this disk cannot hold.
             Err(error) if error.code == Code::Io && !tree.changes.is_empty() => {
                 tree.changes.clear();
-                scratch.fill(&tree).await.map(|()| Some(error.message))
+                scratch.fill(&tree).await.map(|()| Some(Failure { why: error.message, status: None }))
             }
             Err(error) => Err(error),
             Ok(()) => self.run(job, scratch.root()).await,
         }
     }
 
-    async fn run(&self, job: usize, root: &Path) -> Result<Option<String>> {
-        let (TestArgs { command: words, time_limit, .. }, (output, input)) = (self.args, io::pipe()?);
+    async fn run(&self, job: usize, root: &Path) -> Result<Option<Failure>> {
+        let (RunArgs { command: words, time_limit }, (output, input)) = (self.args, io::pipe()?);
         let (mut killer, mut command) = (at_our_end("kill -KILL 0", root)?, Command::new(&words[0]));
         for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"OGV_"))
         {
@@ -104,7 +122,12 @@ impl<'a> Tester<'a> {
         drop(command);
         let mut child = match started {
             Ok(child) => child,
-            Err(cause) => return Ok(Some(format!("{:?} could not be started: {cause}", words[0]))),
+            Err(cause) => {
+                return Ok(Some(Failure {
+                    why: format!("{:?} could not be started: {cause}", words[0]),
+                    status: None,
+                }));
+            }
         };
 
         let mut tail = VecDeque::new();
@@ -122,12 +145,13 @@ impl<'a> Tester<'a> {
             timeout(DRAINING, reading).await.ok();
             ended
         };
-        let why = match ended {
-            Ok(status) if status.as_ref().is_ok_and(|it| it.success()) => return Ok(None),
-            Ok(status) => status?.to_string(),
-            Err(_) => format!("it was killed after {time_limit:?}"),
+        let (why, status) = match ended.ok().transpose()? {
+            Some(status) if status.success() => return Ok(None),
+            Some(status) => (status.to_string(), status.code()),
+            None => (format!("it was killed after {time_limit:?}"), None),
         };
-        Ok(Some(format!("{why}\n\n{}", String::from_utf8_lossy(tail.make_contiguous())).trim_end().into()))
+        let why = format!("{why}\n\n{}", String::from_utf8_lossy(tail.make_contiguous())).trim_end().into();
+        Ok(Some(Failure { why, status }))
     }
 
     async fn read(&self, mut output: pipe::Receiver, tail: &mut VecDeque<u8>) {

@@ -101,6 +101,8 @@ struct Undoing {
     author: Option<String>,
     #[serde(default)]
     labels: BTreeMap<String, String>,
+    /// With `author` or `labels`: only those from then on. An age such as `10m`, or a time with its zone.
+    since: Option<String>,
     /// Only these files or directories.
     #[serde(default)]
     paths: Vec<Text>,
@@ -287,12 +289,12 @@ impl Wish {
             return Box::pin(client.plan_pick(op, None)).await;
         }
         let Self { create, change, move_directories, undo, each_file, anew, .. } = self;
-        if let Some(Undoing { op, author, labels, paths }) = undo {
+        if let Some(Undoing { op, author, labels, since, paths }) = undo {
             if create.len() + change.len() + move_directories.len() > 0 {
                 fail!(Malformed, "an undo stands alone"; "make the other changes in a draft of their own");
             }
             let paths = typed(paths)?;
-            return Box::pin(client.plan_undo(&Undo { op, author, labels, paths })).await;
+            return Box::pin(client.plan_undo(&Undo { op, author, labels, since, paths })).await;
         }
         let (decisions, edits): (Vec<_>, Vec<_>) =
             change.into_iter().partition(|change| change.decide.is_some());

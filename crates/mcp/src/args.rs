@@ -300,6 +300,8 @@ signing! {
         /// Instead, or with `author`: every operation with all these labels, such as a run.
         #[serde(default)]
         pub labels: BTreeMap<String, String>,
+        /// Of those, only the ones within this age, such as 10m.
+        pub since: Option<String>,
         /// Take back only these files or directories.
         #[serde(default)]
         pub paths: Vec<String>,

@@ -262,7 +262,13 @@ fn is_absolute(path: &str) -> bool {
 impl args::Undo {
     fn parse(&self) -> Undo {
         let paths = self.paths.iter().map(|it| path(it)).collect();
-        Undo { op: self.op.clone(), author: self.author.clone(), labels: self.labels.clone(), paths }
+        Undo {
+            op: self.op.clone(),
+            author: self.author.clone(),
+            labels: self.labels.clone(),
+            since: self.since.clone(),
+            paths,
+        }
     }
 }
 

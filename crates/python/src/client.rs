@@ -525,20 +525,23 @@ impl Client {
     }
 
     /// Takes back what is left of one operation, or of all those by `author` and with `labels`; with `paths`,
-    /// only there. The result's `left` has what it had to leave. With `dry_run`, nothing is saved.
-    #[pyo3(signature = (op = None, *, author = None, labels = None, paths = None, dry_run = false, message = None))]
+    /// only there. `since` is an age such as "10m", or a time with its zone.
+    /// The result's `left` has what it had to leave. With `dry_run`, nothing is saved.
+    #[pyo3(signature = (op = None, *, author = None, labels = None, since = None, paths = None, dry_run = false, message = None))]
+    #[allow(clippy::too_many_arguments)]
     fn undo(
         &self,
         op: Option<String>,
         author: Option<String>,
         labels: Option<Labels>,
+        since: Option<String>,
         paths: Option<Vec<Place>>,
         dry_run: bool,
         message: Option<String>,
     ) -> Job {
         let (client, names_none) = (self.client.live(), paths.as_ref().is_some_and(Vec::is_empty));
         let paths = Place::scopes(paths.unwrap_or_default());
-        let undo = Undo { op, author, labels: labels.unwrap_or_default(), paths };
+        let undo = Undo { op, author, labels: labels.unwrap_or_default(), since, paths };
         let plan = async move {
             if names_none {
                 fail!(Invalid, "`paths` is empty"; "leave it out to take back every path");

@@ -7,6 +7,7 @@
 //! the MCP server or a working copy needs is hidden from the reference.
 
 mod attempt;
+mod bisect;
 mod blame;
 mod branch;
 mod change;
@@ -76,6 +77,7 @@ mod watch;
 mod whole;
 mod wish;
 
+pub use bisect::Bisection;
 pub use blame::{Blame, BlameLine};
 pub use branch::{
     Acted, BRANCH_LABEL, BranchAt, BranchFile, BranchReport, BranchStatus, BranchSummary, Deed, Lack, MAIN,

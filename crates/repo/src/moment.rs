@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
+use jiff::tz::TimeZone;
+use jiff::{Span, Timestamp};
 use ogv_core::api::{Filter, LogFilter, OpKind, Summary};
-use ogv_core::{Position, Result, Token};
+use ogv_core::{Position, Result, Token, fail};
 
 use crate::{Snapshot, Stream};
 
@@ -17,6 +19,20 @@ const IN_FLIGHT: u64 = 1000;
 
 fn is_work(op: &Summary) -> bool {
     matches!(op.kind, OpKind::Edits | OpKind::Decision | OpKind::Publish)
+}
+
+/// The stamp of a time with its zone, or of an age at `now`.
+pub(crate) fn stamp_of(text: &str, now: u64) -> Result<u64> {
+    let time = text.parse::<Timestamp>().or_else(|_| {
+        let now = Timestamp::from_millisecond(now as i64)?.to_zoned(TimeZone::UTC);
+        now.checked_sub(text.parse::<Span>()?.abs()).map(|then| then.timestamp())
+    });
+    match time {
+        Ok(time) => Ok(time.as_millisecond().max(0) as u64),
+        Err(_) => {
+            fail!(Malformed, "{text:?} is no time"; "write an age as 10m, or a time as 2026-01-31T12:00Z")
+        }
+    }
 }
 
 impl Snapshot {

@@ -13,6 +13,7 @@ use ogv_edit::{Draft, Left, UNDO_LABEL, Unsettled, adopter, first_writers, needs
 use serde::Serialize;
 
 use crate::files::files_of;
+use crate::moment::stamp_of;
 use crate::undone_paths::PathDecisions;
 use crate::undos::Undos;
 use crate::whole::{Whole, id_of};
@@ -41,6 +42,9 @@ pub struct Undo {
     pub author: Option<String>,
     /// Only the operations that have all of these labels.
     pub labels: BTreeMap<String, String>,
+    /// With an author or labels: only those stamped from then on. An age such as `10m`, or a time with its zone.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub since: Option<String>,
     /// Only the files that are, or have been since those operations, within these. With none, all files.
     pub paths: Vec<RepoPath>,
 }
@@ -111,14 +115,19 @@ impl Client {
     /// Unless the client reads at one cut, an undo by author or label fails rather than miss the operations
     /// of a group that is out of reach.
     pub async fn plan_undo(&self, undo: &Undo) -> Result<Plan> {
-        let Undo { op, author, labels, paths } = undo;
+        let Undo { op, author, labels, since, paths } = undo;
         match (op, author.is_some() || !labels.is_empty()) {
+            (_, false) if since.is_some() => fail!(Invalid, "`since` goes with an author or labels"),
             (Some(prefix), false) => self.undoing_change(self.find(prefix).await?, paths).await,
             (None, true) => {
                 let by = author.iter().map(|name| format!(" by {name}"));
                 let with = labels.iter().map(|(key, value)| format!(" with {key}={value}"));
-                let filter = Filter { author: author.clone(), labels: labels.clone(), ..Filter::default() };
-                let what = format!("the operations{}", String::from_iter(by.chain(with)));
+                let from = since.as_deref().map(|text| stamp_of(text, self.cluster().now())).transpose()?;
+                let (stamps, since) =
+                    (from.map(|it| it..u64::MAX), since.iter().map(|it| format!(" since {it}")));
+                let filter =
+                    Filter { author: author.clone(), labels: labels.clone(), stamps, ..Filter::default() };
+                let what = format!("the operations{}", String::from_iter(by.chain(with).chain(since)));
                 self.undoing_passing(filter, paths, &what).await
             }
             _ => fail!(Invalid, "an undo takes either an operation, or an author or labels"),

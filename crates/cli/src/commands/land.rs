@@ -9,6 +9,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe::Names;
+use crate::failure::Held;
 use crate::landed::as_json;
 use crate::options::LabelArgs;
 use crate::output::{Safe, follow, hint, progress, warn, warn_skipped};
@@ -50,6 +51,9 @@ pub struct Args {
     /// Land on this branch, which is started if need be. The working copy is on it from then on
     #[arg(long, value_name = "NAME")]
     branch: Option<String>,
+    /// Exit with 3 if any of the change is held
+    #[arg(long)]
+    fail_if_held: bool,
     /// Say what would happen, and save nothing
     #[arg(long)]
     dry_run: bool,
@@ -106,12 +110,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             json!({"op": null, "token": client.token().to_string(), "conflicts": [], "held": false});
         return cx.print(&nothing, |out| Ok(writeln!(out, "Nothing to land")?));
     };
+    let ending = if args.fail_if_held && landed.held { Err(Held.into()) } else { Ok(()) };
     if cx.json {
         let paths = Vec::from_iter(missed.iter().map(ToString::to_string));
         cx.sightings(&client)?.note(landed.met.iter().map(|conflict| &conflict.seen));
         let changes = Vec::from_iter(changes.iter().map(|change| Names::of(change).json()));
         let more = json!({"changes": changes, "others_changed": paths, "skipped": crate::describe::skipped(&skipped)});
-        return cx.print(&crate::describe::joined(as_json(&landed), more), |_| Ok(()));
+        return cx.print(&crate::describe::joined(as_json(&landed), more), |_| Ok(())).and(ending);
     }
     if args.dry_run {
         cx.print_foreseen(&landed)?
@@ -128,7 +133,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             named(&missed)
         ));
     }
-    Ok(())
+    ending
 }
 
 /// There is no `add`, so a land takes whatever it finds. A change that was not meant should be noticed.

@@ -148,7 +148,7 @@ async fn explained(
     Ok((op, edits))
 }
 
-fn as_json(Logged { credit, kind, message, labels, parents, files, withdrawn }: &Logged) -> Value {
+pub fn as_json(Logged { credit, kind, message, labels, parents, files, withdrawn }: &Logged) -> Value {
     let paths = Vec::from_iter(files.iter().map(|(_, path)| path.to_string()));
     Who(credit).json(json!({
         "type": kind, "message": message, "labels": labels, "parents": parents, "paths": paths,
@@ -156,7 +156,7 @@ fn as_json(Logged { credit, kind, message, labels, parents, files, withdrawn }: 
     }))
 }
 
-fn write(out: &mut Out, summary: &Logged, oneline: bool) -> Result<()> {
+pub fn write(out: &mut Out, summary: &Logged, oneline: bool) -> Result<()> {
     let (palette, credit) = (out.palette, &summary.credit);
     let (op, time) = (palette.paint(style::ID, credit.op.short()), describe::time(credit.stamp));
     write!(out, "{op} {time} {}", palette.paint(style::NAME, Who(credit)))?;

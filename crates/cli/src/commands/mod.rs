@@ -5,6 +5,7 @@ use crate::context::Context;
 
 mod approve;
 mod bench;
+mod bisect;
 mod blame;
 mod branch;
 mod bundle;
@@ -84,6 +85,7 @@ commands! {
     Log => log,
     Show => show,
     Blame => blame,
+    Bisect => bisect,
     Conflicts => conflicts,
     Decide => decide,
     Tag => tag,

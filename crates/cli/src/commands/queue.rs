@@ -4,13 +4,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::TryFutureExt;
 use ogv_client::{Client, Queue, QueueRound};
 use serde_json::json;
 use tokio::time::sleep;
 
 use crate::context::Context;
 use crate::output::{self, Safe};
-use crate::tester::{TestArgs, Tester};
+use crate::tester::TestArgs;
 
 /// The pause after a round that found nothing to do, or could not reach the cluster.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -48,12 +49,12 @@ struct News {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let (client, tester) = (cx.connect().await?, Tester::new(&args.test, args.jobs.into())?);
+    let (client, tester) = (cx.connect().await?, args.test.tester(args.jobs.into())?);
     let scopes = if args.paths.is_empty() { vec![Default::default()] } else { cx.paths(&args.paths)? };
     let (mut queue, mut news) = (Queue::new(&client, scopes, &args.test.test), News::default());
     (queue.jobs, queue.prefix) = (args.jobs.into(), args.prefix.unwrap_or_default());
     loop {
-        let round = match queue.round(|job, tree| tester.test(job, tree)).await {
+        let round = match queue.round(|job, tree| tester.test(job, tree).map_ok(|it| Some(it?.why))).await {
             Err(error) if error.retryable() && !args.once => {
                 output::warn(&format!("{}; trying again", error.message));
                 sleep(PAUSE).await;

@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::context::Context;
 use crate::failure::NothingFound;
 use crate::output::Safe;
-use crate::tester::{TestArgs, Tester};
+use crate::tester::TestArgs;
 
 /// Run a test on a branch, and record whether it passed
 ///
@@ -24,12 +24,12 @@ pub struct Args {
 
 pub async fn run(Args { name, test }: Args, cx: &Context) -> Result<()> {
     let (name, client) = (super::branch::named(name, cx)?, cx.connect().await?);
-    let (tested, mut tester) = (client.latest().await?, Tester::new(&test, 1)?);
+    let (tested, mut tester) = (client.latest().await?, test.tester(1)?);
     let base = Snapshot::at(&client, tested.clone()).on_branch(&name)?;
     base.branch_at().await?.require_clean("tested").await?;
     tester.echoes = true;
-    let why = tester.test(0, TreeToTest { base, changes: Default::default() }).await?;
-    let (passed, message) = (why.is_none(), why.unwrap_or_default());
+    let failure = tester.test(0, TreeToTest { base, changes: Default::default() }).await?;
+    let (passed, message) = (failure.is_none(), failure.map(|it| it.why).unwrap_or_default());
     let Acted { op, state, token } = client.record_test(&name, tested, &test.test, passed, &message).await?;
     cx.print(&json!({"passed": passed, "op": op, "state": state, "token": token.to_string()}), |out| {
         let test = Safe::new(&test.test);

@@ -4,6 +4,7 @@ use anyhow::Result;
 use ogv_client::Undo;
 
 use crate::context::Context;
+use crate::describe::parse_time;
 use crate::options::{BranchArgs, ReadArgs, agents_of, label};
 
 /// Take back an operation, an author's work or a run
@@ -12,7 +13,7 @@ use crate::options::{BranchArgs, ReadArgs, agents_of, label};
 /// lines get their earlier authors back. The undo can itself be undone. What it has to leave is listed.
 #[derive(clap::Args)]
 #[command(
-    after_help = "Examples:\n  ogv undo 3fa9c1\n  ogv undo --author refactor-bot --label run=42\n  ogv undo 3fa9c1 docs --dry-run",
+    after_help = "Examples:\n  ogv undo 3fa9c1\n  ogv undo --author refactor-bot --label run=42\n  ogv undo --author fixer --since 10m\n  ogv undo 3fa9c1 docs --dry-run",
     override_usage = "ogv undo <OP|--author WHO|--label K=V> [PATH]... [OPTIONS]"
 )]
 #[command(group = clap::ArgGroup::new("undone").required(true).multiple(true))]
@@ -29,6 +30,9 @@ pub struct Args {
     /// Every operation with this label
     #[arg(long = "label", group = "undone", value_name = "K=V", value_parser = label)]
     labels: Vec<(String, String)>,
+    /// Of those, only the ones from this time on: a date such as 2026-01-31, or an age such as 10m
+    #[arg(long, value_name = "TIME", value_parser = zoned)]
+    since: Option<String>,
     /// Go on with this token's work and all within reach, even if a replica group does not answer
     #[arg(long, value_name = "TOKEN")]
     after: Option<String>,
@@ -42,12 +46,18 @@ pub struct Args {
     on: BranchArgs,
 }
 
+/// An age stays as it is, so that a repeat of the command is the same request.
+fn zoned(text: &str) -> Result<String> {
+    let time = jiff::Timestamp::from_millisecond(parse_time(text)? as i64)?;
+    Ok(if text.parse::<jiff::Span>().is_ok() { text.into() } else { time.to_string() })
+}
+
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let Args { targets, author, sponsor, labels, after, dry_run, message, on } = args;
+    let Args { targets, author, sponsor, labels, since, after, dry_run, message, on } = args;
     let (op, paths) =
         targets.split_at(usize::from(author.is_none() && sponsor.is_none() && labels.is_empty()));
     let op = op.first().map(|op| op.to_string_lossy().into());
-    let mut undo = Undo { op, author, labels: labels.into_iter().collect(), paths: cx.paths(paths)? };
+    let mut undo = Undo { op, author, labels: labels.into_iter().collect(), since, paths: cx.paths(paths)? };
     let cut = ReadArgs { after, at: None };
     let client = if undo.op.is_none() { cx.read_everything(&cut).await? } else { cx.read(&cut).await? };
     let client = on.aim(client, cx)?;

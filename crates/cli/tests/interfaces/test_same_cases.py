@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import ogv
@@ -226,6 +227,16 @@ def test_undo_takes_back_only_the_paths_given_and_can_be_undone(story):
     story.me.undo(undone.op)
     assert story.credited(story.g) == "1@bob two"
     assert refusal(story.me.undo, "f" * 40) == "not_found"
+
+
+@every_writer
+def test_undo_since_a_time_spares_earlier_work(story):
+    story.lands("bob", {story.g: lines("1 two")})
+    story.lands("bob", {story.f: lines("top low mid x y z end")})
+    stamp = story.check.call("log", story.f)[0].stamp
+    story.me.undo(author="bob", since=datetime.fromtimestamp(stamp / 1000, UTC).isoformat())
+    assert (story.credited(story.f), story.credited(story.g)) == ("top off mid x y z end", "1@bob two")
+    assert refusal(lambda: story.me.undo(author="bob", since="0s")) == "not_found"
 
 
 @every_writer

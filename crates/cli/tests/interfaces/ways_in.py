@@ -110,10 +110,9 @@ class CommandLine:
             (self.root / path).write_text(text)
         self.run("decide", seen.id, "--files", ".")
 
-    def undo(self, op=None, author=None, paths=(), dry_run=False):
-        return result(
-            self.run("undo", *([op] if op else ["--author", author]), *paths, *["--dry-run"] * dry_run)
-        )
+    def undo(self, op=None, author=None, since=None, paths=(), dry_run=False):
+        which = ([op] if op else ["--author", author]) + ["--since", since] * bool(since)
+        return result(self.run("undo", *which, *paths, *["--dry-run"] * dry_run))
 
     def opened(self, scope, since):
         return [

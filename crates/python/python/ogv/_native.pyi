@@ -189,6 +189,7 @@ class Client:
         *,
         author: str | None = None,
         labels: dict[str, str] | None = None,
+        since: str | None = None,
         paths: Sequence[_Path] | None = None,
         dry_run: bool = False,
         message: str | None = None,

@@ -2,6 +2,7 @@
 
 mod branching;
 mod branching_at_random;
+mod breakages;
 mod deciding;
 mod faults;
 mod files;

@@ -1,0 +1,90 @@
+//! Finding where along the log a test begins to fail.
+
+use futures::TryStreamExt;
+use ogv_core::api::LogFilter;
+use ogv_core::{OpId, RepoPath, Result, Token, fail};
+
+use crate::snapshot::Snapshot;
+
+/// Two cuts of main. The tree of the first passes a test, and that of the second, which has more, fails it.
+pub struct Bisection {
+    /// It is exact.
+    pub good: Snapshot,
+    /// So is this.
+    pub bad: Snapshot,
+    /// The cuts that could not be tested.
+    skipped: Vec<Token>,
+}
+
+impl Bisection {
+    /// Tests both ends, and then brings them as near as cuts can be: a pack's operations are in a cut together or not at
+    /// all. `passes` gives `None` for a tree that it cannot judge. The changes within `scopes` are tried first, which
+    /// spares listing most of the others.
+    pub async fn between(
+        [good, bad]: [&Snapshot; 2],
+        scopes: &[RepoPath],
+        mut passes: impl AsyncFnMut(&Snapshot) -> Result<Option<bool>>,
+    ) -> Result<Self> {
+        good.require_main("a bisection").and(bad.require_main("a bisection"))?;
+        let ((before, first), (after, last)) = (good.cut().await?, bad.cut().await?);
+        let mut ends = Self { good: good.at(first), bad: bad.at(last), skipped: Vec::new() };
+        if !after.covers(&before) {
+            fail!(Invalid, "the good cut has work that the bad one lacks"; "give an earlier good one");
+        } else if passes(&ends.good).await? != Some(true) {
+            fail!(Invalid, "the test does not pass at the good cut"; "check the command, or give an earlier cut");
+        } else if passes(&ends.bad).await? != Some(false) {
+            fail!(Invalid, "the test does not fail at the bad cut"; "give a command that fails there");
+        }
+        for scope in scopes.iter().cloned().chain([RepoPath::default()]) {
+            ends.narrow(scope, &mut passes).await?;
+        }
+        Ok(ends)
+    }
+
+    async fn narrow(
+        &mut self,
+        scope: RepoPath,
+        passes: &mut impl AsyncFnMut(&Snapshot) -> Result<Option<bool>>,
+    ) -> Result<()> {
+        let log =
+            self.bad.indexed(LogFilter { scope, since: Some(self.good.token()), ..LogFilter::default() });
+        let mut newest_first: Vec<OpId> = log.map_ok(|op| op.id).try_collect().await?;
+        while !newest_first.is_empty() {
+            let middle = newest_first.len() / 2;
+            let tree = self.just_after(newest_first.remove(middle)).await?;
+            let verdict = match () {
+                () if self.skipped.contains(&tree.token()) => None,
+                () if have_same_files(&self.good, &tree).await? => Some(true),
+                () if have_same_files(&tree, &self.bad).await? => Some(false),
+                () => passes(&tree).await?,
+            };
+            match verdict {
+                Some(true) => {
+                    newest_first.truncate(middle);
+                    self.good = tree;
+                }
+                Some(false) => {
+                    newest_first.drain(..middle);
+                    self.bad = tree;
+                }
+                None => self.skipped.push(tree.token()),
+            }
+        }
+        Ok(())
+    }
+
+    /// It has all of the good cut, and nothing that the bad one lacks.
+    async fn just_after(&self, op: OpId) -> Result<Snapshot> {
+        let (mut token, all) = (self.good.token(), self.bad.cut().await?.0);
+        let packs = self.bad.packs_up_to(self.bad.listed_at(op).await?).await?;
+        packs
+            .into_iter()
+            .filter(|&pack| pack.number > 0 && all.contains(pack))
+            .for_each(|pack| token.packs.add(pack));
+        Ok(self.bad.at(self.bad.at(token).cut().await?.1))
+    }
+}
+
+async fn have_same_files(earlier: &Snapshot, later: &Snapshot) -> Result<bool> {
+    Ok(later.changed(earlier.token(), RepoPath::default()).try_next().await?.is_none())
+}

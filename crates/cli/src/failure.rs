@@ -119,6 +119,7 @@ fn in_our_words(usage: &clap::Error) -> Option<clap::Error> {
         "restore" | "reset" => "`ogv sync --discard PATH` throws away your changes",
         "checkout" => "`ogv switch NAME` goes to a branch, and `ogv sync --at TAG` to an older tree",
         "revert" => "`ogv undo OP` takes an operation back",
+        "sim" => "build with `--features sim` to have the simulator",
         "rm" => "remove the file, and then run `ogv land`",
         _ => return None,
     };

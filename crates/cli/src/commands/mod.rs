@@ -39,6 +39,7 @@ mod replay;
 mod resolve;
 mod serve;
 mod show;
+#[cfg(feature = "sim")]
 mod sim;
 mod status;
 mod submit;
@@ -52,16 +53,16 @@ mod verify;
 mod watch;
 
 macro_rules! commands {
-    ($($variant:ident => $module:ident,)*) => {
+    ($($(#[$only:meta])? $variant:ident => $module:ident,)*) => {
         #[derive(clap::Subcommand)]
         pub enum Command {
-            $($variant($module::Args),)*
+            $($(#[$only])? $variant($module::Args),)*
         }
 
         impl Command {
             pub async fn run(self, cx: &Context) -> anyhow::Result<()> {
                 match self {
-                    $(Self::$variant(args) => Box::pin($module::run(args, cx)).await,)*
+                    $($(#[$only])? Self::$variant(args) => Box::pin($module::run(args, cx)).await,)*
                 }
             }
         }
@@ -121,6 +122,7 @@ commands! {
     Verify => verify,
     Bundle => bundle,
     Replay => replay,
+    #[cfg(feature = "sim")]
     Sim => sim,
 
     // The shell.

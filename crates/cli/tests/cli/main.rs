@@ -7,5 +7,6 @@ mod git;
 mod harness;
 mod operating;
 mod queue;
+#[cfg(feature = "sim")]
 mod sim;
 mod workdir;

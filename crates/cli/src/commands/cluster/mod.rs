@@ -10,6 +10,7 @@ mod rescue;
 mod status;
 mod upgrade;
 
+#[cfg(feature = "sim")]
 pub use found::placements;
 use std::path::{Path, PathBuf};
 

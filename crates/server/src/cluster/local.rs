@@ -24,6 +24,10 @@ use crate::{Config, files};
 pub(super) const LOG: &str = "node.log";
 /// How long to wait for nodes that may be paused or cut off, and so may never get further.
 const GRACE: Duration = Duration::from_secs(5);
+/// The nodes together get so many threads for each core. More would only take turns, each with cold caches.
+const OVERBOOKING: usize = 3;
+const FEWEST_THREADS: usize = 4;
+const THREADS: &str = "TOKIO_WORKER_THREADS";
 
 #[derive(Serialize)]
 pub struct Running {
@@ -166,6 +170,11 @@ impl ClusterDir {
         let log = log.with_context(|| format!("cannot start the node in {}", folder.display()))?;
         let mut command = Command::new(program);
         command.arg("node").arg(&folder).arg("--json").current_dir("/").process_group(0);
+        let cores = std::thread::available_parallelism()?.get();
+        let share = (OVERBOOKING * cores / self.nodes().len()).max(FEWEST_THREADS);
+        if share < cores && std::env::var_os(THREADS).is_none() {
+            command.env(THREADS, share.to_string());
+        }
         Ok(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?)
     }
 

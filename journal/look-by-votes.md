@@ -35,7 +35,7 @@ All but the choice were only reasoned.
 | The first witness looks and tries, as it has the pack half a round trip sooner. It works for any number of groups. | The driver would have asked it before any trial. If it then died, a stale attempt could be neither published nor voided: one fault would block every rival. |
 | The driver asks after a trial with no look, and the witness checks for rivals | The same, unless each driver can learn whether its rival has seen it. |
 | Every look waits for writers' unsaved packs too | It is the simpler proof. But with full disks `latest` would be incomplete, and a backup refused. |
-| Seats stamp each pack and each report with a logical clock, and a look needs reports with a later stamp than its pack's | It would give any number of groups the same gain. It needs a clock that survives a lost disk, and a second figure for each group in every message of the feed. This is the next thing to try. |
+| Seats stamp each pack and each report with a logical clock, and a look needs reports with a later stamp than its pack's | It would give any number of groups the same gain. It needs a clock that survives a lost disk, and a second figure for each group in every message of the feed. |
 | All claims go to one group | Three nodes would drive every change of a large cluster. |
 
 ## Rivals wait without a `Void`
@@ -55,6 +55,41 @@ Both builds also use the votes for the look that follows a `Withdraw`, and try a
 
 A merge passes its gate again after it has deferred, as the rival may have merged the same work.
 
+## Several groups
+
+A cluster of several groups still took three round trips, and the look added about three ticks of the feed. A pack is saved in two regions of three, so any two packs share a region. Each of the two seats now asks its own region,
+once it has the pack. That needs no clock, and adds one call for each pack that has an attempt. [The rule and its proof](../docs/replication.md#a-seat-of-each-group-in-each-of-three-regions) are beside the first.
+
+In the simulator, with 80 ms each way, an edit takes 240 ms. A change took 730 on six nodes, and now takes under 600.
+
+The wrong guess above came back in a new form. A rival that cannot glance asks a majority, which may be the writer, whose vote is on its way, and a seat that lacks the pack. Here the rival's question does not reach the writer's own group.
+So a claim's look now also waits for the packs that a seat holds unsaved. `latest` does not, so full disks still refuse no backup. They can now stop changes, if every disk of one group fills at once.
+
+Sixty random orders of late messages passed with that wait left out, and also with the second region's answer ignored. Two orders that were written from the proof catch both.
+
+| Option | Why not |
+|---|---|
+| Each writer promises to stamp nothing earlier, and a look waits for all of them | One silent writer stops it, and a clock that steps back breaks it. |
+| The seat calls its seven neighbours | It saves a tick, for four times the feed's packets. |
+| A failing attempt tells its rivals before its `Void` is saved | Half of the waits are for a rival that lands, so the p99 would hardly move. |
+
+## A convoy
+
+On separate machines at 18,000 a second, changes took up to 16 s, and were still ending 20 s after the load, a few a second. Our first guess was a chain of rivals, as the busiest project has some thirty pending at once.
+But there, edits of one file make a change stale faster than rivals come, and a stale change ends at once.
+
+The exception was the cause. A change that moves a file told its driver that it would be made again, since it can take along files that are new in a moved directory. That is a quarter of the changes of `peak`.
+When one was stale for any other reason, it waited for every older rival, lingered, and was held only by a second attempt. It kept all younger rivals waiting for those six round trips. Its client now says that it can only follow.
+
+| `peak` at 500 a second on 500 files and six nodes; one run each, on a crowded machine | Before | With both this and the glance |
+|---|---|---|
+| Held | 765 of 4,785 | 619 of 4,982 |
+| Trials asked of other nodes, for each operation | 0.15 | 0.11 |
+
+The times of those runs say nothing, as the machine's load differed.
+
 ## What is left
 
-- A cluster of several groups, or with a region that only has a copy, still takes three round trips. So does a change with a condition, and one more for its witness's own look.
+- Changes that really are made again still take turns on a busy line.
+- Several groups still take three round trips unless each has one seat in each of three regions, and while a node of the two regions is down. So does one group with a copy.
+- A change with a condition takes three, and one more for its witness's own look.

@@ -34,12 +34,33 @@ where a write waits for another region anyway. Three nodes are as they were. It 
 `Timeline::at` was 4.7% of that profile. For each stream of a token it summed a page of up to 128 packs from its start, three times. A page now keeps its sums in memory, and is read back from its end, where recent tokens are.
 It is still quadratic in the streams.
 
+## On separate machines
+
+On 24 machines at 10,000 and 18,000 a second, the feed, the stores and their syncs were under a tenth of a node's time. So the constant matters at low rates, and on one machine. At high ones an operation costs more
+because its files are on several nodes: it made 4.9 calls from clients and 3.3 between nodes, each mostly a packet of its own. The machines' tunnels and kernels took about two fifths of all time.
+
+| Change | What it gains by itself |
+|---|---|
+| A hub with seven links takes a tick of 15 ms, in place of 10 | A third fewer packs, syncs and messages of the feed when busy, by arithmetic. A write waits 2.5 ms longer on average. |
+| A busy node's questions to a neighbour leave up to 4 ms apart | Half of their packets at the peak, by arithmetic |
+| The second look-up of a path in a directory brings the rest | About 0.8 calls an operation became 0.4, within the first 3,400 operations on 30,000 files |
+| A busy group's packs stay in memory for 3 s | Reading them again was 1 to 6% of a node's time |
+| A token's cut is joined in place | Finding it was 1 to 3% |
+| A large local cluster shares the machine's threads out | 6% at 400 a second on six cores, with 2 threads in place of 32. One thread gained 18%, so waking other threads is dear. One run each. |
+| [Changes look while they are saved, and form no convoy](look-by-votes.md#several-groups) | A fifth fewer held, in one run |
+
+Together they sent 268,000 TCP segments in place of 340,000, in one short run each at the same rate, set-up included. The machine was too crowded to time them.
+
 ## Not done
 
 | Idea | What it would save on 24 nodes |
 |---|---|
 | Fewer hubs, or one hub that relays for the others | Three hubs have 16 links with their leaves, and 9 streams. But a region's history needs the disks of eight, so seats and hubs would have to part. This is the large one. |
-| A path's look-up also gives its directory | Part of 0.7 calls and 40 µs an operation, and only until a process has seen the paths |
+| A claim that moves nothing goes only to its files' shards | Applying claims and steps is 3% of a node's time. Only two in five move nothing, and the six files of one are on over half of the nodes. So it would save a sixth of that, and steps would have to name their shards. It matters from about 100 nodes. |
+| One frontier in place of empty slices | Noting a pack in a view is 0.3% of a node's time at 18,000 a second. |
+| One connection for the feed and for calls both ways | About two fifths of the packets inside a region, inferred. A quarter of all segments carry no data. This is the next thing to try. |
+| All hubs of a region seal at the same moment | Some wake-ups at low rates, and none when busy. Their ticks would have to be equal. |
+| Keeping a seat's answer from overtaking its push | The needless fetches were at most 9 MB in a run that stored over 500 MB in each region. |
 | A list of one's own conflicts from a mailbox | About 10 µs in `fleet`, inferred |
 
 ## Keeping it

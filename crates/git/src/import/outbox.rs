@@ -101,19 +101,22 @@ impl Outbox {
     pub async fn stage(&mut self, sealed: Sealed) -> Result<Vec<OpId>> {
         let last = sealed.stages.last().into_iter().flatten().map(|outgoing| outgoing.signed.id).collect();
         for outgoing in sealed.stages.into_iter().flatten() {
-            if self.batch_bytes > BATCH_BYTES || self.batch.len() == limits::SUBMISSIONS {
+            // A node checks its parts apart from the rest of their batch, blind to the paths that either frees.
+            let goes_alone = matches!(outgoing.signed.op.body, Body::Publish(_));
+            if goes_alone || self.batch_bytes > BATCH_BYTES || self.batch.len() == limits::SUBMISSIONS {
                 self.send().await?;
             }
             self.signed += 1;
             self.batch_bytes += outgoing.signed.bytes.len();
             self.batch.push(outgoing);
+            if goes_alone {
+                self.send().await?;
+            }
         }
         Ok(last)
     }
 
-    /// A node checks the parts when it is given their `Publish`, so it must have them by then.
     pub async fn publish(&mut self, parts: Vec<OpId>, about: &About) -> Result<()> {
-        self.drain().await?;
         self.follow(alone(self.signer.publish(parts, &self.following(about))?)).await
     }
 

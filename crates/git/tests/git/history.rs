@@ -254,3 +254,25 @@ async fn a_file_becomes_a_link_and_a_file_again() {
     world.import(parents[0]).await;
     assert_eq!((world.tree().await, world.conflicts().await), (tree(&[("f", "a d")]), vec![]));
 }
+
+#[tokio::test]
+async fn a_commit_in_parts_takes_and_frees_paths_like_any_other() {
+    let (world, mut tip) = (World::new().await, Vec::new());
+    let large = |seed| String::from_iter((0..30_000).map(|line| format!("{seed}-{line:040} ")));
+    let (one, two) = (large(1), large(2));
+    let trees = [
+        tree(&[("f", "first")]),
+        tree(&[("f", "first"), ("g", "g")]),
+        tree(&[("g", "g")]),
+        tree(&[("f", "second"), ("g", "g"), ("one", &one)]),
+        tree(&[("f", "second"), ("one", &one), ("two", &two)]),
+        tree(&[("f", "second"), ("g", "again")]),
+    ];
+    for (number, files) in trees.iter().enumerate() {
+        tip = vec![world.commit("ana", &tip, files)];
+        if number % 5 == 0 {
+            assert_eq!(world.import(tip[0]).await.clashes, Default::default());
+            assert_eq!(&world.tree().await, files);
+        }
+    }
+}

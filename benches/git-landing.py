@@ -89,12 +89,12 @@ def git_fast_import(origin: Path, tree: Path, paths: list[str], count: int) -> f
     return count / took
 
 
-def measure(ogv: Path, scratch: Path, files: int, seconds: int, writers: list[int]) -> None:
+def measure(ogv: Path, scratch: Path, shape: list[str], seconds: int, writers: list[int]) -> None:
     tree, origin, cluster = scratch / "tree", scratch / "origin", scratch / "cluster"
     nodes = json.loads(run(ogv, "cluster", "up", cluster, "--json"))["nodes"]
     try:
         url = ",".join(node["url"] for node in nodes)
-        bench: list[str | Path] = [ogv, "bench", "--url", url, "--json", "--shape=simple", f"--files={files}"]
+        bench: list[str | Path] = [ogv, "bench", "--url", url, "--json", "--shape=simple", *shape]
         run(*bench, "--setup-only")
         run(ogv, "clone", url, tree)
         for count in writers:
@@ -131,6 +131,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--ogv", type=Path, default=Path(__file__).parents[1] / "target/release/ogv")
     parser.add_argument("--files", type=int, default=10_000)
+    parser.add_argument("--lines", type=int, help="of every file, in place of the benchmark's uneven sizes")
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--writers", type=int, nargs="+", default=[64, 512], help="for ogv")
     arguments = parser.parse_args()
@@ -138,10 +139,11 @@ def main() -> None:
     print(
         f"Edits landed a second: {arguments.files} files, {cores} cores, {run('git', '--version').decode()}"
     )
+    shape = [f"--files={arguments.files}", *([f"--file-lines={arguments.lines}"] if arguments.lines else [])]
     with tempfile.TemporaryDirectory() as scratch:
         os.environ.pop("OGV_KEY", None)
         os.environ.update(OGV_HOME=f"{scratch}/home", GIT_CONFIG_GLOBAL=f"{scratch}/gitconfig")
-        measure(arguments.ogv.resolve(), Path(scratch), arguments.files, arguments.seconds, arguments.writers)
+        measure(arguments.ogv.resolve(), Path(scratch), shape, arguments.seconds, arguments.writers)
 
 
 if __name__ == "__main__":

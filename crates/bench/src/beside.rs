@@ -116,8 +116,8 @@ async fn large_change(run: &Arc<Run>, who: usize, kind: Beside, rng: &mut SmallR
             if kind == Beside::Move {
                 work.rename(&view, Some(tree::path_in(&directory, file)));
             } else {
-                let added = tree::lines(file).min(REFORMATTED_LINES);
-                let at = replaced(view.total_lines, added, tree::lines(file), rng);
+                let added = run.load.lines(file).min(REFORMATTED_LINES);
+                let at = replaced(view.total_lines, added, run.load.lines(file), rng);
                 work.splice(&view, [(at, Writer::new(rng.r#gen()).lines(added))]);
             }
         }

@@ -96,7 +96,10 @@ async fn prepare(run: &Run, agent: &Agent, outline: &Outline, rng: &mut SmallRng
     let (mut views, mut work, mut writer) =
         (views[..changed].iter(), Work::default(), Writer::new(rng.r#gen()));
     for (&(file, added), view) in outline.edits.iter().zip(&mut views) {
-        work.splice(view, [(replaced(view.total_lines, added, tree::lines(file), rng), writer.lines(added))]);
+        work.splice(
+            view,
+            [(replaced(view.total_lines, added, run.load.lines(file), rng), writer.lines(added))],
+        );
     }
     for (file, view) in outline.rename.into_iter().zip(&mut views) {
         work.rename(view, Some(tree::path_in(format_args!("r{:02}", rng.gen_range(0..50)), file)));
@@ -184,7 +187,7 @@ pub async fn pair(run: &Arc<Run>, who: usize, due: Instant, rng: &mut SmallRng) 
     let parent = agent.client.sign(first.plan(agent).await?, MESSAGE)?;
     let view = Arc::new(parent.applied_to(first.meant[0].before.as_ref().expect("it edits a file"))?);
     let (mut second, added) = (Work::default(), outlines[1].edits[0].1);
-    let lines = replaced(view.total_lines, added, tree::lines(outlines[0].edits[0].0), rng);
+    let lines = replaced(view.total_lines, added, run.load.lines(outlines[0].edits[0].0), rng);
     second.splice(&view, [(lines, Writer::new(rng.r#gen()).lines(added))]);
     let child = agent.client.sign(second.plan(agent).await?, MESSAGE)?;
     run.count(Count::SentEarly);

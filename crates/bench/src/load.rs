@@ -57,6 +57,7 @@ pub struct Options {
     pub shape: Shape,
     pub seconds: Option<u32>,
     pub files: Option<u32>,
+    pub file_lines: Option<u32>,
     pub clients: Option<u32>,
     pub hot_agents: Option<u32>,
     pub hot_rate: Option<f64>,
@@ -75,6 +76,8 @@ pub struct Load {
     pub rate: f64,
     pub seconds: u32,
     pub files: u32,
+    /// The size of every file, in place of the uneven ones.
+    pub file_lines: Option<u32>,
     /// Numbered from 0. The first `hot_agents` work on the hot file.
     pub clients: u32,
     pub hot_agents: u32,
@@ -101,6 +104,7 @@ impl Options {
             rate: 0.0,
             seconds,
             files,
+            file_lines: self.file_lines,
             clients: self.clients.unwrap_or(64),
             hot_agents: 0,
             hot_rate: 0.0,
@@ -129,6 +133,9 @@ impl Options {
         }
         if shape == Shape::Simple {
             return Ok(load);
+        }
+        if load.file_lines.is_some() {
+            fail!(Invalid, "only the simple load has files of one size; add --shape simple");
         }
         let scale = rate / PEAK_RATE;
         let scaled_clients = self.clients.map_or((PEAK_CLIENTS * scale).max(64.0), f64::from);
@@ -160,6 +167,11 @@ impl Options {
 }
 
 impl Load {
+    /// The size that a file starts with, and that edits steer it back to.
+    pub fn lines(&self, file: u32) -> u32 {
+        self.file_lines.unwrap_or_else(|| crate::tree::lines(file))
+    }
+
     /// Whether a client thinks for a long time between reading and writing. A tenth of each region's do.
     pub fn is_slow(&self, client: u32) -> bool {
         self.shape == Shape::Fleet && (client / 10 + client).is_multiple_of(10)

@@ -171,8 +171,9 @@ impl Survey {
         jobs.retain(|(_, files)| !files.is_empty());
         let (mut done, total) = (0, jobs.iter().map(|(_, files)| files.len() as u64).sum());
         let start = |(client, files): (Client, Vec<u32>)| {
+            let files = Vec::from_iter(files.into_iter().map(|file| (file, load.lines(file))));
             tokio::spawn(async move {
-                let texts = files.iter().map(|&file| (tree::path(file), tree::content(file)));
+                let texts = files.iter().map(|&(file, lines)| (tree::path(file), tree::content(file, lines)));
                 create(&client, texts.collect()).await.map(|()| files.len() as u64)
             })
         };

@@ -103,7 +103,10 @@ fn word(rng: &mut SmallRng, shortest: usize) -> ([u8; 16], usize) {
 mod tests {
     #[test]
     fn text_compresses_to_about_a_third_and_no_further() {
-        let text: Vec<u8> = (0..2000).flat_map(crate::tree::content).take(2 << 20).collect();
+        let text: Vec<u8> = (0..2000)
+            .flat_map(|file| crate::tree::content(file, crate::tree::lines(file)))
+            .take(2 << 20)
+            .collect();
         let share = |level| zstd::bulk::compress(&text, level).unwrap().len() as f64 / text.len() as f64;
         let width = text.len() as f64 / f64::from(ogv_core::count_lines(&text));
         assert!((0.31..0.38).contains(&share(3)), "{}", share(3));

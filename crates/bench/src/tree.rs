@@ -72,7 +72,6 @@ pub fn number(path: &RepoPath) -> Option<u32> {
     str::from_utf8(name.strip_prefix(b"f")?.strip_suffix(b".rs")?).ok()?.parse().ok()
 }
 
-/// The size that a file starts with, and that edits steer it back to.
 pub fn lines(file: u32) -> u32 {
     draw_lines(&mut SmallRng::seed_from_u64(!u64::from(file)))
 }
@@ -89,8 +88,8 @@ pub fn draw_lines(rng: &mut impl Rng) -> u32 {
     lines.round().clamp(1.0, 30_000.0) as u32
 }
 
-pub fn content(file: u32) -> Vec<u8> {
-    Writer::new(file.into()).lines(lines(file))
+pub fn content(file: u32, lines: u32) -> Vec<u8> {
+    Writer::new(file.into()).lines(lines)
 }
 
 #[cfg(test)]

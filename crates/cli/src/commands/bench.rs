@@ -57,6 +57,9 @@ pub struct Args {
     /// The most operations that a client has in hand, while arrivals find no client free [default: 3]
     #[arg(long, value_name = "N")]
     in_flight: Option<u32>,
+    /// With --shape simple, give every file this many lines [default: uneven sizes]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=30_000))]
+    file_lines: Option<u32>,
     /// The kind of load
     #[arg(long, default_value = "peak")]
     shape: Shape,
@@ -122,6 +125,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         clients,
         hot_agents,
         hot_rate,
+        file_lines: args.file_lines,
         lock_share: args.lock_share,
         in_flight,
         seed,

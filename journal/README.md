@@ -50,6 +50,8 @@ These replace what the pages below say on the same subjects.
 | [The promises at level 5](promises-at-level-5.md) | Every run of the check of promises |
 | [The main job on real input](real-input.md) | The main job on a public repository, under faults |
 | [A cheaper client](a-cheaper-client.md) | What the client and the generator cost, and `log --grep` |
+| [A mirror that keeps up](a-mirror-that-keeps-up.md) | One commit for a rush, packs, and tags |
+| [Reading a long history](reading-a-long-history.md) | `log`, `git at`, `sync` and `clone` beside Git, on 70,000 commits |
 | [Serving a request](serving-a-request.md) | The allocator, busy connections, and finding a path |
 | [What level 5 costs](what-level-5-costs.md) | This version and 0.3.0 in turn |
 | [What cheaper conflicts gain](what-cheaper-conflicts-gain.md) | The rate on one machine, and where it stops |

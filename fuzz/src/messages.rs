@@ -19,15 +19,20 @@ pub fn calls(token: &Token) -> Vec<Call> {
         Call::read(target, Wanted { lines: Some(1..3), conflicts, fates: ids[2..5].to_vec() })
     };
     let labels = [("k".into(), "v".into())].into();
-    let filter =
-        Filter { author: Some("admin".into()), labels, stamps: Some(1..9), scope: Some(scope.clone()) };
+    let filter = Filter {
+        author: Some("admin".into()),
+        labels,
+        stamps: Some(1..9),
+        scope: Some(scope.clone()),
+        skips_paths: false,
+    };
     vec![
         Call::Welcome,
         Call::Save(vec![Submission { op: OPS[3].bytes.clone(), receipts: vec![Default::default()] }].into()),
         read(Target::Path("d/a".into()), WantedConflicts::All),
         read(Target::File(file), WantedConflicts::Naming(vec![ids[3]])),
         Call::List { scope: scope.clone(), recursive: false, after: Some("b".into()), limit },
-        Call::Contents { files: vec![file] },
+        Call::Contents { files: vec![file], packed: true },
         Call::Changed { since: Token::default(), scope: scope.clone(), after: None, limit },
         Call::Conflicts { scope, author: None, after: None, limit },
         Call::History { target: Target::File(file), skip: 1, limit },

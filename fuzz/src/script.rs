@@ -374,7 +374,7 @@ impl Script<'_> {
                 after: self.maybe(Self::path)?,
                 limit,
             },
-            1 => Call::Contents { files: self.some(Self::file)? },
+            1 => Call::Contents { files: self.some(Self::file)?, packed: false },
             2 => Call::Changed { since: self.token()?, scope, after: self.list(Self::file)?.pop(), limit },
             3 => Call::Conflicts { scope, author: self.list(Self::op)?.pop(), after: None, limit },
             4 => Call::History { target, skip: self.short()?, limit },

@@ -114,17 +114,18 @@ def test_an_export_is_on_the_disk_before_its_branch_moves(cluster, tmp_path):
     finally:
         cluster.run("cluster", "down", tmp_path / "own")
     order = [
+        r"sync\(.*objects/pack/",
         "rename.*objects/",
-        r"sync\(.*objects/../",
-        r"sync\(.*objects>",
+        r"sync\(.*objects/pack>",
         r"sync\(.*ogv\.lock",
         r"rename.*ogv\.lock",
         r"sync\(.*refs/heads>",
     ]
     places = [last(calls, pattern) for pattern in order]
     assert places == sorted(places)
-    written, flushed = (sum(bool(re.search(each, call)) for call in calls) for each in order[:2])
-    assert written == flushed == 4
+    flushed, written = (sum(bool(re.search(each, call)) for call in calls) for each in order[:2])
+    assert written == flushed == 2  # The pack and its index, which Git goes by.
+    assert places[0] < last(calls, r"rename.*\.pack") < last(calls, r"rename.*\.idx")
     assert not any("syncfs" in call for call in calls)
 
 

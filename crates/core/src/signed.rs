@@ -90,7 +90,15 @@ impl Signed {
         Self::decode_known(bytes, None)
     }
 
-    /// The same, in half the time if the caller has the `id` from a node that has decoded these very bytes.
+    /// Only the message, of bytes that a node has decoded before. It reads no further than that.
+    pub fn message_in(bytes: &Bytes) -> Result<Cow<'_, str>> {
+        Ok(match &bytes[..] {
+            [2 | 3, fields @ ..] => codec::take::<(Head, &str)>(fields)?.0.1.into(),
+            _ => Self::decode(bytes.clone())?.op.message.into(),
+        })
+    }
+
+    /// As [`Signed::decode`], in half the time if the caller has the `id` from a node that has decoded these very bytes.
     pub fn decode_known(bytes: Bytes, id: Option<OpId>) -> Result<Self> {
         check_size(bytes.len())?;
         let Some(([format, rest @ ..], signature)) = bytes.split_last_chunk::<SIGNATURE_BYTES>() else {

@@ -10,7 +10,7 @@ mod remote;
 mod source;
 
 pub use checkout::{Checkout, is_working_tree, rule_files};
-pub use export::{Export, Exported, Mirror, export};
+pub use export::{Export, Exported, Mirror, Tagging, Tags, export};
 pub use gix::ObjectId;
 pub use import::{Import, Imported, import};
 pub use record::{Record, records, token_of};

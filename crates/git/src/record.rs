@@ -3,9 +3,10 @@
 
 use std::collections::BTreeMap;
 
+use futures::{StreamExt, TryStreamExt, future, stream};
 use gix::ObjectId;
-use ogv_client::Client;
-use ogv_core::api::{Filter, OpKind, Summary};
+use ogv_client::{Client, Stream};
+use ogv_core::api::{COMMIT_DIGITS, COMMIT_LABEL as COMMIT, Filter, LogFilter, LogPage, OpKind, Summary};
 use ogv_core::{Position, Result, Token, fail, limits};
 use ogv_edit::About;
 
@@ -15,7 +16,6 @@ use crate::source::{Commit, Person};
 /// On every operation of an import. Its value is the version of these labels.
 const IMPORT: &str = "git.import";
 const VERSION: &str = "1";
-const COMMIT: &str = "git.commit";
 const EMAIL: &str = "git.email";
 /// The commit's place in the order of import, from 1.
 const NUMBER: &str = "git.number";
@@ -246,41 +246,52 @@ pub(crate) async fn progress(client: &Client) -> Result<Progress> {
     Ok(Progress { last, unfinished: found })
 }
 
+/// Some records, newest first and without late copies. Unlike a [`search`], it passes over no other work.
+fn listed(client: &Client, filter: LogFilter) -> Stream<Record> {
+    let records = |page: LogPage| stream::iter(page.items.into_iter().filter_map(Record::of).map(Ok));
+    client.log_pages(filter, None).map_ok(records).try_flatten().boxed()
+}
+
+fn labelled(key: &str, value: &str) -> LogFilter {
+    LogFilter { labels: [(key.into(), value.into())].into(), ..LogFilter::default() }
+}
+
 /// The last exact commit before the one with this number.
 pub(crate) async fn last_before(client: &Client, number: u64) -> Result<Option<Record>> {
-    let mut found = Vec::new();
-    search(client, |record| record.exact && record.number < number && found.push_mut(record.clone()).exact)
-        .await?;
-    Ok(found.into_iter().max_by_key(|record| record.number))
+    listed(client, labelled(EXACT, "true"))
+        .try_filter(|record| future::ready(record.number < number))
+        .try_next()
+        .await
 }
 
 /// The token at which the tree is that of an imported commit, given by its id or the start of it.
 pub async fn token_of(client: &Client, prefix: &str) -> Result<(ObjectId, Token)> {
     let prefix = prefix.to_ascii_lowercase();
-    let (mut matches, mut exact) = (Vec::new(), BTreeMap::new());
-    search(client, |record| {
-        exact.extend(record.exact.then_some((record.number, record.commit)));
-        matches.extend(record.commit.to_string().starts_with(&prefix).then(|| record.clone()));
-        false
-    })
-    .await?;
+    let filter = match prefix.len() {
+        ..COMMIT_DIGITS => labelled(IMPORT, VERSION),
+        _ => LogFilter { commit: Some(prefix.as_str().into()), ..LogFilter::default() },
+    };
+    let is_meant = |record: &Record| future::ready(record.commit.to_string().starts_with(&prefix));
+    let mut matches: Vec<Record> = listed(client, filter).try_filter(is_meant).try_collect().await?;
     let Some(&Record { commit, number, .. }) = matches.iter().max_by_key(|record| record.exact) else {
         fail!(NotFound, "no imported commit's id starts with {prefix:?}; see `ogv log`");
     };
     if matches.iter().any(|record| record.commit != commit) {
         fail!(Ambiguous, "the ids of several imported commits start with {prefix:?}; give more digits");
     }
-    // An operation that was sent twice may have a late copy, in a cut that holds later commits too.
     matches.retain(Record::has_tree);
     matches.sort_by_key(|record| record.number);
     for record in matches {
-        let Progress { last, unfinished } = progress(&client.at(record.token(client))).await?;
-        if last.iter().chain(&unfinished).all(|other| other.number <= record.number) {
+        // Its pack may have later commits too.
+        let newest = listed(&client.at(record.token(client)), labelled(IMPORT, VERSION)).try_next().await?;
+        if newest.is_none_or(|newest| newest.number <= record.number) {
             return Ok((commit, record.token(client)));
         }
     }
-    match exact.range(number + 1..).next() {
-        Some((_, merge)) => fail!(
+    let later =
+        listed(client, labelled(EXACT, "true")).try_take_while(|record| future::ok(record.number > number));
+    match later.try_fold(None, |_, record| future::ok(Some(record.commit))).await? {
+        Some(merge) => fail!(
             Invalid,
             "{commit} came in together with other commits, so no token has its tree; the next commit that \
              has one is {merge}"

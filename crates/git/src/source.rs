@@ -69,8 +69,6 @@ pub struct Changes {
     /// What the second tree has, and ogv cannot carry.
     pub submodules: Vec<(RepoPath, ObjectId)>,
     pub refused: Vec<Refused>,
-    /// The directories of the second tree that differ.
-    pub(crate) trees: Vec<ObjectId>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -97,16 +95,22 @@ fn unreadable(id: ObjectId) -> impl FnOnce() -> String {
 impl Git {
     /// `path` is a working tree or a bare repository.
     pub fn open(path: &Path) -> Result<Self> {
-        let mut repo = gix::open(path).explain(|| {
-            if [path, &path.join(".git")].iter().any(|it| gix::discover::is_git(it).is_ok()) {
-                format!(
-                    "ogv cannot read the Git repository {}; use a plain `git clone` of it",
-                    path.display()
-                )
-            } else {
-                format!("{} is not a Git repository; give the top directory of a local clone", path.display())
-            }
-        })?;
+        // An export may add packs while it is open.
+        let room = gix::odb::store::init::Slots::AsNeededByDiskState { multiplier: 2.0, minimum: 512 };
+        let mut repo =
+            gix::open_opts(path, gix::open::Options::default().object_store_slots(room)).explain(|| {
+                if [path, &path.join(".git")].iter().any(|it| gix::discover::is_git(it).is_ok()) {
+                    format!(
+                        "ogv cannot read the Git repository {}; use a plain `git clone` of it",
+                        path.display()
+                    )
+                } else {
+                    format!(
+                        "{} is not a Git repository; give the top directory of a local clone",
+                        path.display()
+                    )
+                }
+            })?;
         if repo.config_snapshot().string("extensions.refStorage").is_some_and(|it| **it != *b"files") {
             fail!(
                 UnsupportedVersion,
@@ -278,7 +282,6 @@ impl Git {
                 }
             };
             let path = RepoPath::new(&path);
-            changes.trees.extend(new.filter(|new| new.0.is_tree()).map(|new| new.1));
             let [before, after] = [old, new].map(|side| side.and_then(|(mode, id)| version(&path, mode, id)));
             match (path.check(), new) {
                 (Err(cause), Some((mode, id))) if !mode.is_tree() => {

@@ -60,7 +60,7 @@ impl Snapshot {
         if let Some(file) = file.filter(|_| self.branch_name().is_none()) {
             return Ok(self.passing(self.file_log(Target::File(file)), filter));
         }
-        let Filter { author, labels, stamps, scope } = filter;
+        let Filter { author, labels, stamps, scope, .. } = filter;
         let by = future::OptionFuture::from(author.map(|name| self.by_name(name))).await.transpose()?;
         let filter =
             LogFilter { by, labels, stamps, scope: scope.unwrap_or_default(), file, ..LogFilter::default() };
@@ -164,10 +164,12 @@ impl Merge {
     /// The stream's head with the latest stamp, unless another head is its child.
     async fn next(&mut self) -> Result<Option<Summary>> {
         loop {
-            let empty = self.cursors.iter_mut().filter(|cursor| cursor.found.is_empty());
-            let fills =
-                Vec::from_iter(empty.map(|cursor| cursor.fill(&self.client, &self.then, &self.filter)));
-            future::try_join_all(fills).await?;
+            // Busy streams run out together, so one wait serves them all.
+            if self.cursors.iter().any(|cursor| cursor.found.is_empty()) {
+                let fills =
+                    self.cursors.iter_mut().map(|cursor| cursor.fill(&self.client, &self.then, &self.filter));
+                future::try_join_all(Vec::from_iter(fills)).await?;
+            }
             self.cursors.retain(|cursor| !cursor.found.is_empty());
             let head = |index: usize| &self.cursors[index].found[0];
             let all = 0..self.cursors.len();
@@ -190,7 +192,7 @@ impl Merge {
 
 impl Cursor {
     async fn fill(&mut self, client: &Snapshot, then: &Snapshot, filter: &Filter) -> Result<()> {
-        while self.found.is_empty() && !self.packs.is_empty() {
+        while self.found.len() <= self.limit as usize / 2 && !self.packs.is_empty() {
             let Self { stream, limit, .. } = *self;
             let call = Call::Scan { stream, packs: self.packs.clone(), filter: filter.clone(), limit };
             match client.call(call).await?.reply {
@@ -198,11 +200,15 @@ impl Cursor {
                     // A retry stores an operation again, in a later pack.
                     let old = then.counts(&Vec::from_iter(found.iter().map(|it| it.id))).await?;
                     let new = found.into_iter().zip(old).filter_map(|(it, is_old)| (!is_old).then_some(it));
-                    (self.found, self.packs) = (new.collect(), rest)
+                    self.found.extend(new);
+                    self.packs = rest;
                 }
                 _ => return Err(wrong_reply()),
             }
             self.limit = (2 * limit).min(PAGES.end);
+            if !self.found.is_empty() {
+                break;
+            }
         }
         Ok(())
     }

@@ -122,6 +122,7 @@ impl Snapshot {
             up_to,
             by_date: false,
             phrases: phrases.flatten(),
+            commit: None,
         };
         let log = match self.branch_name() {
             Some(_) => Box::pin(self.branch_log(filter, after)).await?,
@@ -139,8 +140,7 @@ impl Snapshot {
                 (self.clone(), op.kind == OpKind::Publish || is_elsewhere && op.kind == OpKind::Edits);
             async move {
                 let op = if has_parts && !with_carriers { client.with_files_of_parts(op).await? } else { op };
-                let may_be_claimed =
-                    matches!(op.kind, OpKind::Edits | OpKind::Decision | OpKind::Staged | OpKind::Publish);
+                let may_be_claimed = op.is_claimed || op.kind == OpKind::Staged;
                 let withdrawn = may_be_claimed && client.is_withdrawn(op.id).await?;
                 Ok(Logged { withdrawn, ..client.credited(op).await? })
             }

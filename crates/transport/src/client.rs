@@ -23,6 +23,7 @@ pub struct Client {
     pub(crate) turn: Turn,
     pub(crate) timeout: Duration,
     pub(crate) retries: bool,
+    pub(crate) packed: bool,
     pub(crate) node: Option<NodeId>,
     pub(crate) exact: Option<Token>,
     pub(crate) answerer: Option<Answerer>,
@@ -53,6 +54,7 @@ impl Client {
             turn,
             timeout,
             retries: true,
+            packed: false,
             node: None,
             exact: None,
             answerer: None,
@@ -143,6 +145,11 @@ impl Client {
     /// Returns a retryable error as it is, once each suitable node has been tried. It still waits its turn at a busy node.
     pub fn without_retries(&self) -> Client {
         Client { retries: false, ..self.clone() }
+    }
+
+    /// Has checkouts sent compressed. Text then takes a third of the bytes, and more of the nodes' time.
+    pub fn packed(&self) -> Client {
+        Client { packed: true, ..self.clone() }
     }
 
     /// Retries until its timeout again, for work that must not be left half done.

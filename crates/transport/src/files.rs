@@ -1,15 +1,20 @@
 //! Files' bytes: one, many, or a whole tree.
 
+use std::io::Read;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{Call, Content, Listed, Target};
+use ogv_core::api::{Call, Content, Listed, Reply, Response, Target};
 use ogv_core::{Blob, Body, Code, Entry, Error, FileId, Hash, Lines, RepoPath, Result, Shard, Wanted, fail};
+use ogv_core::{codec, limits};
 
 use crate::calls::{PARALLEL, in_order};
 use crate::{Client, Stream, reply, start, wrong_reply};
 
 /// Files asked for in one call.
 const BATCH: usize = 512;
+/// Those are more work, so they are shared among more cores.
+const PACKED_BATCH: usize = 192;
 
 /// One file of a checkout.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -116,12 +121,20 @@ impl Client {
     /// The contents of at least the first file.
     async fn first_contents(&self, mut files: Vec<FileId>) -> Result<Vec<Content>> {
         loop {
-            match (self.call(Call::Contents { files: files.clone() }).await, &files[..]) {
+            match (self.call(Call::Contents { files: files.clone(), packed: self.packed }).await, &files[..])
+            {
                 (Err(error), &[only]) if error.code == Code::TooLarge => {
                     let (view, _) = self.read_in_ranges(Target::File(only), Wanted::default()).await?;
                     return Ok(vec![view.lines.blob.map_or(Content::Text(view.lines.text), Content::Blob)]);
                 }
                 (Err(error), _) if error.code == Code::TooLarge => files.truncate(files.len() / 2),
+                (Ok(Response { reply: Reply::PackedContents(packed), .. }), _) => {
+                    let mut plain = Vec::new();
+                    zstd::Decoder::with_buffer(&packed[..])?
+                        .take(limits::FRAME_BYTES as u64)
+                        .read_to_end(&mut plain)?;
+                    return codec::decode(&plain);
+                }
                 (response, _) => return Ok(reply!(response?.reply, Contents)),
             }
         }
@@ -133,7 +146,10 @@ impl Client {
         &self,
         files: Vec<(FileId, T)>,
     ) -> Vec<Stream<Vec<(FileId, T, Content)>>> {
-        let batches = self.by_node(files.iter().map(|(file, _)| Shard::of_file(*file)), BATCH);
+        let batches = self.by_node(
+            files.iter().map(|(file, _)| Shard::of_file(*file)),
+            if self.packed { PACKED_BATCH } else { BATCH },
+        );
         let fetch = |places: Vec<usize>| {
             let batch = Vec::from_iter(places.into_iter().map(|place| files[place].clone()));
             let answers = stream::try_unfold((self.clone(), batch), |(client, mut batch)| {

@@ -203,7 +203,7 @@ pub(crate) fn bytes_saved(chain: &Chain) -> usize {
 }
 
 fn is_bulky(chain: &Chain) -> bool {
-    let is_checkout = |call: &Call| matches!(call, Call::Contents { files } if files.len() >= BULK_FILES);
+    let is_checkout = |call: &Call| matches!(call, Call::Contents { files, .. } if files.len() >= BULK_FILES);
     chain.calls.iter().any(is_checkout) || bytes_saved(chain) >= BULK_BYTES
 }
 

@@ -294,7 +294,11 @@ impl Client {
 
     /// The operations that pass `filter`, by descending pack and without chunks, in pages from `before` on.
     pub fn log_pages(&self, filter: LogFilter, before: Option<LogCursor>) -> Stream<LogPage> {
-        self.pages_of_log(before, move |before, limit| Query::Log { filter: filter.clone(), before, limit })
+        self.pages_of_log(before, move |before, limit| Query::Log {
+            filter: filter.clone().into(),
+            before,
+            limit,
+        })
     }
 
     /// The operations on a file, across renames, children before parents.

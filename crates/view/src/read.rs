@@ -245,7 +245,10 @@ impl View {
         let mut items = Vec::new();
         for (file, ix) in self.files.by_id(self.changed_after(since.lower.min(snapshot.lower), scope)?, after)
         {
-            let (before, after) = (self.namespace.place(ix, since)?, self.namespace.place(ix, snapshot)?);
+            let after = self.namespace.place(ix, snapshot)?;
+            let has_stayed = self.files.get(ix).renamed <= since.lower.min(snapshot.lower)
+                && !self.namespace.paths.may_clash(ix);
+            let before = if has_stayed { after.clone() } else { self.namespace.place(ix, since)? };
             let within =
                 |entry: &Option<Entry>| entry.as_ref().is_some_and(|entry| entry.path.is_within(scope));
             if (within(&before) || within(&after))

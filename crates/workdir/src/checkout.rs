@@ -130,7 +130,7 @@ async fn fill(
     state.outer_ignores = outer_ignores(exact, &state.scopes).await?;
     let mut written: Vec<Written> = Vec::new();
     let batches = match earlier {
-        None => stream::iter(state.scopes.clone()).flat_map(|scope| exact.checkout(scope)).boxed(),
+        None => stream::iter(state.scopes.clone()).flat_map(|scope| exact.packed().checkout(scope)).boxed(),
         Some(earlier) => {
             let mut missing = Vec::new();
             for (file, entry, whole) in earlier.survey(exact, &tree).await? {
@@ -139,7 +139,7 @@ async fn fill(
                     None => missing.push((file, entry)),
                 }
             }
-            exact.fetch(missing)
+            exact.packed().fetch(missing)
         }
     };
     let goal =

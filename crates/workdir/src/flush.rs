@@ -5,11 +5,13 @@
 //! programs have written. So it is done only where they have written next to nothing.
 
 use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::{self, JoinHandle};
 
 use ogv_core::{RepoPath, Result};
+use rustix::fs::{AtFlags, DirEntry};
 
 use crate::linux;
 use crate::linux::IS_QUIET;
@@ -24,6 +26,28 @@ const SHARE: usize = 8;
 
 fn is_wholesale(files: usize) -> bool {
     files > FEW && *IS_QUIET
+}
+
+/// Works through `shares` on many more threads than there are cores.
+fn while_the_disk_works<T: Sync>(shares: &[T], each: impl Fn(&T) -> Result<()> + Sync) -> Result<()> {
+    let next = AtomicUsize::new(0);
+    let work = || std::iter::from_fn(|| shares.get(next.fetch_add(1, Ordering::Relaxed))).try_for_each(&each);
+    thread::scope(|scope| {
+        let others = Vec::from_iter((1..(shares.len() / 2).min(AT_ONCE)).map(|_| scope.spawn(work)));
+        others.into_iter().fold(work(), |all, other| all.and(joined(other.join())))
+    })
+}
+
+/// Removes what files it can from a directory. Where freed blocks are discarded, each waits for the disk as a flush does.
+pub fn remove_files(directory: &OwnedFd) {
+    let entries =
+        Vec::from_iter(rustix::fs::Dir::read_from(directory).into_iter().flatten().map_while(Result::ok));
+    let remove = |entry: &DirEntry| _ = rustix::fs::unlinkat(directory, entry.file_name(), AtFlags::empty());
+    let remove_all = |share: &&[DirEntry]| {
+        share.iter().for_each(remove);
+        Ok(())
+    };
+    while_the_disk_works(&Vec::from_iter(entries.chunks(SHARE)), remove_all).ok();
 }
 
 impl Tree {
@@ -45,15 +69,7 @@ impl Tree {
         let files =
             directories.iter().flat_map(|(path, names)| names.chunks(SHARE).map(move |names| (path, names)));
         let shares = Vec::from_iter(files.chain(directories.keys().map(|path| (path, &[][..]))));
-        let next = AtomicUsize::new(0);
-        let work = || {
-            let mut taken = std::iter::from_fn(|| shares.get(next.fetch_add(1, Ordering::Relaxed)));
-            taken.try_for_each(|(directory, names)| self.flush_in(directory, names))
-        };
-        thread::scope(|scope| {
-            let others = Vec::from_iter((1..(shares.len() / 2).min(AT_ONCE)).map(|_| scope.spawn(work)));
-            others.into_iter().fold(work(), |all, other| all.and(joined(other.join())))
-        })
+        while_the_disk_works(&shares, |(directory, names)| self.flush_in(directory, names))
     }
 
     fn flush_disk(&self) -> Result<()> {

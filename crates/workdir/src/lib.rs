@@ -172,7 +172,7 @@ impl WorkingCopy {
     }
 
     fn clear_staging(&self) -> Result<()> {
-        self.staging()?;
+        crate::flush::remove_files(&self.staging()?);
         fs::remove_dir_all(self.home.file("staged")).map_err(failed("remove", STAGING))
     }
 }

@@ -244,6 +244,7 @@ impl WorkingCopy {
         self.clear_staging()?;
         let (staging, total) = (self.staging()?, candidates.len());
         let mut arriving = exact
+            .packed()
             .fetch(candidates.values().filter_map(|each| Some((each.file, each.entry.clone()?))).collect());
         let mut verdicts = Vec::with_capacity(total);
         while let Some(batch) = arriving.try_next().await? {

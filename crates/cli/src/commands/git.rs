@@ -1,6 +1,6 @@
 //! `ogv git`: a history in, and commits out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
@@ -10,8 +10,9 @@ use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
 use ogv_client::{Client, Home};
 use ogv_core::RepoPath;
-use ogv_git::{Export, Exported, Git, Import, Imported, Mirror};
+use ogv_git::{Export, Exported, Git, Import, Imported, Mirror, Tagging, Tags};
 use serde_json::json;
+use tokio::time::Instant;
 
 use crate::context::Context;
 use crate::describe::count;
@@ -20,8 +21,6 @@ use crate::output::{Out, Safe, hint, progress, style, warn};
 
 /// How many paths of each kind are printed. `--json` has them all.
 const SHOWN: usize = 20;
-/// The least time between two rounds of `--follow`. Each flushes the disk.
-const PACE: Duration = Duration::from_millis(200);
 
 /// Bring in a Git history, or write the tree as a Git commit
 #[derive(clap::Args)]
@@ -61,6 +60,9 @@ enum Command {
         /// Keep the branch up to date until stopped, with a commit for each change
         #[arg(long, conflicts_with = "at")]
         follow: bool,
+        /// Write the tags too, but for those whose names Git has
+        #[arg(long)]
+        tags: bool,
         #[command(flatten)]
         cut: ReadArgs,
     },
@@ -74,9 +76,9 @@ enum Command {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     match args.command {
         Command::Import { repo, rev, tags } => import(cx, &Git::open(&repo)?, &rev, tags).await,
-        Command::Export { repo, branch, message, follow, cut } => {
+        Command::Export { repo, branch, message, follow, tags, cut } => {
             let to = Export { repository: &repo, branch: &branch, message: &message };
-            if follow { keep_up(cx, to, &cut).await } else { export(cx, &to, &cut).await }
+            if follow { keep_up(cx, to, &cut, tags).await } else { export(cx, &to, &cut, tags).await }
         }
         Command::At { commit } => {
             let (commit, token) = ogv_git::token_of(&cx.connect_latest().await?, &commit).await?;
@@ -135,12 +137,10 @@ async fn import(cx: &Context, git: &Git, revision: &str, tags: bool) -> Result<(
         "shallow": done.shallow,
         "lfs": done.lfs,
         "tags": done.tags,
-        "not_tagged": Vec::from_iter(done.not_tagged.iter().map(|(name, why)| json!({"name": name, "reason": why}))),
+        "not_tagged": reasons(&done.not_tagged),
     });
     cx.print(&value, |out| describe(out, &done, &signer))?;
-    for (name, why) in &done.not_tagged {
-        warn(&format!("the tag {name:?} was not made: {why}"));
-    }
+    warn_of_tags(&done.not_tagged);
     if done.lfs {
         warn(
             "files in Git LFS came in as their pointers; to have their contents, copy those into a working copy and land",
@@ -150,6 +150,14 @@ async fn import(cx: &Context, git: &Git, revision: &str, tags: bool) -> Result<(
         hint("see the sides with `ogv conflicts`, then run `ogv decide`");
     }
     Ok(())
+}
+
+fn warn_of_tags(refused: &BTreeMap<String, String>) {
+    refused.iter().for_each(|(name, why)| warn(&format!("the tag {name:?} was not made: {why}")));
+}
+
+fn reasons(refused: &BTreeMap<String, String>) -> serde_json::Value {
+    refused.iter().map(|(name, why)| json!({"name": name, "reason": why})).collect()
 }
 
 fn describe(out: &mut Out, done: &Imported, signer: &str) -> Result<()> {
@@ -197,11 +205,12 @@ fn list_files(out: &mut Out, done: &Imported) -> Result<()> {
     Ok(())
 }
 
-async fn export(cx: &Context, to: &Export<'_>, cut: &ReadArgs) -> Result<()> {
+async fn export(cx: &Context, to: &Export<'_>, cut: &ReadArgs, with_tags: bool) -> Result<()> {
     let client = cx.read_whole_tree(cut).await?.snapshot().await?;
     cx.require_main("git export")?;
     let done = ogv_git::export(&client, to, counting("Writing files")).await?;
-    print_exported(cx, to.branch, &done)?;
+    let tagging = if with_tags { Tags::default().write(&client, to).await? } else { Tagging::default() };
+    print_exported(cx, to.branch, &done, &tagging)?;
     if let Ok(Some(_)) = client.conflicted(RepoPath::default(), None).try_next().await {
         hint("this cut has open conflicts, and the commit lacks their held edits; see `ogv conflicts`");
     }
@@ -209,27 +218,48 @@ async fn export(cx: &Context, to: &Export<'_>, cut: &ReadArgs) -> Result<()> {
 }
 
 /// Only a failure of the first round ends it. What stops a later one may well be put right while it runs.
-async fn keep_up(cx: &Context, to: Export<'_>, cut: &ReadArgs) -> Result<()> {
-    let (client, branch, mut mirror) = (cx.read_everything(cut).await?, to.branch, Mirror::new(to));
+async fn keep_up(cx: &Context, to: Export<'_>, cut: &ReadArgs, with_tags: bool) -> Result<()> {
+    let (client, mut mirror) = (cx.read_everything(cut).await?, Mirror::new(to));
     cx.require_main("git export")?;
-    let done = mirror.catch_up(&client).await?;
-    print_exported(cx, branch, &done)?;
+    let (mut tags, mut owes_tags) = (Tags::default(), false);
+    let mut round = async |mirror: &mut Mirror<'_>, client: &Client| {
+        let done = mirror.catch_up(client).await?;
+        owes_tags |= with_tags && mirror.has_met_tags();
+        let tagging = if owes_tags {
+            tags.write(&client.at(done.token.clone()), &to).await?
+        } else {
+            Tagging::default()
+        };
+        owes_tags = false;
+        ogv_core::Result::<_>::Ok((done, tagging))
+    };
+    let mut began = Instant::now();
+    let (done, tagging) = round(&mut mirror, &client).await?;
+    print_exported(cx, to.branch, &done, &tagging)?;
     let (patient, mut seen, mut trouble) = (client.with_timeout(Duration::MAX), done.token, None);
     loop {
-        let (now, ()) = tokio::join!(patient.wait_past(seen.clone()), tokio::time::sleep(PACE));
-        if std::mem::replace(&mut seen, now?) == seen && trouble.is_none() {
+        // The newer its cut, the fewer files a round reads from the past.
+        tokio::time::sleep_until(began + mirror.pace()).await;
+        let now = patient.wait_past(seen.clone()).await?;
+        if std::mem::replace(&mut seen, now) == seen && trouble.is_none() {
             continue;
         }
-        match mirror.catch_up(&patient.at(seen.clone())).await {
-            Ok(done) if done.commits == 0 && done.rejected.is_empty() => trouble = None,
-            Ok(done) => trouble = print_exported(cx, branch, &done).map(|()| None)?,
+        began = Instant::now();
+        match round(&mut mirror, &patient.at(seen.clone())).await {
+            Ok((done, tagging))
+                if done.commits == 0 && done.rejected.is_empty() && tagging == Tagging::default() =>
+            {
+                trouble = None
+            }
+            Ok((done, tagging)) => trouble = print_exported(cx, to.branch, &done, &tagging).map(|()| None)?,
             Err(error) if trouble.as_ref() == Some(&error) => {}
             Err(error) => warn(&format!("the branch is falling behind: {}", trouble.insert(error))),
         }
     }
 }
 
-fn print_exported(cx: &Context, branch: &str, done: &Exported) -> Result<()> {
+fn print_exported(cx: &Context, branch: &str, done: &Exported, tagging: &Tagging) -> Result<()> {
+    warn_of_tags(&tagging.refused);
     for path in &done.false_blobs {
         warn(&format!("{path:?} is left out, as its bytes lack the size and hash that its author gave"));
     }
@@ -244,15 +274,21 @@ fn print_exported(cx: &Context, branch: &str, done: &Exported) -> Result<()> {
         "token": done.token.to_string(),
         "new": done.commits > 0,
         "commits": done.commits,
+        "tags": tagging.made,
+        "not_tagged": reasons(&tagging.refused),
         "rejected": Vec::from_iter(rejected),
         "false_blobs": Vec::from_iter(done.false_blobs.iter().map(ToString::to_string)),
     });
     cx.print(&value, |out| {
         let (commit, branch) = (out.palette.paint(style::ID, done.commit), Safe::new(branch));
-        Ok(match done.commits {
-            0 => writeln!(out, "The branch {branch} already has this tree, in {commit}"),
-            1 => writeln!(out, "Wrote {commit} to the branch {branch}"),
-            commits => writeln!(out, "Wrote {commits} commits to the branch {branch}, up to {commit}"),
+        match done.commits {
+            0 => write!(out, "The branch {branch} already has this tree, in {commit}"),
+            1 => write!(out, "Wrote {commit} to the branch {branch}"),
+            commits => write!(out, "Wrote {commits} commits to the branch {branch}, up to {commit}"),
+        }?;
+        Ok(match tagging.made.len() {
+            0 => writeln!(out),
+            made => writeln!(out, "; made {}", count(made, "tag")),
         }?)
     })
 }

@@ -155,7 +155,7 @@ async fn a_read_goes_straight_to_its_shard_in_the_clients_region() {
 #[tokio::test(start_paused = true)]
 async fn a_checkout_gets_a_connection_of_its_own_only_where_keys_share_one() {
     let (script, client) = Script::start().await;
-    let checkout = || Call::Contents { files: vec![FileId::default(); 100] };
+    let checkout = || Call::Contents { files: vec![FileId::default(); 100], packed: false };
     client.call(checkout()).await.unwrap();
     let other = client.cluster().client_for(SecretKey::from_seed([2; 32]), OpId::default());
     other.call(read_in(0)).await.unwrap();

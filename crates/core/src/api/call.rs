@@ -25,6 +25,8 @@ pub enum Call {
     /// The bytes of each file. Past a size it answers for a prefix of `files`, of at least one.
     Contents {
         files: Vec<FileId>,
+        /// The answer may be [`Reply::PackedContents`].
+        packed: bool,
     },
     /// The files within `scope`, then or now, that may differ between `since` and this cut, by ascending id.
     Changed {
@@ -181,7 +183,7 @@ impl Call {
             Save(_) => (Aim::Writer, Pace::Round),
             Latest | Acknowledged | Everything => (Aim::Any, Pace::Round),
             History { target, .. } => (target.aim(), Pace::Sweep),
-            Contents { files } => (first(files.first().map(|&file| Shard::of_file(file))), Pace::Sweep),
+            Contents { files, .. } => (first(files.first().map(|&file| Shard::of_file(file))), Pace::Sweep),
             Operations { ids } => (first(ids.first().map(|&op| Shard::of_op(op))), Pace::Sweep),
             Scan { stream, .. } | Packs { stream, .. } | StrandedPacks { stream, .. } => {
                 (Aim::Stream(*stream), Pace::Sweep)
@@ -230,6 +232,8 @@ pub enum Reply {
     Save(Vec<Result<Saved>>),
     List(Page<Listed>),
     Contents(Vec<Content>),
+    /// The same list, encoded, as one Zstandard frame.
+    PackedContents(bytes::Bytes),
     Changed(Page<Changed>),
     Conflicts(Page<Conflicted>),
     History(Page<Summary>),

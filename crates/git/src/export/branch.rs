@@ -36,7 +36,8 @@ impl Branch {
         let (Ok(name), false) = (FullName::try_from(format!("refs/heads/{branch}")), is_reserved) else {
             fail!(Invalid, "Git allows no branch named {branch:?}; choose another");
         };
-        let git = open_or_create(repository, &name)?;
+        let mut git = open_or_create(repository, &name)?;
+        git.repo.objects.enable_object_memory();
         if git.repo.git_dir_trust() != gix::sec::Trust::Full {
             fail!(
                 Forbidden, "{} belongs to another user, who could not change what you write there", repository.display();
@@ -54,16 +55,27 @@ impl Branch {
         self.name.shorten()
     }
 
-    /// Moves it on from its tip. `gix` syncs nothing, and a loss of power must not leave the branch empty.
+    /// Moves it on from its tip.
     pub fn advance(&self, commit: ObjectId, who: SignatureRef<'_>) -> Result<()> {
-        let (repo, name) = (&self.git.repo, &self.name);
+        self.set(&self.name, self.tip, commit, who)
+    }
+
+    /// Sets any reference of its repository. `gix` syncs nothing, and a loss of power must not leave one empty.
+    pub fn set(
+        &self,
+        name: &FullName,
+        old: Option<ObjectId>,
+        new: ObjectId,
+        who: SignatureRef<'_>,
+    ) -> Result<()> {
+        let (repo, kind) = (&self.git.repo, if *name == self.name { "branch" } else { "tag" });
         let unsaved = || format!("cannot write to {}", repo.path().display());
         let unmoved =
-            || format!("the branch {:?} is locked, or has moved meanwhile; export again", name.shorten());
+            || format!("the {kind} {:?} is locked, or has moved meanwhile; export again", name.shorten());
         let expected =
-            self.tip.map_or(PreviousValue::MustNotExist, |tip| PreviousValue::MustExistAndMatch(tip.into()));
-        let edit = RefEdit::update(name.clone(), commit, expected, "ogv git export");
-        let turn = self.take_turn(commit).explain(unsaved)?;
+            old.map_or(PreviousValue::MustNotExist, |old| PreviousValue::MustExistAndMatch(old.into()));
+        let edit = RefEdit::update(name.clone(), new, expected, "ogv git export");
+        let turn = self.take_turn(name, new).explain(unsaved)?;
         let lock = repo.common_dir().join(format!("{name}.lock"));
         let moved = repo.refs.transaction().prepare([edit], PATIENCE, PATIENCE).explain(unmoved).and_then(
             |prepared| {
@@ -79,7 +91,7 @@ impl Branch {
 
     /// Git's lock on a branch is a file, which stays if its process is killed. So this removes the one of an export
     /// that never ended its turn, unless it holds what no export would have put there.
-    fn take_turn(&self, commit: ObjectId) -> std::io::Result<File> {
+    fn take_turn(&self, name: &FullName, commit: ObjectId) -> std::io::Result<File> {
         let directory = self.git.repo.common_dir();
         let mut turn =
             File::options().read(true).write(true).create(true).truncate(false).open(directory.join(TURN))?;
@@ -94,7 +106,7 @@ impl Branch {
             }
         }
         turn.rewind().and_then(|()| turn.set_len(0))?;
-        write!(turn, "{commit} {}", self.name).and_then(|()| turn.sync_data()).map(|()| turn)
+        write!(turn, "{commit} {name}").and_then(|()| turn.sync_data()).map(|()| turn)
     }
 }
 

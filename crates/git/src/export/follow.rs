@@ -4,26 +4,28 @@
 //! touch different files.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use gix::ObjectId;
 use ogv_client::{Authors, CheckedOut, Client};
-use ogv_core::api::{Changed, Filter, OpKind, Summary, Target};
-use ogv_core::{Body, Code, FileId, RepoPath, Result, Signed, Token, Wanted};
+use ogv_core::api::{Changed, Content, OpKind, Summary, Target};
+use ogv_core::{Code, FileId, Result, Token, Wanted};
 use ogv_edit::diff_lines;
 
 use super::branch::Branch;
 use super::parents::Imports;
+use super::steps::{Backlog, Kind, Step, backlog};
 use super::trailers::{OP, OWN_EMAIL, trailers};
 use super::trees::{arrivals, changes_attributes};
 use super::{Export, Exported, Writer, signature};
-use crate::record::{self, Record};
+use crate::record;
 use crate::remote;
 
-/// Of more operations than this since the last export, the older ones become one commit.
-const MOST_OPERATIONS: usize = 100_000;
-/// More packs than this are taken several at a time, so that the branch can catch up.
-const MOST_STEPS: usize = 20_000;
+/// Each round flushes the disk.
+const PACE: Duration = Duration::from_millis(200);
+/// A file that changes several times within a round is read and stored once.
+const PACE_IN_A_RUSH: Duration = Duration::from_millis(1500);
 /// Steps whose files are being fetched.
 const AHEAD: usize = 32;
 /// A step with more files is not fetched ahead, and is one commit.
@@ -33,14 +35,8 @@ pub struct Mirror<'a> {
     to: Export<'a>,
     /// As of the last round.
     imports: Option<Imports>,
-}
-
-/// The operations between two cuts, oldest first.
-struct Step {
-    ops: Vec<Summary>,
-    cut: Token,
-    /// Whether it is an import of commits that the Git repository has.
-    is_import: bool,
+    was_rushed: bool,
+    has_tags: bool,
 }
 
 /// What a step did to some of its files, and the operations that did it.
@@ -52,7 +48,17 @@ struct Group<'s> {
 
 impl<'a> Mirror<'a> {
     pub fn new(to: Export<'a>) -> Self {
-        Self { to, imports: None }
+        Self { to, imports: None, was_rushed: false, has_tags: true }
+    }
+
+    /// The least time from the start of the last round to that of the next.
+    pub fn pace(&self) -> Duration {
+        if self.was_rushed { PACE_IN_A_RUSH } else { PACE }
+    }
+
+    /// Whether its rounds may have met a tag since this was last asked.
+    pub fn has_met_tags(&mut self) -> bool {
+        std::mem::take(&mut self.has_tags)
     }
 
     /// Adds commits for all that the client's cut has beyond the branch. A new branch gets the whole history.
@@ -64,8 +70,16 @@ impl<'a> Mirror<'a> {
         writer.cut = writer.cut.take().or(branch.tip.is_none().then_some(empty));
         let mut imports = self.imports.take().filter(|known| known.held.is_none());
         let mut credits = String::new();
+        self.has_tags |= writer.cut.is_none();
         if let Some(since) = writer.cut.clone() {
-            let steps = steps(exact, &branch, since.clone()).await?;
+            let ahead = OptionFuture::from(self.was_rushed.then(|| remote::changed(exact, &since)));
+            let (backlog, changed) =
+                futures::join!(backlog(exact, &branch.git, since.clone(), self.was_rushed), ahead);
+            let Backlog { steps, has_tags } = backlog?;
+            writer.trees.foreseen =
+                changed.transpose()?.map(|changed| ([since.clone(), exact.token()], changed));
+            self.was_rushed = steps.iter().any(|step| step.kind == Kind::Rush);
+            self.has_tags |= has_tags;
             if imports.is_none() {
                 imports = Some(Imports::find(&exact.at(since.clone()), &branch.git).await?);
             }
@@ -79,8 +93,11 @@ impl<'a> Mirror<'a> {
                 _ => {}
             }
             let rest = steps.iter().rev().take_while(|step| writer.cut.as_ref() != Some(&step.cut));
-            credits =
-                co_authors(&authors, rest.filter(|step| !step.is_import).flat_map(|step| &step.ops), "");
+            credits = co_authors(
+                &authors,
+                rest.filter(|step| step.kind != Kind::Import).flat_map(|step| &step.ops),
+                "",
+            );
         }
         if writer.cut != Some(exact.token())
             || writer.tip.is_none()
@@ -89,106 +106,10 @@ impl<'a> Mirror<'a> {
             let now = imports.insert(Imports::find(exact, &branch.git).await?);
             writer.commit_whole(exact, now, &credits, |_, _| ()).await?;
         }
+        imports.iter_mut().filter(|_| writer.commits > 0).for_each(|it| it.followed_by = writer.tip);
         self.imports = imports;
         writer.finish()
     }
-}
-
-/// The last one ends at the client's cut.
-async fn steps(exact: &Client, branch: &Branch, since: Token) -> Result<Vec<Step>> {
-    let log = exact.log_since(since.clone(), Filter::default()).take(MOST_OPERATIONS);
-    let mut ops: Vec<Summary> = log.try_collect().await?;
-    let is_cut_short = ops.len() == MOST_OPERATIONS;
-    ops.retain(|op| {
-        !matches!(
-            op.kind,
-            OpKind::Grant
-                | OpKind::Revoke
-                | OpKind::Tag
-                | OpKind::Chunk
-                | OpKind::Staged
-                | OpKind::Void
-                | OpKind::Branch
-                | OpKind::Protect
-        )
-    });
-    put_claims_at_their_steps(exact, &mut ops).await?;
-    let mut packs = BTreeMap::<_, Vec<Summary>>::new();
-    ops.into_iter().rev().for_each(|op| packs.entry(op.position).or_default().push(op));
-    // A pack's cut holds those of all the packs that it rests on, so their sizes put them in order.
-    let size = async |(position, ops)| {
-        let cut = exact.at(remote::token_at(exact, position)).cut().await?.0;
-        Result::<_>::Ok((cut.iter().map(|last| last.number).sum::<u64>(), position, ops))
-    };
-    let mut packs: Vec<_> = stream::iter(packs).map(size).buffered(4 * AHEAD).try_collect().await?;
-    packs.sort_by_key(|(size, position, _)| (*size, *position));
-
-    let (mut steps, mut cut, together) = (Vec::<Step>::new(), since, packs.len().div_ceil(MOST_STEPS));
-    for (number, (_, position, ops)) in packs.into_iter().enumerate() {
-        cut.packs.add(position);
-        let records = Vec::from_iter(ops.iter().filter_map(|op| Record::of(op.clone())));
-        let is_import = records.iter().any(|record| branch.git.has(record.commit));
-        // The tree's visits to tagged commits leave it as it was.
-        let ops = if records.iter().any(Record::is_visit) { Vec::new() } else { ops };
-        match steps.last_mut() {
-            Some(last)
-                if ops.is_empty() || last.is_import == is_import && (is_import || number % together > 0) =>
-            {
-                last.ops.extend(ops);
-                last.cut = cut.clone();
-            }
-            _ => steps.push(Step { ops, cut: cut.clone(), is_import }),
-        }
-    }
-    steps.first_mut().filter(|_| is_cut_short).into_iter().for_each(|first| first.ops.clear());
-    match steps.last_mut() {
-        Some(last) => last.cut = exact.token(),
-        None => steps.push(Step { ops: Vec::new(), cut: exact.token(), is_import: false }),
-    }
-    Ok(steps)
-}
-
-/// A claimed change enters the tree with the step that publishes it, which has no message or files, and may be a
-/// node's. So that step stands for the change, and the claim itself for nothing.
-async fn put_claims_at_their_steps(exact: &Client, ops: &mut Vec<Summary>) -> Result<()> {
-    // An operation that has its pack to itself gets whatever that changes, and a claim changes nothing.
-    let mut sizes = BTreeMap::<_, usize>::new();
-    ops.iter().for_each(|op| *sizes.entry(op.position).or_default() += 1);
-    let unclear = ops
-        .iter_mut()
-        .enumerate()
-        .filter(|(_, op)| op.kind == OpKind::Step || op.vouched.is_none() && sizes[&op.position] > 1);
-    let mut idle = BTreeSet::new();
-    for page in Vec::from_iter(unclear).chunks_mut(8 * AHEAD) {
-        let signed = exact.operations(&Vec::from_iter(page.iter().map(|(_, op)| op.id))).await?;
-        let (mut steps, mut claims) = (Vec::new(), Vec::new());
-        for ((at, op), (signed, _)) in page.iter_mut().zip(signed) {
-            match signed.op.body {
-                Body::Step { claim, step: ogv_core::Step::Publish } => {
-                    steps.push(op);
-                    claims.push(claim);
-                }
-                Body::Claim(_) | Body::Step { .. } | Body::Hold(_) => _ = idle.insert(*at),
-                _ => {}
-            }
-        }
-        let attempts = exact.operations(&claims).await?;
-        let changes =
-            Vec::from_iter(attempts.iter().map(|(it, _)| it.op.attempt().map_or(it.id, |it| it.change)));
-        for (step, (claim, _)) in steps.into_iter().zip(exact.operations(&changes).await?) {
-            let Signed { id, op, .. } = claim;
-            let Some(body) = op.claim() else { continue };
-            let files = if body.lists.is_empty() { op.files(id) } else { exact.extent_of(id).await?.1 };
-            let decides = body.first.is_none() && op.edits().iter().any(|edit| !edit.settles().is_empty());
-            step.kind = if decides { OpKind::Decision } else { OpKind::Publish };
-            (step.id, step.author, step.vouched) = (id, op.author, op.vouched.clone());
-            (step.message, step.labels) = (op.message.clone(), op.labels.clone());
-            step.files = files.into_iter().map(|file| (file, RepoPath::default())).collect();
-        }
-    }
-    let mut places = 0..;
-    ops.retain(|op| places.next().is_some_and(|at| !idle.contains(&at)) && op.kind != OpKind::Step);
-    Ok(())
 }
 
 impl Writer<'_> {
@@ -203,7 +124,7 @@ impl Writer<'_> {
         let starts = [&since].into_iter().chain(steps.iter().map(|step| &step.cut));
         let fetch = async |(step, start): (&Step, &Token)| {
             let exact = client.at(step.cut.clone());
-            if step.is_import {
+            if step.kind != Kind::Changes {
                 return Ok((Vec::new(), None));
             }
             let changed = remote::changed(&exact, start).await?;
@@ -216,11 +137,15 @@ impl Writer<'_> {
         for step in steps {
             let (changed, files) = fetched.try_next().await?.expect("each step is fetched");
             let exact = &client.at(step.cut.clone());
-            if step.is_import {
+            // A rush may have the oldest operations, of which only some were kept.
+            if step.kind == Kind::Import
+                || step.kind == Kind::Rush && step.ops.iter().any(|op| op.vouched.is_some())
+            {
                 *imports = Imports::find(exact, self.git()).await?;
             }
-            if step.is_import || step.ops.is_empty() && !changed.is_empty() {
-                self.commit_whole(exact, imports, "", |_, _| ()).await?;
+            if step.kind != Kind::Changes || step.ops.is_empty() && !changed.is_empty() {
+                let credits = co_authors(authors, step.ops.iter().filter(|_| step.kind == Kind::Rush), "");
+                self.commit_whole(exact, imports, &credits, |_, _| ()).await?;
             } else if !changed.is_empty() {
                 self.commit_step(exact, authors, imports, groups(&step.ops, changed, files.is_some()), files)
                     .await?;
@@ -253,7 +178,7 @@ impl Writer<'_> {
                 }
             };
             if next != tree {
-                made.push((self.describe(exact, authors, &group, tree).await?, next));
+                made.push((self.describe(exact, authors, &group).await?, next));
             }
             tree = next;
         }
@@ -271,17 +196,15 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// The author, and the message up to its last trailers. `before` is the tree that the group changes.
+    /// The author, and the message up to its last trailers.
     async fn describe(
         &self,
         exact: &Client,
         authors: &Authors,
         group: &Group<'_>,
-        before: ObjectId,
     ) -> Result<(gix::actor::Signature, String)> {
         let last = *group.ops.last().expect("a group has an operation");
-        let writer =
-            if last.kind == OpKind::Decision { self.main_writer(exact, group, before).await? } else { None };
+        let writer = if last.kind == OpKind::Decision { self.main_writer(exact, group).await? } else { None };
         let author = writer.unwrap_or_else(|| name(authors, last));
         let mut messages =
             Vec::from_iter(group.ops.iter().rev().map(|op| op.message.trim()).filter(|it| !it.is_empty()));
@@ -297,18 +220,15 @@ impl Writer<'_> {
     }
 
     /// Who wrote most of the lines that a decision brings in. Git's blame will give all of them to one author.
-    async fn main_writer(
-        &self,
-        exact: &Client,
-        group: &Group<'_>,
-        before: ObjectId,
-    ) -> Result<Option<String>> {
+    async fn main_writer(&self, exact: &Client, group: &Group<'_>) -> Result<Option<String>> {
         let mut lines = BTreeMap::<_, usize>::new();
         for changed in group.changed.iter().filter(|it| it.after.is_some()) {
             let view = exact.read(Target::File(changed.file), Wanted::default()).await?;
-            let old =
-                changed.before.as_ref().map(|old| self.git().find(before, &old.path)).transpose()?.flatten();
-            let old = old.map(|old| self.git().blob(old.blob)).transpose()?.unwrap_or_default();
+            let old = match self.cut.clone().filter(|_| changed.before.is_some()) {
+                Some(before) => exact.at(before).contents(&[changed.file]).await?.pop(),
+                None => None,
+            };
+            let old = if let Some(Content::Text(text)) = old { text } else { Default::default() };
             let writers = Vec::from_iter(view.authors(&view.lines));
             for line in diff_lines(&old, &view.lines.text).into_iter().flat_map(|change| change.after) {
                 *lines.entry((writers[line].author, writers[line].vouched.clone())).or_default() += 1;

@@ -5,9 +5,13 @@ mod branch;
 mod follow;
 mod fsck;
 mod objects;
+mod pack;
 mod parents;
+mod steps;
+mod tags;
 pub(crate) mod trailers;
 mod trees;
+mod upkeep;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -22,11 +26,13 @@ use ogv_core::{Error, RepoPath, Result, Token};
 use self::branch::Branch;
 pub use self::follow::Mirror;
 use self::parents::Imports;
+pub use self::tags::{Tagging, Tags};
 use self::trailers::{LAST_OP, OWN_EMAIL, exported_cut, trailers};
 use self::trees::Trees;
-use crate::source::{Explain, Git};
+use crate::source::Git;
 
 /// What to export, and where to.
+#[derive(Clone, Copy)]
 pub struct Export<'a> {
     /// A Git repository. A bare one is made if there is nothing at this path.
     pub repository: &'a Path,
@@ -94,7 +100,7 @@ impl<'a> Writer<'a> {
             exporter,
             tip: branch.tip,
             cut,
-            trees: Trees::new(&branch.git, branch.tip),
+            trees: Trees::new(&branch.git, branch.tip)?,
             commits: 0,
         })
     }
@@ -116,14 +122,25 @@ impl<'a> Writer<'a> {
             self.cut.as_ref().map(|cut| self.git().tree(self.tip).map(|tree| (tree, cut))).transpose()?;
         let tree = self.trees.write_cut(client, start, imports.base, progress).await?;
         if parents != Vec::from_iter(self.tip) || parents.is_empty() || self.git().tree(self.tip)? != tree {
-            let last = client.log(Filter::default()).try_next().await?;
-            let last = String::from_iter(last.map(|op| format!("{LAST_OP}{}\n", op.id)));
-            let message =
-                format!("{}\n\n{credits}{last}{}", self.message.trim_end(), trailers(client, tree, true));
-            self.commit(&self.exporter.clone(), &message, tree, parents)?;
+            self.commit_cut(client, credits, tree, parents).await?;
         }
         self.cut = Some(client.token());
         Ok(())
+    }
+
+    /// `tree` is that of the client's cut.
+    async fn commit_cut(
+        &mut self,
+        client: &Client,
+        credits: &str,
+        tree: ObjectId,
+        parents: Vec<ObjectId>,
+    ) -> Result<()> {
+        let last = client.log(Filter::default()).try_next().await?;
+        let last = String::from_iter(last.map(|op| format!("{LAST_OP}{}\n", op.id)));
+        let message =
+            format!("{}\n\n{credits}{last}{}", self.message.trim_end(), trailers(client, tree, true));
+        self.commit(&self.exporter.clone(), &message, tree, parents)
     }
 
     fn commit(
@@ -133,12 +150,16 @@ impl<'a> Writer<'a> {
         tree: ObjectId,
         parents: Vec<ObjectId>,
     ) -> Result<()> {
-        let (repo, mut times) = (&self.git().repo, <[_; 2]>::default());
-        let [first, second] = &mut times;
-        let (committer, author) = (self.exporter.to_ref(first), author.to_ref(second));
-        let commit = repo.new_commit_as(committer, author, message.replace('\0', " "), tree, parents);
-        let commit = commit.explain(|| format!("cannot write to {}", repo.path().display()))?.id;
-        self.trees.objects.note(commit);
+        let commit = gix::objs::Commit {
+            tree,
+            parents: parents.into(),
+            author: author.clone(),
+            committer: self.exporter.clone(),
+            encoding: None,
+            message: message.replace('\0', " ").into(),
+            extra_headers: Vec::new(),
+        };
+        let commit = self.trees.objects.write(&self.git().repo, &commit)?;
         (self.tip, self.commits) = (Some(commit), self.commits + 1);
         Ok(())
     }
@@ -146,8 +167,8 @@ impl<'a> Writer<'a> {
     fn finish(self) -> Result<Exported> {
         let (commit, token) = self.tip.zip(self.cut).expect("a cut was written");
         if self.commits > 0 {
-            self.trees.objects.flush()?;
-            self.branch.advance(commit, self.exporter.to_ref(&mut Default::default()))?;
+            let advance = || self.branch.advance(commit, self.exporter.to_ref(&mut Default::default()));
+            self.trees.objects.publish(&self.branch.git.repo, advance)?;
         }
         Ok(Exported {
             commit,

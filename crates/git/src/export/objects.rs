@@ -1,57 +1,108 @@
-//! Writes Git's objects, and gets them onto the disk. `gix` syncs nothing, and a loss of power must not leave a
-//! branch that points at torn objects.
+//! Writes Git's objects into packs, and gets them onto the disk. A loss of power must not leave a branch that points
+//! at torn objects.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Read, Seek};
+use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 
 use gix::ObjectId;
-use gix::objs::{Kind, Write as _};
+use gix::objs::{Kind, Write as _, WriteTo};
 use ogv_core::Result;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
-use tempfile::NamedTempFile;
 
+use super::pack::{self, Pack, scratch_in};
+use super::upkeep;
 use crate::source::Explain;
+
+/// A pack ends once so much of it is in memory too.
+const READABLE_BYTES: usize = 256 << 20;
 
 pub struct Objects {
     directory: PathBuf,
+    packs: PathBuf,
     lfs: PathBuf,
-    /// The files of this export's objects. One that a killed export wrote may not be on the disk either.
-    files: Mutex<BTreeSet<PathBuf>>,
+    hash: gix::hash::Kind,
+    /// The directory of packs. Exports that are writing share a lock on it.
+    lock: File,
+    written: Mutex<Written>,
+}
+
+#[derive(Default)]
+struct Written {
+    open: Option<Pack>,
+    readable_bytes: usize,
+    /// Of the packs that have ended.
+    keeps: Vec<PathBuf>,
+    lfs_files: Vec<PathBuf>,
 }
 
 impl Objects {
-    pub fn of(repo: &gix::Repository) -> Self {
-        let (directory, lfs) =
-            (repo.objects.store_ref().path().into(), repo.common_dir().join("lfs/objects"));
-        Self { directory, lfs, files: Mutex::default() }
+    pub fn of(repo: &gix::Repository) -> Result<Self> {
+        let directory = PathBuf::from(repo.objects.store_ref().path());
+        let (packs, lfs) = (directory.join("pack"), repo.common_dir().join("lfs/objects"));
+        let lock = fs::create_dir_all(&packs).and_then(|()| File::open(&packs));
+        let lock = lock.explain(|| format!("cannot write to {}", packs.display()))?;
+        // On a disk that cannot lock a directory, nobody tidies it either.
+        lock.lock_shared().ok();
+        Ok(Self { directory, packs, lfs, hash: repo.object_hash(), lock, written: Mutex::default() })
     }
 
     fn failed(&self) -> impl FnOnce() -> String {
         || format!("cannot write to {}", self.directory.display())
     }
 
-    fn loose(&self, id: ObjectId) -> PathBuf {
+    /// A loose object does not count, as a loss of power may have torn it.
+    fn is_packed(&self, repo: &gix::Repository, id: ObjectId) -> bool {
         let hex = id.to_string();
-        self.directory.join(&hex[..2]).join(&hex[2..])
+        repo.objects.contains_for_write(&id) && !self.directory.join(&hex[..2]).join(&hex[2..]).exists()
     }
 
-    /// For an object that something else has written.
-    pub fn note(&self, id: ObjectId) {
-        self.files.lock().insert(self.loose(id));
-    }
-
-    pub fn write_blob(&self, repo: &gix::Repository, bytes: &[u8]) -> Result<ObjectId> {
-        let id = gix::objs::compute_hash(repo.object_hash(), Kind::Blob, bytes).explain(self.failed())?;
-        // An export that lost its power may have left a torn object, which would pass for this one.
-        if self.loose(id).exists() && !repo.find_blob(id).is_ok_and(|found| found.data == bytes) {
-            fs::remove_file(self.loose(id)).explain(self.failed())?;
+    fn add(&self, id: ObjectId, entry: impl BufRead) -> io::Result<()> {
+        match &mut self.written.lock().open {
+            Some(pack) => pack.add(id, entry),
+            none => none.insert(Pack::begin(&self.packs)?).add(id, entry),
         }
-        self.note(id);
-        Ok(repo.write_blob(bytes).explain(self.failed())?.detach())
+    }
+
+    fn write_bytes(&self, repo: &gix::Repository, kind: Kind, bytes: &[u8]) -> Result<ObjectId> {
+        let id = gix::objs::compute_hash(self.hash, kind, bytes).explain(self.failed())?;
+        if !self.is_packed(repo, id) {
+            let mut entry = Vec::with_capacity(bytes.len() / 2);
+            pack::encode(kind, bytes.len() as u64, bytes, &mut entry)?;
+            self.add(id, &entry[..]).explain(self.failed())?;
+        }
+        Ok(id)
+    }
+
+    /// It cannot be read until its pack has ended.
+    pub fn write_blob(&self, repo: &gix::Repository, bytes: &[u8]) -> Result<ObjectId> {
+        self.write_bytes(repo, Kind::Blob, bytes)
+    }
+
+    /// It can be read at once through `repo`, which must keep objects in memory.
+    pub fn write(&self, repo: &gix::Repository, object: &impl WriteTo) -> Result<ObjectId> {
+        let mut bytes = Vec::new();
+        object.write_to(&mut bytes)?;
+        let id = self.write_bytes(repo, object.kind(), &bytes)?;
+        repo.objects.write_buf_with_known_id(object.kind(), &bytes, id).explain(self.failed())?;
+        self.written.lock().readable_bytes += bytes.len();
+        if self.written.lock().readable_bytes > READABLE_BYTES {
+            self.end_pack(repo)?;
+        }
+        Ok(id)
+    }
+
+    fn end_pack(&self, repo: &gix::Repository) -> Result<()> {
+        let written = &mut *self.written.lock();
+        if let Some(pack) = written.open.take() {
+            written.keeps.push(pack.finish(&self.packs, self.hash).explain(self.failed())?);
+        }
+        repo.objects.reset_object_memory();
+        written.readable_bytes = 0;
+        Ok(())
     }
 
     /// For content that is too large to hold.
@@ -71,11 +122,13 @@ impl Objects {
         hasher.try_finalize().explain(self.failed())
     }
 
-    /// Takes the place of any loose copy, torn or not.
-    pub fn write_file(&self, repo: &gix::Repository, mut file: &File, size: u64, id: ObjectId) -> Result<()> {
-        if self.loose(id).exists() || !repo.has_object(id).unwrap_or(false) {
-            repo.objects.write_stream(Kind::Blob, size, &mut file).explain(self.failed())?;
-            self.note(id);
+    pub fn write_file(&self, repo: &gix::Repository, file: &File, size: u64, id: ObjectId) -> Result<()> {
+        if !self.is_packed(repo, id) {
+            let mut entry = self.scratch()?;
+            pack::encode(Kind::Blob, size, file, &entry)
+                .and_then(|()| entry.rewind())
+                .explain(self.failed())?;
+            self.add(id, BufReader::new(entry)).explain(self.failed())?;
         }
         Ok(())
     }
@@ -95,32 +148,27 @@ impl Objects {
             let directory = self.lfs.join(&hex[..2]).join(&hex[2..4]);
             fs::create_dir_all(&directory)?;
             file.persist(directory.join(&hex))?;
-            self.files.lock().insert(directory.join(&hex));
+            self.written.lock().lfs_files.push(directory.join(&hex));
             io::Result::Ok(crate::lfs::pointer(&hex, size))
         };
         write().explain(|| format!("cannot write to {}", self.lfs.display()))
     }
 
-    pub fn flush(&self) -> Result<()> {
-        let files = self.files.lock();
-        let is_ours = |above: &&Path| above.starts_with(&self.directory) || above.starts_with(&self.lfs);
-        let directories =
-            BTreeSet::from_iter(files.iter().flat_map(|file| file.ancestors().skip(1).take_while(is_ours)));
-        // An object that is packed already has no file of its own.
-        files
-            .par_iter()
-            .filter(|file| file.exists())
-            .try_for_each(|file| flush(file))
-            .explain(self.failed())?;
-        directories.into_par_iter().filter(|it| it.exists()).try_for_each(flush).explain(self.failed())
+    /// Runs `refer`, which makes references lead to these objects, once they are all on the disk.
+    pub fn publish(&self, repo: &gix::Repository, refer: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.end_pack(repo)?;
+        let Written { keeps, lfs_files, .. } = std::mem::take(&mut *self.written.lock());
+        let paths =
+            lfs_files.iter().flat_map(|file| file.ancestors().take_while(|it| it.starts_with(&self.lfs)));
+        BTreeSet::from_iter(paths).into_par_iter().try_for_each(flush).explain(self.failed())?;
+        let referred = refer();
+        // The rest may fail beside `git gc`, and the next export makes up for it.
+        keeps.iter().for_each(|keep| _ = fs::remove_file(keep));
+        if self.lock.unlock().is_ok() && self.lock.try_lock().is_ok() {
+            upkeep::tidy(&self.packs, self.hash).ok();
+        }
+        referred
     }
-}
-
-/// As readable as the user's other files.
-fn scratch_in(directory: &Path) -> io::Result<NamedTempFile> {
-    tempfile::Builder::new()
-        .permissions(std::os::unix::fs::PermissionsExt::from_mode(0o666))
-        .tempfile_in(directory)
 }
 
 pub fn flush(path: &Path) -> io::Result<()> {

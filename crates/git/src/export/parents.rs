@@ -23,22 +23,28 @@ pub struct Imports {
     pub base: Option<ObjectId>,
     /// The first with a held edit, and that edit's file.
     pub held: Option<(ObjectId, RepoPath)>,
+    /// A commit that was exported on top of these. To follow it takes no walk through the history.
+    pub followed_by: Option<ObjectId>,
 }
 
 impl Imports {
     pub async fn find(exact: &Client, git: &Git) -> Result<Self> {
-        let last = record::progress(exact).await?.last.map(|last| last.commit).filter(|&id| git.has(id));
+        let last =
+            record::last_before(exact, u64::MAX).await?.map(|last| last.commit).filter(|&id| git.has(id));
         let Some((number, commit, path)) = (if last.is_some() { first_held(exact).await? } else { None })
         else {
-            return Ok(Self { last, base: last, held: None });
+            return Ok(Self { last, base: last, ..Self::default() });
         };
         let base = record::last_before(exact, number).await?.map(|record| record.commit);
-        Ok(Self { last, base: base.filter(|&id| git.has(id)), held: Some((commit, path)) })
+        Ok(Self { last, base: base.filter(|&id| git.has(id)), held: Some((commit, path)), followed_by: None })
     }
 
     /// For a commit that is to follow `tip`.
     pub fn parents(&self, branch: &Branch, repository: OpId, tip: Option<ObjectId>) -> Result<Vec<ObjectId>> {
         let (git, Some(tip)) = (&branch.git, tip) else { return Ok(Vec::from_iter(self.base)) };
+        if self.followed_by == Some(tip) {
+            return Ok(vec![tip]);
+        }
         let descends = |new: Option<ObjectId>, old: Option<ObjectId>| match new.zip(old) {
             Some((new, old)) if git.has(old) => git.is_ancestor(old, new),
             _ => Ok(false),

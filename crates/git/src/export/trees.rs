@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use gix::ObjectId;
 use gix::bstr::ByteSlice;
 use gix::objs::Kind;
-use gix::objs::tree::EntryKind;
+use gix::objs::tree::{Editor, EntryKind};
 use ogv_client::{CheckedOut, Client};
 use ogv_core::api::{Changed, Content};
 use ogv_core::{Blob, Code, Entry, Error, FileId, Mode, RepoPath, Result, Token, fail};
@@ -20,20 +20,26 @@ use super::objects::Objects;
 use crate::source::{self, Explain, Git, Version};
 use crate::{lfs, remote};
 
-/// Loose objects are all made in one directory, and more threads only spin on its lock.
-const WRITERS: usize = 4;
+/// Fewer are not worth handing over.
+const FILES_PER_THREAD: usize = 16;
 
 pub struct Trees<'a> {
     git: &'a Git,
     /// The branch's, before this export.
     tip: Option<ObjectId>,
     pub objects: Objects,
+    /// For the threads that write blobs.
+    shared: gix::ThreadSafeRepository,
+    /// Those that it has written, which cannot be read from Git yet.
+    attribute_blobs: BTreeMap<ObjectId, Bytes>,
     /// How many files it has written.
     pub files: usize,
     /// The files that it has left out, as their bytes are not what their authors said.
     pub false_blobs: BTreeSet<RepoPath>,
     /// The files that Git would reject, and why. Each stays as the last tree has it.
     pub rejected: BTreeMap<RepoPath, Error>,
+    /// What differs between two cuts, if that was asked ahead.
+    pub foreseen: Option<([Token; 2], Vec<Changed>)>,
     /// The last tree that it has written.
     last: Option<ObjectId>,
 }
@@ -64,16 +70,19 @@ pub fn arrivals(changed: &[Changed]) -> Vec<(FileId, Entry)> {
 }
 
 impl<'a> Trees<'a> {
-    pub fn new(git: &'a Git, tip: Option<ObjectId>) -> Self {
-        Self {
+    pub fn new(git: &'a Git, tip: Option<ObjectId>) -> Result<Self> {
+        Ok(Self {
             git,
             tip,
-            objects: Objects::of(&git.repo),
+            objects: Objects::of(&git.repo)?,
+            shared: git.repo.clone().into_sync(),
+            attribute_blobs: BTreeMap::new(),
             files: 0,
             false_blobs: BTreeSet::new(),
             rejected: BTreeMap::new(),
+            foreseen: None,
             last: None,
-        }
+        })
     }
 
     /// The tree of the client's cut. Given an earlier cut with its tree, it reads only what has changed.
@@ -85,6 +94,12 @@ impl<'a> Trees<'a> {
         mut progress: impl FnMut(u64, u64),
     ) -> Result<ObjectId> {
         let changed = match earlier {
+            Some((tree, cut))
+                if let Some((_, changed)) =
+                    self.foreseen.take_if(|(cuts, _)| *cuts == [cut.clone(), exact.token()]) =>
+            {
+                Some((tree, changed))
+            }
             Some((tree, cut)) => Some((tree, remote::changed(exact, cut).await?)),
             None => None,
         };
@@ -159,13 +174,6 @@ impl<'a> Trees<'a> {
             Some(model) => self.with_what_was_left_out(tree, model)?,
             None => tree,
         };
-        // This also reads the new trees back, in case one was there already, and torn.
-        self.git
-            .changes(making.start, tree)?
-            .trees
-            .into_iter()
-            .chain([tree])
-            .for_each(|id| self.objects.note(id));
         self.last = Some(tree);
         Ok(tree)
     }
@@ -198,14 +206,16 @@ impl<'a> Trees<'a> {
         added: Vec<(RepoPath, EntryKind, ObjectId)>,
     ) -> Result<ObjectId> {
         let failed = || format!("cannot write a tree to {}", self.git.repo.path().display());
-        let mut editor = self.git.repo.edit_tree(tree).explain(failed)?;
+        let repo = &self.git.repo;
+        let root = repo.find_tree(tree).explain(failed)?.decode().explain(failed)?.into();
+        let mut editor = Editor::new(root, &repo.objects, repo.object_hash());
         for path in removed {
-            editor.remove(path.0.as_bstr()).explain(failed)?;
+            editor.remove(path.0.split_str("/")).explain(failed)?;
         }
         for (path, kind, id) in added {
-            editor.upsert(path.0.as_bstr(), kind, id).explain(failed)?;
+            editor.upsert(path.0.split_str("/"), kind, id).explain(failed)?;
         }
-        Ok(editor.write().explain(failed)?.detach())
+        editor.write(|tree| self.objects.write(repo, tree))
     }
 
     async fn write_blobs(
@@ -219,7 +229,12 @@ impl<'a> Trees<'a> {
             .find(making.start, path)?
             .filter(|it| is_attributes(&it.entry))
         {
-            Some(file) => self.git.blob(file.blob).map(Some),
+            Some(file) => self
+                .attribute_blobs
+                .get(&file.blob)
+                .cloned()
+                .map_or_else(|| self.git.blob(file.blob), Ok)
+                .map(Some),
             None => Ok(making.attribute_files.get(path).cloned()),
         };
         let (mut texts, mut blobs) = (Vec::new(), Vec::new());
@@ -237,18 +252,22 @@ impl<'a> Trees<'a> {
                             making.removed.push(entry.path.clone());
                             self.false_blobs.insert(entry.path.clone());
                         }
-                        id => blobs.push((entry, id)),
+                        id => blobs.push((entry, id, Bytes::new())),
                     }
                 }
             }
         }
-        let (shared, objects, imported) = (self.git.repo.clone().into_sync(), &self.objects, making.imported);
-        let texts = texts.par_iter().with_min_len(texts.len().div_ceil(WRITERS)).map_init(
+        let (shared, objects, imported) = (&self.shared, &self.objects, making.imported);
+        let written = texts.par_iter().with_min_len(FILES_PER_THREAD).map_init(
             || shared.to_thread_local(),
-            |repo, (entry, rule, text)| (*entry, write(objects, repo, imported, entry, rule, text)),
+            |repo, (entry, rule, text)| {
+                (*entry, write(objects, repo, imported, entry, rule, text), Bytes::clone(text))
+            },
         );
-        blobs.par_extend(texts);
-        for (entry, blob) in blobs {
+        blobs.par_extend(written);
+        for (entry, blob, text) in blobs {
+            self.attribute_blobs
+                .extend(blob.as_ref().ok().filter(|_| is_attributes(entry)).map(|id| (*id, text)));
             match blob {
                 Err(cause) if cause.code == Code::Invalid => {
                     let last = self.last.map_or_else(|| self.git.tree(self.tip), Ok)?;

@@ -134,14 +134,9 @@ async fn an_object_that_a_loss_of_power_left_empty_is_never_built_on() {
         let file = world.repo.path().join("objects").join(&hex[..2]).join(&hex[2..]);
         std::fs::remove_file(&file).unwrap();
         std::fs::write(&file, "").unwrap();
-        file
     };
-    let torn_tree = tear(world.write_tree(&tree(&[("f", "a b")])));
+    tear(world.write_tree(&tree(&[("f", "a b")])));
     tear(world.repo.write_blob("a\nb\n").unwrap().detach());
-    assert!(export(&world, &world.client).await.unwrap_err().message.contains("git fsck"));
-    assert!(world.git().resolve("out").is_err());
-
-    std::fs::remove_file(torn_tree).unwrap();
     let done = export(&world, &world.client).await.unwrap();
     assert_eq!(world.git_tree(done.commit), tree(&[("d/f", "a b")]));
 }

@@ -3,6 +3,7 @@
 mod beside;
 mod export;
 mod history;
+mod mirror;
 mod paths;
 mod random;
 mod world;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ogv_core::api::{self, Answer, Call, FILES_PER_READ, Page, Reply, Request, Response, Whose};
-use ogv_core::{OpId, Result, Token, fail};
+use ogv_core::{OpId, Result, Token, codec, fail};
 use ogv_view::{Located, Snapshot, Sought, Standing, View};
 
 use crate::query::Query;
@@ -67,7 +67,7 @@ impl Query {
             Set(op) => Answer::Set(self.set(op, &token).await?),
             Log { filter, before, limit } => {
                 filter.since.iter().try_for_each(|since| self.check_token(since))?;
-                Answer::Log(self.log(&live, filter, before, limit, &snapshot).await?)
+                Answer::Log(self.log(&live, *filter, before, limit, &snapshot).await?)
             }
             FileLog { target, before, limit } => {
                 let owner = self.view_for(live, request, &target).await?;
@@ -157,7 +157,16 @@ impl Query {
                         .await?,
                 )
             }
-            Call::Contents { files } => Reply::Contents(self.contents(&files, snapshot).await?),
+            Call::Contents { files, packed: false } => {
+                Reply::Contents(self.contents(&files, snapshot).await?)
+            }
+            Call::Contents { files, packed: true } => {
+                let plain = codec::encode(&self.contents(&files, snapshot).await?);
+                let _held = live.charge(plain.len());
+                Reply::PackedContents(
+                    live.gently(move |_| Ok(zstd::bulk::compress(&plain, 1)?)).await?.into(),
+                )
+            }
             Call::Changed { since, scope, after, limit } => {
                 self.check_token(&since)?;
                 Reply::Changed(self.changed(since, scope, after, limit, snapshot).await?)

@@ -103,6 +103,9 @@ fn passing(
         return Ok(None);
     }
     let mut summary = summary(&signed, position);
+    if filter.skips_paths && filter.scope.is_none() {
+        return Ok(Some(summary));
+    }
     let is_within =
         name_files(view, &mut summary, filter.scope.as_ref().unwrap_or(&RepoPath::default()), snapshot)?;
     Ok((is_within
@@ -178,6 +181,7 @@ pub(super) fn summary(signed: &Signed, position: Position) -> Summary {
         message: op.message.clone(),
         labels: op.labels.clone(),
         kind,
+        is_claimed: op.is_claimed(),
         files: op.files(signed.id).into_iter().map(|file| (file, RepoPath::default())).collect(),
     }
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ogv_core::api::{By, LogCursor, LogFilter, LogPage, Phrases, Summary, Target};
+use futures::future::OptionFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use ogv_core::api::{By, COMMIT_LABEL, LogCursor, LogFilter, LogPage, Phrases, Summary, Target};
 use ogv_core::{OpId, Position, RepoPath, Result, Shard, ShardSet, Signed, Token, fail};
 use ogv_view::{Found, Located, Snapshot, Standing};
 
@@ -15,18 +17,30 @@ use crate::query::bounds::{Filling, in_order, page};
 use crate::query::history::{as_edits, name_files, summary, summary_bytes};
 use crate::query::operations::OPERATIONS_PER_CALL;
 use crate::query::picking::Picker;
+use crate::scheduler::Work;
 use crate::views::LiveView;
+use crate::work::sized;
 
 /// A page of a file's history first reads this many more patches than it needs, as some are repeats.
 const SPARE_PATCHES: usize = 32;
+/// A search for phrases looks at so many operations for each that a page may have.
+const SIFTED_FOR_EACH: usize = 8;
+/// A store summarises a page in slices of so many operations, some of them at once.
+const SLICE: usize = 128;
+const SLICES_AT_ONCE: usize = 8;
+/// A slice is worked on whenever its operations keep so much of their packs in memory.
+const HELD_BYTES: usize = 1 << 20;
 
 /// Whether an operation passes all of a filter but its scope and its phrases.
-fn passes(summary: &Summary, LogFilter { by, labels, stamps, .. }: &LogFilter) -> bool {
+fn passes(summary: &Summary, LogFilter { by, labels, stamps, commit, .. }: &LogFilter) -> bool {
     let is_by = |By { grants, vouched }: &By| {
         grants.contains(&summary.author) || vouched.is_some() && *vouched == summary.vouched
     };
     by.as_ref().is_none_or(is_by)
         && stamps.as_ref().is_none_or(|stamps| stamps.contains(&summary.stamp))
+        && commit
+            .as_ref()
+            .is_none_or(|start| summary.labels.get(COMMIT_LABEL).is_some_and(|id| id.starts_with(&**start)))
         && labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
 }
 
@@ -34,7 +48,7 @@ fn passes(summary: &Summary, LogFilter { by, labels, stamps, .. }: &LogFilter) -
 fn summary_if(op: Bytes, position: Position, phrases: &Option<Phrases>) -> Result<Option<Summary>> {
     // Working out its id hashes every line, which costs many times more than all the rest.
     if let Some(phrases) = phrases
-        && !phrases.any_in(&Signed::decode_known(op.clone(), Some(OpId::default()))?.op.message)
+        && !phrases.any_in(&Signed::message_in(&op)?)
     {
         return Ok(None);
     }
@@ -55,6 +69,7 @@ impl Query {
         snapshot: &Snapshot,
     ) -> Result<LogPage> {
         let (limit, token) = (page(limit).min(OPERATIONS_PER_CALL), &*snapshot.token);
+        let limit = if filter.phrases.is_some() { SIFTED_FOR_EACH * limit } else { limit };
         let ask = |shards| Ask::Search { filter: filter.clone(), shards, before, limit: limit as u32 };
         let parts: Vec<Found> = self.ask_across(Shard::all().collect(), token, SLOW_HEDGE_DELAY, ask).await?;
         let mut next = parts.iter().filter_map(|part| part.rest).max();
@@ -158,21 +173,49 @@ impl Query {
         places: Vec<(Position, u32)>,
         phrases: Option<Phrases>,
     ) -> Result<Vec<Option<Summary>>> {
-        let phrases = Arc::new(phrases);
-        let (mut answer, mut packs) =
-            (Filling::new(bytes_if_any), Picker::new(self, places.iter().map(|it| it.0)));
-        for (position, place) in places {
-            let op = if position.number == 0 {
-                self.genesis.bytes.clone()
-            } else {
-                let Some(op) = packs.pack(position).await?.ops.get(place as usize).cloned() else {
+        let (phrases, mut answer) = (Arc::new(phrases), Filling::new(bytes_if_any));
+        let live = self.views.any().ok().filter(|_| places.len() > SLICE);
+        let slices = Vec::from_iter(places.chunks(SLICE).map(|slice| async {
+            let _turn =
+                OptionFuture::from(live.as_ref().map(|it| it.turn(Work::Search))).await.transpose()?;
+            self.summarise_slice(slice, &phrases).await
+        }));
+        let mut slices = stream::iter(slices).buffered(SLICES_AT_ONCE);
+        while let Some(slice) = slices.try_next().await?
+            && slice.into_iter().all(|item| answer.add(item))
+        {}
+        Ok(answer.items)
+    }
+
+    /// It stops early if that fills an answer.
+    async fn summarise_slice(
+        &self,
+        mut places: &[(Position, u32)],
+        phrases: &Arc<Option<Phrases>>,
+    ) -> Result<Vec<Option<Summary>>> {
+        let (mut packs, mut answer) =
+            (Picker::new(self, places.iter().map(|it| it.0)), Filling::new(bytes_if_any));
+        while !places.is_empty() {
+            let (mut ops, mut held) = (Vec::<(Bytes, Position)>::new(), 0);
+            while held < HELD_BYTES
+                && let Some(&(position, place)) = places.split_off_first()
+            {
+                let pack = if position.number > 0 { Some(packs.pack(position).await?) } else { None };
+                let all = pack.as_ref().map_or(std::slice::from_ref(&self.genesis.bytes), |pack| &pack.ops);
+                let Some(op) = all.get(place as usize) else {
                     fail!(Corrupt, "an operation is not where the index says"; "verify the repository");
                 };
-                op
-            };
+                if ops.last().is_none_or(|last| last.1 != position) {
+                    held += all.iter().map(Bytes::len).sum::<usize>();
+                }
+                ops.push((op.clone(), position));
+            }
             let phrases = phrases.clone();
-            if !answer.add(crate::work::sized(op.len(), move || summary_if(op, position, &phrases)).await?) {
-                break;
+            let summarise = move |(op, position)| summary_if(op, position, &phrases);
+            for summary in sized(held, move || Vec::from_iter(ops.into_iter().map(summarise))).await {
+                if !answer.add(summary?) {
+                    return Ok(answer.items);
+                }
             }
         }
         Ok(answer.items)

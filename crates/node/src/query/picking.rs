@@ -44,12 +44,15 @@ impl<'a> Picker<'a> {
         if self.kept_bytes > ANSWER_BYTES / 2 {
             (self.kept, self.kept_bytes) = Default::default();
         }
-        let around = stretch(&self.untried, (stream, number));
-        let wanted = BTreeSet::from_iter(around.clone().filter(|&it| self.untried.remove(&(stream, it))));
-        if wanted.len() > 1 {
+        let mut around = stretch(&self.untried, (stream, number));
+        // A log asks for the last of them first, and a read may end before that.
+        while around.start <= number && around.end > around.start + 1 {
             // The pack may be sound though a neighbour is not.
-            let packs = self.query.store.read(stream, around, READ_BYTES).await.unwrap_or_default();
+            let packs = self.query.store.read(stream, around.clone(), READ_BYTES).await.unwrap_or_default();
+            let tried = around.start..packs.last().map_or(around.end, |last| last.position.number + 1);
+            let wanted = BTreeSet::from_iter(tried.clone().filter(|&it| self.untried.remove(&(stream, it))));
             packs.into_iter().filter(|it| wanted.contains(&it.position.number)).for_each(|it| self.keep(it));
+            around.start = if self.kept_bytes > ANSWER_BYTES / 2 { tried.end.max(number) } else { tried.end };
         }
         if !self.kept.contains_key(&(stream, number)) {
             let pack = self.query.stored(stream, number..number + 1).await?.remove(0);

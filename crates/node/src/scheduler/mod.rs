@@ -223,7 +223,7 @@ async fn thousands_of_waiting_sweeps_leave_room_for_one_to_run() {
     let admit = |client: u16| {
         let mut key = PublicKey([0; 32]);
         key.0[..2].copy_from_slice(&client.to_le_bytes());
-        scheduler.admit(key, &[Call::Contents { files: Vec::new() }], false)
+        scheduler.admit(key, &[Call::Contents { files: Vec::new(), packed: false }], false)
     };
     let _waiting = Vec::from_iter((0..5000).map(admit));
     assert!(scheduler.room_for_answer(Need::Bulk).await.is_ok());
@@ -233,7 +233,7 @@ async fn thousands_of_waiting_sweeps_leave_room_for_one_to_run() {
 async fn a_key_whose_sweeps_are_refused_may_still_write() {
     let (scheduler, key) = (Scheduler::start(512 << 20, 1), PublicKey([1; 32]));
     let _waiting = Vec::from_iter(std::iter::from_fn(|| {
-        scheduler.admit(key, &[Call::Contents { files: Vec::new() }], false).ok()
+        scheduler.admit(key, &[Call::Contents { files: Vec::new(), packed: false }], false).ok()
     }));
     assert!(scheduler.admit(key, &[Call::Save(Default::default())], false).is_ok());
 }

@@ -128,7 +128,7 @@ impl Overlay {
             Call::List { scope, recursive, after, limit } => {
                 Reply::List(at.list(scope, recursive, after, limit).await?)
             }
-            Call::Contents { files } => Reply::Contents(at.contents(&files).await?),
+            Call::Contents { files, .. } => Reply::Contents(at.contents(&files).await?),
             Call::Changed { since, scope, after, limit } => {
                 let then = self.at(&main.at(since)).await?;
                 Reply::Changed(

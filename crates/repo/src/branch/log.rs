@@ -42,6 +42,7 @@ impl BranchAt {
             {
                 let decides = op.body.written().iter().any(|edit| !edit.settles().is_empty());
                 found.push(Summary {
+                    is_claimed: false,
                     id,
                     position: receipt.position,
                     listed: LogCursor { position: receipt.position, ..LogCursor::default() },

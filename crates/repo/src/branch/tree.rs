@@ -116,7 +116,8 @@ impl BranchAt {
         let mut others = match others.is_empty() {
             true => Vec::new().into_iter(),
             false => {
-                reply!(self.base.call(Call::Contents { files: others }).await?.reply, Contents).into_iter()
+                reply!(self.base.call(Call::Contents { files: others, packed: false }).await?.reply, Contents)
+                    .into_iter()
             }
         };
         let content = |file: &FileId| match is_own(file).then(|| own.next()?.view) {

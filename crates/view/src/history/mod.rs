@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use landings::Copies;
 pub use landings::Rows;
-use ogv_core::api::{LogCursor, LogFilter, ON_TIME};
+use ogv_core::api::{COMMIT_LABEL, LogCursor, LogFilter, ON_TIME, indexed_value};
 use ogv_core::{Cut, Hash, OpId, Position, Result, TrackKind, codec};
 use smallvec::SmallVec;
 
@@ -107,6 +107,10 @@ fn author(number: u32) -> Term {
     term(b'a', &number.to_be_bytes())
 }
 
+fn label(key: &str, value: &str) -> Term {
+    hashed(b'l', &(key, indexed_value(key, value)))
+}
+
 fn file(ix: FileIx) -> Term {
     term(b'f', &ix.to_be_bytes())
 }
@@ -196,7 +200,7 @@ impl History {
     pub fn add_operation(&self, Sighting { id, about, .. }: &Sighting, at: LogCursor, rows: &mut Rows) {
         let Some(about) = about else { return };
         let vouched = about.vouched.iter().map(|name| hashed(b'v', name));
-        let labels = about.labels.iter().map(|label| hashed(b'l', &label));
+        let labels = about.labels.iter().map(|(key, value)| label(key, value));
         let terms = [time(), author(self.storage.authors.number(about.author))]
             .into_iter()
             .chain(vouched)
@@ -244,7 +248,8 @@ impl History {
         let served = |files: Vec<FileIx>| {
             Vec::from_iter(files.into_iter().filter(|&ix| self.files.serves(self.files.get(ix).id)).map(file))
         };
-        let mut labels = Vec::from_iter(filter.labels.iter().map(|label| hashed(b'l', &label)));
+        let mut labels = Vec::from_iter(filter.labels.iter().map(|(key, value)| label(key, value)));
+        labels.extend(filter.commit.iter().map(|start| label(COMMIT_LABEL, start)));
         let any = if let Some(id) = filter.file {
             return Ok((served(Vec::from_iter(self.files.find(id))), Vec::new()));
         } else if let Some(by) = &filter.by {

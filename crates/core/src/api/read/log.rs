@@ -31,6 +31,17 @@ pub struct LogFilter {
     pub on_branches: bool,
     /// Its message has one of these.
     pub phrases: Option<Phrases>,
+    /// Its [`COMMIT_LABEL`] starts with this, which has at least [`COMMIT_DIGITS`].
+    pub commit: Option<Box<str>>,
+}
+
+/// The label with the id of an imported commit. It is indexed by its first digits.
+pub const COMMIT_LABEL: &str = "git.commit";
+pub const COMMIT_DIGITS: usize = 4;
+
+/// As much of a label's value as the index goes by.
+pub fn indexed_value<'v>(key: &str, value: &'v str) -> &'v str {
+    value.get(..COMMIT_DIGITS).filter(|_| key == COMMIT_LABEL).unwrap_or(value)
 }
 
 /// Some texts to look for.

@@ -108,6 +108,8 @@ pub struct Filter {
     pub stamps: Option<Range<u64>>,
     /// It changes a file that is or was within this.
     pub scope: Option<RepoPath>,
+    /// The files' paths may be left empty, which halves the cost of a scan.
+    pub skips_paths: bool,
 }
 
 /// An operation without its text.
@@ -124,6 +126,8 @@ pub struct Summary {
     pub message: String,
     pub labels: BTreeMap<String, String>,
     pub kind: OpKind,
+    /// It is a claim, or a part of one.
+    pub is_claimed: bool,
     /// Each with its path, or the last that it had.
     pub files: Vec<(FileId, RepoPath)>,
 }

@@ -33,7 +33,7 @@ pub enum Query {
     /// What is known of a staged part, a part or a claim, if the operation is one.
     Set(OpId),
     /// The operations that pass `filter`, by descending pack, without chunks.
-    Log { filter: LogFilter, before: Option<LogCursor>, limit: u32 },
+    Log { filter: Box<LogFilter>, before: Option<LogCursor>, limit: u32 },
     /// The operations on one file, children before parents.
     FileLog { target: Target, before: Option<LogCursor>, limit: u32 },
     /// The files within `scope`, then or now, that may differ between `since` and this cut, by ascending id.

@@ -1,0 +1,143 @@
+//! Writes tags as Git's annotated ones. Each leads to a commit with exactly its tree.
+//!
+//! A cut need not lie on the one line of commits that the branch has. Such a tag gets a commit beside that line.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gix::ObjectId;
+use gix::refs::FullName;
+use ogv_client::Client;
+use ogv_core::{Code, OpId, Result, Token};
+
+use super::branch::Branch;
+use super::parents::Imports;
+use super::trailers::cut_of_export;
+use super::{Export, Writer, signature};
+
+#[derive(Default)]
+pub struct Tags {
+    /// The names that it has dealt with.
+    done: BTreeSet<String>,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Tagging {
+    pub made: Vec<String>,
+    /// Each with the reason.
+    pub refused: BTreeMap<String, String>,
+}
+
+/// The branch's commits that have the tree of a cut, newest first, as far as they have been needed.
+struct Line {
+    read: Vec<(ObjectId, Token)>,
+    next: Option<ObjectId>,
+    repository: OpId,
+}
+
+impl Tags {
+    /// Writes those whose cuts are within the client's, which the branch must have reached. A tag of Git's is never moved.
+    pub async fn write(&mut self, exact: &Client, to: &Export<'_>) -> Result<Tagging> {
+        let mut tags = exact.live().tags().await?;
+        tags.retain(|it| !self.done.contains(&it.tag.name));
+        let (branch, reached) = (Branch::open(to.repository, to.branch)?, exact.cut().await?.0);
+        let mut taken = BTreeSet::from_iter(branch.git.tags()?.into_iter().map(|(name, _)| name));
+        let mut writer = Writer::begin(exact, &branch, to.message).await?;
+        let mut line = Line { read: Vec::new(), next: branch.tip, repository: exact.signer().repository };
+        let (mut tagging, mut written) = (Tagging::default(), Vec::new());
+        for tagged in tags {
+            let name = tagged.tag.name;
+            if taken.contains(&name) {
+                continue;
+            }
+            let (reference, at) = match meaning(exact, &name, &taken).await? {
+                Ok((_, cut)) if !reached.covers(&cut.packs) => continue,
+                Ok((reference, cut)) => (reference, exact.at(cut)),
+                Err(reason) => {
+                    tagging.refused.insert(name, reason);
+                    continue;
+                }
+            };
+            let target = writer.commit_for(&at, &mut line).await?;
+            if let Some((_, cause)) = std::mem::take(&mut writer.trees.rejected).pop_first() {
+                tagging.refused.insert(name, cause.message);
+                continue;
+            }
+            let authors = exact.live().authors([tagged.author]).await?;
+            let tag = gix::objs::Tag {
+                target,
+                target_kind: gix::objs::Kind::Commit,
+                name: name.as_str().into(),
+                tagger: Some(signature(&authors.get(tagged.author).grant.name, None, tagged.stamp)),
+                message: format!("{name}\n").into(),
+                signature: None,
+            };
+            written.push((reference, writer.trees.objects.write(&branch.git.repo, &tag)?));
+            taken.insert(name.clone());
+            tagging.made.push(name);
+        }
+        let set = |(name, tag): &(_, _)| {
+            branch.set(name, None, *tag, writer.exporter.to_ref(&mut Default::default()))
+        };
+        writer.trees.objects.publish(&branch.git.repo, || written.iter().try_for_each(set))?;
+        self.done.extend(taken.into_iter().chain(tagging.refused.keys().cloned()));
+        Ok(tagging)
+    }
+}
+
+/// A tag's reference and its cut, or why Git cannot have it.
+async fn meaning(
+    client: &Client,
+    name: &str,
+    taken: &BTreeSet<String>,
+) -> Result<Result<(FullName, Token), String>> {
+    let (Ok(reference), false) =
+        (FullName::try_from(format!("refs/tags/{name}")), name == "HEAD" || name.starts_with('-'))
+    else {
+        return Ok(Err("Git allows no such name".into()));
+    };
+    let (above, directory) =
+        (name.match_indices('/').filter_map(|(at, _)| taken.get(&name[..at])), format!("{name}/"));
+    let beneath = taken.range(directory.clone()..).next().filter(|other| other.starts_with(&directory));
+    if let Some(other) = above.chain(beneath).next() {
+        return Ok(Err(format!("Git cannot have it beside its tag {other:?}")));
+    }
+    Ok(match client.at_named(name).await {
+        Ok(tree) if tree.branch_name().is_some() => {
+            Err("it is of a branch, and only main is exported".into())
+        }
+        Ok(tree) => Ok((reference, Token { cluster: client.token().cluster, ..tree.token() })),
+        Err(error) if matches!(error.code, Code::Ambiguous | Code::NotFound) => Err(error.message),
+        Err(error) => return Err(error),
+    })
+}
+
+impl Writer<'_> {
+    /// A commit with the tree of the client's cut.
+    async fn commit_for(&mut self, at: &Client, line: &mut Line) -> Result<ObjectId> {
+        let (git, cut, imports) = (self.git(), at.cut().await?.0, Imports::find(at, self.git()).await?);
+        let mut within = line.read.iter().position(|(_, token)| cut.covers(&token.packs));
+        while within.is_none()
+            && let Some(id) = line.next.take()
+            && let commit = git.commit(id)?
+            && let Some((token, is_whole)) = cut_of_export(&commit, line.repository, || Ok(false))?
+            && token.cluster == at.token().cluster
+        {
+            within = (is_whole && cut.covers(&token.packs)).then_some(line.read.len());
+            line.read.extend(is_whole.then_some((id, token)));
+            line.next = commit.parents.first().copied();
+        }
+        let within = within.map(|place| &line.read[place]);
+        let start =
+            within.or(line.read.last()).map(|(id, token)| git.tree(Some(*id)).map(|tree| (tree, token)));
+        let tree = self.trees.write_cut(at, start.transpose()?, imports.base, |_, _| ()).await?;
+        // Git takes a commit to hold all of its ancestors, so those must be within the cut.
+        let parents = match imports.parents(self.branch, line.repository, within.map(|(id, _)| *id)) {
+            Err(error) if error.code == Code::Invalid => Vec::from_iter(imports.base),
+            parents => parents?,
+        };
+        match parents[..] {
+            [only] if git.tree(Some(only))? == tree => Ok(only),
+            _ => self.commit_cut(at, "", tree, parents).await.map(|()| self.tip.expect("it has committed")),
+        }
+    }
+}

@@ -59,6 +59,7 @@ These replace what the pages below say on the same subjects.
 | [The first run of 0.4 on separate machines](first-run-on-separate-machines.md) | Six large nodes against 24 small ones, and a freeze |
 | [The plain edit on the node](plain-edit-on-the-node.md) | Local changes that gained nothing |
 | [A large tree and a long history](a-large-tree-and-a-long-history.md) | What grows with each: pauses, disk, and the replay of tracks |
+| [What a held edit costs a busy cluster](cost-of-a-held-edit.md) | Late deciders, watchers' catch-ups, and a held change's calls between nodes |
 | [What a file costs a view](what-a-file-costs-a-view.md) | Cheap loads, names without tracks, and why cold files are still loaded |
 
 ## The rule and its formats

@@ -82,7 +82,7 @@ and 0.5% on reducing name tracks. A file that has not changed since the cut is n
 
 - The first dossier followed only a conflict's `attempts`. Those are a node's claims, which list edits and have none, so it found no other files and saved half of what it should. The test that counts calls showed that.
 - An outline skipped the dossier for a held delete if the file's deepest edit was its creation, taking that to mean that it had no other. But an edit in the same second is no deeper, so the outline left out its author.
-  The account of lines found that in 5 of 90 seeds. A held delete reads the dossier again.
+  The account of lines found that in 5 of 90 seeds. It now [reads that file](cost-of-a-held-edit.md) to tell.
 - We expected the client's decisions to have a hot spot. They are 18% of its time, and no function has over 1%.
 
 ## The client's own time

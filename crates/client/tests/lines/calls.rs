@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ogv_client::{Change, Choice, Client, Conclusion, Landed, Wish};
+use ogv_client::report::Conflict;
+use ogv_client::{Change, Choice, Client, Conclusion, Landed, Listing, Wish};
 use ogv_core::{Code, FileView, Level, codec};
 
 use crate::world::{World, create, run_at, write};
@@ -134,4 +135,27 @@ fn a_caller_with_only_ids_and_stored_sightings_takes_three_calls_too() {
         assert_eq!(made, "dossier save save");
         assert_eq!(b.conflict(&id).await.unwrap_err().code, Code::NotFound);
     })
+}
+
+#[test]
+fn a_held_delete_is_listed_without_its_dossier_unless_its_file_was_edited() {
+    for is_edited in [false, true] {
+        run_at(Level::SUPPORTED, async |world| {
+            let (views, a, b) = (stale_views(&world).await, &world.authors[0], &world.authors[1]);
+            if is_edited {
+                land(a, vec![write(&views[2], "1\n2\nA\n")]).await;
+            }
+            let changes = vec![write(&views[0], "1\nB\n3\n"), Change::To(views[2].clone(), Wish::Delete)];
+            let whole = land(b, changes).await.met.remove(0);
+            let (page, made) = calls(&world, b.conflict_page(&Listing::default(), None, 9)).await;
+            let listed = page.unwrap().conflicts.remove(0);
+            assert_eq!(
+                (made.contains("dossier"), listed.paths.len()),
+                (is_edited, 1 + usize::from(is_edited))
+            );
+            let parties =
+                |it: &Conflict| Vec::from_iter(it.contenders.iter().map(|it| (it.credit.op, it.in_tree)));
+            assert_eq!((parties(&listed), &listed.paths), (parties(&whole), &whole.paths));
+        })
+    }
 }

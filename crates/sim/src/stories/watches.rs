@@ -185,3 +185,19 @@ fn a_watcher_hears_nothing_from_before_its_start_when_a_node_loses_its_disk() {
         assert_eq!(scene.heard.lock().intersection(&old).count(), 0, "{struck:?}");
     }
 }
+
+/// Under load, every watcher would otherwise have files replayed when a node is slow, and again when it is back.
+#[test]
+fn a_watcher_needs_no_look_at_the_past_when_another_node_freezes_and_thaws() {
+    let mut scene = Scene::new();
+    let struck = [0, 3].map(NodeId).into_iter().find(|&id| id != scene.home).unwrap();
+    scene.world.run_for(4000);
+    scene.world.process(struck).unwrap().is_paused = true;
+    assert!(scene.hears_of_new_edits(15_000));
+    let last = scene.hold_edits();
+    scene.world.mend().unwrap();
+    assert!(scene.hears(&last, 5000));
+    scene.world.run_for(15_000);
+    assert!(scene.busy_with("peer_notices").contains(&struck));
+    assert_eq!(scene.calls("catch_up").iter().sum::<u64>(), 0);
+}

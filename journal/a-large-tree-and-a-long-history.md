@@ -7,7 +7,7 @@ On 800,000 files for a minute, an operation cost twice what it did on 200,000 fo
 ## What the size costs
 
 Three nodes took `peak` at 2,000 a second on a very busy machine, once for each tree. An operation cost 965 µs on a million files, and 1,270 on 20,000, where more edits collide.
-So the doubling was the overload. Of the larger tree's profile, 9% was loading cold files, 7% the kernel's clearing of new memory, and 2% finding paths.
+So we put the doubling down to the overload. Of the larger tree's profile, 9% was loading cold files, 7% the kernel's clearing of new memory, and 2% finding paths.
 
 ## What the history costs
 
@@ -37,6 +37,9 @@ Checkpoints bound such a replay, so we expect the cost to level off. The model i
 | A node of 8 GiB has 3 GiB of caches, not 2. In the model's second half, on an eighth of the shards: | 0.8 patches reduced, 0.6 reads and 21 bytes of stash | 0.6, 0.4 and 0 |
 | A file's id is saved once, and not with each commit that changes the file | 63 bytes a row | About 25 |
 
+With all of them, two runs of 14 s on 30,000 files took 1,326 and 1,316 bytes of disk an operation, against 1,504 and 1,306. Such short runs vary that much.
+A node with an eighth of a region takes about 245 bytes, by the model and an eighth of the packs. That is 20 GB for 80 million operations.
+
 These follow from reading, and were not timed:
 
 - With a dozen runs in the table, about one look-up in thirty for a new key passed a filter, and so read the disk while packs waited. Filters now have 20 bits a key, not 14, and pass a tenth as many.
@@ -54,12 +57,15 @@ Bytes are for each operation, on an eighth of the shards.
 | A dictionary of 64 or 110 KiB, not 16; level 3, not 1 | Nothing; 1.5 bytes of 89 |
 | Tracks saved after twice their size in patches, not three times | A quarter fewer reads, for 4 bytes more |
 | After five times | 4 bytes less, for a quarter more patches reduced |
+| Replaying a past cut from its checkpoint sooner, in place of taking patches back | With 270 edits a file: up to 14% fewer reads for a cut 40% back, and up to 8% more for nearer ones |
 | Images that wait four or eight times as long | 4 bytes less again, and slower reads of the past |
 
 ## Not done
 
 - **A restart is slow to warm.** A cold file of the model takes about 38 reads and 350 µs, since one contested patch makes it replay its track. That is over a minute of a core for an eighth of 1.5 million files.
+  A file with 270 edits takes 154 reads and 1.6 ms.
   A stash that is written as files change, and outlives a restart, would make it one read. It would also take 2 GB of each node's disk, and about 12 MB of writes a second beside the syncs of packs.
 - **A lost view is still built from all packs.** That took 115 µs an operation: 41% reducing, 24% applying and 21% cutting packs. A view of an eighth of the shards applies an operation in 6 to 8 µs on one thread,
   which alone is 8 to 11 minutes for 80 million. Copying a peer's shards would end that.
+- **A checkout of a busy project at an old cut takes up to 1.6 ms a file.** On 1,000 files at 400 operations a second, one checkout a second grew from 12% to 37% of the nodes' time in seven minutes. Nothing else grew by more than 3 points.
 - **Every view keeps about 29 bytes of each operation,** for names and the rows of claims. It takes 2 µs for them.

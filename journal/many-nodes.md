@@ -51,6 +51,9 @@ because its files are on several nodes: it made 4.9 calls from clients and 3.3 b
 
 Together they sent 268,000 TCP segments in place of 340,000, in one short run each at the same rate, set-up included. The machine was too crowded to time them.
 
+On the 24 machines, `peak` at 30,000 then made 1,330 packs and 11,700 messages of the feed a second, against 2,150 and 17,000 at 18,000 before. Look-ups of paths fell from 0.76 an operation to 0.32, and reads of packs from disk from 0.10 to 0.025.
+That build had other work too. Its changes to several files had a p99 of 2.2 s, and one file 0.74 s, as some nodes lagged.
+
 ## Not done
 
 | Idea | What it would save on 24 nodes |

@@ -10,12 +10,26 @@ All figures below are from single runs on a machine that was compiling, where ev
 | Cause | Change | Before | After |
 |---|---|---|---|
 | A busy file's versions were thinned by halving the older half again and again. They spanned about 7 s in place of 30, with gaps of thousands of patches. | Drop the version that leaves the shortest gap for its age. Keep a rewound track while it is being read. | Rewinding was 13 and 19% of the nodes' time with the hot file offered 800 and 1,000 a second | 2.6%, in a run that landed half as much |
-| When a mailbox changed a shard's source, every notice in the first answer sent its addressee to catch up. A node that is 2 s late causes two such changes. | A notice of what happened after the last mark is news as it is. A node that comes back waits for six probes, by when the mark has passed its backlog. | 0.007 to 0.03 catch-ups an operation, for 145 to 329 µs | None in the test of a freeze. Not run under load. |
-| A catch-up replayed the hot file from its checkpoint, and searched the files of shards that nobody had asked for. | It starts from a version in memory, and chooses the shards first. | 11% of that file's node | Not measured |
+| When a mailbox changed a shard's source, every notice in the first answer sent its addressee to catch up. A node that is 2 s late causes two such changes. | A notice of what happened after the last mark is news as it is. A node that comes back waits for six probes, by when the mark has passed its backlog. | 0.007 to 0.03 catch-ups an operation, for 145 to 329 µs | None in the test of a freeze, but see below |
+| A catch-up replayed the hot file from its checkpoint, and searched the files of shards that nobody had asked for. | It starts from a version in memory, and chooses the shards first. | 11% of that file's node | See below |
 | Each collector and each list walked the whole queue of changed files, under the index's lock. | The queue counts its files by tick. | Found by reading | |
 
 We had taken the rewinds for the price of reading sides at a past cut, and had weighed reading them at the present, or working them out ahead. A log of each rewind showed otherwise: only 765 of 9,141 reads of the past rewound at all.
 The median took back 122 patches, and a tenth took back 1,600 to 9,500.
+
+### What that missed
+
+With all of those, 24 machines landed 30,000 a second of `peak`, but catch-ups still took 28% of the hot file's node. `fleet` tipped over at 15,000, with searches and lists taking 28 to 37% of every node.
+These causes were inferred from the profiles, and their changes have not been measured.
+
+| Cause | Change |
+|---|---|
+| A track is out of the cache while it takes patches, so a catch-up often found no versions of the hot file. | It looks with the file locked. |
+| Views apply packs in different orders, so some notices near the mark were not known to be news. Nor were any after the first answer. | Every answer is judged. A view that has been open for a minute may repeat a few seconds. |
+| A search by id rewound every queued file that had been contested since its cut. If the index had never seen the conflict, it rewound all contested files. | The index also notes conflicts that came and went between two looks, and a search looks only at the files that it names. |
+| A list of one's own looked at the files of everybody's slow changes. | It keeps to the author's files. |
+
+A catch-up still reads every link between its two cuts, and the list of all conflicts still rewinds the files of held changes.
 
 ## Calls between nodes
 

@@ -281,9 +281,10 @@ impl View {
             _ if *is_exact => conflicts::Pending::Files(self.files_pending(filter, snapshot)?),
             // The claims that were pending at the cut are found by id, so no other changed file need be looked at.
             _ if filter.ids.is_some()
-                && let Some(files) = self.sets.files_pending(filter, snapshot)? =>
+                && let Some(claims) = self.sets.passing_since(filter, snapshot.lower) =>
             {
-                conflicts::Pending::Files(files)
+                let claims = Vec::from_iter(claims.into_iter().map(|(_, claim, _)| claim));
+                conflicts::Pending::Files(self.files_of_claims(&claims)?)
             }
             _ => self.claims_pending(filter, snapshot)?,
         };

@@ -13,6 +13,11 @@ use crate::views::Views;
 
 /// The longest that a collector is kept waiting.
 pub const BEAT: Duration = Duration::from_secs(2);
+/// Views apply packs in different orders. So a collector that changes views may hear again of this many, which a busy
+/// cluster writes in a few seconds. That is far cheaper than having each watcher's notices worked out.
+const REPEATED_PACKS: u64 = 8192;
+/// A younger view may have been built from so few.
+const SETTLED: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 pub struct Batch {
@@ -37,8 +42,8 @@ pub async fn hand_over(
     // A view that has lost shards and gained them again has no notices of the time between.
     let id = live.listeners.id.wrapping_add(live.view.losses());
     let mut next = place.filter(|(view, _)| *view == id).map(|(_, next)| next);
-    let since = match since.filter(|_| next.is_none()) {
-        Some(since) => Some(live.snapshot(&since, true).await?),
+    let start = match since.as_ref().filter(|_| next.is_none()) {
+        Some(since) => Some(live.snapshot(since, true).await?),
         None => None,
     };
     let is_new = next.is_none();
@@ -54,7 +59,7 @@ pub async fn hand_over(
         if !live.is_ready() {
             fail!(Unavailable, "this node's view has closed"; "ask another node");
         }
-        let from = next.map(From::Number).or(since.as_ref().map(From::Beyond)).unwrap_or(From::Lately);
+        let from = next.map(From::Number).or(start.as_ref().map(From::Beyond)).unwrap_or(From::Lately);
         // This is asked first, as a file's notices are made before it leaves the queue.
         is_told = is_told
             || mark
@@ -69,11 +74,14 @@ pub async fn hand_over(
                     None => by_cut.push((making, vec![notice])),
                 }
             }
+            let heard = since.filter(|_| !by_cut.is_empty()).and_then(|it| live.view.at(&it).ok());
+            let overlap = if live.began.elapsed() > SETTLED { REPEATED_PACKS } else { 0 };
+            let is_news = |it: &Making| heard.as_ref().is_some_and(|heard| it.is_news(heard, overlap));
             return live.watch(Ok(Batch {
                 serves: live.shards,
                 notices: by_cut
                     .into_iter()
-                    .map(|(it, notices)| (Token::clone(&it.cut), it.is_news, notices))
+                    .map(|(it, notices)| (Token::clone(&it.cut), is_news(&it), notices))
                     .collect(),
                 missed: missed.as_deref().cloned(),
                 place: (id, number),

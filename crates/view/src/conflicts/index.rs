@@ -156,9 +156,21 @@ impl Index {
     }
 
     fn close(&mut self, id: ConflictId, ix: FileIx) {
-        if let Some(is_alone) = self.by_id.remove(&(id, ix))
-            && self.closed.insert((id, ix), is_alone).is_none()
-        {
+        if let Some(is_alone) = self.by_id.remove(&(id, ix)) {
+            self.note_closed(id, ix, is_alone);
+        }
+    }
+
+    /// Notes a conflict that may have come and gone between two looks at its file.
+    pub fn note_passed(&mut self, id: ConflictId, ix: FileIx) {
+        if !self.by_id.contains_key(&(id, ix)) {
+            self.note_closed(id, ix, false);
+        }
+    }
+
+    fn note_closed(&mut self, id: ConflictId, ix: FileIx, is_alone: bool) {
+        if let Entry::Vacant(new) = self.closed.entry((id, ix)) {
+            new.insert(is_alone);
             self.closings.push_back((id, ix));
         }
         if let Some(oldest) = (self.closings.len() >= CLOSED).then(|| self.closings.pop_front()).flatten() {

@@ -215,8 +215,10 @@ impl Conflicts {
         let mut edited = Vec::new();
         if let Some(author) = filter.author {
             let open = self.index.lock().open_files();
-            let is_asked = |&ix: &FileIx| shards.contains(Shard::of_file(self.files.get(ix).id));
+            let table = self.files.read();
+            let is_asked = |&ix: &FileIx| shards.contains(Shard::of_file(table.get(ix).id));
             let open = BTreeSet::from_iter(open.into_iter().filter(is_asked));
+            drop(table);
             edited = self.history.among(&open, Work::Edited, author)?;
             for ix in open {
                 let is_named = self.namespace.paths.may_clash(ix)
@@ -228,9 +230,13 @@ impl Conflicts {
         let only = index.only_file_for(filter);
         let is_asked =
             |ix: FileIx| only.is_none_or(|it| it == ix) && shards.contains(Shard::of_file(table.get(ix).id));
-        let mut unsure = if is_exact { index.unsure_at(snapshot) } else { index.lacking_at(snapshot) };
+        let mut unsure = match one_id(filter) {
+            _ if is_exact => index.unsure_at(snapshot),
+            Some(_) => index.queue.behind(snapshot.upper).collect(),
+            None => index.lacking_at(snapshot),
+        };
         // Or whoever has come too late would have to search every file that has been contested since their cut.
-        unsure.extend(one_id(filter).filter(|_| !is_live).into_iter().flat_map(|id| index.closed_in(id)));
+        unsure.extend(one_id(filter).into_iter().flat_map(|id| index.closed_in(id)));
         let (pending, claims) = match pending {
             Pending::Files(files) => (&files[..], &[][..]),
             Pending::Claims(claims) => (&[][..], &claims[..]),
@@ -244,10 +250,13 @@ impl Conflicts {
         let is_in_range = |id| id >= first && filter.ids.as_ref().is_none_or(|ids| ids.contains(&id));
         let claims =
             claims.iter().filter(|&&(id, ix)| is_in_range(id) && is_asked(ix) && !unsure.contains(&ix));
-        let claims = Vec::from_iter(claims.map(|&(id, ix)| (id, table.get(ix).id, ix)));
+        let mut claims = Vec::from_iter(claims.map(|&(id, ix)| (id, table.get(ix).id, ix)));
         drop((index, table));
         if let Some(author) = filter.author {
-            unsure = BTreeSet::from_iter(self.concerning(author, &unsure)?);
+            let both = unsure.iter().copied().chain(claims.iter().map(|&(.., ix)| ix)).collect();
+            let theirs = BTreeSet::from_iter(self.concerning(author, &both)?);
+            unsure.retain(|ix| theirs.contains(ix));
+            claims.retain(|(.., ix)| theirs.contains(ix));
         }
         let is_within = |ix| {
             Result::<_>::Ok(

@@ -200,6 +200,7 @@ impl Conflicts {
         let released = Vec::from_iter(released.map(|(_, it)| it.edit.clone()));
         let update = update_for(seen, changes)?;
         let moves = self.index.lock().update(ix, tick, update);
+        waited.values().for_each(|&id| self.index.lock().note_passed(id, ix));
         let settlements = state.settlements(decisions)?;
         let made = self.tell_of(self.files.get(ix).id, seen, moves, settlements, &waited, released)?;
         made.into_iter().for_each(|notice| self.notices.lock().push(notice, after, &seen.snapshot));

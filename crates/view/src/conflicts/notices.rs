@@ -37,8 +37,14 @@ pub struct Heard {
 #[derive(PartialEq)]
 pub struct Making {
     pub cut: Arc<Token>,
-    /// It is known to tell only of what has happened [beyond](From::Beyond) the follower's cut.
-    pub is_news: bool,
+    after: Tick,
+}
+
+impl Making {
+    /// Whether it tells only of what has happened beyond `heard`, or in the last `overlap` packs before the end of that.
+    pub fn is_news(&self, heard: &Snapshot, overlap: u64) -> bool {
+        self.after >= heard.upper || self.after > 0 && self.after + overlap >= heard.upper
+    }
 }
 
 /// How far the view was.
@@ -144,10 +150,7 @@ impl Notices {
         });
         let next = self.next().min(start + NOTICES_PER_ANSWER);
         let found = (start..next).filter_map(|number| self.get(number)).filter(|it| is_wanted(&it.notice));
-        let making = |it: &Kept| {
-            let is_news = matches!(from, From::Beyond(cut) if it.after >= cut.upper);
-            Making { cut: it.made.1.clone(), is_news }
-        };
+        let making = |it: &Kept| Making { cut: it.made.1.clone(), after: it.after };
         let notices = found.map(|it| (it.notice.clone(), making(it))).collect();
         Heard { notices, next, is_all: next == self.next(), missed }
     }

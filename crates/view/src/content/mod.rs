@@ -397,6 +397,9 @@ impl Contents {
 
     /// A busy file's content track as it was a little before this tick, if that is in memory.
     pub fn version_until(&self, ix: FileIx, tick: Tick) -> Option<Arc<Reduced>> {
+        // A track is out of the cache while it takes patches.
+        let cached = self.images.peek(&ix)?;
+        let _locked = cached.loaded.lock();
         self.tracks.peek(&ix)?.earlier.until(tick).cloned()
     }
 

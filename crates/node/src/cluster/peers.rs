@@ -1,6 +1,7 @@
 //! Calls between nodes. Whoever holds the cluster's certificate is trusted.
 
 mod intents;
+mod lateness;
 mod quorum;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,6 +64,7 @@ pub struct Peers {
     other_layouts: Mutex<BTreeMap<NodeId, u64>>,
     layouts_differ: Notify,
     pub intents: intents::Intents,
+    pub lateness: lateness::Lateness,
 }
 
 impl Peers {
@@ -80,6 +82,7 @@ impl Peers {
             other_layouts: Mutex::default(),
             layouts_differ: Notify::new(),
             intents: Default::default(),
+            lateness: Default::default(),
         }
     }
 
@@ -149,10 +152,10 @@ impl Peers {
         route
     }
 
-    /// The same, with the nodes that have stopped last.
+    /// The same, with slow nodes after the others, and those that have stopped last.
     pub(super) fn in_order_to_ask(&self, route: &[NodeId]) -> Vec<NodeId> {
         let mut route = self.by_distance(route);
-        route.sort_by_cached_key(|&id| self.has_stopped(id));
+        route.sort_by_cached_key(|&id| (self.has_stopped(id), self.lateness.is_avoided(id)));
         route
     }
 
@@ -318,6 +321,18 @@ impl Peers {
         }
     }
 
+    /// Notes how late the answer is, unless its `delay` says that the call may take long anywhere.
+    pub(super) async fn call_timed<T: DeserializeOwned>(
+        &self,
+        to: NodeId,
+        delay: Duration,
+        call: &PeerCall,
+    ) -> Result<T> {
+        let _timed =
+            (to != self.me && delay < 2 * HEDGE_DELAY).then(|| self.lateness.begin(to, self.distance(to)));
+        self.call(to, call).await
+    }
+
     /// Calls the nodes of `route` in turn, the next after a retryable error or `delay` of silence.
     pub async fn call_any<T: DeserializeOwned>(
         &self,
@@ -325,6 +340,9 @@ impl Peers {
         delay: Duration,
         call: &PeerCall,
     ) -> Result<T> {
-        hedged_by(self.in_order_to_ask(route), |to| (self.call(to, call), self.overdue(to, delay))).await
+        hedged_by(self.in_order_to_ask(route), |to| {
+            (self.call_timed(to, delay, call), self.overdue(to, delay))
+        })
+        .await
     }
 }

@@ -62,7 +62,7 @@ impl Peers {
                 let (items, rest) = (&items, &rest);
                 let call = async move {
                     if let Some(to) = to {
-                        return Ok(vec![(items.clone(), self.call(to, &ask(items)).await?)]);
+                        return Ok(vec![(items.clone(), self.call_timed(to, delay, &ask(items)).await?)]);
                     }
                     all_of(self.scatter_on(rest.clone(), delay, ask).await)
                 };

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::scheduler::tuning::{HICCUP, PRESSURE_FALL, PRESSURE_RISE, PRESSURE_TARGET, TICK};
+use crate::scheduler::tuning::{HICCUP, PRESSURE_FALL, PRESSURE_HASTE, PRESSURE_RISE, PRESSURE_TARGET, TICK};
 
 /// Below zero, it has a hiccup's worth of queueing to take up before anyone leaves.
 pub struct Pressure(f64);
@@ -19,7 +19,9 @@ impl Pressure {
 
     /// Work has queued for `delay` seconds during the last `span`.
     pub fn steer(&mut self, delay: f64, span: Duration) {
-        let change = match (delay / PRESSURE_TARGET - 1.0).min(1.0) {
+        // However long a hiccup's queue is, it is over soon.
+        let most = if self.0 > 0.0 { PRESSURE_HASTE } else { 1.0 };
+        let change = match (delay / PRESSURE_TARGET - 1.0).min(most) {
             excess @ 0.0.. => excess * PRESSURE_RISE * span.min(2 * TICK).as_secs_f64(),
             slack => slack * PRESSURE_FALL * span.as_secs_f64(),
         };

@@ -74,10 +74,12 @@ pub const PASSES: u32 = 16;
 /// The window shrinks no further while the door lets in less than this share of its usual rate.
 pub const THROTTLED: f64 = 0.6;
 
-/// The time in the queues that the pressure aims for, in seconds, and the most that it rises and falls in a second.
+/// The time in the queues that the pressure aims for, in seconds, and how much it rises in a second at twice that, and falls at none.
 pub const PRESSURE_TARGET: f64 = 0.016;
 pub const PRESSURE_RISE: f64 = 0.8;
 pub const PRESSURE_FALL: f64 = 0.4;
+/// A longer queue makes it rise up to so many times as fast.
+pub const PRESSURE_HASTE: f64 = 2.5;
 /// So much of its rise is not passed on to clients.
 pub const HICCUP: f64 = 0.3;
 

@@ -130,7 +130,8 @@ impl Window {
         };
         // Nobody is called back to a door that is shut.
         let least = if self.size.is_some() && now - self.filled <= span { PRESSURE_TARGET } else { 0.0 };
-        self.pressure.steer(if peak >= LEAST_WINDOW { delay.max(least) } else { 0.0 }, span);
+        // Writes that are slow while threads are idle wait for a disk, and another node has another.
+        self.pressure.steer(if peak >= LEAST_WINDOW { delay.max(save).max(least) } else { 0.0 }, span);
         let factor = (1.0 + GAIN * (1.0 - self.delay / TARGET)).max(1.0 - GAIN);
         self.size = match self.size {
             None if self.standing < ONSET => None,

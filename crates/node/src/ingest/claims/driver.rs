@@ -487,6 +487,10 @@ impl Driver {
                     has_condition,
                     in_doubt: other.map(|other| (other, began.elapsed().min(patience))),
                 });
+                // It has to be reached, and then to save its word.
+                let expected =
+                    peers.round_trip(witness).filter(|_| !has_condition).map(|trip| 2 * trip + slack);
+                let _timed = expected.map(|time| peers.lateness.begin(witness, time));
                 let testimony = tokio::select! {
                     biased;
                     testimony = peers.call(witness, &call) => testimony.ok(),

@@ -84,7 +84,7 @@ impl Claims {
         });
         seats.truncate(2);
         let mut seats = peers.by_distance(&seats);
-        seats.sort_by_key(|&seat| seat != peers.me);
+        seats.sort_by_cached_key(|&seat| (seat != peers.me, peers.lateness.is_avoided(seat)));
         [seats[0], seats[seats.len() - 1]]
     }
 

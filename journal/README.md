@@ -41,6 +41,7 @@ These replace what the pages below say on the same subjects.
 | [A client has one watch](one-watch.md) | How notices reach an author through one node |
 | [What many nodes cost](many-nodes.md) | Ticks and packs, and the test that counts |
 | [The admission window](admission-window.md) | How an overloaded cluster goes on landing |
+| [Slow and thawed nodes](slow-nodes.md) | Why one slow node set its region's rate, and how load leaves it |
 | [Nodes on a busy machine](busy-nodes.md) | Why idle nodes put work off, and why long work rests in place of a low priority |
 | [The calls that a conflict takes](calls-of-a-conflict.md) | Landing and deciding a held edit in three calls |
 | [What a change to several files costs](cost-of-a-change.md) | Where the time of a change to several files goes |

@@ -22,6 +22,8 @@ The histograms travel as numbers, since a name for each bucket would make the st
 
 ## The design
 
+The target has since been raised, and clients now [leave a node for one that has room](slow-nodes.md).
+
 - **A window on the calls in hand.** The [admission delay](overload.md) steered a rate, and slowly. A window stops new work as soon as earlier work piles up.
   Its size follows the time that work queues for the processor, so calls that only wait for another region do not shrink it.
 - **A time to come back.** Refused calls are booked at the rate at which calls get in. A client no longer sleeps on what another of its calls was told, as the node could not count it.

@@ -25,7 +25,7 @@ Now only one that is still on its way counts.
 - **A longer queue.** The window aims at 25 ms, and the pressure at 16. Moving costs an edit two round trips, so a shorter queue is not worth leaving. A target of 40 ms had collapsed before, because the queue stood between the stages of a write. That time now counts too.
 - **The window waits for its effect,** once the door lets in under 60% of its recent rate.
 - **A node with a backlog refuses its peers at once,** as a view and as a witness. A witness no longer adds its admission delay before it ends a dead driver's attempt.
-- **Nodes ask a late node last,** and take its group's packs from another region too.
+- **Nodes ask a late node last.**
 
 ## Results
 
@@ -35,7 +35,7 @@ Now only one that is still on its way counts.
 | Six nodes at 2,500; one is frozen for 8 s | 16 s after the thaw, 2,000 landed with a p99 of 6.5 s. That was a somewhat older build, on 30,000 files. | 6 s after the thaw, all landed with a p99 of 142 ms. | The same, and the refusals |
 | The slowest edit as a node freezes | 1.3 to 1.8 s, on six nodes | 382 ms on three, of which 120 are the detour | The mended excuse |
 | Three nodes, offered 6,000 | 2,320 landed, on 87% of the cores, and 4.3% were held | 2,660, on 95%, and 6.6% held | The target of 25 ms. With 40 ms: 2,430 on 97%. |
-| Six nodes at 2,200; one has a fifth of its core, and its view falls behind | From 6 to 12 s on, the p99 was 1.8 to 2.0 s | 0.65 s | Asking a late node last. With a third of the core that gained nothing. |
+| Six nodes at 2,200; one has a fifth of its core, and its view falls behind | From 6 to 12 s on, the p99 was 1.8 to 2.0 s | 0.65 s | Asking a late node last, and the feed's part below. With a third of the core that gained nothing. |
 
 After a kill and a restart, three nodes at 1,800 landed all throughout, and had their p99 back 8 s after the start. With a lost disk, six nodes at 2,000 landed all, and the worst p99 was 472 ms.
 The waiting window and the refusals were not measured by themselves. Slow writes raise the pressure even while threads are idle, which is meant for a slow disk, and was not tried with one.
@@ -44,6 +44,7 @@ The waiting window and the refusals were not measured by themselves. Slow writes
 
 - We first looked for the thaw's loop in the feed and the store, as the neighbour had blamed its view. Both were level within 2 s.
 - A p99 of 6 to 9 s near a node's return looked like a cold cache. The slow calls were first reads, and ended at 10 s, the longest admission delay. We infer that they had gone to a slow node of another region. A local restart showed nothing like it.
+- Neighbours of a late node also took its group's packs from another region (`6d9bda29`). Their reads were no quicker: 47 ms against 26. On separate machines it is mostly the view that is late, and not the feed, so we took that out.
 - Having the node refuse those who should leave was not built. It costs a call each time, and cannot know whether the other node has room.
 - The pressure takes about a second to rise, so a node that suddenly has a third of its speed still gives a p99 of over a second for about 4 s. Changes that it drives can then take 10 s.
 - A thawed node takes clients back while it still reduces the files that it missed, and sheds them again for a few seconds.

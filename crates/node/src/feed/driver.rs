@@ -163,7 +163,6 @@ impl Driver {
 
     fn review_routes(&mut self) {
         let (peers, topology) = (&self.feeds.peers, self.feeds.peers.topology());
-        self.inputs.push(Input::Slow(peers.lateness.slow_nodes()));
         let routed_by = (topology.layout().version, peers.by_distance(&topology.envoys));
         if routed_by != self.routed_by {
             let routes = Routes::new(topology.layout(), peers.me, |nodes| peers.by_distance(nodes));

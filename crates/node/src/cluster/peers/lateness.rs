@@ -3,7 +3,7 @@
 //! A node's [pressure](ogv_core::api::News::pressure) moves only its clients. If it is still too slow without them, other nodes
 //! leave it too. They only change the order in which they ask, so nothing is sent twice. See `journal/slow-nodes.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ogv_core::NodeId;
@@ -14,9 +14,8 @@ use tokio::time::Instant;
 const SLOW: Duration = Duration::from_millis(100);
 const ANSWERS: u32 = 8;
 const LATEST: Duration = Duration::from_millis(200);
-/// It still gets a call this often, and is forgotten after this long with none.
+/// It still gets a call this often.
 const PROBE: Duration = Duration::from_millis(200);
-const MEMORY: Duration = Duration::from_secs(2);
 
 /// Of each node, the average and when it was last called.
 #[derive(Default)]
@@ -39,14 +38,6 @@ impl Lateness {
     /// Whether the next call should try others first.
     pub fn is_avoided(&self, node: NodeId) -> bool {
         self.0.lock().get(&node).is_some_and(|&(late, called)| late > SLOW && called.elapsed() < PROBE)
-    }
-
-    pub fn slow_nodes(&self) -> BTreeSet<NodeId> {
-        let all = self.0.lock();
-        all.iter()
-            .filter(|(_, (late, called))| *late > SLOW && called.elapsed() < MEMORY)
-            .map(|it| *it.0)
-            .collect()
     }
 }
 
@@ -71,6 +62,6 @@ async fn one_late_answer_is_forgiven_and_a_slow_node_is_probed_until_it_is_quick
     };
     assert!(!is_avoided_after(1, 5000).await && is_avoided_after(10, 300).await);
     tokio::time::sleep(PROBE).await;
-    assert!(!lateness.is_avoided(node) && lateness.slow_nodes().contains(&node));
-    assert!(!is_avoided_after(5, 1).await && lateness.slow_nodes().is_empty());
+    assert!(!lateness.is_avoided(node));
+    assert!(!is_avoided_after(5, 1).await);
 }

@@ -38,8 +38,6 @@ pub type ViewId = u64;
 
 pub enum Input {
     Routes(Routes),
-    /// The nodes that answer calls late, and so pass packs on late too.
-    Slow(BTreeSet<NodeId>),
     /// Another node has dialled this one. The driver numbers such links, with odd numbers.
     Accepted(LinkId, NodeId),
     Heard(LinkId, Message),
@@ -104,7 +102,6 @@ pub struct Machine {
     groups: Vec<Group>,
     links: BTreeMap<LinkId, Link>,
     peers: BTreeMap<NodeId, Peer>,
-    slow: BTreeSet<NodeId>,
     /// The last number given to a link that this node dialled, or to an epoch. It is even.
     serial: u64,
     /// The parcels that were cached, oldest first, each with its group and weight.
@@ -150,7 +147,6 @@ impl Machine {
             groups,
             links,
             peers,
-            slow: BTreeSet::new(),
             serial: 0,
             cached,
             cached_bytes: 0,
@@ -246,7 +242,6 @@ impl Machine {
                 }
                 (self.routes, self.is_unsettled) = (routes, true);
             }
-            Input::Slow(nodes) => self.slow = nodes,
             Input::Accepted(link, node) => self.open(link, node),
             Input::Heard(link, message) => self.heard(link, message),
             Input::Flushed(link) => {

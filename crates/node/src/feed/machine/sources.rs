@@ -100,13 +100,6 @@ impl Machine {
         if !walk.chosen.insert(link) || self.links[&link].is_suspect {
             return;
         }
-        // A slow holder is believed, but another region's is heard too.
-        let is_slow =
-            !is_relay && !self.routes.is_regional && self.routes.is_near(node) && self.slow.contains(&node);
-        if let Some(source) = self.groups[group].sources.get_mut(&link).filter(|_| is_slow) {
-            (source.since, walk.best) = (Some(self.now), walk.best.max(source.standing));
-            return;
-        }
         let unasked = Source { standing: Standing::Pending, ..Source::default() };
         walk.judge(self.groups[group].sources.get(&link).unwrap_or(&unasked), self);
         walk.relays += usize::from(is_relay);

@@ -40,6 +40,8 @@ Now only one that is still on its way counts.
 After a kill and a restart, three nodes at 1,800 landed all throughout, and had their p99 back 8 s after the start. With a lost disk, six nodes at 2,000 landed all, and the worst p99 was 472 ms.
 The waiting window and the refusals were not measured by themselves. Slow writes raise the pressure even while threads are idle, which is meant for a slow disk, and was not tried with one.
 
+On 24 machines at 30,000 a second, some views stayed 300 packs behind, though applying took only 7 to 9% of their nodes' time. We infer that each batch mostly waited for threads, so a batch may now have 1 MiB, and not 256 KiB. That was not measured.
+
 ## Wrong guesses, and what is left
 
 - We first looked for the thaw's loop in the feed and the store, as the neighbour had blamed its view. Both were level within 2 s.

@@ -27,9 +27,8 @@ use crate::feed::tuning::{FAR_BEHIND, OVERDUE, RETRY, STAND_IN_BYTES};
 use crate::feed::{Feeds, Wait};
 use crate::views::LiveView;
 
-/// Readers wait while a batch is applied. A view with a backlog has few.
-const BATCH_BYTES: usize = 256 << 10;
-const BACKLOG_BATCH_BYTES: usize = 1 << 20;
+/// A large batch waits twice for a thread. On a busy node, smaller ones would spend most of their time so.
+const BATCH_BYTES: usize = 1 << 20;
 /// A call that a frozen holder never answers is given up after this long.
 const FETCH_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -316,8 +315,7 @@ impl ViewFeed {
     async fn keep_applying(self: Arc<Self>) -> Result<()> {
         let lag = &self.live.lag;
         loop {
-            let (slices, weight) =
-                self.take_ready(if lag.has_backlog() { BACKLOG_BATCH_BYTES } else { BATCH_BYTES });
+            let (slices, weight) = self.take_ready(BATCH_BYTES);
             if slices.is_empty() {
                 // It may only be waiting for the threads that work ahead.
                 if !lag.has_much_waiting.load(Relaxed) {

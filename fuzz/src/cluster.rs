@@ -14,7 +14,7 @@ use ogv_core::{
     Signature, Signed, Token,
 };
 use ogv_disk::MemoryDisk;
-use ogv_net::{Connection, Network, Rpc};
+use ogv_net::{Connection, Network, Receiver, Sender};
 use ogv_node::{Config, Node, Tuning};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -48,7 +48,7 @@ pub fn frame(proof: Signature, request: Request) -> Frame {
 }
 
 pub fn layout(nodes: usize) -> Layout {
-    let nodes = (0..nodes).map(|node| (format!("n{node}"), format!("r{node}"), node.to_string()));
+    let nodes = (0..nodes).map(|node| (format!("n{node}"), format!("r{}", node % 3), node.to_string()));
     Layout::plan(ClusterId(1), GENESIS.bytes.clone(), Placement::Global, nodes)
 }
 
@@ -56,9 +56,12 @@ pub fn layout(nodes: usize) -> Layout {
 #[derive(Clone, Default)]
 pub struct Cluster {
     nodes: Arc<Mutex<Vec<Arc<Node>>>>,
-    /// All that one node has asked another.
-    pub overheard: Arc<Mutex<Vec<Bytes>>>,
+    /// All that nodes have sent on connections that they made, and on those that they accepted.
+    pub asked: Overheard,
+    pub answered: Overheard,
 }
+
+type Overheard = Arc<Mutex<Vec<Bytes>>>;
 
 impl Network for Cluster {
     fn connect(&self, address: &str) -> BoxFuture<'static, Result<Connection>> {
@@ -66,14 +69,21 @@ impl Network for Cluster {
             return Box::pin(async { Err(Error::new(Code::Unavailable, "nothing listens there")) });
         };
         let ((caller, tap), (onward, callee)) = (Connection::pair([0; 32]), Connection::pair([0; 32]));
-        let (onward, overheard) = (Rpc::new(onward), self.overheard.clone());
+        let (to_caller, from_caller) = tap.split();
+        let (to_callee, from_callee) = onward.split();
         tokio::spawn(async move { node.serve_peer(callee).await });
-        tokio::spawn(ogv_net::serve(tap, move |message| {
-            overheard.lock().push(message.clone());
-            let onward = onward.clone();
-            async move { onward.call(message).await.unwrap_or_default() }
-        }));
+        tokio::spawn(relay(from_caller, to_callee, self.asked.clone()));
+        tokio::spawn(relay(from_callee, to_caller, self.answered.clone()));
         Box::pin(async { Ok(caller) })
+    }
+}
+
+async fn relay(mut from: Receiver, mut to: Sender, overheard: Overheard) {
+    while let Some(message) = from.recv().await {
+        overheard.lock().push(message.clone());
+        if to.send(message).await.is_err() {
+            break;
+        }
     }
 }
 

@@ -20,7 +20,10 @@ pub fn round_trip<T: Serialize + DeserializeOwned>(input: &[u8]) {
 
 /// An operation has one spelling.
 pub fn operation(input: &[u8]) {
-    let Ok(signed) = Signed::decode(Bytes::copy_from_slice(input)) else { return };
+    let bytes = Bytes::copy_from_slice(input);
+    let message = Signed::message_in(&bytes);
+    let Ok(signed) = Signed::decode(bytes.clone()) else { return };
+    assert_eq!(message.unwrap(), signed.op.message);
     signed.op.check_limits().ok();
     for patch in signed.patches().values() {
         assert_eq!(codec::decode(&codec::encode(patch)).as_ref(), Ok(patch));

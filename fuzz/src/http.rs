@@ -109,6 +109,14 @@ pub fn requests() -> Vec<Vec<u8>> {
         "/v1/authors?limit=1",
         "/v1/tags",
         "/v1/digest?at=$T",
+        "/v1/conflict?id=$C",
+        "/v1/outcome?id=$O",
+        "/v1/search?pattern=o.k&name=a&context=1&word=true",
+        "/v1/watch?since=$T&mine=true",
+        "/v1/drafts\n{\"message\":\"m\",\"undo\":{\"op\":\"$O\"}}",
+        "/v1/drafts?branch=fix\n{\"message\":\"m\",\"act\":{\"start\":{}}}",
+        "/v1/branches?prefix=f&limit=1",
+        "/v1/rules",
     ];
     let seeds = Vec::from_iter(
         drafts.map(change).into_iter().chain(others.map(String::from)).map(String::into_bytes),
@@ -118,5 +126,13 @@ pub fn requests() -> Vec<Vec<u8>> {
     }
     let envelope =
         format!(r#"{{"id":"$O","bytes":"ASAA","signature":"{}","receipts":"AA=="}}"#, "0".repeat(128));
-    [seeds, vec![format!("/v1/operations\n{{\"operations\":[{envelope}]}}").into()]].concat()
+    let act = |act| format!("/v1/drafts?branch=fix\n{{\"message\":\"m\",\"act\":{{{act}}}}}");
+    let refused = [
+        format!("/v1/operations\n{{\"operations\":[{envelope}]}}"),
+        "/v1/drafts\n{\"message\":\"m\",\"undo\":{\"labels\":{\"k\":\"v\"},\"since\":\"10m\"}}".into(),
+        act(r#""review":{"state":"$O","approves":true}"#),
+        act(r#""test":{"name":"unit","at":"$T","passed":true}"#),
+        act(r#""submit":{}"#),
+    ];
+    [seeds, refused.map(String::into_bytes).into()].concat()
 }

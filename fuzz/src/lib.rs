@@ -10,7 +10,7 @@ mod messages;
 mod sample;
 mod script;
 
-use ogv_core::api::{Frame, Response};
+use ogv_core::api::Frame;
 
 pub struct Target {
     pub name: &'static str,
@@ -27,13 +27,14 @@ pub const TARGETS: &[Target] = &[
     Target { name: "image", run: formats::image, seeds: formats::images },
     Target { name: "word", run: formats::word, seeds: formats::words },
     Target { name: "request", run: formats::round_trip::<Frame>, seeds: messages::frames },
-    Target { name: "response", run: formats::round_trip::<Response>, seeds: messages::responses },
+    Target { name: "response", run: messages::response, seeds: messages::responses },
     Target { name: "bundle", run: files::bundle, seeds: files::bundles },
     Target { name: "settings", run: files::settings, seeds: files::sound_settings },
     Target { name: "working-copy", run: files::working_copy, seeds: files::working_copy_records },
     Target { name: "disk", run: files::disk, seeds: script::noise },
     Target { name: "client", run: messages::client, seeds: messages::frames },
     Target { name: "peer", run: messages::peer, seeds: messages::peer_calls },
+    Target { name: "feed", run: messages::feed, seeds: messages::feed_messages },
     Target { name: "http", run: http::request, seeds: http::requests },
     Target { name: "script", run: script::run, seeds: script::noise },
 ];

@@ -3,16 +3,74 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ogv_core::api::{BranchReading, Call, Filter, Frame, Query, Request, Submission, Target};
-use ogv_core::{Purpose, RepoPath, Token, Wanted, WantedConflicts, codec};
+use ogv_core::api::*;
+use ogv_core::{Purpose, RepoPath, Shard, ShardSet, Token, Wanted, WantedConflicts, codec};
 use ogv_net::{Network, Rpc};
 use tokio::time::sleep;
 
-use crate::cluster::{ADMIN, Door, Running, frame, layout, simulate};
+use crate::cluster::{ADMIN, Door, GENESIS, Running, frame, layout, simulate};
 use crate::sample::{self, OPS};
 
+/// The first and the last share a region, so that each asks the other for its files.
+const PEERS: u8 = 4;
+/// It starts each message of a feed link. The protocol, the sender and the receiver follow.
+const FEED_MARK: &[u8] = b"ogv feed\xff\xff\xff";
+
+/// One of each kind, about the sample history.
+pub fn queries() -> impl Iterator<Item = Call> {
+    let (file, scope, limit) = (sample::file(), || RepoPath::from("d"), 9);
+    let (since, paths, subject) = (Token::default, || vec!["d/a".into()], || Subject::Scope(scope()));
+    let log = LogFilter {
+        by: Some(By { grants: vec![GENESIS.id], vouched: None }),
+        stamps: Some(1..9),
+        scope: scope(),
+        since: Some(since()),
+        phrases: Some(Phrases(vec!["oak".into()])),
+        ..LogFilter::default()
+    };
+    let (pattern, globs) = (Some("o.k|(ash)+".into()), vec!["**/[a-c]".into()]);
+    let searching = Searching { pattern, globs, paths: paths(), context: 1, ..Searching::default() };
+    let (home, cursor) = (Shard(0), NoticeCursor::default());
+    let queries = [
+        Query::Dossier(Inquiry {
+            file,
+            conflict: WantedConflicts::All,
+            with_messages: true,
+            known: Vec::new(),
+        }),
+        Query::Sites { paths: paths(), limit },
+        Query::Conflicts { filter: ConflictFilter::default(), after: None, limit },
+        Query::Notices(Subscription {
+            subject: subject(),
+            home,
+            cursor,
+            wants_outlines: true,
+            knows_own: false,
+        }),
+        Query::Set(OPS[2].id),
+        Query::Log { filter: log.into(), before: None, limit },
+        Query::Log { filter: Box::default(), before: Some(LogCursor::default()), limit },
+        Query::Log {
+            filter: LogFilter { commit: Some("abcde".into()), ..LogFilter::default() }.into(),
+            before: None,
+            limit,
+        },
+        Query::FileLog { target: Target::File(file), before: None, limit },
+        Query::Changes { since: since(), scope: scope(), after: None, limit },
+        Query::Search { searching, from: SearchCursor::default(), limit },
+        Query::Keys { whose: Whose::KeyStart("ab".into()), after: None },
+        Query::Happened { subject: subject(), since: since(), shards: ShardSet::ALL, after: None },
+        Query::Counts(vec![OPS[2].id]),
+        Query::Notes(paths()),
+        Query::Branch(vec![BranchReading { name: "fix".into(), known: vec![OPS[2].id], all_merges: true }]),
+        Query::Branches { filter: Default::default(), after: Some("f".into()), limit },
+        Query::Rules,
+    ];
+    queries.into_iter().map(Call::Query)
+}
+
 /// One of each, which the sample history can answer.
-pub fn calls(token: &Token) -> Vec<Call> {
+fn calls(token: &Token) -> Vec<Call> {
     let (file, stream) = (sample::file(), token.packs.iter().next().unwrap().stream);
     let (ids, scope, limit) = (Vec::from_iter(OPS.iter().map(|signed| signed.id)), RepoPath::from("d"), 9);
     let read = |target, conflicts| {
@@ -26,13 +84,14 @@ pub fn calls(token: &Token) -> Vec<Call> {
         scope: Some(scope.clone()),
         skips_paths: false,
     };
-    vec![
+    let calls = [
         Call::Welcome,
         Call::Save(vec![Submission { op: OPS[3].bytes.clone(), receipts: vec![Default::default()] }].into()),
         read(Target::Path("d/a".into()), WantedConflicts::All),
         read(Target::File(file), WantedConflicts::Naming(vec![ids[3]])),
         Call::List { scope: scope.clone(), recursive: false, after: Some("b".into()), limit },
         Call::Contents { files: vec![file], packed: true },
+        Call::Contents { files: vec![file], packed: false },
         Call::Changed { since: Token::default(), scope: scope.clone(), after: None, limit },
         Call::Conflicts { scope, author: None, after: None, limit },
         Call::History { target: Target::File(file), skip: 1, limit },
@@ -46,17 +105,14 @@ pub fn calls(token: &Token) -> Vec<Call> {
         Call::Authors { grants: vec![ids[7]] },
         Call::Grants { after: Some(ids[7]) },
         Call::Tags { name: Some("v1".into()), after: Some((1, ids[7])) },
-        Call::Query(Query::Branch(vec![BranchReading {
-            name: "fix".into(),
-            known: vec![ids[2]],
-            all_merges: true,
-        }])),
-        Call::Query(Query::Branches { filter: Default::default(), after: Some("f".into()), limit }),
-        Call::Query(Query::Rules),
+        Call::Shards { paths: vec!["d/a".into()], directories: vec!["d".into()] },
+        Call::UpTo(token.packs.iter().collect()),
+        Call::Everything,
         Call::Digest,
         Call::Status,
         Call::SetLayout(Box::new(layout(1).sign(&ADMIN))),
-    ]
+    ];
+    queries().chain(calls).collect()
 }
 
 async fn sample_cluster(nodes: usize) -> (Running, Token) {
@@ -67,14 +123,34 @@ async fn sample_cluster(nodes: usize) -> (Running, Token) {
 
 pub fn frames() -> Vec<Vec<u8>> {
     let token = simulate(async { sample_cluster(1).await.1 });
-    calls(&token).into_iter().map(|call| codec::encode(&admins(&token, call))).collect()
+    let (calls, mut frame) = (calls(&token), admins(&token, Call::Welcome));
+    let encode = |chain: &[Call]| {
+        frame.1.calls = chain.to_vec();
+        codec::encode(&frame)
+    };
+    calls.chunks(1).chain(calls.chunks(Chain::CALLS)).map(encode).collect()
+}
+
+/// What a node sends a client. A list of conflicts in it is decoded in a second step.
+pub fn response(input: &[u8]) {
+    crate::formats::round_trip::<Answers>(input);
+    for reply in codec::decode::<Answers>(input).into_iter().flat_map(|answers| answers.replies) {
+        if let Ok(Reply::Answer(Answer::Conflicts(page))) = reply {
+            ListedConflict::decode_all(&page.items).ok();
+        }
+    }
 }
 
 pub fn responses() -> Vec<Vec<u8>> {
+    let frames = frames();
     simulate(async {
-        let ((cluster, token), mut responses) = (sample_cluster(1).await, Vec::new());
-        for call in calls(&token) {
-            responses.push(codec::encode(&cluster.ask(&token, call).await.unwrap()));
+        let ((cluster, _), mut responses) = (sample_cluster(1).await, Vec::new());
+        let rpc = Rpc::new(Door(cluster.node(0)).connect("").await.unwrap());
+        for frame in frames {
+            let response = rpc.call(frame.into()).await.unwrap();
+            let answers = codec::decode::<ogv_core::Result<Answers>>(&response).unwrap().unwrap();
+            assert!(answers.replies.iter().all(Result::is_ok), "{answers:?}");
+            responses.push(codec::encode(&answers));
         }
         responses
     })
@@ -98,39 +174,79 @@ pub fn client(input: &[u8]) {
 /// Nodes trust each other, so a false message may do harm. It must still not end the process.
 pub fn peer(input: &[u8]) {
     simulate(async {
-        let (cluster, _) = sample_cluster(3).await;
-        let to = input.get(1).map_or(0, |to| to % 3);
-        let rpc = Rpc::new(cluster.0.connect(&to.to_string()).await.unwrap());
-        rpc.call(Bytes::copy_from_slice(input)).await.unwrap();
+        let (cluster, _) = sample_cluster(PEERS.into()).await;
+        as_a_peer(&cluster, input).await;
         sleep(Duration::from_millis(600)).await;
     })
 }
 
-/// What nodes say while they start and write, one of each size, and the calls that a node makes to itself.
-pub fn peer_calls() -> Vec<Vec<u8>> {
-    let (overheard, token) = simulate(async {
-        let (cluster, token) = sample_cluster(3).await;
-        sleep(Duration::from_secs(5)).await;
-        (cluster.0.overheard.lock().clone(), token)
-    });
-    let mut seeds = Vec::from_iter(overheard.iter().map(|message| message.to_vec()));
-    seeds.sort_by_key(Vec::len);
-    seeds.dedup_by_key(|seed| seed.len());
+async fn as_a_peer(cluster: &Running, message: &[u8]) -> Bytes {
+    let to = message.get(1).map_or(0, |to| to % PEERS);
+    let rpc = Rpc::new(cluster.0.connect(&to.to_string()).await.unwrap());
+    rpc.call(Bytes::copy_from_slice(message)).await.unwrap()
+}
 
-    // Each starts with its sender, its receiver and its number in `PeerCall`.
+/// What nodes say while they start, write and answer, one of each kind and size, and the calls that a node makes to itself.
+pub fn peer_calls() -> Vec<Vec<u8>> {
+    simulate(async {
+        let (cluster, token) = sample_cluster(PEERS.into()).await;
+        for call in queries() {
+            cluster.ask(&token, call).await.unwrap();
+        }
+        sleep(Duration::from_secs(5)).await;
+        let asked = cluster.0.asked.lock().clone();
+        let calls = asked.iter().filter(|message| !message.starts_with(FEED_MARK));
+        let mut seeds = Vec::from_iter(calls.map(|numbered| numbered[size_of::<u64>()..].to_vec()));
+        let shape = |seed: &Vec<u8>| (seed.get(2).copied(), seed.len());
+        seeds.sort_by_key(shape);
+        seeds.dedup_by_key(|seed| shape(seed));
+        for seed in spelt_out(&token) {
+            let answer = as_a_peer(&cluster, &seed).await;
+            if let Ok(Err(error)) = codec::decode::<ogv_core::Result<()>>(&answer) {
+                assert_ne!(error.code, ogv_core::Code::Malformed, "this is no longer a call: {seed:?}");
+            }
+            seeds.push(seed);
+        }
+        seeds
+    })
+}
+
+/// Each starts with its sender, its receiver and its number in `PeerCall`.
+fn spelt_out(token: &Token) -> Vec<Vec<u8>> {
     let (op, at) = (OPS[9].id, token.packs.iter().next().unwrap());
     let answer =
-        |call| (1u16, 0u16, 2u8, ADMIN.public(), Request { token: token.clone(), exact: false, call }, 1u8);
-    seeds.extend(calls(&token).into_iter().map(|call| codec::encode(&answer(call))));
-    seeds.extend([
-        codec::encode(&([1u8, 0, 3], vec![op], &token, true)),
-        codec::encode(&([1u8, 0, 4], op, op, &token)),
+        |call| (1u16, 0u16, 1u8, ADMIN.public(), Request { token: token.clone(), exact: false, call }, 1u8);
+    let others = [
+        codec::encode(&([1u8, 0, 2], vec![op], token, true)),
+        codec::encode(&([1u8, 0, 3], op, op, token)),
         // A range that runs backwards once ended the process.
-        codec::encode(&([1u8, 0, 4], op, ogv_core::OpId::default(), &token)),
+        codec::encode(&([1u8, 0, 3], op, ogv_core::OpId::default(), token)),
+        codec::encode(&([1u8, 0, 4], vec![(op, at)])),
         codec::encode(&([1u8, 0, 5], vec![(op, at)])),
-        codec::encode(&([1u8, 0, 6], vec![(op, at)])),
-        codec::encode(&([1u8, 0, 7], vec![sample::file()], &token)),
-        codec::encode(&([1u8, 0, 0], codec::encode(&([1u8, 1], at, 1000u32)))),
-    ]);
+        codec::encode(&([1u8, 0, 6], vec![sample::file()], token)),
+        codec::encode(&([1u8, 0, 0], codec::encode(&([1u8, 0], at, 1000u32)))),
+    ];
+    calls(token).into_iter().map(|call| codec::encode(&answer(call))).chain(others).collect()
+}
+
+/// As [`peer`], on a feed link.
+pub fn feed(input: &[u8]) {
+    simulate(async {
+        let (cluster, _) = sample_cluster(PEERS.into()).await;
+        let to = input.get(2).map_or(0, |to| to % PEERS);
+        let mut link = cluster.0.connect(&to.to_string()).await.unwrap();
+        link.sender.send([FEED_MARK, input].concat().into()).await.unwrap();
+        sleep(Duration::from_millis(600)).await;
+    })
+}
+
+/// One of each size.
+pub fn feed_messages() -> Vec<Vec<u8>> {
+    let cluster = simulate(async { sample_cluster(PEERS.into()).await.0.0.clone() });
+    let sent = [cluster.asked.lock().clone(), cluster.answered.lock().clone()].concat();
+    let mut seeds = Vec::from_iter(sent.iter().filter_map(|it| it.strip_prefix(FEED_MARK)).map(Vec::from));
+    seeds.sort_by_key(Vec::len);
+    seeds.dedup_by_key(|seed| seed.len());
+    assert!(!seeds.is_empty(), "feed links have another mark");
     seeds
 }

@@ -43,6 +43,9 @@ pub fn run(input: &[u8]) {
         }
         sleep(Duration::from_secs(2)).await;
         let (token, digests) = digest(&cluster, None).await;
+        for call in crate::messages::queries() {
+            cluster.ask(&token, call).await.ok();
+        }
         let stored = stored(&cluster, token).await;
         assert!(script.saved.iter().all(|signed| stored.iter().any(|it| it.id == signed.id)));
         assert_eq!(digests, Replay::sums(stored.iter().chain([&*GENESIS])).finish());

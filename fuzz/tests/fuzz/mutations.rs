@@ -38,6 +38,7 @@ fn fuzz(name: &str, rounds: usize) {
     });
     let target = TARGETS.iter().find(|target| target.name == name).unwrap();
     let (seeds, mut random) = ((target.seeds)(), StdRng::seed_from_u64(1));
+    assert!(rounds >= seeds.len(), "{name} has {} seeds, and not all would run", seeds.len());
     let times = std::env::var("OGV_MUTATIONS").map_or(1, |times| times.parse().unwrap());
     for (round, seed) in seeds.iter().cycle().take(rounds * times).enumerate() {
         let mut input = seed.clone();
@@ -63,9 +64,19 @@ fn files() {
 
 #[test]
 fn messages() {
-    for (name, rounds) in [("client", 150), ("peer", 120), ("http", 300)] {
+    for (name, rounds) in [("client", 150), ("http", 300)] {
         fuzz(name, rounds);
     }
+}
+
+#[test]
+fn peers() {
+    fuzz("peer", 200);
+}
+
+#[test]
+fn feeds() {
+    fuzz("feed", 100);
 }
 
 #[test]

@@ -28,7 +28,7 @@ from .record import Event, Log, now
 from .scene import Scene
 from .watchers import Watcher
 
-STOCK = 4  # Scenes are set up ahead, so that there are some to play on both sides of a cut.
+STOCK = 4  # Scenes are set up ahead, so that there are some to play on both sides of a partition.
 HOT_AGENTS = 15
 # These troupes play nothing else.
 SPECIALITIES = {0: "hot", 3: "stalled", 4: "wide", 5: "sides", 6: "sides", 7: "conditional", 8: "tested"}

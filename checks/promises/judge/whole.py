@@ -91,7 +91,7 @@ def displaced(h: History, victim: Intent, step: Step) -> Case:
     rivals = [i for i in winners if i in step.new] or [i for i in step.new if i is not victim] or winners
     rivals += winners if victim in step.new else []
     if any(h.parted(one, other) for one in [victim, *rivals] for other in step.inside if other is not one):
-        return Case("lasting", False, excuse="on two sides of a cut")
+        return Case("lasting", False, excuse="on two sides of a partition")
 
     # For each thing that may have done it: when it was sent, and the times between which it landed.
     causes = {str(rival): (rival.event["t"], *h.landing(rival)) for rival in rivals}

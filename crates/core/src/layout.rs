@@ -91,7 +91,7 @@ pub enum Placement {
     /// A group's seats are in one region, and its packs are copied to the others afterwards.
     ///
     /// It gains a median of 15 ms to land against 80, with nodes 45% busy, and a region that is cut off writes on.
-    /// It is off because a region that is lost takes its newest writes with it, and a cut ends in more conflicts.
+    /// It is off because a region that is lost takes its newest writes with it, and a partition ends in more conflicts.
     /// Choose it if latency, or writing through a cut, matters more than those. See `journal/placement.md`.
     Regional,
 }

@@ -170,7 +170,7 @@ impl Client {
                 Approach { waited_ms, has_choice, lacks_authors: self.cluster.0.authors.lacks_some() };
             let avoid = avoid.or((rank > 0).then(|| nodes[0])).filter(|&avoid| avoid != node);
             let call = async move {
-                // Both sides of a cut would save it, and the other would never hear what became of it.
+                // Both sides of a partition would save it, and the other would never hear what became of it.
                 let is_in_hand = |(other, (&id, trial)): (usize, (&NodeId, &Trial))| {
                     matches!(trial, Trial::Asked(link) if !link.is_silent()) && (is_home(id) || other < rank)
                 };
@@ -190,7 +190,7 @@ impl Client {
                 } else if plan.pace == Pace::Quick {
                     routes.note_round_trip(node, sent.elapsed());
                 }
-                // Both sides of a cut give up on each other, and the one whose token is taken keeps the client.
+                // Both sides of a partition give up on each other, and the one whose token is taken keeps the client.
                 let is_incomplete =
                     answers.replies.iter().any(|reply| matches!(reply, Ok(Reply::Incomplete)));
                 while is_incomplete && !is_home(node) && nodes.iter().zip(&*trials.lock()).any(may_answer) {
@@ -210,7 +210,7 @@ impl Client {
         retry.bound(pin!(hedged_by(0..nodes.len(), attempt)), transferred).await
     }
 
-    /// With regional placement both sides of a cut answer, and neither could serve a token with packs of both. So if
+    /// With regional placement both sides of a partition answer, and neither could serve a token with packs of both. So if
     /// another region has moved the session's token since `chain` was sent, the answer of `node` counts only if it
     /// has those packs too.
     async fn keep_to_one_side(&self, routes: &Routes, node: NodeId, chain: &Chain) -> Result<()> {

@@ -1,5 +1,5 @@
-"""Input: regional placement. Bob's line `b` is held. In a cut, each side keeps all, and Wes then deletes `b` in west, which lands. After the heal his deletion is held,
-as east's equal decision has won. Eve decides that conflict with keep-all in one file, and with a merge in the other. CONTROL=1: east does not decide in the cut.
+"""Input: regional placement. Bob's line `b` is held. In a partition, each side keeps all, and Wes then deletes `b` in west, which lands. After the heal his deletion is held,
+as east's equal decision has won. Eve decides that conflict with keep-all in one file, and with a merge in the other. CONTROL=1: east does not decide in the partition.
 Happens: `b` stays in both files. Nothing is reported as dropped, and Wes is told that his deletion is not held. Right: `b` goes, or someone is told that it has not."""
 
 from clusterlab import *

@@ -1,4 +1,4 @@
-"""Both sides of a `regional` cut create `f`, and after the heal one file waits for the path. Ada reads that conflict.
+"""Both sides of a `regional` partition create `f`, and after the heal one file waits for the path. Ada reads that conflict.
 An edit of the waiting file is saved, and then she drops the file as she had read it.
 Right: the tree is as it was, and the edit that she had not seen is in an open conflict."""
 

@@ -1,4 +1,4 @@
-# Input: `.ogvrules` has `NEWS=all`. In a `regional` cut, east adds an entry. In west Bob adds three, deletes the first, and then adds a fourth. All land. Heal.
+# Input: `.ogvrules` has `NEWS=all`. In a `regional` partition, east adds an entry. In west Bob adds three, deletes the first, and then adds a fourth. All land. Heal.
 # Wrong: a node settles them all by itself, and the deleted entry is in the file again, at another place. No conflict is open, and nobody had contested the deletion.
 # Right: the entry stays out, as it does without the fourth entry (CONTROL=1), or the deletion waits in a conflict.
 from clusterlab import *

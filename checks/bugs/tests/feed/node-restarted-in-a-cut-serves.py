@@ -59,5 +59,5 @@ def change(path):
 with ThreadPoolExecutor(len(paths)) as pool:
     failed = [failure for failure in pool.map(change, paths) if failure]
 office.verdict(
-    not failed, f"{len(failed)} of {len(paths)} files could not be changed in the cut: {failed[:3]}"
+    not failed, f"{len(failed)} of {len(paths)} files could not be changed in the partition: {failed[:3]}"
 )

@@ -1,6 +1,6 @@
 """Input: regional placement, with the east far from the north. North and west are landing edits when the east is cut off. The east's node is then restarted.
 Without the fix: its store has a pack of the west's that rests on one of the north's, which never came. It waits for its view to apply that, and never serves.
-Right: it serves again during the cut. CONTROL=1: the north lands nothing."""
+Right: it serves again during the partition. CONTROL=1: the north lands nothing."""
 
 import threading
 

@@ -124,7 +124,7 @@ def confine():
     """From now on, a client reaches no node but the one in its URL.
 
     `cluster cut` parts only the nodes. A client that finds its node slow for 50 ms asks another region, and so takes
-    its work to the wrong side of the cut. So the nodes get a network of their own, with a door to each.
+    its work to the wrong side of the partition. So the nodes get a network of their own, with a door to each.
     A watch needs every node of its region, so give each region one node if you can.
     """
     script = "ip link set lo up && echo && exec sleep infinity"
@@ -147,7 +147,7 @@ def behind_doors(nodes):
 
 
 def until_apart(*clients):
-    """Waits until the nodes of these confined clients have given up on the other side of a cut."""
+    """Waits until the nodes of these confined clients have given up on the other side of a partition."""
     until(lambda: all(it.latest() and not it.complete for it in clients), 60) or unset(
         "the cut has no effect"
     )

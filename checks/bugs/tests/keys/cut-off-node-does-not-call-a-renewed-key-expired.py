@@ -24,5 +24,5 @@ in_the_cut = code(ada)
 c.admin("heal")
 is_settled = until(lambda: (code(ada), code(bob)) == (None, "forbidden"), 30)
 verdict(
-    in_the_cut == "unavailable" and is_settled, f"in the cut: {in_the_cut}; then {code(ada)}, {code(bob)}"
+    in_the_cut == "unavailable" and is_settled, f"in the partition: {in_the_cut}; then {code(ada)}, {code(bob)}"
 )

@@ -1,4 +1,4 @@
-"""Input: regional placement. Cy's line is held beside Dee's. In a cut, one side keeps both. So does the other, which then undoes that and keeps both again.
+"""Input: regional placement. Cy's line is held beside Dee's. In a partition, one side keeps both. So does the other, which then undoes that and keeps both again.
 After the heal the two sides' decisions conflict, and Ada keeps all. (It is played in six files, each side first in three.)
 Happens: that last `keep_all` takes Cy's line out of the tree, and leaves no conflict, though every side had ended by keeping it.
 Right: the file has both lines. CONTROL=1: no undo, and no second decision."""

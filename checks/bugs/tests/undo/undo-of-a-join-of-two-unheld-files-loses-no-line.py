@@ -1,4 +1,4 @@
-"""Input: regional placement. In a cut, each side creates the same path, so neither file is held. After the heal someone
+"""Input: regional placement. In a partition, each side creates the same path, so neither file is held. After the heal someone
 joins the two, by keeping all or with a merged file, and undoes that.
 Right: the tree is as before the decision, the other file is in an open conflict again, and keeping all has each line once."""
 

@@ -1,4 +1,4 @@
-"""Input: regional placement. In a cut, each side creates the same path, so neither file is held. After the heal someone
+"""Input: regional placement. In a partition, each side creates the same path, so neither file is held. After the heal someone
 keeps one of the two, and undoes that. It is played with each side kept.
 Right: the tree is as before the decision, the other file is in an open conflict again, and it can be kept."""
 

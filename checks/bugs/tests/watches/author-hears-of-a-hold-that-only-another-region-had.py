@@ -1,5 +1,5 @@
 # Known issue: As a `regional` partition heals, one region can list an edit as held until the edits that are built on it arrive. Its author's region never holds it, so `watch --mine` there says nothing. The edit stays in the tree. [broken promise]
-"""In a cut, Bob lands three edits one upon another, and Ann two rivals of his first.
+"""In a partition, Bob lands three edits one upon another, and Ann two rivals of his first.
 
 While the cut heals, her region can have his first edit and not yet the others. At that cut it is held. His region has
 all three before it hears of hers. The check of promises asks that he is told of any hold that some client could list.

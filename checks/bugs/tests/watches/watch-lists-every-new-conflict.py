@@ -1,6 +1,6 @@
 """`watch` leaves out a new conflict if its file has also had some other operation in the same update.
 
-Input: during a cut, Ann and then Bob each create new.txt. Bob takes a token, and edits his file. The cut heals, and Bob's file loses its path.
+Input: during a partition, Ann and then Bob each create new.txt. Bob takes a token, and edits his file. The cut heals, and Bob's file loses its path.
 Wrong: the update after that token has no conflict, though one has opened. Without Bob's edit it has it.
 (A change that is held at its second attempt, on files that others have changed too, is left out for the same reason.)
 Right: `conflicts` has "each conflict that has opened or gained a contender, of any kind".

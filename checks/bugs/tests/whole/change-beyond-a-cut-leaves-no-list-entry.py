@@ -1,6 +1,6 @@
 """Input: regional placement, `CHANGELOG=all`, and a cut. Bob (east) changes `x`, with an entry. Ada (west) sends a signed change to the same line, with a stale entry.
 Cy (west) lands an entry of his own at the same place. After the heal she sends hers again.
-Right: her change is refused in the cut, and then held whole. The others' entries stay. Keeping her change adds hers once."""
+Right: her change is refused in the partition, and then held whole. The others' entries stay. Keeping her change adds hers once."""
 
 from clusterlab import *
 

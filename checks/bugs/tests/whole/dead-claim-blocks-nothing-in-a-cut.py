@@ -1,4 +1,4 @@
-"""Input: regional placement, during a cut. A node in east is killed between a claim and its Publish. Bob, also in east, then lands a change to two of those files.
+"""Input: regional placement, during a partition. A node in east is killed between a claim and its Publish. Bob, also in east, then lands a change to two of those files.
 Without the fix: a node voids a claim only after hearing from every group, so nothing ends the dead claim. Bob's change, and each later
 one on those lines, fails as not confirmed for as long as the cut lasts.
 Right: the witnesses void it within seconds, while that node is still down, and Bob's lands."""

@@ -1,7 +1,7 @@
 """Input: default (global) placement. North is cut off. An HTTP program posts an edit to its node there, and is told
 that it is not confirmed. Ten seconds later, Ada lands an edit of the same line in east. Ten seconds after that the
 cut heals.
-Happens: north's node had sealed the edit just after the cut. At the heal it is saved with no new check, and pushes
+Happens: north's node had sealed the edit just after the partition. At the heal it is saved with no new check, and pushes
 Ada's edit out of the tree until another node has held it, which takes about a round trip.
 Right: Lasting. Ada's edit stays, and the late one is held. The docs allow late displacement only for `regional`."""
 

@@ -1,4 +1,4 @@
-"""Input: regional placement. Ada writes a line. In a cut, Bob replaces it and another line, and deletes the file. Cy edits that other line, and wins it at the heal.
+"""Input: regional placement. Ada writes a line. In a partition, Bob replaces it and another line, and deletes the file. Cy edits that other line, and wins it at the heal.
 Wrong: Ada's edit, which Bob had seen, is in a conflict with his delete. Right: only Cy's is. With CONTROL=1, Cy edits a third line.
 """
 

@@ -19,7 +19,7 @@ landed, start = {}, threading.Barrier(8)
 
 def work(n):
     agent = agents[n]
-    n % 2 or agent.land(ogv.create(f"warm{n}a", "x\n"), ogv.create(f"warm{n}b", "x\n"), message="warm")  # The first claim in a cut waits.
+    n % 2 or agent.land(ogv.create(f"warm{n}a", "x\n"), ogv.create(f"warm{n}b", "x\n"), message="warm")  # The first claim in a partition waits.
     start.wait()
     for k in range(24):
         start.wait(60)

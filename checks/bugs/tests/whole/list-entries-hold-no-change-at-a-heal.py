@@ -17,7 +17,7 @@ for repo, name in zip([ada, bob] * 2, names):
     edits = repo.read(name).write("new\n"), repo.read("CHANGELOG").append(f"{name}\n")
     how = {"message": name, "each_file": repo is bob}
     if (repo.send(repo.sign(*edits, **how)) if CONTROL else repo.land(*edits, **how)).held:
-        unset("a change was held during the cut")
+        unset("a change was held during the partition")
 c.admin("heal")
 until_healed(ada)
 

@@ -1,4 +1,4 @@
-"""Input: regional placement. Just after a cut, a program posts a change to two files in west, whose node cannot pass it on, and crashes.
+"""Input: regional placement. Just after a partition, a program posts a change to two files in west, whose node cannot pass it on, and crashes.
 The program posts it again in east, where it lands. West's node starts again, and the cut heals.
 Without the fix: west has saved and voided a copy of the claim, which takes the change out of the tree.
 Right: what has landed with no rival stays."""

@@ -51,4 +51,4 @@ repo.send(ogv.Change(pathlib.Path({str(ROOT / "change")!r}).read_bytes()))"""
     if stalled and any(op.message == "stalled" for op in end.log(path)):
         held = [c.author for conflict in end.conflicts(path) for c in conflict.contenders if not c.in_tree]
         verdict(end.read(path).text == "bob\n", f"the file is {end.read(path).text!r}, and held are {held}")
-raise RuntimeError("no edit stalled in the cut")
+raise RuntimeError("no edit stalled in the partition")

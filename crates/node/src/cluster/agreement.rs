@@ -1,4 +1,4 @@
-//! Has the seats agree on each new layout, so that two admins, or two sides of a cut, cannot both make one.
+//! Has the seats agree on each new layout, so that two admins, or two sides of a partition, cannot both make one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -33,7 +33,7 @@ struct Moment {
     at: Instant,
     cut: Arc<Cut>,
     token: Arc<Token>,
-    /// The groups that may have been writing on the other side of a cut. What they have landed is not late.
+    /// The groups that may have been writing on the other side of a partition. What they have landed is not late.
     apart: Vec<usize>,
 }
 

@@ -49,7 +49,7 @@ impl Feeds {
     }
 
     /// All that this node's store holds or its view has applied. With `regional` placement, the store's copies of other
-    /// regions' packs do not count: in a cut, one may rest on a third region's pack that never came.
+    /// regions' packs do not count: in a partition, one may rest on a third region's pack that never came.
     pub fn reached(&self) -> Result<Cut> {
         if self.store.health() == Health::Starting {
             fail!(Unavailable, "this node has not caught up with its replica group");

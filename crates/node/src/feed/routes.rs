@@ -30,7 +30,7 @@ pub struct Routes {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct GroupRoute {
     pub is_held: bool,
-    /// Whether this node may have to stand in for the one copy that a region has, through a cut in which it writes.
+    /// Whether this node may have to stand in for the one copy that a region has, through a partition in which it writes.
     pub is_backup: bool,
     /// Nodes that gather the group's packs for a leaf.
     pub hubs: Vec<NodeId>,

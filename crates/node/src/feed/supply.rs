@@ -1,6 +1,6 @@
 //! Answers a view that has missed some packs, or is being built.
 //!
-//! After a cut, all the views of a region ask for the same packs. Those are then decoded once, whole, and kept for a
+//! After a partition, all the views of a region ask for the same packs. Those are then decoded once, whole, and kept for a
 //! while. A view that is ahead pays for that and the others do not, so they tend to stay together.
 
 use std::collections::{BTreeMap, VecDeque};

@@ -56,7 +56,7 @@ fn a_silent_seat_has_sealed_nothing_since_the_others_last_heard_it() {
     let silent = |seat| (NodeId(seat), Err(ogv_core::error!(Unavailable, "it is down")));
     assert_eq!(stalled(&[heard(0, 0), heard(1, 0)], 2), []);
     assert_eq!(stalled(&[heard(0, 90), heard(1, 60), silent(2)], 2), [(NodeId(2), seconds(60) - LAST_SEAL)]);
-    // Two may be a majority on the other side of a cut.
+    // Two may be a majority on the other side of a partition.
     let cut_off = stalled(&[heard(0, 90), silent(1), silent(2)], 2);
     assert_eq!(cut_off, [(NodeId(1), Duration::ZERO), (NodeId(2), Duration::ZERO)]);
 }

@@ -210,7 +210,7 @@ impl Service {
             latest.require_complete()?;
         }
         if !latest.is_complete {
-            // A token with packs from both sides of a cut could be served nowhere until the heal.
+            // A token with packs from both sides of a partition could be served nowhere until the heal.
             live.reach(&token.packs).await?;
         }
         token.packs.join(&latest.cut);

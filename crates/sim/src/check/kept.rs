@@ -48,7 +48,7 @@ pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Count
         for (file, edit, landed) in standing.extract_if(.., is_displaced) {
             let is_apart = |signed: &&Signed| were_apart(truth, world, edit.op, signed, landed..sent);
             let (kind, fate) = (
-                (ops.iter().any(is_apart).then_some("displaced from the other side of a cut"))
+                (ops.iter().any(is_apart).then_some("displaced from the other side of a partition"))
                     .or_else(|| ops.iter().find_map(exception)),
                 fate(&repository, file, edit),
             );

@@ -107,7 +107,7 @@ fn a_thousand_callers_share_one_round_of_the_latest() {
     );
 }
 
-/// A client that reaches both sides of a cut must not come to hold a token that neither can serve.
+/// A client that reaches both sides of a partition must not come to hold a token that neither can serve.
 #[test]
 fn calls_that_are_answered_on_both_sides_of_a_cut_at_once_leave_the_client_working() {
     let (mut world, clients) = cluster(6, 2, Placement::Regional, |_| {});

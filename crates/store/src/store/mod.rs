@@ -314,7 +314,7 @@ impl Store {
         }
         for replica in state.replicas.values() {
             if replica.has_lacked_majority(MAJORITY_ALARM, self.started.elapsed()) {
-                alarms.push("this node's replica group saves nothing, as most seats are out of its reach; start them, or heal the cut".into());
+                alarms.push("this node's replica group saves nothing, as most seats are out of its reach; start them, or heal the partition".into());
             }
             alarms.extend(replica.lost().filter(|&pack| !is_accepted(pack)).map(|Position { stream, number }| {
                 format!("no holder has saved pack {number} of stream {stream:?}; restore from a backup, or accept the loss")

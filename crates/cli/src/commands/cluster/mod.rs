@@ -49,7 +49,7 @@ enum Command {
         dir: PathBuf,
         region: String,
     },
-    /// End every cut
+    /// End every partition
     Heal {
         dir: PathBuf,
     },

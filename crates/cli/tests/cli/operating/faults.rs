@@ -13,7 +13,7 @@ fn kill_all(cluster: &Cluster) {
     cluster.nodes.iter().for_each(|node| node.signal("KILL"));
 }
 
-/// A client that can reach only one node, as if it were on that side of a cut.
+/// A client that can reach only one node, as if it were on that side of a partition.
 fn confined(ogv: &crate::harness::Ogv, node: u16) -> Client {
     client(ogv).on_node(NodeId(node))
 }

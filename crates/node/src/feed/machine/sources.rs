@@ -37,7 +37,7 @@ impl Machine {
     pub fn suppliers(&self, group: usize) -> Vec<NodeId> {
         let Some(route) = self.routes.groups.get(group) else { return Vec::new() };
         let own = route.is_held.then_some(&self.me);
-        // Where a region goes on writing in a cut, its stand-ins may be all that has them.
+        // Where a region goes on writing in a partition, its stand-ins may be all that has them.
         let cached = [&self.me].into_iter().chain(&route.keepers).filter(|_| self.routes.is_regional);
         own.into_iter().chain(&route.near_holders).chain(cached).chain(&route.far_holders).copied().collect()
     }

@@ -1,6 +1,6 @@
-"""Rewrites the two lists that are made from other files: `python3 -m checks.indexes`.
+"""Rewrites the lists that are made from other files: `python3 -m checks.indexes`.
 
-The README's known issues come from the marks in the scripts of `checks/bugs`, and the journal's list of bugs
+The known issues come from the marks in the scripts of `checks/bugs`, and the journal's list of bugs
 from the `Area:` line of its pages.
 """
 
@@ -12,23 +12,34 @@ from checks.bugs.scripts import AREAS, HARMS, all_scripts
 
 TOP = Path(__file__).resolve().parent.parent
 BEGIN, END = "<!-- Made by `python3 -m checks.indexes`. -->\n", "<!-- End of what it made. -->\n"
+IN_THE_README = 3
 
 
 def under_headings(lines: dict[str, list[str]], areas: Iterable[str]) -> str:
     return "".join(f"\n### {area}\n\n" + "".join(lines[area]) for area in areas if area in lines) + "\n"
 
 
-def known_issues() -> str:
-    """Scripts that have the same mark share a line."""
+def issues(to_top: str) -> list[tuple[str, str]]:
+    """Each one's area and line, worst first. Scripts that have the same mark share a line."""
     tests: dict[tuple[str, str, str], list[str]] = {}
     for script in all_scripts():
         if script.issue:
             issue = AREAS[script.path.parent.name], script.issue.harm, script.issue.text
-            tests.setdefault(issue, []).append(f"[test]({script.path.relative_to(TOP)})")
+            tests.setdefault(issue, []).append(f"[test]({to_top}{script.path.relative_to(TOP)})")
+    return [
+        (area, f"- **{harm.capitalize()}.** {text} ({', '.join(tests[area, harm, text])})\n")
+        for area, harm, text in sorted(tests, key=lambda issue: HARMS.index(issue[1]))
+    ]
+
+
+def worst_issues() -> str:
+    return "\n" + "".join(line for _, line in issues("")[:IN_THE_README]) + "\n"
+
+
+def known_issues() -> str:
     lines: dict[str, list[str]] = {}
-    for area, harm, text in sorted(tests, key=lambda issue: HARMS.index(issue[1])):
-        links = ", ".join(tests[area, harm, text])
-        lines.setdefault(area, []).append(f"- **{harm.capitalize()}.** {text} ({links})\n")
+    for area, line in issues("../"):
+        lines.setdefault(area, []).append(line)
     return under_headings(lines, AREAS.values())
 
 
@@ -43,7 +54,11 @@ def journal_of_bugs() -> str:
     return under_headings(lines, areas)
 
 
-LISTS = {"README.md": known_issues, "journal/bugs/README.md": journal_of_bugs}
+LISTS = {
+    "README.md": worst_issues,
+    "docs/known-issues.md": known_issues,
+    "journal/bugs/README.md": journal_of_bugs,
+}
 
 
 def up_to_date(name: str) -> str:

@@ -65,7 +65,7 @@ The last is a patch and not a cure. Two edits contend only if they share a gap, 
 Failures first fell to once in about 100,000 steps. A second round of repairs took on the commonest that remained, among them
 [a line that is there for two reasons](undo-by-trace.md#a-line-that-is-there-for-two-reasons). Two runs of 400 fresh seeds, about two million steps each, then had 5 and 6 failures,
 and some of those have been repaired since. In the latest run, 397 fresh seeds passed 2.0 million steps between them, and 3 failed: once in about 700,000 steps.
-[The README](../README.md#known-issues) lists the kinds that are still open.
+[The README](../docs/known-issues.md) lists the kinds that are still open.
 
 Wrong guess: that the failures would thin out quickly. Each round of repairs uncovered kinds that the commoner ones had hidden. What they share is a line that is in the tree for two reasons,
 of which an undo knows only one.

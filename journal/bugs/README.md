@@ -87,6 +87,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A tracked file that a rule hides stays when it is moved back](tracked-ignored-file-moved-back-stays.md)
 - [What a copy takes back leaves its held change](what-a-copy-takes-back-leaves-its-held-change.md)
 - [Withheld files follow their directory](withheld-files-follow-their-directory.md)
+- [A working copy outlives `git clean`](working-copy-outlives-git-clean.md)
 
 ### Git
 
@@ -99,6 +100,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A held commit does not redo a dropped one beside it](a-held-commit-redoes-no-dropped-one.md)
 - [A killed export's lock](a-killed-exports-lock.md)
 - [A killed import leaves no file in a moved directory](a-killed-import-leaves-no-strays.md)
+- [A large commit reuses a path](a-large-commit-reuses-a-path.md)
 - [A late copy of a commit](a-late-copy-of-a-commit.md)
 - [A link from Git is held whole](a-link-from-git-is-held-whole.md)
 - [A merged export does not repeat Git's earlier commits](a-merged-export-repeats-no-commit.md)
@@ -363,6 +365,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An unconfirmed request does not answer a different one](an-old-request-does-not-answer-a-new-one.md)
 - [An outcome that could not be read is not called landed](an-unknown-outcome-is-not-landed.md)
 - [Building on a change keeps the bytes of a large file](building-on-a-large-file.md)
+- [Clients leave a process that has been replaced](clients-leave-a-replaced-process.md)
 - [Two equal changes in one millisecond are two](equal-changes-have-different-ids.md)
 - [A draft's `foreseen` is true of its operations](foreseen-is-of-the-drafted-operations.md)
 - [Forked workers make different keys](forked-workers-make-different-keys.md)
@@ -415,6 +418,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A small node serves binaries](small-node-serves-binaries.md)
 - [Stored copies replay in little memory](stored-copies-replay-in-little-memory.md)
 - [Unread answers fit in memory](unread-http-answers-fit-in-memory.md)
+- [A log that nobody reads stops no node](unread-log-stops-no-node.md)
 
 ### Keys
 

@@ -36,18 +36,27 @@ pub(crate) struct Blend<'a> {
     pub present: Present<'a>,
     /// The lines that those only copy. Rival decisions may each have given one a place of its own.
     copied: FxHashSet<LineId>,
+    /// The runs of gaps that their rivals made.
+    rivals_gaps: Vec<Range<u32>>,
 }
 
 impl<'a> Blend<'a> {
-    pub fn new(view: &'a FileView, settled: &[&Contender]) -> Self {
+    pub fn new(view: &'a FileView, settled: &[&Contender], rivals: &[&Contender]) -> Self {
         let rewrite = Rewrite::new(view);
         let (present, edits) = (Present::of(view), settled.iter());
         let copied = edits.clone().flat_map(|each| copied_lines(view, each)).collect();
+        let rivals = FxHashSet::from_iter(rivals.iter().map(|each| each.source));
+        let (mut rivals_gaps, mut gap) = (Vec::new(), view.first_line);
+        for run in &view.gaps {
+            rivals_gaps.extend(rivals.contains(&run.edit).then_some(gap..gap + run.count));
+            gap += run.count;
+        }
         Self {
             view,
             rewrite,
             present,
             copied,
+            rivals_gaps,
             settled: edits.map(|each| view.source(each.source).edit).collect(),
         }
     }
@@ -392,9 +401,16 @@ impl<'a> Blend<'a> {
         if !self.settled.contains(&line.0) {
             let around = if self.copied.contains(&line) { OTHER_PLACES } else { 0 };
             let (first, count) = (self.view.first_line, self.rewrite.standing.len() as u32);
-            self.rewrite
-                .spend(at.start.saturating_sub(around).max(first)..(at.end + around).min(first + count));
+            let end = (at.end + around).max(self.rivals_gap(at).unwrap_or(0));
+            self.rewrite.spend(at.start.saturating_sub(around).max(first)..end.min(first + count));
         }
+    }
+
+    /// The first gap that a rival has left in a stretch, or near below it, where a list's entries push it. An undo of
+    /// that rival spends this one, whichever entries it has seen.
+    fn rivals_gap(&self, at: &Range<u32>) -> Option<u32> {
+        let run = self.rivals_gaps.get(self.rivals_gaps.partition_point(|run| run.end <= at.start))?;
+        Some(run.start).filter(|&gap| gap <= at.end + OTHER_PLACES)
     }
 }
 

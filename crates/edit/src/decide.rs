@@ -292,7 +292,7 @@ impl Draft {
         };
         let carried = settled.clone();
         settled.retain(|each| contest.is_open(each));
-        let (mut blend, mut passed) = (Blend::new(view, &settled), Vec::new());
+        let (mut blend, mut passed) = (Blend::new(view, &settled, &rivals), Vec::new());
         blend.present.extend(self.file(view).placed.iter().copied());
         match &treatment {
             Treatment::Take(taken) => blend.take(taken, &carried, &rivals, self)?,

@@ -196,7 +196,7 @@ impl Draft {
             return self.write(view, merged.clone());
         }
         require_whole(view)?;
-        let mut blend = Blend::new(view, &[]);
+        let mut blend = Blend::new(view, &[], &[]);
         blend.write(merged, shown, others.clone(), &[])?;
         blend.rewrite.count_on(&ids(&others).collect());
         let (rewrite, placed) = (&blend.rewrite, blend.rewrite.placed());

@@ -56,7 +56,7 @@ impl Draft {
         settled: &[&'a Contender],
     ) -> Result<()> {
         let rivals = Vec::from_iter(in_tree(conflict).filter(|each| each.track == TrackKind::Content));
-        let mut blend = Blend::new(view, settled);
+        let mut blend = Blend::new(view, settled, &rivals);
         match treatment {
             Treatment::Take(taken) => {
                 blend.take(taken, settled, &rivals, self)?;

@@ -373,3 +373,20 @@ fn a_line_that_an_undone_decision_had_put_beside_an_entry_is_kept_again() {
         assert_eq!((&*world.blame("log").await, &*shown), ("b@B c@C 2", "b\nc\n"));
     })
 }
+
+#[test]
+fn a_keep_and_an_undo_do_not_bring_a_line_back_on_both_sides_of_an_entry() {
+    run(async |world| {
+        world.file(".ogvrules", "*=all\n").await;
+        let [f] = world.start_with([("f", "1 2 3 4")]).await;
+        let removal = world.land('A', [put(&f, "1 4")]).await.op;
+        assert!(world.land('B', [put(&f, "1 3 4")]).await.held);
+        world.now().await;
+        let undo = ogv_client::Undo { op: Some(removal.to_string()), ..Default::default() };
+        let undo = world.by('E').plan_undo(&undo).await.unwrap();
+        world.land('C', [put(&world.read("f").await, "1 c 4")]).await;
+        world.decide('D', keep("B")).await;
+        assert!(world.by('E').land(undo, "").await.unwrap().held);
+        assert_eq!(world.blame("f").await, "1 3 c@C 4");
+    })
+}

@@ -55,7 +55,9 @@ impl<'a> Comparison<'a> {
     pub fn taken(&self) -> Vec<&Region> {
         let mut todo = Vec::from_iter((0..self.regions.len()).filter(|&at| self.is_new(&self.regions[at])));
         let mut linked = vec![Vec::new(); self.regions.len()];
-        for ends @ [_, ours, theirs] in self.unique.iter().map(|line| self.regions_of(line)) {
+        for ends @ [base, ours, theirs] in self.unique.iter().map(|line| self.regions_of(line)) {
+            // Also if both sides have made that move, or Git would seem to remove the line.
+            base.into_iter().for_each(|from| linked[from].extend(theirs));
             let ends = ends.into_iter().flatten().filter(|_| ours != theirs);
             ends.clone().for_each(|end| linked[end].extend(ends.clone()));
         }

@@ -332,3 +332,16 @@ async fn a_commit_replaces_a_chain_that_an_earlier_release_held() {
     decide_all(&world, Decision::All).await;
     assert_eq!(world.blame("f").await, "mine@admin three@cy b@ana c@ana d@ana ben@ben");
 }
+
+#[tokio::test]
+async fn keeping_gits_side_spares_a_line_that_both_sides_moved_to_one_place() {
+    let (world, base) = imported(&[("f", "a b c d e f g h")]).await;
+    world.write("f", "h a b c d e f g").await;
+    let files = tree(&[("f", "h a b c d e f ben")]);
+    world.import(world.commit("ben", &[base], &files)).await;
+    let (view, mut draft) = (world.conflicted().await.remove(0), Draft::new());
+    let kept = view.source(view.conflicts[0].contenders[1].source).edit;
+    draft.decide(&view, &[], view.conflicts[0].id, &Decision::Keep(kept)).unwrap();
+    world.client.land(draft, "Keep Git's").await.unwrap();
+    assert_eq!(world.tree().await, files);
+}

@@ -19,8 +19,10 @@ use crate::{Draft, Left};
 /// Those who have written since in the stretches that keeping a held side would replace. Their moves are on no side, so
 /// a decision needs them in [`Draft::moved`].
 pub fn later_writers(view: &FileView, conflict: &Conflict) -> BTreeSet<EditId> {
-    let all = || conflict.contenders.iter().flat_map(sides);
-    let shown = LineSet::of(view, all().flat_map(|side| side.base.origins.iter().chain(&side.lines.origins)));
+    // An earlier decision's side has the lines that it found there, and does not say how they came.
+    let all =
+        conflict.contenders.iter().filter(|each| !each.in_tree || each.settles.is_empty()).flat_map(sides);
+    let shown = LineSet::of(view, all.flat_map(|side| side.base.origins.iter().chain(&side.lines.origins)));
     let held = conflict.contenders.iter().filter(|each| !each.in_tree).flat_map(sides);
     let stretches = BTreeSet::from_iter(held.map(|side| (side.at.start, side.at.end)));
     let place = |line: u32| line.saturating_sub(view.first_line);

@@ -27,6 +27,21 @@ fn a_block_that_was_moved_into_the_contest_since_stays_whole() {
 }
 
 #[test]
+fn such_a_line_also_stays_when_a_keep_is_undone_and_made_again() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 old 2 3 4 h")]).await;
+        world.land('A', [put(&f, "1 a1 a2 2 3 4 h")]).await;
+        world.land('B', [put(&f, "1 b 2 3 4 h")]).await;
+        world.land('C', [put(&world.read("f").await, "1 a1 h a2 2 3 4")]).await;
+        for _ in 0..4 {
+            let kept = world.decide('D', keep("B")).await.op;
+            assert_eq!(world.text("f").await, lines("1 b h 2 3 4"));
+            world.undo(kept).await;
+        }
+    })
+}
+
+#[test]
 fn random_moves_lose_no_line_and_double_none_in_silence() {
     let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
     let seed = ogv_core::Hash::of(&number("OGV_SEED", 0).to_le_bytes()).0;

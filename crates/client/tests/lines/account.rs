@@ -373,6 +373,9 @@ impl Play {
             record.brought.extend(new.iter().filter(|word| !old.contains(word)).cloned());
             let count = |lines: &[String], word| lines.iter().filter(|it| *it == word).count();
             record.gone.extend(old.iter().filter(|word| count(&new, *word) < count(&old, *word)).cloned());
+            record
+                .stood
+                .extend(pairs(view).into_iter().filter(|(a, b)| !new.contains(&a.0) || !new.contains(&b.0)));
         }
         (changes, record)
     }

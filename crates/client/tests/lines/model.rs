@@ -41,7 +41,7 @@ pub struct Record {
     pub braces: usize,
     /// The lines that it wrote again in another place.
     pub moved: Words,
-    /// Each of those with each line that was above or below it until then.
+    /// Each of those, and each that it removed, with each line that was above or below it until then.
     pub stood: BTreeSet<(Line, Line)>,
     /// The lines that left the tree in its step, and those that entered it.
     pub took: Words,

@@ -184,11 +184,12 @@ impl Model {
             !was.contains(&line.0)
                 && around.any(|(above, below)| is_reversed(line, above) && is_reversed(below, line))
         };
-        // To undo a move gives the line its first place again, wherever a decision has put it meanwhile.
+        // To undo a move or a removal may give the line the place that it was taken from, whatever a decision has moved meanwhile.
         let is_moved_back = |a: &Line, b: &Line| {
-            let pair = (a.clone(), b.clone());
-            self.former_orders.contains(&pair)
-                && undo.targets.iter().any(|&at| past[at].stood.contains(&pair))
+            // Its author may have seen an equal edit's line there.
+            let mut stood = undo.targets.iter().flat_map(|&at| &past[at].stood);
+            self.former_orders.contains(&(a.clone(), b.clone()))
+                && stood.any(|(x, y)| x.0 == a.0 && y.0 == b.0)
         };
         for (a, b) in after.files.iter().flat_map(|view| pairs(view)) {
             require!(

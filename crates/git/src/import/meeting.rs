@@ -15,7 +15,7 @@ use super::files::Known;
 use super::identify::Identities;
 use super::importer::Importer;
 use super::past::Past;
-use super::regions::{Comparison, Unique, bare};
+use super::regions::{Comparison, Unique, bare, without_doubles};
 use super::{lines, rival};
 use crate::held::Held;
 use crate::record;
@@ -137,8 +137,16 @@ impl Importer<'_> {
         }
         let Some((was, old)) = file.shared(self.git)? else { return Ok(None) };
         let has_a_link = [&was, &view.last_entry, &after.entry].iter().any(|it| it.mode == Mode::Symlink);
-        Ok(Some([old, self.git.blob(after.blob)?])
-            .filter(|texts| !has_a_link && texts.iter().all(|it| is_text(it))))
+        let new = self.git.blob(after.blob)?;
+        if has_a_link || !is_text(&old) || !is_text(&new) {
+            return Ok(None);
+        }
+        Ok(Some(match file.before.as_ref().filter(|_| !file.exported.is_empty()) {
+            Some(last) => {
+                [without_doubles(&old, [&self.git.blob(last.blob)?, &view.lines.text, &new]).into(), new]
+            }
+            None => [old, new],
+        }))
     }
 
     /// Equal lines that both sides have added are two lines, unless the one in the tree is Git's. Gives those that it

@@ -163,6 +163,24 @@ fn unique(versions: [&[&[u8]]; 3]) -> Vec<Unique> {
     places.into_iter().map(|[base, ours, theirs]| Unique { base, ours, theirs }).collect()
 }
 
+/// A base that was merged with an export has a line twice if both sides had moved it. If each has since chosen the other's
+/// place, they would seem to remove a copy each. So of a line that these versions have once, the base keeps only Git's.
+pub(super) fn without_doubles(base: &[u8], [imported, ours, theirs]: [&[u8]; 3]) -> Vec<u8> {
+    let [base, imported, ours, theirs] =
+        [base, imported, ours, theirs].map(|text| Vec::from_iter(split_lines(text)));
+    let once = unique([&imported, &ours, &theirs]).into_iter().filter_map(|line| line.ours.and(line.theirs));
+    let mut counts = FxHashMap::from_iter(once.map(|at| (bare(theirs[at]), 0)));
+    base.iter().for_each(|line| _ = counts.entry(bare(line)).and_modify(|count| *count += 1));
+    let mut lines = base.clone();
+    for at in diff(base.iter().copied(), theirs.iter().copied()).into_iter().flat_map(|change| change.before)
+    {
+        if let Some(count @ 2..) = counts.get_mut(bare(base[at])) {
+            (*count, lines[at]) = (*count - 1, b"");
+        }
+    }
+    lines.concat()
+}
+
 /// A `}` or a blank line never tells which line it is.
 pub(super) fn is_telling(line: &[u8]) -> bool {
     line.iter().any(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())

@@ -334,10 +334,13 @@ impl<'a> Blend<'a> {
             }
         }
         for (change, lines) in changes.iter().zip(pool.lines_for(&new)) {
-            lines
-                .iter()
-                .filter_map(|(line, from)| line.id().zip(from.as_ref()))
-                .for_each(|(id, at)| self.guard(id, at));
+            for (id, at) in lines.iter().filter_map(|(line, from)| line.id().zip(from.as_ref())) {
+                self.guard(id, at);
+                // A merge of an edit that is built on its writer may take it too, and guards only the place that it had.
+                if change.before.end < at.start as usize || (at.end as usize) < change.before.start {
+                    self.rewrite.spend(at.clone());
+                }
+            }
             let lines = lines.into_iter().map(|(line, _)| line).collect();
             self.rewrite.put(change.before.start as u32..change.before.end as u32, lines);
         }

@@ -567,3 +567,30 @@ fn keeping_all_of_a_held_undo_spares_the_lines_that_were_kept_again() {
         })
     }
 }
+
+#[test]
+fn two_merges_by_hand_do_not_each_put_one_held_line_somewhere_else() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2 3 4 5 6 7 8")]).await;
+        let rival = world.plan('B', [put(&f, "3 4 5 6 7 8")]).await;
+        let rival = world.by('B').sign(rival, "").unwrap();
+        world.land('A', [put(&f, "1 a b 3 4 5 x 7 8")]).await;
+        let seen = world.read("f").await;
+        world.race_signed(world.by('B'), &rival).await.unwrap();
+        world.land('C', [put(&seen, "b 3 4 5 x 7 8")]).await;
+        let open = world.open().await;
+        assert_eq!(open.len(), 2);
+        let mut plans = Vec::new();
+        for conflict in &open {
+            let has_writer = conflict.contenders.iter().any(|it| it.credit.author == "A");
+            let merged = lines(if has_writer { "3 x 4 5 6 7 8" } else { "x 3 4 5 6 7 8" });
+            plans.push(
+                world.by('D').plan_decision(&conflict.seen, Choice::File(merged.into())).await.unwrap(),
+            );
+        }
+        for plan in plans {
+            world.by('D').land(plan, "").await.unwrap();
+        }
+        assert_eq!(world.text("f").await.matches('x').count(), 1);
+    })
+}

@@ -31,11 +31,6 @@ def standing(contender: Json) -> set[str]:
     return lines & set(contender["around"]) if contender["in_tree"] else lines
 
 
-def held_sides(act: Json) -> list[Json]:
-    """Those that a decision was shown."""
-    return [each for each in act.get("shown", {}).get("contenders", ()) if not each["in_tree"]]
-
-
 class Account:
     """Which acts may have taken each line out of the tree and out of every conflict."""
 
@@ -49,8 +44,6 @@ class Account:
             self.undos[act.get("undoes", "")].append(act)
             for line in self.removable(act):
                 self.removers[line].append(act)
-        for line, act in self.left_to_held_undos():
-            self.removers[line].append(act)
 
     def removable(self, act: Json) -> set[str]:
         """What its author chose to remove, or for a decision, was shown and did not keep."""
@@ -79,24 +72,6 @@ class Account:
         if act["how"] != "content" or conflict["kind"] != "content":
             return lines
         return lines - set(conflict["text"]) - {it for each in conflict["contenders"] for it in each["lines"]}
-
-    def left_to_held_undos(self) -> list[tuple[str, Json]]:
-        """A decision's undo first holds again what that took in, and then removes it. If the removal is held too, and
-        both are decided, the later of those two decisions may take out the lines that the copy had shown."""
-        decided: dict[str, list[tuple[Json, Json]]] = defaultdict(list)
-        for act in self.acts.values():
-            for side in held_sides(act):
-                undo = self.acts.get(side["mark"], {})
-                if undo.get("kind") == "undo" and not undo.get("applied"):
-                    decided[side["mark"]].append((act, side))
-        return [
-            (line, max((act for act, _ in sides), key=lambda act: act["start"]))
-            for mark, sides in decided.items()
-            if len(sides) > 1
-            for _, copy in sides
-            for taken in held_sides(self.acts[self.acts[mark]["undoes"]])
-            for line in set(copy["lines"]) & set(taken["lines"]) - set(taken["around"])
-        ]
 
     def kept_sides(self, decision: Json) -> list[Json]:
         """The contenders of the change that it kept. Those that one undo has held again share its mark, and are rivals."""

@@ -484,7 +484,7 @@ def test_keeping_one_side_that_an_undo_held_again_drops_the_other(sound):
 
 
 @lie("no_line_is_lost")
-def a_kept_line_goes_with_a_held_undo(history, events, is_removal_decided=False):
+def a_kept_line_goes_with_a_held_undo(history, events):
     append = act(history, "append")
     decision = append | {"adds": [], "kind": "decide", "how": "all"}
 
@@ -495,14 +495,8 @@ def a_kept_line_goes_with_a_held_undo(history, events, is_removal_decided=False)
     events.append(decision | {"mark": "all"} | showing(append["mark"]))
     events.append(decision | {"mark": "undo", "kind": "undo", "undoes": "all", "applied": False})
     events.append(decision | {"mark": "copy"} | showing("undo"))
-    events += [decision | {"mark": "removal"} | showing("undo")] * is_removal_decided
+    events.append(decision | {"mark": "removal"} | showing("undo"))
     take_out(history, append["adds"][0])
-
-
-def test_a_held_undo_may_remove_a_kept_line_once_its_copy_and_its_removal_are_decided(sound):
-    events = copy.deepcopy(sound)
-    a_kept_line_goes_with_a_held_undo(History(events), events, is_removal_decided=True)
-    assert not violations(History(events))["no_line_is_lost"]
 
 
 @lie("undoing_a_decision_returns_its_lines")

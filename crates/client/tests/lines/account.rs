@@ -376,6 +376,7 @@ impl Play {
             record
                 .stood
                 .extend(pairs(view).into_iter().filter(|(a, b)| !new.contains(&a.0) || !new.contains(&b.0)));
+            record.meant.push(new);
         }
         (changes, record)
     }
@@ -422,6 +423,8 @@ impl Play {
         apart.retain(|op| {
             each_file && !was_held.contains(op) && self.model.records.iter().all(|it| it.op != *op)
         });
+        let own = landed.files.iter().flat_map(|file| &file.view.fates).map(|(edit, _)| edit.op);
+        apart.extend(own.filter(|op| each_file && *op != landed.op));
         self.model.records.last_mut().unwrap().apart = apart;
         Ok(())
     }
@@ -708,9 +711,7 @@ impl Play {
         let targets = (0..self.model.records.len()).filter(|&at| is_target(&self.model.records[at]));
         let mut taking =
             Taking { targets: targets.collect(), is_fresh: before.token == read.token, ..Taking::default() };
-        if undo.author.is_some() {
-            taking.apart.extend(taking.targets.iter().flat_map(|&at| &self.model.records[at].apart));
-        }
+        taking.apart.extend(taking.targets.iter().flat_map(|&at| &self.model.records[at].apart));
         let mut plan = reader.plan_undo(&undo).await;
         if plan.as_ref().is_err_and(|error| error.message.starts_with("this would take back only part")) {
             plan = reader.plan_undo(&Undo { paths: vec![RepoPath::default()], ..undo.clone() }).await;

@@ -43,6 +43,8 @@ pub struct Record {
     pub moved: Words,
     /// Each of those, and each that it removed, with each line that was above or below it until then.
     pub stood: BTreeSet<(Line, Line)>,
+    /// Each file that it changed, as its author wrote it.
+    pub meant: Vec<Vec<String>>,
     /// The lines that left the tree in its step, and those that entered it.
     pub took: Words,
     pub gave: Words,
@@ -55,7 +57,7 @@ pub struct Record {
     /// Of a decision, the lines that it took from lost decisions. Those only carried them for their writers.
     pub carried: Words,
     pub is_undo: bool,
-    /// Of a change that landed file by file, its other operations that were held.
+    /// Of a change that landed file by file, its other operations.
     pub apart: BTreeSet<OpId>,
     /// Of an undo, the edits that it holds again.
     pub reopened: BTreeSet<EditId>,
@@ -261,6 +263,17 @@ impl Model {
             self.met_by_chance
                 .extend(beside.filter(|(a, b)| !self.orders.contains(&(b.clone(), a.clone()))).cloned());
         }
+        // Likewise, only the displaced edit showed where the entries since stood among the lines that have gone with it.
+        let (since, tree) = (
+            self.records.iter().skip_while(|it| !self.are_lists || !is_displaced(it)).skip(1),
+            state.in_tree(),
+        );
+        let entries =
+            Words::from_iter(since.filter(|it| it.gone.is_empty()).flat_map(|it| &it.wrote & &tree));
+        let went = |line: &Line| self.records.last().is_some_and(|it| it.took.contains(&line.0));
+        let is_parted =
+            |(a, b): &(Line, Line)| entries.contains(&a.0) && went(b) || entries.contains(&b.0) && went(a);
+        self.former_orders.extend(self.orders.extract_if(.., is_parted));
         self.met_by_chance.retain(|pair| standing.contains(pair));
         self.orders.extend(&standing - &self.met_by_chance);
         let mut note = |file, path: &RepoPath, lines: Vec<String>| {

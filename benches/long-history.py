@@ -46,7 +46,7 @@ def measure(cluster: Cluster, source: Path, phrases: list[str], directories: lis
         return timed(cluster, list(command))[1].decode().strip()
 
     def has_gits_files() -> bool:
-        return not ask(*git, f"--work-tree={cluster.root}/copy", "diff", "--stat", "HEAD")
+        return not ask(*git, f"--work-tree={cluster.root}/copy", "diff", "--ignore-submodules", "HEAD")
 
     before = loopback_bytes()
     cluster.run("clone", cluster.url(0), cluster.root / "copy")

@@ -248,5 +248,7 @@ pub fn feed_messages() -> Vec<Vec<u8>> {
     seeds.sort_by_key(Vec::len);
     seeds.dedup_by_key(|seed| seed.len());
     assert!(!seeds.is_empty(), "feed links have another mark");
+    // A sender that would speak again only after the end of time once ended the process.
+    seeds.push(codec::encode(&([1u8, 3, 0, 0, 0, 0], Duration::MAX, [0u8; 6])));
     seeds
 }

@@ -21,6 +21,8 @@ pub const GOOD_MOMENT: Duration = Duration::from_millis(5);
 pub const IDLE_AFTER: Duration = Duration::from_secs(2);
 /// Between two messages on a link that nothing uses.
 pub const SPARE_BEAT: Duration = Duration::from_secs(1);
+/// A peer that says it will be silent for longer is not believed.
+pub const LONGEST_BEAT: Duration = Duration::from_secs(60);
 /// For a first answer from this region, and from another.
 pub const NEAR_ANSWER: Duration = Duration::from_millis(100);
 pub const FAR_ANSWER: Duration = Duration::from_millis(700);

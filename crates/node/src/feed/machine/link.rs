@@ -211,7 +211,7 @@ impl Machine {
             self.outputs.push(Output::LayoutDiffers(node, message.layout_version));
         }
         let link = self.links.get_mut(&id).expect("it was just found");
-        (link.heard_at, link.expected_at) = (Some(now), now + message.next_within);
+        (link.heard_at, link.expected_at) = (Some(now), now + message.next_within.min(tuning::LONGEST_BEAT));
         link.suspect_at = link.expected_at + grace;
         if link.rounds.len() == ROUNDS {
             link.rounds.pop_front();

@@ -40,6 +40,9 @@ Now only one that is still on its way counts.
 After a kill and a restart, three nodes at 1,800 landed all throughout, and had their p99 back 8 s after the start. With a lost disk, six nodes at 2,000 landed all, and the worst p99 was 472 ms.
 The waiting window and the refusals were not measured by themselves. Slow writes raise the pressure even while threads are idle, which is meant for a slow disk, and was not tried with one.
 
+A burst at three times the capacity, [as before](admission-window.md), gave these as burst / after, against aims of 85 / 90. With `peak`: 115 / 101. With `fleet`: 110 / 103, 109 / **89** and 111 / **81**, and at the old target **78** / 138.
+So `fleet` still misses in some runs. For 20 s after its burst the cores stay full with what that left behind, and watchers' notices are the largest part. These runs lack the later work on conflicts.
+
 On 24 machines at 30,000 a second, some views stayed 300 packs behind, though applying took only 7 to 9% of their nodes' time. We infer that each batch mostly waited for threads, so a batch may now have 1 MiB, and not 256 KiB. That was not measured.
 
 ## Wrong guesses, and what is left

@@ -63,7 +63,15 @@ once it has the pack. That needs no clock, and adds one call for each pack that 
 In the simulator, with 80 ms each way, an edit takes 240 ms. A change took 730 on six nodes, and now takes under 600.
 
 The wrong guess above came back in a new form. A rival that cannot glance asks a majority, which may be the writer, whose vote is on its way, and a seat that lacks the pack. Here the rival's question does not reach the writer's own group.
-So a claim's look now also waits for the packs that a seat holds unsaved. `latest` does not, so full disks still refuse no backup. They can now stop changes, if every disk of one group fills at once.
+So a claim's look now also waits for the packs that a seat holds unsaved. `latest` does not, so full disks still refuse no backup. They can now stop changes, while some group can save nothing. On six real nodes under load:
+
+| Of one group's three seats | Changes to several files | Edits of one file |
+|---|---|---|
+| All fill, in turn or at once | Went on, in one run each. They would stop if two seats were left with unsaved packs. | Go on |
+| One is full, and another dies | Stop until that is repaired, unless their glances need no dead seat and they meet no stalled rival. Yet `latest` is complete. Retiring the group does not help. | Go on |
+| Two die | The same, and `latest` is incomplete | Go on |
+
+The second is a known issue. A writer could give up the glances of a pack that has stalled, and say so in its answers; no look would then wait for that pack. This is not built.
 
 Sixty random orders of late messages passed with that wait left out, and also with the second region's answer ignored. Two orders that were written from the proof catch both.
 

@@ -62,3 +62,18 @@ Neither shows in a stored form. With both forced on from the start, the random c
 | 300,000, after | 0.9 | 1.8 | 3.8 |
 
 `docs/fuzzing.md` lists the costs that remain.
+
+## The decoders of 0.4
+
+Reading the targets beside the wire's types showed that they passed without reaching much of it.
+
+| What was wrong | Now |
+|---|---|
+| Of the 17 queries, 13 had no seed, and no seed was a chain of calls. | Each has one, and a script ends by asking them all. |
+| `response` decoded a type that clients no longer receive. | It decodes `Answers`, and the conflicts that are encoded inside. |
+| The seeds of peer calls were one number off, so nodes took them for other calls or refused them. | Making the seeds fails if a node calls one malformed. |
+| The tap between nodes spoke only in calls, so no feed link worked. Three seats need none, and a fourth node never became ready. | It relays any message, and `feed` is a target. |
+
+`feed` then ended a node within 500 rounds: a message said that the next would come in 2⁶⁴ − 1 seconds, which overflowed the clock. Only a node can send that. The period is now bounded.
+
+Nothing else failed in 900,000 mutations of each format, 4,500 of HTTP, 2,250 of a client's frames, 2,000 of the feed, 1,600 of peer calls and 600 scripts. Those ran in a debug build, and libFuzzer was not run.

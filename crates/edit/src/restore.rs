@@ -140,9 +140,14 @@ pub(crate) fn restore(request: Request) -> Restored {
             let is_shared =
                 |id: &&LineId| !is_there(id) && after.votes.get(id).is_none_or(|it| !it.is_inherited);
             let shared = hunk.old.iter().filter(is_shared).filter(|id| voids.undone_at(id.0.op).is_none());
-            done.extend(
-                shared.filter_map(|id| work.ghosts_of.get(id)).map(|all| work.ghosts[work.last(all)].1.home),
-            );
+            let gone =
+                shared.filter_map(|id| work.ghosts_of.get(id)).map(|all| work.ghosts[work.last(all)].1);
+            // A later remover found the line back in the file, so its undo does not ask about this one.
+            let is_removed_again = |it: &Gone| {
+                work.moments.get(&it.by).is_some_and(|&at| at > step.at)
+                    && !whenever.is_undo(view.source(it.by).edit.op)
+            };
+            done.extend(gone.filter(|it| !is_removed_again(it)).map(|it| it.home));
         }
         let is_copy = |id: &&LineId| id.0 != step.id && is_there(id);
         spared.extend(hunk.new.iter().filter(is_copy).filter_map(|id| ledger.standing.get(id)));

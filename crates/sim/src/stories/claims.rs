@@ -378,6 +378,8 @@ fn a_delete_with_no_claim_needs_the_home_too() {
         })
     };
     assert_eq!(delete(&mut world, "g"), None);
+    // The home's answer may overtake its pack, and the client reads nothing where its own write is lacking.
+    world.converge().unwrap();
     world.cut_off("r1");
     world.run_for(8000);
     let change = world.sign(0, &clients[0], &["f", "h"], "new");

@@ -75,6 +75,8 @@ pub enum PeerCall {
     Publish(crate::ingest::Plea),
     /// What this node is doing with each of these attempts of its own.
     Stages(Vec<OpId>),
+    /// To a retired witness of this attempt: a cut with all that it will ever have signed for it.
+    LastWord(OpId),
     /// To the driver of an attempt: this rival will not be published before that is over.
     Defers {
         older: OpId,

@@ -91,6 +91,10 @@ impl Duties {
         if claim.attempt.is_some_and(|it| self.claims.is_witnessed(&it)) {
             return self.claims.refuse(live, claim.id).await;
         }
+        // A witness that is not heard must not delay the ends of other claims, as an error would.
+        if self.claims.hear_retired(live, claim).await.is_err() || live.view.has_ended(claim.id) {
+            return Ok(());
+        }
         self.signer.vitals.voided_claims.add(1);
         let step = claim.attempt.map_or(Step::Void, |it| it.failure());
         self.claims.take_steps(live, &[(claim.id, step)], &live.view.cut()).await.map(drop)

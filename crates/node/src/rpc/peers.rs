@@ -117,6 +117,7 @@ impl Service {
                 reply(Ok(()))
             }
             PeerCall::Stages(attempts) => reply(Ok(self.claims.stages(&attempts))),
+            PeerCall::LastWord(attempt) => reply(self.claims.last_word(attempt)),
             PeerCall::Taking(op, expired) => reply(Ok(self.peers.intents.note_taking(op, expired))),
             PeerCall::Refusing(ops) => reply(Ok(self.peers.intents.note_refusals(ops))),
             PeerCall::Synced(packs) => reply(self.store.synced(&packs).await),

@@ -84,10 +84,14 @@ pub fn check(truth: &mut Truth, history: &History, counts: &mut Counts) -> Resul
         ensure!(
             attempt.is_firm() || attempt.is_voided(),
             "Whole: the claim {id:?} is still pending at the end{}",
-            scene.story_of_claim(*id)
+            scene.story_of_claim(truth, *id)
         );
         counts.add(if attempt.is_firm() { "claims published" } else { "claims voided" }, 1);
-        ensure!(!attempt.is_crossed(), "Whole: the claim {id:?} is both published and voided");
+        ensure!(
+            !attempt.is_crossed(),
+            "Whole: the claim {id:?} is both published and voided{}",
+            scene.story_of_claim(truth, *id)
+        );
     }
     let exceptions = BTreeSet::from_iter(exceptions.into_iter().map(|(kind, claim, _)| (kind, claim)));
     exceptions.iter().for_each(|(kind, _)| counts.add(kind, 1));
@@ -247,9 +251,13 @@ impl<'a> Scene<'a> {
     }
 
     /// A claim, and all that names it.
-    fn story_of_claim(&self, claim: OpId) -> String {
+    fn story_of_claim(&self, truth: &Truth, claim: OpId) -> String {
         let naming = self.ops.values().filter(|it| it.id == claim || it.op.parents.contains(&claim));
-        naming.map(|it| format!("\n  {} {:?} {:?}", it.op.stamp, it.id, it.op.body)).collect()
+        naming
+            .map(|it| {
+                format!("\n  {} {:?} in {:?}: {:?}", it.op.stamp, it.id, truth.places[&it.id], it.op.body)
+            })
+            .collect()
     }
 
     /// Every edit of a file, by its author's clock, with the steps that its operation has had.

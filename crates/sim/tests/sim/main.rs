@@ -80,3 +80,9 @@ fn many_drivers_of_a_stale_change_do_not_take_turns() {
 fn clients_leave_a_process_that_has_been_replaced() {
     assert_eq!(ogv_sim::run(73_010_171, Cast::Untidy).broken, None);
 }
+
+/// A witness has sealed a `Publish` on a slow disk when its group is retired.
+#[test]
+fn an_attempt_is_not_voided_while_a_retired_witness_may_publish_it() {
+    assert_eq!(ogv_sim::run(73_420_679, Cast::Users).broken, None);
+}

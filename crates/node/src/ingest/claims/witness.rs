@@ -56,7 +56,7 @@ pub enum Testimony {
     Declined(Vec<FileId>),
 }
 
-/// Whether a seat can still sign for an attempt. One that cannot counts as having refused.
+/// Whether a seat can still sign for an attempt. One that cannot counts as having refused, after its last word.
 fn is_seated(layout: &Layout, attempt: &Attempt, seat: NodeId) -> bool {
     attempt.cluster == layout.cluster && layout.takes_writes(seat) && !layout.node(seat).is_removed()
 }
@@ -107,19 +107,44 @@ impl Claims {
         others.find(|&seat| is_seated(peers.topology().layout(), attempt, seat))
     }
 
+    fn signed_before(&self, book: &mut Book) -> Option<Cut> {
+        let (store, me) = (&self.query.store, self.query.peers.me);
+        if book.rest.is_none() && store.health() == Health::Ready && !store.is_copying_back() {
+            book.rest = Some(store.frontier().iter().filter(|it| it.stream.writer() == me).collect());
+        }
+        book.rest.clone().map(|rest| self.feeds.losses.without_void(rest))
+    }
+
+    /// From a retired seat: a cut with any `Publish` that it has sealed for an attempt, or ever will.
+    pub fn last_word(&self, attempt: OpId) -> Result<Cut> {
+        let (peers, mut book) = (&self.query.peers, self.book.lock());
+        let may_publish = peers.topology().layout().takes_writes(peers.me)
+            || book.words.get(&attempt).is_some_and(|(word, _)| *word == Word::Publish);
+        match self.signed_before(&mut book) {
+            Some(cut) if !may_publish => Ok(cut),
+            _ => fail!(Behind, "this seat may still publish the attempt"),
+        }
+    }
+
+    /// Brings the view to the last word of an attempt's retired witnesses. A look could miss what they have not saved yet.
+    pub async fn hear_retired(&self, live: &LiveView, claim: &PendingClaim) -> Result<()> {
+        let (peers, topology) = (&self.query.peers, self.query.peers.topology());
+        let (layout, call) = (topology.layout(), PeerCall::LastWord(claim.id));
+        let Some(attempt) = claim.attempt.filter(|it| it.cluster == layout.cluster) else { return Ok(()) };
+        for seat in attempt.witnesses {
+            if layout.groups.iter().any(|it| it.retired && it.seats.contains(&seat))
+                && !layout.node(seat).is_removed()
+            {
+                reach(live, &peers.call_within(FRESH_LOOK, seat, &call).await?).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Notes that this seat gives its `word` on a pending attempt, unless it has given another. It publishes only once.
     fn give_word(&self, live: &LiveView, attempt: OpId, word: Word) -> Result<PendingClaim> {
-        let (store, mut book) = (&self.query.store, self.book.lock());
-        if book.rest.is_none() && store.health() == Health::Ready && !store.is_copying_back() {
-            book.rest = Some(
-                store.frontier().iter().filter(|it| it.stream.writer() == self.query.peers.me).collect(),
-            );
-        }
-        if !book
-            .rest
-            .clone()
-            .is_some_and(|rest| live.view.cut().covers(&self.feeds.losses.without_void(rest)))
-        {
+        let mut book = self.book.lock();
+        if !self.signed_before(&mut book).is_some_and(|rest| live.view.cut().covers(&rest)) {
             fail!(Behind, "this seat does not have all that it has signed before");
         }
         match live.view.pending_claim(attempt).filter(|it| it.attempt.is_some_and(|it| self.witnesses(&it))) {
@@ -214,7 +239,7 @@ impl Claims {
         self.signer.packer.seal_here(self.signer.entrant(live, signed, needs).await?, checked).await
     }
 
-    /// Takes this seat's next step towards voiding an attempt whose driver is silent. The view has had a look, and so has
+    /// Takes this seat's next step towards voiding an attempt whose driver is silent. The view has
     /// any `Publish` of a witness that has lost its seat.
     pub async fn refuse(&self, live: &LiveView, id: OpId) -> Result<()> {
         let (me, pending) = (self.query.peers.me, self.give_word(live, id, Word::Refuse)?);

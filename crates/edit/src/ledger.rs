@@ -71,6 +71,8 @@ pub(crate) struct Ledger<'a> {
     copiers: &'a BTreeSet<SourceIx>,
     /// For each held edit that an undo has signed again, the operation that it stands for.
     pub originals: BTreeMap<SourceIx, OpId>,
+    /// The undos among the held edits that decisions took.
+    pub undos: BTreeSet<OpId>,
     /// For each line that is gone, the edit that took it out and the gap where it would stand.
     ghosts: FxHashMap<LineId, Vec<(SourceIx, u32)>>,
 }
@@ -161,7 +163,16 @@ impl<'a> Ledger<'a> {
             ids_of(view, &[gone.lines]).for_each(|id| ghosts.entry(id).or_default().push((gone.by, gone.at)));
         }
         let standing = ids_of(view, &view.lines.origins).zip(0..).collect();
-        Self { view, trace, steps, standing, copiers, originals: BTreeMap::new(), ghosts }
+        Self {
+            view,
+            trace,
+            steps,
+            standing,
+            copiers,
+            originals: BTreeMap::new(),
+            undos: BTreeSet::new(),
+            ghosts,
+        }
     }
 
     /// What is void before `targets` are taken back, and what is void after.
@@ -312,7 +323,9 @@ impl<'a> Ledger<'a> {
     fn count_step<'l>(&'l self, tally: &mut Tally<'l>, step: &'l Step<'l>, voids: &Voids) {
         let taken = self.taken_hunks(tally, step);
         let is_void = |each: &Step| {
-            let ops = self.stands_for(each);
+            let mut ops = self.stands_for(each);
+            // A held redo only does again what the writers of its lines did.
+            ops.extend(each.new_lines().filter(|_| self.undos.contains(&each.id.op)).map(|id| id.0.op));
             !ops.is_empty() && ops.iter().all(|&op| voids.undone_at(op).is_some_and(|at| at > step.at))
                 || !self.copiers.contains(&each.edit.source) && voids.undone_at(each.id.op).is_some()
         };
@@ -369,6 +382,12 @@ impl<'a> Ledger<'a> {
             put_back.extend(each.new_lines().filter(|id| taken_out.contains(id) && !self.was_in(tally, id)));
             taken_out.extend(each.old());
         }
+        // But if an undo has put it back, the earlier one no longer wishes to be without it.
+        let undos =
+            step.taken.iter().filter(|it| self.undos.contains(&it.id.op) && !void_edits.contains(&it.id));
+        let mut spared =
+            FxHashSet::from_iter(undos.flat_map(Step::new_lines).filter(|id| put_back.contains(id)));
+        step.old().for_each(|id| _ = spared.remove(id));
         for (each, hunk) in taken {
             for id in hunk
                 .new
@@ -383,7 +402,12 @@ impl<'a> Ledger<'a> {
                 void(tally, each, hunk, step);
                 continue;
             }
-            for &id in hunk.old.iter().filter(|id| !self.was_in(tally, id)).collect::<Vec<_>>() {
+            for &id in hunk
+                .old
+                .iter()
+                .filter(|id| !self.was_in(tally, id) && !spared.contains(id))
+                .collect::<Vec<_>>()
+            {
                 tally.cast(id, false, Some(each.edit.source), step.at);
             }
             for &id in hunk.new.iter().filter(|id| !put_back.contains(id)) {

@@ -13,7 +13,7 @@ use crate::rewrite::Rewrite;
 use crate::struck::with_struck;
 use crate::voids::Voids;
 use crate::witnesses::disturbed;
-use crate::{Left, is_binary};
+use crate::{Left, UNDO_KIND, is_binary};
 
 /// What an undo does to one file's lines.
 pub(crate) struct Restored<'a> {
@@ -73,6 +73,9 @@ pub(crate) fn restore(request: Request) -> Restored {
     let Request { view, trace, .. } = request;
     let (mut ledger, mut rewrite) = (Ledger::new(view, trace, request.copiers), Rewrite::new(view));
     ledger.originals.clone_from(request.originals);
+    ledger.undos.extend(
+        request.operations.values().filter(|it| it.op.labels.contains_key(UNDO_KIND.0)).map(|it| it.id),
+    );
     let [voids_before, voids] = ledger.voids(request.earlier, request.targets);
     let (before, after) = (ledger.count(&voids_before), ledger.count(&voids));
     let were_void = FxHashSet::from_iter(before.void.iter().map(|it| std::ptr::from_ref::<Net>(it.hunk)));

@@ -205,6 +205,9 @@ impl Play {
                     record.put_back.extend(&lines(new) - &lines(old));
                 }
             }
+            let edited = state.conflicts.iter().filter(|it| it.kind == ConflictKind::DeletedAndEdited);
+            let own = edited.flat_map(|it| &it.contenders).filter(|it| it.edit.op == record.op);
+            record.put_back.extend(own.filter(|_| !record.decided.is_empty()).flat_map(new_lines));
             let files = self.states.last().into_iter().flat_map(|it| &it.files).map(|view| view.file);
             record.deleted = files.filter(|file| state.files.iter().all(|it| it.file != *file)).collect();
         }

@@ -1496,3 +1496,36 @@ fn two_undos_at_once_do_not_each_leave_a_line_out_for_the_other() {
         })
     }
 }
+
+#[test]
+fn undoing_a_move_whose_held_redo_was_kept_puts_the_line_back() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "0 1 2 3 4 5")]).await;
+        let moved = world.land('A', [put(&f, "3 0 1 2 4 5")]).await.op;
+        let undo = Undo { op: Some(world.undo(moved).await.op.to_string()), ..Undo::default() };
+        let f = world.read("f").await;
+        let redo = world.by('B').plan_undo(&undo).await.unwrap();
+        world.land('C', [put(&f, "c 0 1 2 3 4 5")]).await;
+        assert!(world.by('B').land(redo, "").await.unwrap().held);
+        world.decide('D', Choice::All).await;
+        world.undo_author("A").await.unwrap();
+        assert_eq!(world.tree().await, "f: c@C 0 1 2 3 4 5");
+    })
+}
+
+#[test]
+fn a_held_redo_whose_undo_is_merged_with_it_keeps_no_line_out() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "0 1 2 3 4 5 6 7")]).await;
+        let moved = world.land('A', [put(&f, "7 0 1 2 3 4 5 6")]).await.op;
+        let undo = world.undo(moved).await.op;
+        let rival = world.plan('C', [put(&world.read("f").await, "0 1 2 7 3 4 5 6")]).await;
+        let rival = world.by('C').sign(rival, "").unwrap();
+        world.clock.fetch_add(10, std::sync::atomic::Ordering::Relaxed);
+        world.undo(world.undo(undo).await.op).await;
+        let rival = world.race_signed(world.by('C'), &rival).await.unwrap().op;
+        world.decide('D', Choice::File(lines("0 1 2 7 3 4 5 d 6").into())).await;
+        world.undo(rival).await;
+        assert_eq!(world.tree().await, "f: 0 1 2 3 4 5 d@D 6 7");
+    })
+}

@@ -335,7 +335,8 @@ def watchers_keep_up(h: History) -> None:
 
 
 def silence(h: History, still_open: bool) -> None:
-    ops = {i.ops[0] for i, step in races(h) if (i in h.scenes[step.look["scene"]][-1].waiting) == still_open}
+    held = ((i, chain[-1]) for chain in h.scenes.values() for step in chain for i in step.waiting)
+    ops = {op for i, last in held if (i in last.waiting) == still_open for op in i.ops}
     for update in h.of["watch"]:
         update["notices"] = [notice for notice in update["notices"] if notice[0] not in ops]
 

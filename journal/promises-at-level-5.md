@@ -145,3 +145,29 @@ The check of promises needs nine nodes, so none of its changes [looks by votes](
 
 Those five are what the manual allows: a list leaves out a pending change that is under 2 s old, and a held change is pending again when a second node's attempt at it is saved late.
 Four were looked at, and all were that young. Three were pending at the client's token after the list. For the other two, the cause is inferred from the last row.
+
+## The last check, with branches
+
+A model that had written none of the product listed the promises again. Branches had two rows, both not judged. They now have 22, of which four are not judged.
+The fleet's script has only honest clients, and the simulator has no real process. So `rules-and-races-hold-through-faults.py`, "the races", is new.
+All runs had the `quick` build of `8c902dec`, on a machine whose load reached 310.
+
+| Run | Seeds | Reported |
+|---|---|---|
+| Promises, `global` | 9801 | Nothing, at 1,526 of 2,901 cuts. `entries_land` and `if_unchanged_in_a_cut` had no case. |
+| Promises, `regional` | 9802 | Nothing, at 1,278 of 2,462 cuts |
+| History, three nodes | 9803 | Nothing, through 17 kinds of fault |
+| The fleet | 9813 `global`, 9814 `regional` | Nothing. 135 of 141 and 108 of 114 branches were merged, and the rest rightly failed. |
+| The simulator's reviewers | 100 with each placement, from 980100 | Nothing |
+| The races, first draft | 9811 `global` | 119 false alarms |
+| The races | 9811, 9815, 9817 and 9819 `global`, and 9812, 9816, 9818 and 9820 `regional` | Nothing. In 603 of 615 races, both the merge and the edit were accepted. |
+| The races, with no rule | 0 `global` | 1,391 complaints, as it should |
+
+The first draft wanted each unmerged line in its branch's text. But main goes on appending to the same file, and a file with a conflict reads without the edits that do not fit.
+It now wants the line either in the text or on a held side of that branch's conflict, and not in both.
+
+`--doctor` said that both judges of notices had missed their case in the record of 9802. Its spoiler looked only at short races, and had removed no notice.
+It now silences every held edit, and all 49 judges notice their case there.
+
+**What these runs did not find.** Other tests found faults in the same build within the hour. A label let a person approve her own lines through her agent, and a Git mirror could stop, or credit a file to another author.
+Both are in rows that are not judged, or only by scripts that were not run again. So those rows are real gaps.

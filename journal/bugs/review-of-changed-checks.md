@@ -91,3 +91,19 @@ No fault was planted for any of these.
 
 An insertion in a list names the maker of the gap above it second in `after`, where an undo's copy names its original. They cannot be confused. No undo makes such insertions, and `lost_undo` looks only at undos.
 The import looks only at edits that reduction has reported under another author, having compared their lines.
+
+## The last changes before 0.4.0
+
+| Change | As strict as before? |
+|---|---|
+| `2a7759e4`: a land that sends a held one again may remove what that removed | No, by the case that [the manual](../../docs/working-copies.md) names. It must write a line of the held land, and the excuse is spent like any other. It would also excuse a removal that was discarded, but no scene discards one. |
+| `950455d0`: a kept undo that deletes a file need not leave lines there | No, by a demand that could not be met. It takes the delete from the product's listing, goes by path, and does not ask that the side is an undo. |
+| The same: an order that a list had only while an edit was displaced is forgotten | No, but only in lists, and for pairs that had no order before. |
+| `a063aa96`: a write may fail with the refusal of an earlier merge | Yes. That write was never sent, so the refusal says nothing of it. |
+| The same: an entry may be held by a node, if its list is deleted | No, and wider than the manual's case. It does not ask that the node had the delete. An entry that is wrongly held passes at every read after a later delete, and fails only at one between the two. |
+| `0574aec2` and `79be3817`: three scripts make their rivals within one second | Yes. Only the set-up changes, and it is still asserted. `deletion-survives-a-repeated-decision` still needs its two writes to take under a second, or cannot set its scene. |
+| `49820e18` and `8c902dec`: three more orders that an undo may give | No. Each is an allowance with its own condition. They were only read, and their stories were not played. |
+| `28f900cd`: the history check has no excuse for a held undo | Stricter |
+
+Faults were planted only for the first. In one record, each line of the tree was taken out in turn, at each step of a land that sends a held one again. With and without the change, the account of lost lines noticed 42 of 51.
+In the other nine, an edit that was held, or had just landed, asked for that line to go. So that judge lets a held edit explain a loss, and did before.

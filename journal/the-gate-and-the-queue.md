@@ -61,6 +61,7 @@ One queue takes three to four rounds to find each branch at fault, and merges li
 | A key that is only for branches could close anyone's | Admission looks up who signed each work that the `Close` lists. |
 | In a copy on a branch, `digest`, `watch`, `resolve`, both imports and `git export` used main | They are refused. |
 | An approval outlives a move of the directory | Kept. The gate judges the paths where the files end up, and a move into a protected path is itself refused or reviewed. |
-| A person could approve her own lines, once her agent had picked them or moved them in | She counts as an author if her own agent brings them into the rule's paths. Counting every credited writer would bar whoever had imported a file from approving a reordering or an undo there, so an undo has a label. |
+| A person could approve her own lines, once her agent had picked them or moved them in | She counts as an author if her own agent brings them into the rule's paths. Counting every credited writer would bar whoever had imported a file from approving a reordering there. |
+| An undo was at first exempt from that, by a label, which `pick --label` could set too | No work is exempt. The gate has no history in which to check that a line was there before. So if her own agent's undo puts back her lines, someone else must approve. |
 | A key that is limited to paths could close anyone's branch. It could also edit or undo any file that only a branch has, as no view knows that file's path. | It closes only its own work, and admission reads such a path from the work that created the file. |
 | A test could read its queue's environment and open files | The queue makes itself undumpable, so a key that comes through a pipe is out of reach. Landlock or a mount namespace could hide a key file, but either breaks tests that use `sudo`. Neither was built. |

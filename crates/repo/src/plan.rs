@@ -48,8 +48,6 @@ pub struct Plan {
     /// A bot's decisions. If they are stale nothing is saved, and the bot looks again.
     pub(crate) is_routine: bool,
     pub(crate) is_undo: bool,
-    /// An undo that is made as a new change, as on a branch.
-    pub(crate) is_reversal: bool,
     /// Text that was to be replaced everywhere in a file.
     pub(crate) sweeps: Vec<(FileId, Bytes)>,
     /// The lines that were read of each file that was not read whole.

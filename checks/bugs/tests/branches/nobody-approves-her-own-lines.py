@@ -1,6 +1,6 @@
-"""Ada's agent brings her lines into a protected path, by a pick or by a move, and she approves.
+"""Ada's agent brings her lines into a protected path, by a pick, a move, an undo or a pick that it calls an undo, and she approves.
 Wrong: that counts, so no second person has seen them. Right: it does not. It still counts if someone else has brought
-them, if they only move within the path, or if an undo puts them back."""
+them, or if they only move within the path."""
 
 from clusterlab import *
 
@@ -19,6 +19,7 @@ ways = {
     "picked-by-bob": (bob, lambda on: on.pick(draft("src/c"))),
     "reordered": (bot, lambda on: on.land(on.read("src/inside").write(numbers(8) + "src/inside\n"), message="Move")),
     "undone": (bot, lambda on: on.undo(rewrite)),
+    "labelled": (bot, lambda _: cli("pick", draft("src/d"), "--branch", "labelled", "--label", "ogv.kind=reversal", who="bot")),
 }
 refused = []
 for name, (who, work) in ways.items():
@@ -28,4 +29,4 @@ for name, (who, work) in ways.items():
         verdict(False, name, needs, said)
     if status:
         refused.append(name), bob.approve(name), cli("submit", name)
-verdict(refused == ["picked", "moved-in"], refused)
+verdict(refused == ["picked", "moved-in", "undone", "labelled"], refused)

@@ -11,9 +11,6 @@ use super::fit::Moves;
 use super::{Base, Branch, LaidFile, Needs};
 use crate::line::line_ids;
 
-/// The label of work that takes a change back.
-pub const REVERSAL: (&str, &str) = ("ogv.kind", "reversal");
-
 /// A branch over some tree. Any file that it lacks is as that tree has it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Laid {
@@ -175,10 +172,10 @@ impl Laid {
         paths
     }
 
-    /// Whether a rule's paths gain a line that some work credits to the grant `writer`. What an undo puts back is not new there.
+    /// Whether a rule's paths gain a line that some work credits to the grant `writer`. An undo is no exception, as
+    /// only its signer says that it is one.
     pub fn brings(&self, branch: &Branch, base: &Base, rule: &Protect, writer: OpId) -> bool {
         let works = branch.works().iter().map(|it| &it.op);
-        let works = works.filter(|op| op.labels.get(REVERSAL.0).is_none_or(|kind| kind != REVERSAL.1));
         let credits = works.flat_map(|op| op.body.written()).flat_map(|edit| &edit.terms().credits);
         let spans = credits.filter(|it| it.author == writer).map(|it| it.lines);
         let mut lines =

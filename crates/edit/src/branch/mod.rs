@@ -22,7 +22,7 @@ mod work;
 
 pub use base::{Base, Needs};
 pub use fit::LaidFile;
-pub use lay::{Laid, REVERSAL, conflict_id};
+pub use lay::{Laid, conflict_id};
 pub use net::Netted;
 pub use sides::{OnClash, Sides};
 pub use state::{Branch, WorkEdit};

@@ -99,7 +99,7 @@ impl Snapshot {
         if plan.is_empty() {
             Err(nothing_left())
         } else {
-            Ok(Plan { summary: format!("Undo {what}"), is_reversal: true, ..plan })
+            Ok(Plan { summary: format!("Undo {what}"), ..plan })
         }
     }
 }

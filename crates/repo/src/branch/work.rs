@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use ogv_core::api::{Response, Saving, Target};
 use ogv_core::{Cut, Edit, EditId, FileId, FileView, OpId, Result, Signed, Wanted, fail};
-use ogv_edit::branch::{Onto, REVERSAL, conflict_id};
+use ogv_edit::branch::{Onto, conflict_id};
 use ogv_edit::{About, Sealed, Why, predict};
 
 use super::BranchAt;
@@ -116,8 +116,7 @@ impl Client {
             fail!(Invalid, "the plan is not anchored where it is signed"; "call `anchor` on the same branch first");
         };
         let about = self.about(if message.is_empty() { &plan.summary } else { message });
-        let mut about = About { nonce: Some(self.cluster().nonce()), ..about };
-        about.labels.extend(plan.is_reversal.then(|| (REVERSAL.0.into(), REVERSAL.1.into())));
+        let about = About { nonce: Some(self.cluster().nonce()), ..about };
         let (account, reads_lines) = (std::mem::take(&mut plan.draft.account), plan.reads_lines);
         let base_of = |file| plan.bases.get(&file).map(|(view, seen)| (&**view, seen));
         let sealed = plan.draft.seal_work(onto, base_of, &self.token().packs, self.signer(), &about)?;

@@ -27,6 +27,15 @@ Rounds also went from 1 s to 1.5. We had blamed `changed` for looking at too man
 
 These were not timed by themselves: the last import is found in the index of labels, not by a scan of all history; a round no longer walks the branch to find its parents; and streams are scanned at once, while changed files are listed.
 
+## What stopped it for good
+
+Both were found with four mirrors of click's history under 16 writers, while mirrors were killed, a node was lost, and `git gc` ran. `git fsck` found nothing wrong.
+
+| Cause | Fix |
+|---|---|
+| A file was written, and gave way to a directory in the same round. To look for `.gitattributes` beneath it, `gix` read the file, which was in a pack that had not ended. | A look-up reads only trees. |
+| Where references are packed, as after a clone or a `git gc`, `gix` also holds `packed-refs.lock` while the branch is flushed. A kill left that behind. | The next export removes it, if the killed one's own lock is there and is no older. A kill in the instant before or after that lock still leaves it, as removing a live lock of Git's could lose references. |
+
 ## What is left
 
 A commit for each change is still dear: 1.5 ms of the nodes' time. No `git gc` has been tried beside a long rush, and it may not keep up.

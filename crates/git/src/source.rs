@@ -259,8 +259,7 @@ impl Git {
 
     /// Whether a tree has anything at `path`.
     pub(crate) fn has_path(&self, tree: ObjectId, path: &RepoPath) -> Result<bool> {
-        let root = self.repo.find_tree(tree).explain(unreadable(tree))?;
-        Ok(root.lookup_entry(path.0.split(|&byte| byte == b'/')).explain(unreadable(tree))?.is_some())
+        Ok(entry_at(&self.repo, tree, path)?.is_some())
     }
 
     /// What differs between two trees. A moved file is a removal and an addition.
@@ -337,10 +336,22 @@ fn grafts(file: &Path) -> Result<HashMap<ObjectId, Vec<ObjectId>>> {
 }
 
 pub(crate) fn find(repo: &gix::Repository, tree: ObjectId, path: &RepoPath) -> Result<Option<Version>> {
-    let root = repo.find_tree(tree).explain(unreadable(tree))?;
-    let parts = path.as_bytes().split(|&byte| byte == b'/');
-    let found = root.lookup_entry(parts).explain(unreadable(tree))?;
-    Ok(found.and_then(|found| version(path, found.mode(), found.object_id())))
+    Ok(entry_at(repo, tree, path)?.and_then(|(mode, id)| version(path, mode, id)))
+}
+
+/// It reads only trees. Given a whole path, `gix` also reads a file or a submodule that is in the way, which Git may lack.
+fn entry_at(
+    repo: &gix::Repository,
+    tree: ObjectId,
+    path: &RepoPath,
+) -> Result<Option<(EntryMode, ObjectId)>> {
+    let mut found = Some((EntryMode::from(EntryKind::Tree), tree));
+    for name in path.as_bytes().split(|&byte| byte == b'/') {
+        let Some((_, id)) = found.filter(|(mode, _)| mode.is_tree()) else { return Ok(None) };
+        let directory = repo.find_tree(id).explain(unreadable(id))?;
+        found = directory.lookup_entry([name]).explain(unreadable(id))?.map(|it| (it.mode(), it.object_id()));
+    }
+    Ok(found)
 }
 
 fn version(path: &RepoPath, mode: EntryMode, blob: ObjectId) -> Option<Version> {

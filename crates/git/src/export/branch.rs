@@ -102,6 +102,12 @@ impl Branch {
         {
             let lock = directory.join(format!("{name}.lock"));
             if std::fs::read(&lock).is_ok_and(|held| commit.as_bytes().starts_with(held.trim())) {
+                // `gix` takes this lock before the other, and keeps it for as long. A newer one is someone else's.
+                let packed = directory.join("packed-refs.lock");
+                let made = |file: &Path| file.metadata().and_then(|it| it.modified()).ok();
+                if made(&packed).is_some_and(|time| Some(time) <= made(&lock)) {
+                    std::fs::remove_file(packed)?;
+                }
                 std::fs::remove_file(lock)?;
             }
         }

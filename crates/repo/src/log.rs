@@ -43,8 +43,6 @@ struct Merge {
     then: Snapshot,
     filter: Filter,
     cursors: Vec<Cursor>,
-    /// A retried operation can be in two streams.
-    seen: FxHashSet<OpId>,
 }
 
 impl Snapshot {
@@ -91,6 +89,13 @@ impl Snapshot {
 
     /// The operations that pass `filter` and that this client's cut has beyond `since`, steps too.
     pub fn log_since(&self, since: Token, filter: Filter) -> Stream<Summary> {
+        let mut seen = FxHashSet::<OpId>::default();
+        self.copies_since(since, filter).try_filter(move |op| future::ready(seen.insert(op.id))).boxed()
+    }
+
+    /// The same, with a retried operation once for each pack that has it.
+    #[doc(hidden)]
+    pub fn copies_since(&self, since: Token, filter: Filter) -> Stream<Summary> {
         let client = self.clone();
         stream::once(async move { client.merged(client.at(since), filter).await }).try_flatten().boxed()
     }
@@ -105,7 +110,7 @@ impl Snapshot {
         };
         let (cut, token) = self.cut().await?;
         let cursors = cut.beyond(&since).iter().map(cursor).collect();
-        let merge = Merge { client: self.at(token), then, filter, cursors, seen: FxHashSet::default() };
+        let merge = Merge { client: self.at(token), then, filter, cursors };
         let merged = stream::try_unfold(merge, |mut merge| async move {
             Ok(merge.next().await?.map(|summary| (summary, merge)))
         });
@@ -181,9 +186,7 @@ impl Merge {
                 newest = child;
             }
             let summary = self.cursors[newest].found.pop_front();
-            if summary.as_ref().is_some_and(|next| {
-                !matches!(next.kind, OpKind::Chunk | OpKind::Branch) && self.seen.insert(next.id)
-            }) {
+            if summary.as_ref().is_some_and(|next| !matches!(next.kind, OpKind::Chunk | OpKind::Branch)) {
                 return Ok(summary);
             }
         }

@@ -57,7 +57,7 @@ fn may_change_the_tree(op: &Summary) -> bool {
 
 /// `was_rushed` says that the last round had a rush. A few stragglers then do not end it.
 pub async fn backlog(exact: &Client, git: &Git, since: Token, was_rushed: bool) -> Result<Backlog> {
-    let mut log = exact.log_since(since.clone(), Filter { skips_paths: true, ..Filter::default() }).fuse();
+    let mut log = exact.copies_since(since.clone(), Filter { skips_paths: true, ..Filter::default() }).fuse();
     let mut ops: Vec<Summary> = log.by_ref().take(MOST_OPERATIONS).try_collect().await?;
     let (is_cut_short, mut credited) = (ops.len() == MOST_OPERATIONS, BTreeSet::new());
     let is_first_of_its_author = |op: &Summary| {
@@ -118,7 +118,10 @@ async fn by_packs(
     packs.sort_by_key(|(size, position, _)| (*size, *position));
 
     let (mut steps, mut cut, together) = (Vec::<Step>::new(), since, packs.len().div_ceil(MOST_STEPS));
-    for (number, (_, position, ops)) in packs.into_iter().enumerate() {
+    let mut seen = FxHashSet::default();
+    for (number, (_, position, mut ops)) in packs.into_iter().enumerate() {
+        // A retried operation enters the tree with its first copy. The attempts of one change differ in their parents.
+        ops.retain(|op| seen.insert((op.id, op.parents.clone())));
         cut.packs.add(position);
         let records = Vec::from_iter(ops.iter().filter_map(|op| Record::of(op.clone())));
         let kind = if records.iter().any(|record| git.has(record.commit)) {

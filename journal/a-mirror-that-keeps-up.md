@@ -36,6 +36,8 @@ Both were found with four mirrors of click's history under 16 writers, while mir
 | A file was written, and gave way to a directory in the same round. To look for `.gitattributes` beneath it, `gix` read the file, which was in a pack that had not ended. | A look-up reads only trees. |
 | Where references are packed, as after a clone or a `git gc`, `gix` also holds `packed-refs.lock` while the branch is flushed. A kill left that behind. | The next export removes it, if the killed one's own lock is there and is no older. A kill in the instant before or after that lock still leaves it, as removing a live lock of Git's could lose references. |
 
+In the same test, three of four runs of `git gc` failed, as a mirror had joined packs that they had listed. It now joins none while `gc.pid` is there.
+
 ## A commit with the wrong author
 
 The test with faults once found a file in a commit that did not name its writer. A retry can store an operation in two packs, and the log gave only the later copy.

@@ -13,7 +13,8 @@ const CLASSES: [u64; 3] = [64 << 10, 1 << 20, 16 << 20];
 
 /// Removes what killed exports have left, and joins small packs. No other export may be writing.
 pub fn tidy(directory: &Path, hash: gix::hash::Kind) -> io::Result<()> {
-    let (mut classes, mut is_listed) = (CLASSES.map(|_| Vec::new()), false);
+    // `git gc` lists the packs as it starts, and fails if one has gone by its end.
+    let (mut classes, mut is_listed) = (CLASSES.map(|_| Vec::new()), directory.join("../../gc.pid").exists());
     for entry in fs::read_dir(directory)? {
         let (path, name) = entry.map(|it| (it.path(), it.file_name().to_string_lossy().into_owned()))?;
         // Git's index of all packs must not name one that is gone.

@@ -73,6 +73,23 @@ async fn many_rounds_leave_few_packs_and_nothing_else() {
 }
 
 #[tokio::test]
+async fn no_pack_is_joined_while_git_collects_garbage() {
+    let world = World::new().await;
+    let (mut mirror, running) = (Mirror::new(to(&world)), world.repo.path().join("gc.pid"));
+    let mut round = async |number: u32| {
+        world.create(&number.to_string(), "line").await;
+        mirror.catch_up(&world.client).await.unwrap();
+        world.repo.path().join("objects/pack").read_dir().unwrap().count() as u32 / 2
+    };
+    std::fs::write(&running, "").unwrap();
+    for number in 1..=17 {
+        assert_eq!(round(number).await, number);
+    }
+    std::fs::remove_file(running).unwrap();
+    assert_eq!(round(18).await, 1);
+}
+
+#[tokio::test]
 async fn each_tag_has_its_tree_on_the_branch_or_beside_it() {
     let world = World::new().await;
     let (client, base) = (&world.client, world.commit("ana", &[], &tree(&[("f", "a")])));

@@ -8,7 +8,7 @@ use axum::http::header::CONTENT_LENGTH;
 use axum::response::Response;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::Result;
-use ogv_net::{Budget, Lease};
+use ogv_net::{Budget, Lease, Need};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
@@ -29,7 +29,7 @@ pub fn counted(mut response: Response, budget: &Arc<Budget>, hang_up: HangUp) ->
     if bytes <= PIECE_BYTES {
         return Ok(response);
     }
-    let lease = budget.for_answer(bytes)?;
+    let lease = budget.lease_now(if size.is_some() { Need::Answer } else { Need::Download }, bytes)?;
     response.headers_mut().extend(size.map(|size| (CONTENT_LENGTH, size.into())));
     Ok(response.map(|body| watched(body, lease, budget.clone(), hang_up)))
 }
@@ -72,4 +72,13 @@ async fn an_unread_answer_keeps_its_room_until_its_client_is_cut_off() {
     hang_up.0.notified().await;
     let read = axum::body::to_bytes(answer().unwrap().into_body(), usize::MAX).await.unwrap();
     assert!(read == vec![7; 2 << 20] && budget.used() == 0);
+}
+
+#[tokio::test]
+async fn downloads_leave_room_for_their_chunks() {
+    let budget = Budget::new(256 << 20);
+    let body = || Body::from_stream(stream::pending::<Result<Bytes>>());
+    let begin = |_| counted(Response::new(body()), &budget, HangUp::default()).ok();
+    let begun = Vec::from_iter((0..16).filter_map(begin));
+    assert!(begun.len() == 12 && budget.for_answer(1 << 20).is_ok());
 }

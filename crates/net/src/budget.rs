@@ -32,6 +32,8 @@ pub enum Need {
     Part,
     /// A large answer that has not been sent yet.
     Answer,
+    /// What a download has fetched ahead. It goes on only while there is room for the answers with its chunks.
+    Download,
     /// A large file that is being put together from ranges.
     Joined,
     /// A small request.
@@ -43,7 +45,7 @@ impl Need {
     fn quarters(self) -> usize {
         match self {
             Need::Bulk | Need::Joined => 2,
-            Need::Decoded | Need::Part | Need::Answer => 3,
+            Need::Decoded | Need::Part | Need::Answer | Need::Download => 3,
             Need::Small => 4,
         }
     }
@@ -96,7 +98,11 @@ impl Budget {
 
     /// Room for an answer that is built. To wait for it would keep the answer in memory, uncounted.
     pub fn for_answer(self: &Arc<Self>, bytes: usize) -> Result<Lease> {
-        self.try_lease(Need::Answer, bytes).ok_or_else(
+        self.lease_now(Need::Answer, bytes)
+    }
+
+    pub fn lease_now(self: &Arc<Self>, need: Need, bytes: usize) -> Result<Lease> {
+        self.try_lease(need, bytes).ok_or_else(
             || error!(Overloaded, "this node has too many large answers to send"; "wait a moment and try again"),
         )
     }

@@ -84,7 +84,8 @@ async fn rivals_in_two_regions_see_their_conflict_and_decide_it() {
 async fn a_large_change_comes_back_exact() {
     let fixture = Fixture::start(6, 3).await;
     let (admin, large) = (&fixture.admin, noise(9 << 20));
-    let before = create(admin, "first", "").await.token;
+    // Sent to a second node, it could be saved again after this token, and would then be among those that may differ.
+    let before = create(&admin.on_node(ogv_core::NodeId(0)), "first", "").await.token;
     let files =
         (0..9000).map(|n| (RepoPath::new(format!("d{}/f{n}", n % 7)), format!("line {n}\n").repeat(n % 40)));
     let (files, mut draft) = (BTreeMap::from_iter(files), Draft::new());

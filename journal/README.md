@@ -12,6 +12,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [The baseline](baseline.md) | The first whole version, which later ones are measured against |
 | [The full run](full-run.md) | What the runs of version 0.1 at full size found |
 | [The figures of version 0.1](figures-of-0.1.md) | Every measurement of that release |
+| [The figures of 0.2](figures-of-0.2.md) | What that release measured, some of it not measured since |
 | [Version 0.2 on separate machines](whole-changes-at-scale.md) | Why it carries a quarter of the load that 0.1 did, and what to try |
 | [What the fixes of 0.3.0 cost](what-the-fixes-cost.md) | Both releases in turn, on one machine |
 
@@ -59,6 +60,7 @@ These replace what the pages below say on the same subjects.
 | [What cheaper conflicts gain](what-cheaper-conflicts-gain.md) | The rate on one machine, and where it stops |
 | [The rate on one machine, after the lean path](rate-on-one-machine.md) | This version and 0.3.0 in turn, and huge pages |
 | [The first run of 0.4 on separate machines](first-run-on-separate-machines.md) | Six large nodes against 24 small ones, and a freeze |
+| [The full load on separate machines](full-load-on-separate-machines.md) | Every run on 24 machines, and why 30,000 a second does not hold |
 | [The plain edit on the node](plain-edit-on-the-node.md) | Local changes that gained nothing |
 | [A large tree and a long history](a-large-tree-and-a-long-history.md) | What grows with each: pauses, disk, and the replay of tracks |
 | [What a held edit costs a busy cluster](cost-of-a-held-edit.md) | Late deciders, watchers' catch-ups, and a held change's calls between nodes |

@@ -27,3 +27,7 @@ So is the order after a merge by hand has moved a line's neighbour. The line ret
 ## The scripts' build
 
 One call of Cargo now builds the binary and the Python module, in a profile with no link-time optimisation and with incremental compilation. Boxing the client's `async fn`s, to spare the front ends their copies, was not done.
+
+## The commit of format 3 and level 5
+
+They are those of `8c902dec`. An operation that is valid there means the same in every later release.

@@ -33,3 +33,19 @@ Each landed less than the rate that held above, at nearly twice the cost. We do 
 |---|---|---|
 | `7836a9cb`, before | `peak` at 12,000 on 400,000 files | 8,148 landed with one generator, and 9,811 with nine. With one, the busiest node's shared connection took a whole core. |
 | Nearly the present one | `peak` at 20,000, then 6,000; `fleet` at 10,000 | 5,756, 5,805 and 2,782 landed, and none held. The host kept that machine's cores waiting for 40 to 50% as long as they ran, against under 1% above. So a crowded host more than halves the rate. |
+
+## For a minute, after the work on slow nodes and conflicts
+
+One run each, of 60 s, with 50 files for each operation a second. No answer was wrong.
+
+| Build | Offered | Landed a second | p99 | Nodes' µs | Client's µs | Busy cores | GiB | Held edits |
+|---|---|---|---|---|---|---|---|---|
+| `ad6e96ba` | `peak` at 20,000 | 11,380 | 31 s | 1,523 | 679 | 26 | 17.9 | 7.6% |
+| | `peak` at 16,000. The host kept the cores waiting 9% of the time. | 9,722 | 32 s | 1,555 | 719 | 23 | 15.6 | 7.8% |
+| `2ec73f23` | `peak` at 12,000 | 11,990 | 266 ms | 984 | 432 | 17 | 11.4 | 3.4% |
+| | `fleet` at 6,000 | 5,982 | 257 ms | 1,967 | 855 | 17 | 9.3 | 6.3% |
+
+So it is the overload that raises the cost, and [not the size of the tree](a-large-tree-and-a-long-history.md). At 12,000 the machine is half idle, yet a third more tips it over.
+Twice as many edits are then held. The client's cost rises as much as the nodes', so we suspect that the 32 cores are also two threads of each of 16. We did not profile it. A run of `fleet` at 8,000 ran out of time, with no result.
+
+`fleet` at 3,000 for 20 s, on `ad6e96ba`, kept 5.9 of the nodes' cores busy. With the hot file at its full rate it was 7.9, and with the lock file 6.1. Each had a p99 under 250 ms.

@@ -4,7 +4,7 @@
 
 ## Against 0.3.0
 
-`78913fd` and `4404f32d` took turns, by [the method in the manual](../docs/performance.md#one-machine-with-040). These are all the runs, in order. No answer was wrong, and no operation failed.
+`78913fd` and `4404f32d` took turns, by [this method](rate-on-one-machine.md). These are all the runs, in order. No answer was wrong, and no operation failed.
 The host was busy: in five of the six rounds, the machine's cores waited 90 to 210 s in all for it.
 
 | | Landed a second | Missed | p99, ms | Nodes' µs | The client's µs | MiB | Disk, bytes |

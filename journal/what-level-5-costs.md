@@ -1,6 +1,6 @@
 # What level 5 costs
 
-`78913fd` (0.3.0) and `14c42c59` took turns on one machine, by [the method in the manual](../docs/performance.md#one-machine-with-040). These are all the runs, in order. No answer was wrong, and no operation failed.
+`78913fd` (0.3.0) and `14c42c59` took turns on one machine, by [this method](rate-on-one-machine.md). These are all the runs, in order. No answer was wrong, and no operation failed.
 
 | | `peak` at 6,000: 0.3.0 | Now | `fleet` at 3,000: 0.3.0 | Now |
 |---|---|---|---|---|

@@ -1,0 +1,14 @@
+"""Two mirrors start at once into one branch of one Git repository. There are five tries.
+Wrong: one exits in its first round, as it "cannot write" there. Right: both end that round. `CONTROL=1` starts them in turn."""
+# Known issue: Of two Git mirrors that start at once into the same branch, one can exit with `cannot write to`. The other goes on. Start them in turn. [crash or hang, race]
+
+from clusterlab import *
+
+Cluster(*ONE).as_default().client("ada").land(ogv.create("a", "line\n"), message="Add")
+pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+for repo in (ROOT / f"{number}.git" for number in range(5)):
+    git(".", "init", "--bare", repo)
+    mirrors = (spawn(OGV, "git", "export", repo, "--follow", **pipes) for _ in range(2))
+    for mirror in mirrors if CONTROL else list(mirrors):
+        mirror.stdout.readline() or verdict(False, mirror.stderr.read())
+verdict(True)

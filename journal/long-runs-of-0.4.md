@@ -32,7 +32,7 @@ Imports have their own script, `random-imports-lose-and-double-no-line.py`. Seed
 
 The first form of the first fix also spent the gap when an undo was only repeated, which broke a test of `crates/edit`.
 
-The other seven were the account's mistakes. The model that made the fixes also made these corrections, and no second reader has checked them.
+The other seven were the account's mistakes. The model that made the fixes also made these corrections.
 
 | Seed | It now accepts |
 |---|---|
@@ -42,6 +42,10 @@ The other seven were the account's mistakes. The model that made the fixes also 
 | 311871 | The undo of a change that landed file by file takes back all of its operations. |
 | 311891 | The undo of a decision may put a late entry where its writer meant it. |
 | 312686 | A late decision may put a line in a deleted file that had no conflict until then. |
+
+A second reader replayed all seven with the old demands, and agreed with six. **The correction for 311891 hides a fault.** Its undo is right, but the entry was in the wrong place before that:
+a merge by hand had added one line at the top, and a late entry went to the list's end. The account noticed only the swap back. That now has [a script](../checks/bugs/tests/decisions/merge-by-hand-leaves-a-late-entry-in-its-place.py).
+The story of 312012 also has a conflict whose sides [show lines twice](../checks/bugs/tests/undo/reopened-conflict-in-a-list-shows-each-line-once.py), which the account lets pass. Both are open.
 
 ## The simulator
 

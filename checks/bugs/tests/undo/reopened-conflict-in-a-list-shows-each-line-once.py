@@ -1,6 +1,6 @@
 """A merge by hand removes the lines of a conflict in a list. A has not seen that, and adds an entry among them.
-The merge is undone. Wrong: the conflict's sides have lines twice. Right: each side has each line once."""
-# Known issue: In a list, undoing a merge by hand that removed the lines around an entry can leave a conflict whose sides show lines twice. The file is right, so do not copy those sides into a merge. [wrong answer]
+The merge is undone. Wrong: the conflict's sides have lines twice, and keeping B's leaves lines of A's. Right: neither."""
+# Known issue: In a list, undoing a merge by hand that removed the lines around an entry can leave a conflict whose sides show lines twice. Keeping the held side then leaves some of its rival's lines in the file. Check it, or merge by hand. [wrong answer]
 
 from story import *
 
@@ -15,4 +15,5 @@ A.put(old, "1 a 2 entry b")
 C.undo(merge)
 scene(text("f") == "1 a 2 entry b")
 sides = [(side.text or "").split() for each in only_conflict().contenders for side in each.sides]
-verdict(all(len(side) == len(set(side)) for side in sides))
+C.decide("--keep", "B")
+verdict(all(len(it) == len(set(it)) for it in sides) and sorted(text("f").split()) == ["1", "3", "c", "entry"], sides)

@@ -1,7 +1,7 @@
 # The long runs of 0.4
 
 The aim was a million clean steps of [the account of lines](account-of-every-line.md) after the last fix, and 10,000 clean seeds of the simulator with each placement. Neither was reached.
-The runs found eleven faults of the product. Nine are fixed, and [two are open](#still-open). All ran on a machine with two to eight times more work than cores.
+The runs found eleven faults of the product. Ten are fixed, and [one is open](#still-open). All ran on a machine with two to eight times more work than cores.
 
 ## The account of lines
 
@@ -26,6 +26,7 @@ Imports have their own script, `random-imports-lose-and-double-no-line.py`. Seed
 | 312096 | Two merges by hand each placed one held line. | One settled its writer, and so guarded nothing. It put the line away from the stretch that the other guarded. | A merge that puts a line elsewhere spends its stretch too. |
 | 312253 | Undoing a move lost the line. | A decision had taken the move's held redo, whose removal then counted as an edit's. | A held redo is void with the writers of its lines. |
 | 312558 | The same | The held redo's own undo was merged with it, and had no vote. | That undo cancels the removal. |
+| 313384 | A change was held again and kept. The keep was undone, then the change, and then the first of those undos. Its new file came back. | A new file is held again as another file. The change's undo found that deleted, and listed no target there. | It lists the original. An empty copy is known by its `Create`. An undo that was stored before still lists none. |
 | Imports, 4301 | Keeping Git's side lost a line that both sides had moved to one place. | The side had only the removal. | It has both ends. |
 | Imports, 4307 | A keep that was undone and made again lost a line that a third author had moved. | The undone decision's side showed the line, so its writer was not traced. | Such a side does not count. |
 | The script of disturbed imports, once | An import removed a line that the tree and Git both had. | The base, merged with an export, had it twice. Each side seemed to remove a copy. | The base keeps only Git's copy. |
@@ -93,5 +94,5 @@ The earlier failure on real input, seed 20270, was a moved line that rival decis
 
 ## Still open
 
-- **Seed 313384 of the account.** A held change with a new file is undone, redone and kept. The keep is undone, then the change, and then the first of those undos. The new file comes back. It has a script.
+- **A variant of seed 313384,** made by hand and not counted above. If the change was held again twice, the last undo removes the lines that the change had removed. The likely cause is that a claimed copy of a copy names only that copy, which no undo lists. It has a script.
 - **Seed 73520289 of the simulator,** with `--cast users`. A region's only seat loses power, and starts just as the region is cut off. Its view does not draw level with those of its two leaves in 4 s. Four builds failed alike, and the cause is not known.

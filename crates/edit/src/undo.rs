@@ -105,7 +105,7 @@ pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iter
         .chain(insertions)
         .chain(held.filter(|_| settled(view, undone).next().is_some()))
         .chain(held_among(view, undone))
-        .chain(adopter(view).filter(|op| undone.contains_key(op)).map(|_| 0))
+        .chain(adopter(view).filter(|op| undone.contains_key(op) || was_empty(view)).map(|_| 0))
         .chain(last_return(view));
     let originals = settled(view, undone).flat_map(|(edit, by)| [edit, by]);
     sources.map(|source| view.source(source).edit.op).chain(originals.map(|edit| edit.op))
@@ -115,6 +115,11 @@ pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iter
 fn settled<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = (EditId, EditId)> {
     let chosen = view.fates.iter().filter(|(edit, _)| undone.contains_key(&edit.op));
     chosen.filter_map(|(edit, fate)| if let Fate::Settled(by) = fate { Some((*edit, *by)) } else { None })
+}
+
+/// Whether a file is deleted, and has no lines whose credits could show that it is a copy.
+fn was_empty(view: &FileView) -> bool {
+    view.entry.is_none() && view.total_lines == 0
 }
 
 /// The traced edit that last restored the file.
@@ -330,7 +335,9 @@ impl Draft {
         exposed.retain(|_| view.entry.is_some());
         exposed.extend(undo.closed_edits());
         // A file goes with its creator's lines, and so does one that a decision made of them.
-        let is_uncreated = postponed.contains(&view.file.0.op) && !undo.is_undone(0) && is_emptied;
+        let original = undo.edit(view.file.0).and_then(Edit::held_again).filter(|_| was_empty(view));
+        let mut creations = original.map(|it| it.lines.edit).into_iter().chain([view.file.0]);
+        let is_uncreated = creations.any(|it| postponed.contains(&it.op)) && !undo.is_undone(0) && is_emptied;
         left.extend(
             is_uncreated
                 .then(|| (undo.left(None, "the file stays deleted, as its creation is undone".into()), None)),

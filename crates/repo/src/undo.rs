@@ -363,7 +363,12 @@ impl Client {
                 let undone =
                     made_room.map(|(undone, _)| undone).or(copies.get(&view.file)).unwrap_or(&chosen.ops);
                 let own = &chosen.files[&view.file];
-                let targets = own.iter().copied().chain(first_writers(view).filter(|_| own.is_empty()));
+                // A deleted copy lists its original, or whoever restores it would not know that that is undone.
+                let is_deleted = view.entry.is_none() && !view.gaps.is_empty();
+                let is_copy = own.iter().all(|op| is_deleted && parted.contains(op));
+                let original = chosen.held_again.get(&view.file).filter(|_| is_deleted).map(|it| it.op);
+                let writers = first_writers(view).chain(original).filter(|_| is_copy);
+                let targets = own.iter().copied().chain(writers);
                 // To list a copy would void the undo that made it, and only in the files that the two share.
                 let targets = targets.filter(|op| undone.contains_key(op) && !parted.contains(op));
                 planned.insert(view.file, view.last_entry.path.clone());

@@ -115,6 +115,11 @@ impl Undos {
         known.extend(
             view.fates.iter().filter_map(|it| if let Fate::Settled(by) = it.1 { Some(by.op) } else { None }),
         );
+        // The deleted copy of an empty file has no line that names its original, which is what an undo lists there.
+        if view.entry.is_none() && !view.gaps.is_empty() && view.total_lines == 0 && self.has(view.file.0.op)
+        {
+            known.extend(self.ops_in(view.file));
+        }
         let mut todo = Vec::from_iter(known.iter().copied());
         while let Some(op) = todo.pop() {
             for &index in self.by_op.get(&op).into_iter().flatten() {

@@ -150,13 +150,14 @@ Four were looked at, and all were that young. Three were pending at the client's
 
 A model that had written none of the product listed the promises again. Branches had two rows, both not judged. They now have 22, of which four are not judged.
 The fleet's script has only honest clients, and the simulator has no real process. So `rules-and-races-hold-through-faults.py`, "the races", is new.
-All runs had the `quick` build of `8c902dec`, on a machine whose load reached 310.
+All runs but one had the `quick` build of `8c902dec`, on a machine whose load reached 310.
 
 | Run | Seeds | Reported |
 |---|---|---|
 | Promises, `global` | 9801 | Nothing, at 1,526 of 2,901 cuts. `entries_land` and `if_unchanged_in_a_cut` had no case. |
 | Promises, `regional` | 9802 | Nothing, at 1,278 of 2,462 cuts |
 | History, three nodes | 9803 | Nothing, through 17 kinds of fault |
+| History, `regional`, on `875d910c` | 9804 | Nothing, through 19 kinds of fault |
 | The fleet | 9813 `global`, 9814 `regional` | Nothing. 135 of 141 and 108 of 114 branches were merged, and the rest rightly failed. |
 | The simulator's reviewers | 100 with each placement, from 980100 | Nothing |
 | The races, first draft | 9811 `global` | 119 false alarms |

@@ -1,7 +1,7 @@
 # The long runs of 0.4
 
 The aim was a million clean steps of [the account of lines](account-of-every-line.md) after the last fix, and 10,000 clean seeds of the simulator with each placement. Neither was reached.
-The runs found eleven faults of the product. Ten are fixed, and [one is open](#still-open). All ran on a machine with two to eight times more work than cores.
+The runs found twelve faults of the product, of which eleven are fixed. A second reading and a test by hand found three more, which are [open](#still-open). All ran on a machine with two to eight times more work than cores.
 
 ## The account of lines
 
@@ -94,5 +94,6 @@ The earlier failure on real input, seed 20270, was a moved line that rival decis
 
 ## Still open
 
+- **The two faults in lists** that the second reader found. Each has a script. The account no longer accepts seed 311891.
 - **A variant of seed 313384,** made by hand and not counted above. If the change was held again twice, the last undo removes the lines that the change had removed. The likely cause is that a claimed copy of a copy names only that copy, which no undo lists. It has a script.
 - **Seed 73520289 of the simulator,** with `--cast users`. A region's only seat loses power, and starts just as the region is cut off. Its view does not draw level with those of its two leaves in 4 s. Four builds failed alike, and the cause is not known.

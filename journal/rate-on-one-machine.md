@@ -46,6 +46,28 @@ One run each, of 60 s, with 50 files for each operation a second. No answer was 
 | | `fleet` at 6,000 | 5,982 | 257 ms | 1,967 | 855 | 17 | 9.3 | 6.3% |
 
 So it is the overload that raises the cost, and [not the size of the tree](a-large-tree-and-a-long-history.md). At 12,000 the machine is half idle, yet a third more tips it over.
-Twice as many edits are then held. The client's cost rises as much as the nodes', so we suspect that the 32 cores are also two threads of each of 16. We did not profile it. A run of `fleet` at 8,000 ran out of time, with no result.
+Twice as many edits are then held. The client's cost rises as much as the nodes', so we suspect that busy virtual cores also slow each other. We did not profile it. A run of `fleet` at 8,000 ran out of time, with no result.
 
 `fleet` at 3,000 for 20 s, on `ad6e96ba`, kept 5.9 of the nodes' cores busy. With the hot file at its full rate it was 7.9, and with the lock file 6.1. Each had a p99 under 250 ms.
+
+## The release against 0.3.0
+
+`78913fd` and `3de8bdc9` took turns, as at the top of this page. The host kept the cores waiting for 0.4, 12 and 13% of their time in the old build's turns, and for 8, 22 and 1% in the new one's.
+
+| Load | Version | Landed a second | p99, ms | Nodes' µs | Client's µs | GiB | Disk, bytes |
+|---|---|---|---|---|---|---|---|
+| `peak` at 6,000 | 0.3.0 | 5,594; 4,578; 5,029 | 1,638; 8,913; 5,374 | 2,335; 3,652; 2,764 | 755; 1,040; 980 | 4.8 | 1,235; 1,300; 1,268 |
+| | Now | 5,937; 5,987; 5,914 | 247; 249; 252 | 849; 927; 1,014 | 377; 408; 438 | 2.1 | 1,373; 1,473; 1,499 |
+| `fleet` at 3,000 | 0.3.0 | 2,975; 2,994; 2,923 | 358; 358; 999 | 2,871; 2,974; 3,839 | 1,170; 1,244; 1,348 | 3.2 | 1,538; 1,459; 1,344 |
+| | Now | 2,977; 3,019; 2,964 | 236; 239; 240 | 1,459; 1,683; 1,761 | 648; 754; 758 | 1.9 | 1,728; 1,511; 1,730 |
+
+The last run of 0.3.0 had two wrong answers: a list of one's own conflicts had someone else's. The new build had none.
+Its figures are those of `6bff29e8`, within the noise. So the work on slow nodes, many nodes and conflicts **gained nothing for three nodes below their capacity**. The ratios are better only because 0.3.0 ran worse.
+
+One more load followed each of the new build's turns:
+
+| Load | Landed a second | p99 | Nodes' µs | Held edits |
+|---|---|---|---|---|
+| `peak` at 14,000 for 60 s, 700,000 files | 10,913 | 22 s | 1,403 | 7.1% |
+| `fleet` at 8,000 for 60 s, 400,000 files | 4,220 | 36 s | 3,116 | 9.5% |
+| `peak` at 6,000 for 12 s, 100,000 files, on 24 nodes | 5,941 | 291 ms | 3,014 | 4.1% |

@@ -191,19 +191,10 @@ impl Model {
             self.former_orders.contains(&(a.clone(), b.clone()))
                 && stood.any(|(x, y)| x.0 == a.0 && y.0 == b.0)
         };
-        // A late entry stands below lines that a decision had written again around it. To undo that puts it in its place.
-        let is_as_meant = |a: &Line, b: &Line| {
-            let mut writers = past.iter().filter(|it| self.are_lists && !it.is_fresh && !it.was_held);
-            let is_in_order =
-                |lines: &Vec<String>| lines.iter().skip_while(|it| **it != a.0).any(|it| *it == b.0);
-            undo.targets.iter().any(|&at| !past[at].decided.is_empty())
-                && writers.any(|it| it.wrote.contains(&a.0) && it.meant.iter().any(is_in_order))
-        };
         for (a, b) in after.files.iter().flat_map(|view| pairs(view)) {
             require!(
                 !(is_fixed(&a) && is_fixed(&b) && is_reversed(&a, &b))
                     || is_moved_back(&a, &b)
-                    || is_as_meant(&a, &b)
                     || has_no_place(&a, &b)
                     || has_no_place(&b, &a),
                 "an undo swapped two lines: {} and {}",

@@ -47,3 +47,8 @@ Each was made once. No answer was wrong, and no change was seen half applied.
 D and H differ in both their build and their machines, so they do not say whether the later build is worse at 30,000.
 
 The loop that is left is the one [on one machine](rate-on-one-machine.md): delay makes more edits stale, and a held edit costs about ten calls between nodes. Admission does not stop it, since it goes by queues and not by the share that is held.
+
+## Was it the generator?
+
+Late in I, each generator's two threads were 82 to 99% busy, on machines with six idle cores. Its number of threads had been chosen on one machine, where an operation costs it half as much.
+In the two stretches of I that we examined, the long waits were nearly all at two of the ten generators. H gave each thread the same rate. So does 30,000 hold with more threads? That takes another set of such machines.

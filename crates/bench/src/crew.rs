@@ -17,6 +17,9 @@ const WRITERS_PER_THREAD: f64 = 8.0;
 const HOT_SURCHARGE: f64 = 4.0;
 /// Likewise for a change that edits the lock file, times the share of operations that change several files.
 const LOCK_SURCHARGE: f64 = 20.0 * 0.08;
+/// A process with only some of the clients has a machine to itself, and pays over twice as much for a real network.
+/// See `journal/full-load-on-separate-machines.md`.
+const APART: f64 = 2.5;
 
 /// Enough threads for so many of the load's clients, but no more than the process has workers.
 pub fn threads(load: &Load, clients: usize) -> Result<Vec<Handle>> {
@@ -28,7 +31,8 @@ pub fn threads(load: &Load, clients: usize) -> Result<Vec<Handle>> {
         Shape::Fleet => 2.0 * (paced + LOCK_SURCHARGE * load.lock_share * load.rate / RATE_PER_THREAD),
         Shape::Peak | Shape::Append => paced,
     };
-    let needed = (for_all * clients as f64 / f64::from(load.clients)).ceil() as usize;
+    let share = clients as f64 / f64::from(load.clients);
+    let needed = (for_all * share * if share < 1.0 { APART } else { 1.0 }).ceil() as usize;
     let (count, mut started) = (needed.clamp(1, Handle::current().metrics().num_workers()), STARTED.lock());
     while started.len() < count {
         let runtime = Builder::new_current_thread().enable_all().build()?;

@@ -52,3 +52,6 @@ The loop that is left is the one [on one machine](rate-on-one-machine.md): delay
 
 Late in I, each generator's two threads were 82 to 99% busy, on machines with six idle cores. Its number of threads had been chosen on one machine, where an operation costs it half as much.
 In the two stretches of I that we examined, the long waits were nearly all at two of the ten generators. H gave each thread the same rate. So does 30,000 hold with more threads? That takes another set of such machines.
+
+It does not. In run J, on 192 cores, each generator had eight threads that were half busy. In 85 s it landed 27,384 a second, and the p99 rose to 31 s, so we stopped it. It did not fall as H had.
+Nearly every node was at 4 to 4.8 cores, and 9.7% of edits were held. No node in any run went much past five of its eight cores: the tunnel took over one, and 1.5 to 2 stayed idle. We did not find out why.

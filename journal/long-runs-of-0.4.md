@@ -72,6 +72,7 @@ Two false alarms were a write that failed with the refusal of an earlier, unconf
 |---|---|---|
 | Simulator | A `Name` edit or a delete of an older format splits a change or displaces an edit. Format 1 loses credit. | A stored operation keeps its meaning. |
 | | A decision or an undo puts a file in a conflict over its path, and that file is then deleted. | The manual states the first. 9,000 seeds met it 577 times, and never the delete. |
+| | A node holds an entry of a list that was deleted. | It is right only if that node had the delete. The check does not ask, so this is too wide. |
 | | An edit is displaced from beyond a `regional` partition. | A stated limit |
 | History check | The same, and a displacement by an edit that has stalled | Stated limits |
 | Account | [What it does not ask](ledger-of-votes.md#what-the-account-does-not-ask), and the table above | |

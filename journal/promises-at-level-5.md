@@ -172,3 +172,5 @@ It now silences every held edit, and all 49 judges notice their case there.
 
 **What these runs did not find.** Other tests found faults in the same build within the hour. A label let a person approve her own lines through her agent, and a Git mirror could stop, or credit a file to another author.
 Both are in rows that are not judged, or only by scripts that were not run again. So those rows are real gaps.
+
+The check ran once more on `e3294cd3`, after the last change to nodes and clients. Seed 9805, with `global` placement, read back 4,875 of 5,629 cuts and left one judge idle. Seed 9806, with `regional`, read back all 4,536. Neither reported anything.

@@ -31,7 +31,8 @@ Each was made once. No answer was wrong, and no change was seen half applied.
 | F | | `peak` at 24,000, 150 s, one region cut off for 60 s | 20,944 | 1 s in the other two | It began with E's open conflicts, at a p99 of 1.5 s. The backlog was still there 65 s after the heal. |
 | G | `2c3c2c61`; 192 | The same with `regional` placement, at 20,000 on 500,000 files, 125 s | 13,851 | 50 s | Its p99 was 1.3 s and rising before the partition. At the heal it landed almost nothing for six seconds, and then 10,000. 5,208 edits were displaced late. |
 | H | `8c902dec`; 192 | `peak` at 30,000, stopped after 85 s | 28,500 for 35 s, then about 9,000 | 36 s | Seven nodes had lost a fifth to two fifths of their time to the host. |
-| I | | `peak` at 20,000, with faults | 19,992 in its first 15 minutes | 1.4 s | It held through each fault. |
+| I | | `peak` at 20,000, 54 minutes, seven faults | 19,860 | 90 s | [Below](#to-80-million) |
+| J | `e3294cd3`, with more threads in the generators; 192 | `peak` at 30,000, stopped after 85 s | 27,384 | 15 s | [Below](#was-it-the-generator) |
 
 ## What they showed
 
@@ -47,6 +48,24 @@ Each was made once. No answer was wrong, and no change was seen half applied.
 D and H differ in both their build and their machines, so they do not say whether the later build is worse at 30,000.
 
 The loop that is left is the one [on one machine](rate-on-one-machine.md): delay makes more edits stale, and a held edit costs about ten calls between nodes. Admission does not stop it, since it goes by queues and not by the share that is held.
+
+## To 80 million
+
+Run I met a crash, a power cut, a freeze of 8 s, a slow disk and a lost disk between its 5th and 11th minutes, and another power cut and freeze at 44 and 46. It ended with 81,572,773 operations, and the same digests in every region.
+The count of operations covered all that were acknowledged, but they were not looked up one by one.
+
+| Stretch | Landed a second | p99 |
+|---|---|---|
+| The first minute | 19,945 | 362 ms |
+| The first 15 | 19,992 | 1.4 s |
+| Minutes 15 to 35 | 19,984 | 3.6 s |
+| The last 5 | 19,378 | 135 s |
+
+So it did not hold: the p99 was under 500 ms for only 27% of the time. From about the 41st minute a backlog grew, to 437,000. In the last 5 minutes the hot file landed 323 of its 667 edits a second, and 93,000 conflicts were open.
+1,223 operations were not done by the end, and 58,000 other calls failed. The nodes kept 70 cores busy, at 3,535 µs an operation.
+
+We do not know what began it. Two generators were already full, and one of them had two thirds of the backlog. On the hot file's node, spelling out conflicts for readers had grown to 15% by the 36th minute.
+Run J shared the pool of hosts from the 42nd minute to the 45th.
 
 ## Was it the generator?
 

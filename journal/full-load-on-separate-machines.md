@@ -52,7 +52,7 @@ The loop that is left is the one [on one machine](rate-on-one-machine.md): delay
 ## To 80 million
 
 Run I met a crash, a power cut, a freeze of 8 s, a slow disk and a lost disk between its 5th and 11th minutes, and another power cut and freeze at 44 and 46. It ended with 81,572,773 operations, and the same digests in every region.
-The count of operations covered all that were acknowledged, but they were not looked up one by one.
+A full replay in ten parts, which took 6.5 hours of processor time, then matched every region. The count of operations covered all that were acknowledged, but they were not looked up one by one.
 
 | Stretch | Landed a second | p99 |
 |---|---|---|

@@ -1,0 +1,12 @@
+"""A resource file in UTF-16 has the word that is searched for.
+Wrong: `grep` gives no match, no warning and nothing under `skipped`. Right: it finds the line, or names the file.
+`CONTROL=1` writes the file in UTF-8."""
+
+# Known issue: UNWRITTEN search-finds-or-names-text-in-utf-16 [wrong answer]
+
+from single import *
+
+serve()
+fill({"app.rc": "CAPTION OldName\r\n".encode("utf-8" if CONTROL else "utf-16"), "app.c": "OldName();\n"})
+done = run("--json", "grep", "OldName")
+verdict("app.rc" in done.stdout + done.stderr, done.stdout, done.stderr)

@@ -1,0 +1,12 @@
+"""A file starts with a byte-order mark. A adds a line at the top, and the mark stays first, as editors keep it.
+Wrong: blame gives the old first line to A, who did not write it. Right: it is still its writer's. CONTROL=1: there is no mark."""
+
+# Known issue: UNWRITTEN first-line-keeps-its-author-when-its-bom-goes-above [wrong answer]
+
+from story import *
+
+[A] = start("A")
+mark = "" if CONTROL else "\ufeff"
+files(f=f"{mark}first second")
+A.put("f", f"{mark}added first second")
+verdict(blame("f") == f"{mark}added@A first second")

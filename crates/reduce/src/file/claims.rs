@@ -277,7 +277,7 @@ impl Reader<'_> {
             let record = self.record(edit)?;
             self.spenders(record.shape.slots(edit), &mut rivals)?;
             let may_cover =
-                self.track.is_woven() && (record.shape.blob.is_some() || self.track.blob().is_some());
+                self.track.is_woven() && (!record.shape.blobs.is_empty() || self.track.blob().is_some());
             if may_cover || record.malformed() || !record.holds.is_empty() || !rivals.is_empty() {
                 return Ok(false);
             }

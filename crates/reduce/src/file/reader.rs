@@ -185,7 +185,7 @@ impl<'a> Reader<'a> {
             text.extend_from_slice(bytes);
             unfinished.extend((is_followed && lacks_newline(bytes)).then_some(text.len()));
             if bytes.is_empty() {
-                lines.blob = self.record(span.edit)?.shape.blob.as_deref().cloned();
+                lines.blob = self.record(span.edit)?.shape.blob(span.start).cloned();
             }
         }
         for at in unfinished.into_iter().rev() {
@@ -201,7 +201,7 @@ impl<'a> Reader<'a> {
         if let [only @ Span { count: 1, .. }] = *spans
             && self.text(only)?.is_empty()
         {
-            lines.blob = self.record(only.edit)?.shape.blob.as_deref().cloned();
+            lines.blob = self.record(only.edit)?.shape.blob(only.start).cloned();
         }
         for (index, &span) in spans.iter().enumerate() {
             sources.extend_origins(self, &mut lines.origins, span)?;

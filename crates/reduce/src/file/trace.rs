@@ -187,8 +187,8 @@ impl Reader<'_> {
                 text.extend_from_slice(self.text(*span)?);
             }
         }
-        Ok(texts[0] == texts[1]
-            && a.shape.blob.as_ref().map(|it| it.hash) == b.shape.blob.as_ref().map(|it| it.hash))
+        let [blobs, other_blobs] = [a, b].map(|it| it.shape.blobs.iter().map(|(_, blob)| blob.hash));
+        Ok(texts[0] == texts[1] && blobs.eq(other_blobs))
     }
 
     fn dropped(&mut self, edit: Ref, by: Ref, sources: &mut Sources) -> Result<Dropped> {

@@ -4,8 +4,8 @@ use alloc::{borrow::Cow, vec, vec::Vec};
 use core::ops::Range;
 
 use ogv_core::{
-    Age, ConflictId, ConflictKind, Edit, EditId, Fate, Hunk, Manner, OpId, Patch, Piece, Receipt, Role,
-    Source, Span, TrackKind,
+    Age, ConflictId, ConflictKind, Edit, EditId, Fate, Format, Hunk, Manner, OpId, Patch, Piece, Receipt,
+    Role, Source, Span, TrackKind,
 };
 use smallvec::SmallVec;
 
@@ -97,6 +97,11 @@ impl Image {
 
     fn enter(&mut self, patch: &Patch, receipt: Receipt) -> Option<Vec<ConflictChange>> {
         let (index, edit) = plain_edit(patch)?;
+        // A note's text never changes. In a woven file, gaps may stand in a row that the older formats may not spend
+        // together.
+        if self.is_note || self.list.is_some() && patch.format < Format::Three {
+            return None;
+        }
         let (age, claim) = match patch.role {
             Role::Claim(age) => (Some(age), patch.op),
             Role::Attempted(age, attempt) => (Some(age), attempt),
@@ -218,8 +223,7 @@ impl Image {
         if self.list.is_some() && (self.ending != Ending::Whole || inserts()) {
             return None;
         }
-        let (total, mut size, mut places) =
-            (self.gaps.iter().map(|run| run.count).sum::<u32>(), self.size, Places::new());
+        let (total, mut size, mut places) = (self.gap_count(), self.size, Places::new());
         for hunk in hunks {
             let place = match is_entry {
                 true => self.place_of_entry(turn?, id, &hunk.spends[0]).map(|at| at..at + 1)?,
@@ -290,7 +294,7 @@ impl Image {
         numbered.sort_unstable_by_key(|(place, _, first_gap, _)| (place.start, *first_gap));
         let (mut splices, mut text, mut grown) =
             (Vec::with_capacity(hunks.len()), Cow::Borrowed(&[][..]), 0u32);
-        let total = self.gaps.iter().map(|run| run.count).sum::<u32>();
+        let total = self.gap_count();
         for (place, hunk, first_gap, lines) in numbered {
             for piece in &hunk.lines {
                 let Piece::Text(bytes) = piece else { unreachable!("its places were found") };

@@ -100,11 +100,14 @@ impl List {
 }
 
 impl Image {
+    fn holds(&self, run: &Span<u32>, (maker, number): Gap) -> bool {
+        number.wrapping_sub(run.start) < run.count && self.is_made_by(run, maker)
+    }
+
     /// How many lines stand before those that an entry adds at this gap. `None` if only the track can tell.
     pub(super) fn place_of_entry(&self, turn: u64, id: EditId, gap: &Span) -> Option<u32> {
         let (list, named) = (self.list.as_ref().filter(|list| turn > list.floor)?, (gap.edit, gap.start));
-        let holds =
-            |run: &Span<u32>| gap.start.wrapping_sub(run.start) < run.count && self.is_made_by(run, gap.edit);
+        let holds = |run: &Span<u32>| self.holds(run, named);
         // A list grows at its top or at its end.
         let near_top = || self.gaps.iter().take(MOST_ENTRIES).position(holds);
         let at_end = self.gaps.len().checked_sub(1).filter(|&last| holds(&self.gaps[last]));
@@ -126,8 +129,13 @@ impl Image {
             while on != named {
                 match find(on.0, holder) {
                     Some(next) => (holder, on) = (next, list.recent[next].named_by(on.1)),
-                    // Each gap of an entry is before a line of its own. Any other may have had the same line after it.
-                    None => return list.recent.iter().rev().any(|it| it.id == on.0).then_some(at),
+                    // Each gap of an entry is before a line of its own, and so is each live gap. Any other two may
+                    // have the same line after them.
+                    None => {
+                        let of_entry = |gap: Gap| list.recent.iter().rev().any(|it| it.id == gap.0);
+                        let is_live = || self.gaps.iter().any(|run| self.holds(run, on));
+                        return (of_entry(on) && (of_entry(named) || is_live())).then_some(at);
+                    }
                 }
             }
             at -= run.count;

@@ -65,6 +65,8 @@ pub struct Image {
     gaps: Vec<Span<u32>>,
     /// How its last line ends.
     ending: Ending,
+    /// Whether the file is the note of a directory's move.
+    is_note: bool,
     /// The stamp of the `Create`.
     created: u64,
     deepest: Option<Deepest>,
@@ -193,6 +195,10 @@ impl Image {
     fn maker_of(&self, op: OpId) -> Option<Known> {
         let mut makers = self.gaps.iter().map(|run| self.source_at(run.edit));
         makers.find(|source| step::is_of(source, op)).map(step::known_at)
+    }
+
+    fn gap_count(&self) -> u32 {
+        self.gaps.iter().map(|run| run.count).sum()
     }
 
     fn is_made_by(&self, run: &Span<u32>, edit: EditId) -> bool {

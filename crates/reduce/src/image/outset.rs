@@ -31,7 +31,7 @@ impl Outset {
         else {
             return None;
         };
-        if *terms != Terms::default() || !(1..=MOST_TEXT).contains(&(text.len() as u64)) {
+        if *terms != Terms::default() || entry.is_note() || !(1..=MOST_TEXT).contains(&(text.len() as u64)) {
             return None;
         }
         let (size, lines, ending) = (text.len(), count_lines(text), ending_of(text));

@@ -20,6 +20,9 @@ const MOST_WATCHED: usize = 64;
 
 impl Track {
     /// As [`add_noting`](Self::add_noting), and brings `image` along, which must have had just what the track has had.
+    ///
+    /// The track is the rule, so an image that its steps would not fit is made again from it. An error would stop every
+    /// node, at every start, as they all meet the same patches.
     pub fn add_with_image<'a>(
         &mut self,
         image: &mut Image,
@@ -33,7 +36,12 @@ impl Track {
             entries.extend(own.map(|(index, edit)| (EditId { op: patch.op, index: *index }, edit)));
         });
         let floor = self.last_turn;
+        let fits = image.base.is_empty() || u64::from(image.gap_count()) == self.runs.line_count() + 1;
         let (changes, notes) = self.add_with_notes(patches, notes, archive)?;
+        if !fits {
+            *image = Image::of(self, archive)?;
+            return Ok(changes);
+        }
         let mut reader = Reader::new(self, archive);
         for edit in (first_new..self.records.count()).filter(|_| self.is_woven()) {
             let (list, record) =
@@ -87,6 +95,7 @@ impl Image {
             size,
             gaps,
             ending: Ending::Whole,
+            is_note: false,
             created,
             deepest,
             held,
@@ -120,6 +129,7 @@ impl Image {
         if !track.exists() {
             return Ok(());
         }
+        self.is_note = track.records.is_note;
         self.created = reader.header(CREATE)?.source.stamp;
         let header = reader.header(track.deepest)?;
         self.set_deepest(header.source.clone(), header.deepness());

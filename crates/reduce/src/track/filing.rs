@@ -157,7 +157,7 @@ impl Work<'_> {
                 places.push((at, lines.count));
                 if self.track.pool.bytes(at, 1).is_empty() {
                     blobs.extend(
-                        self.load(lines.edit)?.shape.blob.as_ref().map(|blob| (blob.size, blob.hash)),
+                        self.load(lines.edit)?.shape.blob(lines.start).map(|blob| (blob.size, blob.hash)),
                     );
                 }
             }

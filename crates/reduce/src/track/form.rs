@@ -202,7 +202,7 @@ impl Forming<'_, '_> {
             (written, ending) = match piece {
                 Piece::Text(text) => (own(count_lines(text)), ending_of(text)),
                 Piece::Blob(blob) => {
-                    self.shape.blob = Some(Box::new(blob.clone()));
+                    self.shape.blobs.push((first_line + lines, blob.clone()));
                     (own(1), Ending::Blob)
                 }
                 Piece::Copy(span) => self.copy(span)?,

@@ -42,7 +42,7 @@ use work::Work;
 use crate::{Archive, PathClaim, Set};
 
 /// The version of heads and spilled records. They are caches: discard those of any other version.
-pub const CHECKPOINT_FORMAT: u32 = 12;
+pub const CHECKPOINT_FORMAT: u32 = 13;
 
 /// A track as bytes. Store `spilled` in its archive before using the track again.
 #[derive(Clone, Debug)]
@@ -329,7 +329,7 @@ impl Track {
 
     pub(crate) fn blob(&self) -> Option<Blob> {
         let only = self.line_runs().next().filter(|run| self.pool.bytes(run.at, 1).is_empty())?;
-        self.records.kept(only.origin).shape.blob.as_deref().cloned()
+        self.records.kept(only.origin).shape.blob(only.line).cloned()
     }
 
     /// Whether its lines go by the order of [`weave`].

@@ -192,7 +192,8 @@ pub struct Shape {
     pub settles: Vec<Ref>,
     /// Ascending.
     pub keeps: Vec<Ref>,
-    pub blob: Option<Box<Blob>>,
+    /// Those that it writes, by ascending line. Each hunk may have one.
+    pub blobs: Vec<(u32, Blob)>,
     pub name: Option<Box<Name>>,
     /// How much later its turn is than its stamp alone would make it.
     pub lead: u64,
@@ -371,6 +372,10 @@ impl Record {
 }
 
 impl Shape {
+    pub fn blob(&self, line: u32) -> Option<&Blob> {
+        self.blobs.binary_search_by_key(&line, |it| it.0).ok().map(|at| &self.blobs[at].1)
+    }
+
     /// With repeats.
     pub fn needs(&self) -> impl Iterator<Item = Ref> {
         self.spends.iter().map(|span| span.edit).chain(self.needs_unspent())

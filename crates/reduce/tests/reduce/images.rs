@@ -8,7 +8,7 @@ use ogv_reduce::{
 use rand::prelude::*;
 
 use crate::authors::{Set, deciding, edits, nth, step};
-use crate::random::seeds;
+use crate::random::{for_worlds, seeds};
 use crate::world::{World, patches_at, patches_of, shuffled};
 
 /// A view with its sources spelt out, since two ways of reading number them differently.
@@ -198,6 +198,187 @@ fn an_image_and_its_readers_agree_with_the_track_and_the_definition() {
     assert!(counts.iter().all(|&count| count > 100) && 4 * counts[0] > counts[1], "{counts:?}");
 }
 
+/// A patch in a line.
+fn in_short(patch: &Patch) -> String {
+    let id = |it: &EditId| format!("{:02x}{:02x}.{}", it.op.0[0], it.op.0[1], it.index);
+    let span = |it: &Span| format!("{}:{}+{}", id(&it.edit), it.start, it.count);
+    let piece = |it: &Piece| match it {
+        Piece::Text(text) => format!("{text:?}"),
+        Piece::Blob(blob) => format!("blob {}", blob.hash.0[0]),
+        Piece::Copy(lines) => format!("copy {}", span(lines)),
+    };
+    let hunk = |it: &Hunk| {
+        let (spends, lines) =
+            (Vec::from_iter(it.spends.iter().map(span)), Vec::from_iter(it.lines.iter().map(piece)));
+        format!("[{} -> {}]", spends.join(" "), lines.join(" "))
+    };
+    let edit = |(_, it): &(u32, Edit)| {
+        let named = [it.settles(), it.keeps(), &it.terms().after]
+            .map(|it| Vec::from_iter(it.iter().map(id)).join(" "));
+        let what = match it {
+            Edit::Create { entry, content, .. } => {
+                format!("create {:?} {:?}", entry.mode, content.as_ref().map(piece))
+            }
+            Edit::Name { change, .. } => {
+                format!("name {:?}", change.as_ref().map(|it| (id(&it.spends), &it.entry)))
+            }
+            Edit::Content { hunks, .. } => hunks.iter().map(hunk).collect(),
+        };
+        format!("\n      {:?} {what} settles, keeps, after {named:?}", it.terms().manner)
+    };
+    let (own, role) = (id(&EditId { op: patch.op, index: 0 }), format!("{:?}", patch.role));
+    format!(
+        "{own} {:?} at {} {role:.200}{}",
+        patch.format,
+        patch.stamp,
+        String::from_iter(patch.edits.iter().map(edit))
+    )
+}
+
+/// As on a node: patches come in batches, and the image and its track are stored, loaded and drawn anew between them.
+#[test]
+fn an_image_equals_the_definition_after_every_batch_and_in_the_past() {
+    let is_shown = std::env::var("OGV_SEED").is_ok();
+    for_worlds(400, |seed| {
+        let (world, mut rng) = (World::calm(seed), StdRng::seed_from_u64(seed));
+        // As signed, with neighbours swapped a few times, and in any order.
+        for swaps in [Some(0), Some(1), Some(4), Some(16), None] {
+            let mut order =
+                swaps.map_or_else(|| shuffled(&world.log, &mut rng), |_| world.log.iter().collect());
+            for _ in 0..swaps.unwrap_or(0) * (order.len() - 1) {
+                let at = rng.gen_range(1..order.len());
+                let is_staged = |it: &&Signed| matches!(it.op.body, Body::Staged(_) | Body::Publish(_));
+                if !order[at].op.parents.contains(&order[at - 1].id)
+                    && !order[at - 1..=at].iter().any(is_staged)
+                {
+                    order.swap(at - 1, at);
+                }
+            }
+            let (file, mut patches) = (world.files()[0], Vec::new());
+            for (count, signed) in (1..).zip(&order) {
+                let repeat = rng.gen_bool(0.1).then(|| order[rng.gen_range(0..count)]);
+                for patch in
+                    [*signed].into_iter().chain(repeat).flat_map(|it| patches_at(count, &world.log, it, file))
+                {
+                    if count % 4 == 0
+                        || !patches.iter().any(|it: &Patch| it.own_listing().as_ref() == Some(&patch))
+                    {
+                        patches.push(patch);
+                    }
+                }
+            }
+            check_batches(seed, file, &patches, &mut rng, is_shown);
+        }
+    });
+}
+
+fn check_batches(seed: u64, file: FileId, patches: &[Patch], rng: &mut StdRng, is_shown: bool) {
+    let (mut kept, mut spills) = (Kept::new(file), MemoryArchive::default());
+    let (mut done, mut picture, mut past) = (0, None::<Picture>, Vec::<(Still, _)>::new());
+    for patch in patches {
+        kept.archive.push(patch.clone());
+        spills.push(patch.clone());
+    }
+    let given =
+        |range: std::ops::Range<usize>| range.map(|at| (&patches[at], receipt(&patches[at]), at as u64));
+    while done < patches.len() {
+        let Kept { archive, names, first_name, content, image, lazy: (lazy, had), .. } = &mut kept;
+        let next = &patches[done];
+        for (_, edit) in next.edits.iter().filter(|(_, it)| matches!(it, Edit::Content { .. })) {
+            let contests = || content.contests(edit, archive).unwrap();
+            assert!(!image.is_free(next.op, edit) || !contests(), "free, seed {seed}");
+        }
+        let direct = rng.gen_bool(0.97).then(|| image.add(next, receipt(next))).flatten();
+        let end = patches
+            .len()
+            .min(done + if direct.is_some() { 1 } else { *[1, 1, 1, 2, 5].choose(rng).unwrap() });
+        for patch in patches[done..end].iter().filter(|_| is_shown) {
+            println!("{done} {} {}", if direct.is_some() { "image" } else { "track" }, in_short(patch));
+        }
+        let mut changes = direct.unwrap_or_else(|| {
+            lazy.add_all(given(std::mem::replace(had, end)..done), &spills).unwrap();
+            lazy.add_with_image(image, given(done..end), &spills).unwrap()
+        });
+        names.add_all(given(done..end), archive).unwrap();
+        let mut expected = content.add_noting(given(done..end), archive).unwrap();
+        for (patch, receipt, locator) in given(done..end) {
+            match locator {
+                0 => *first_name = FirstName::of(patch, receipt),
+                _ => _ = first_name.take_if(|name| !name.add(patch, receipt)),
+            }
+        }
+        done = end;
+        match rng.gen_range(0..30) {
+            0..4 => *image = codec::decode(&codec::encode(image)).unwrap(),
+            4..8 => {
+                let checkpoint = lazy.checkpoint_keeping(rng.gen_range(0..3));
+                spills.spill(checkpoint.spilled);
+                *lazy = Track::restore(&checkpoint.head).unwrap();
+            }
+            8 => *image = Image::of(content, archive).unwrap(),
+            _ => {}
+        }
+
+        let ((track, image), plain) = (kept.states(), Replay::new(file, &patches[..done]).leaves(None));
+        assert_eq!(track.leaves().unwrap(), plain, "track, seed {seed}");
+        let content = kept.content.content();
+        kept.image.content().inspect(|own| assert_eq!(*own, content, "content, seed {seed}"));
+        image.leaves().unwrap().inspect(|own| assert_eq!(*own, plain, "leaves, seed {seed}"));
+        for changes in [&mut changes, &mut expected] {
+            changes.retain(|change| change.before != change.after);
+        }
+        assert_eq!(changes, expected, "changes, seed {seed}");
+        for (_, claim) in kept.content.pending_claims().chain(kept.names.pending_claims()) {
+            let expected = || (track.rivals(claim).unwrap(), track.trial(claim).unwrap());
+            image.trial(claim).unwrap().inspect(|own| assert_eq!(*own, expected(), "trial, seed {seed}"));
+        }
+        assert_eq!(
+            kept.image.open_conflicts() as usize,
+            kept.content.conflict_ids().count(),
+            "open, seed {seed}"
+        );
+        for id in kept.content.conflict_ids() {
+            let expected = || kept.content.outline(id, &kept.archive).unwrap();
+            kept.image
+                .outline(id)
+                .inspect(|own| assert_eq!(Some(own), expected().as_ref(), "outline, seed {seed}"));
+        }
+        let ops = Vec::from_iter(
+            (0..rng.gen_range(0..3)).map(|_| patches[rng.gen_range(done.saturating_sub(6)..done)].op),
+        );
+        let conflicts = [
+            WantedConflicts::None,
+            WantedConflicts::All,
+            WantedConflicts::Own(ops.clone()),
+            WantedConflicts::Holding(ops.clone()),
+        ];
+        let lines = rng.gen_bool(0.2).then(|| rng.gen_range(0..9)..rng.gen_range(0..30));
+        let wanted = Wanted { lines, conflicts: conflicts.choose(rng).unwrap().clone(), fates: ops };
+        let Some(update) = kept.image.since(picture.as_ref().map(Picture::version)) else { continue };
+        let by_track = || track.view(&Wanted { lines: Some(0..0), ..wanted.clone() }).unwrap();
+        let now = Picture::updated(picture.as_ref(), &update).unwrap();
+        let view =
+            now.fill(image.head(&wanted).unwrap().unwrap_or_else(by_track), wanted.lines.clone()).unwrap();
+        assert_eq!(spelt_out(&view), spelt_out(&track.view(&wanted).unwrap()), "view, seed {seed}");
+        past.push((
+            kept.image.still(past.last().map(|it| &it.0)).unwrap(),
+            (by_track(), wanted.lines.clone(), view),
+        ));
+
+        // A reader goes back to an earlier version, and may go on from there.
+        let (still, (head, lines, view)) = past.choose(rng).unwrap();
+        let then =
+            Picture::updated(Some(&now), &still.since_within(Some(now.version()), usize::MAX).unwrap())
+                .unwrap();
+        assert_eq!(
+            spelt_out(&then.fill(head.clone(), lines.clone()).unwrap()),
+            spelt_out(view),
+            "past, seed {seed}"
+        );
+        picture = [picture, Some(now), Some(then)].into_iter().choose(rng).unwrap();
+    }
+}
+
 /// Claims keep the name, some having seen others, and are published in any order.
 #[test]
 fn a_first_name_agrees_with_its_track_while_claims_keep_it() {
@@ -322,4 +503,20 @@ fn an_image_takes_the_entries_of_a_busy_list_by_itself() {
         assert_eq!(tracked, 1, "only the first entry goes to the track");
         assert_eq!(kept.states().1.leaves().unwrap(), Some(Replay::new(file, &kept.patches).leaves(None)));
     }
+}
+
+#[test]
+fn an_image_that_its_track_does_not_fit_is_made_again() {
+    use crate::story::{Story, hunk};
+    let mut story = Story::new("a\nb\nc\nd\n");
+    let file = FileId(story.base);
+    story.write(hunk(story.base, 0..4, ""));
+    story.write(hunk(story.base, 4..5, "e\n"));
+    let [create, removal, append] =
+        [0, 1, 2].map(|at| patches_of(&story.log, &story.log[at], file).remove(0));
+    let mut kept = Kept::new(file);
+    kept.add(create, false);
+    kept.image.add(&removal, receipt(&removal)).unwrap();
+    kept.add(append, false);
+    assert_eq!(kept.image.content(), Some(api::Content::Text("a\nb\nc\nd\ne\n".into())));
 }

@@ -1,6 +1,8 @@
 //! Seeded random histories. `OGV_SEEDS=N` runs more of them.
 
 use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
 
 use ogv_core::api::Target;
 use ogv_core::*;
@@ -9,10 +11,39 @@ use ogv_reduce::{FileState, MemoryArchive, Recent, Repository, Track};
 use rand::prelude::*;
 
 use crate::story::{Story, hunk};
-use crate::world::{World, everything, patches_at, shuffled, singly};
+use crate::world::{WIDE, World, everything, patches_at, shuffled, singly};
 
 pub fn seeds(usual: u64) -> std::ops::Range<u64> {
     0..std::env::var("OGV_SEEDS").map_or(usual, |count| count.parse().unwrap())
+}
+
+/// Checks four times as many wide worlds as others, on all cores, and names the shortest history for each way of failing.
+/// `OGV_SEED=N` checks and prints just that one.
+pub fn for_worlds(usual: u64, check: impl Fn(u64) + Sync) {
+    if let Ok(seed) = std::env::var("OGV_SEED") {
+        return check(seed.parse().unwrap());
+    }
+    let all = Vec::from_iter(seeds(usual).flat_map(|seed| {
+        [seed, WIDE + 4 * seed, WIDE + 4 * seed + 1, WIDE + 4 * seed + 2, WIDE + 4 * seed + 3]
+    }));
+    let (threads, failed) = (std::thread::available_parallelism().unwrap().get(), Mutex::new(Vec::new()));
+    std::thread::scope(|scope| {
+        for first in 0..threads {
+            let (all, check, failed) = (&all, &check, &failed);
+            scope.spawn(move || {
+                for &seed in all.iter().skip(first).step_by(threads) {
+                    if catch_unwind(AssertUnwindSafe(|| check(seed))).is_err() {
+                        let length = catch_unwind(|| World::new(seed).log.len()).unwrap_or(usize::MAX);
+                        failed.lock().unwrap().push((length, seed));
+                    }
+                }
+            });
+        }
+    });
+    let mut failed = failed.into_inner().unwrap();
+    failed.sort_unstable();
+    let shortest = &failed[..failed.len().min(12)];
+    assert!(failed.is_empty(), "{} of {} failed; lengths and seeds: {shortest:?}", failed.len(), all.len());
 }
 
 pub fn views(repository: &Repository, world: &World) -> Vec<FileView> {
@@ -28,7 +59,7 @@ pub fn in_order(world: &World) -> Repository {
 
 #[test]
 fn every_order_repeat_and_restart_equals_the_definition() {
-    for seed in seeds(400) {
+    for_worlds(400, |seed| {
         let (world, mut rng) = (World::new(seed), StdRng::seed_from_u64(seed));
         let expected = views(&in_order(&world), &world);
         for restarts in [0.0, 0.2, 1.0] {
@@ -47,12 +78,12 @@ fn every_order_repeat_and_restart_equals_the_definition() {
             assert_eq!(views(&repository, &world), expected, "seed {seed}");
         }
         crate::export::export(&world.log, in_order(&world).sums().unwrap());
-    }
+    });
 }
 
 #[test]
 fn batches_with_repeats_and_checkpoints_equal_the_definition() {
-    for seed in seeds(400) {
+    for_worlds(400, |seed| {
         let (world, mut rng) = (World::new(seed), StdRng::seed_from_u64(seed));
         let file = world.files()[0];
         let order = shuffled(&world.log, &mut rng);
@@ -87,13 +118,13 @@ fn batches_with_repeats_and_checkpoints_equal_the_definition() {
                 "seed {seed}"
             );
         }
-    }
+    });
 }
 
 #[test]
 fn a_rewound_track_equals_one_that_never_had_the_patches() {
-    let repeated = std::cell::Cell::new(0);
-    for seed in seeds(400) {
+    let repeated = Mutex::new(0);
+    for_worlds(400, |seed| {
         let (world, mut rng) = (World::new(seed), StdRng::seed_from_u64(seed));
         let (file, order) = (world.files()[0], shuffled(&world.log, &mut rng));
         let repeats = Vec::from_iter((0..order.len()).map(|at| order[rng.gen_range(0..=at)]));
@@ -117,7 +148,7 @@ fn a_rewound_track_equals_one_that_never_had_the_patches() {
             let recent = (0..).zip(patches.clone()).map(|(locator, (_, stays))| Recent { locator, stays });
             let recent = Vec::from_iter(recent.skip_while(|it| it.stays));
             let receipt_of = |_, _| {
-                repeated.set(repeated.get() + 1);
+                *repeated.lock().unwrap() += 1;
                 Receipt::default()
             };
             let [names, content] =
@@ -139,13 +170,13 @@ fn a_rewound_track_equals_one_that_never_had_the_patches() {
                 "seed {seed}"
             );
         }
-    }
-    assert!(repeated.get() > 0, "no patch that stayed repeated one that went");
+    });
+    assert!(repeated.into_inner().unwrap() > 0, "no patch that stayed repeated one that went");
 }
 
 #[test]
 fn what_is_kept_of_a_conflict_is_never_out_of_date_in_any_copy_of_its_track() {
-    for seed in seeds(400) {
+    for_worlds(400, |seed| {
         let (world, mut rng) = (World::new(seed), StdRng::seed_from_u64(seed));
         let (file, order) = (world.files()[0], shuffled(&world.log, &mut rng));
         let patches = (0..).zip(&order).flat_map(|(at, signed)| patches_at(at, &world.log, signed, file));
@@ -173,7 +204,7 @@ fn what_is_kept_of_a_conflict_is_never_out_of_date_in_any_copy_of_its_track() {
                 check_kept(state, format_args!("seed {seed}, patch {locator}"));
             }
         }
-    }
+    });
 }
 
 /// Random worlds seldom have long chains of held edits, with some in the middle settled.

@@ -21,6 +21,22 @@ pub struct World {
     /// The share of edits of format 3 that are entries.
     entries: f64,
     is_calm: bool,
+    wide: Option<Wide>,
+}
+
+/// Seeds from here on give one short file, mostly a list, whose authors are always a few operations behind.
+pub const WIDE: u64 = 1 << 32;
+
+#[derive(Clone, Copy)]
+struct Wide {
+    /// Milliseconds between operations, and by how many a clock may be off.
+    pace: u64,
+    skew: u64,
+    /// The shares of edits of older formats, and of hunks with a broken run, with no newline, and with a blob.
+    older: f64,
+    seams: f64,
+    unfinished: f64,
+    blobs: f64,
 }
 
 pub fn everything(log: &[Signed]) -> Wanted {
@@ -85,6 +101,9 @@ impl World {
     }
 
     fn with_meetings(seed: u64, is_calm: bool) -> Self {
+        if seed >= WIDE {
+            return Self::wide(seed);
+        }
         let mut rng = StdRng::seed_from_u64(seed);
         let replicas = vec![Repository::default(); rng.gen_range(2..5)];
         let (liars, renames) =
@@ -109,6 +128,7 @@ impl World {
             claims,
             entries,
             is_calm,
+            wide: None,
         };
         let create = world.create();
         world.land(0, vec![create], Vec::new());
@@ -132,6 +152,109 @@ impl World {
         world
     }
 
+    fn wide(seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let [pace, skew] =
+            [[0, 1, 20, 400, 1_500], [1, 4, 100, 1_000, 7_000]].map(|it| it[rng.gen_range(0..5)]);
+        let mut one_of = |shares: &[f64]| *shares.choose(&mut rng).unwrap();
+        let [older, seams, unfinished, blobs] = [(); 4].map(|_| one_of(&[0.0, 0.0, 0.05, 0.3]));
+        let mut world = Self {
+            log: Vec::new(),
+            replicas: vec![Repository::default(); 4],
+            files: Vec::new(),
+            liars: one_of(&[0.0, 0.0, 0.0, 0.15]),
+            renames: one_of(&[0.0, 0.0, 0.0, 0.1]),
+            level: Level::FORMAT_3,
+            new: 1.0 - older / 2.0,
+            claims: one_of(&[0.0, 0.0, 0.2, 0.7]),
+            entries: one_of(&[0.0, 0.3, 0.6, 0.85]),
+            is_calm: rng.gen_bool(0.7),
+            wide: Some(Wide { pace, skew, older, seams, unfinished, blobs }),
+            rng,
+        };
+        let mut create = world.create();
+        if let (Edit::Create { entry, content, .. }, true) = (&mut create, world.rng.gen_bool(0.02)) {
+            (entry.mode, *content) = (Mode::Note, Some(Piece::Text("elsewhere".into())));
+            let claim = world.add_new(0, Body::Claim(Box::new(Claim::new(vec![create]))));
+            world.add_new(0, Body::Step { claim, step: Step::Publish });
+        } else {
+            world.add_new(0, Body::Edits(vec![create]));
+        }
+        let (lag, is_by_turns) = (world.rng.gen_range(0..6), world.rng.gen_bool(0.7));
+        (1..4).for_each(|replica| world.learn(replica, 0));
+        let longest = *[6, 12, 40].choose(&mut world.rng).unwrap();
+        for _ in 0..world.rng.gen_range(2..longest) {
+            let [here, there] = [(); 2].map(|_| world.rng.gen_range(0..4));
+            let heard = world.log.len().saturating_sub(world.rng.gen_range(0..=lag));
+            let is_staged = |at: usize| matches!(world.log[at].op.body, Body::Staged(_));
+            let heard = heard + usize::from(heard > 0 && is_staged(heard - 1));
+            if is_by_turns {
+                world.log[..heard].iter().for_each(|signed| _ = world.replicas[here].add(signed).unwrap());
+            } else {
+                world.learn(here, there);
+            }
+            world.act(here);
+            if world.trouble(0.1) {
+                world.hold(here);
+            }
+            while world.rng.gen_bool(world.claims / 2.0) {
+                world.follow_up(here);
+            }
+        }
+        world
+    }
+
+    /// Never, unless the world is wide.
+    fn widely(&mut self, share: impl Fn(Wide) -> f64) -> bool {
+        self.wide.is_some_and(|wide| self.rng.gen_bool(share(wide)))
+    }
+
+    /// Gives hunks broken runs, last lines with no newline, and blobs, also from edits that are held or long gone.
+    fn widen(&mut self, here: usize, view: &FileView, edit: &mut Edit) {
+        let is_entry = edit.is_entry();
+        let Edit::Content { hunks, .. } = edit else { return };
+        let (live, mut made, mut blobs) = (singly(view, &view.gaps), Vec::new(), Vec::new());
+        for signed in self.known(here) {
+            for (index, other) in (0..).zip(signed.op.edits()) {
+                let (edit, mut line) = (EditId { op: signed.id, index }, 0);
+                for (number, hunk) in (0..).zip(other.hunks()) {
+                    let first = line;
+                    for piece in &hunk.lines {
+                        blobs.extend(matches!(piece, Piece::Blob(_)).then_some(Span {
+                            edit,
+                            start: line,
+                            count: 1,
+                        }));
+                        line += piece.line_count();
+                    }
+                    made.push(Span { edit, start: first + number, count: line - first + 1 });
+                }
+            }
+        }
+        for hunk in hunks.iter_mut() {
+            if self.widely(|it| it.seams) {
+                let old = made.choose(&mut self.rng).copied().filter(|_| is_entry || self.rng.gen_bool(0.2));
+                let old =
+                    old.map(|it| Span { start: it.start + self.rng.gen_range(0..it.count), count: 1, ..it });
+                let at = if is_entry { 0 } else { self.rng.gen_range(0..=hunk.spends.len()) };
+                let end = hunk.spends.len().min(at + usize::from(is_entry || self.rng.r#gen()));
+                hunk.spends.splice(at..end, old.or(live.choose(&mut self.rng).copied()));
+            }
+            let last = hunk.spends.last().map(|it| Span { start: it.start + it.count - 1, count: 1, ..*it });
+            if !is_entry && last.as_ref() == live.last() && self.widely(|it| 2.0 * it.unfinished) {
+                hunk.lines.push(Piece::Text((*["end", "end\r"].choose(&mut self.rng).unwrap()).into()));
+            }
+        }
+        if !is_entry && !live.is_empty() && self.widely(|it| it.blobs) {
+            let second = made.choose(&mut self.rng).filter(|_| self.rng.gen_bool(0.3)).map(|it| vec![*it]);
+            *hunks = Vec::from_iter([live].into_iter().chain(second).map(|spends| {
+                let blob = Blob { size: 9, hash: Hash([self.rng.gen_range(0..3); 32]), chunks: Vec::new() };
+                let copy = blobs.choose(&mut self.rng).filter(|_| self.rng.r#gen());
+                Hunk { spends, lines: vec![copy.map_or(Piece::Blob(blob), |it| Piece::Copy(*it))] }
+            }));
+        }
+    }
+
     pub fn files(&self) -> &[FileId] {
         &self.files
     }
@@ -151,6 +274,9 @@ impl World {
 
     /// One of eight moments in three seconds. In a calm world, those move on.
     fn stamp(&mut self) -> u64 {
+        if let Some(Wide { pace, skew, .. }) = self.wide {
+            return pace * self.log.len() as u64 + self.rng.gen_range(0..skew) * self.log.len().min(1) as u64;
+        }
         (self.rng.gen_range(0..8) + if self.is_calm { self.log.len() as u64 } else { 0 }) * 300
     }
 
@@ -176,7 +302,8 @@ impl World {
 
     /// Where there is format 3, some authors still sign format 2.
     fn new_level(&mut self) -> Level {
-        if self.level == Level::FORMAT_3 && self.rng.gen_bool(0.15) { Level::CLAIMS } else { self.level }
+        let older = self.wide.map_or(0.15, |wide| wide.older);
+        if self.level == Level::FORMAT_3 && self.rng.gen_bool(older) { Level::CLAIMS } else { self.level }
     }
 
     fn land(&mut self, here: usize, mut edits: Vec<Edit>, others: Vec<OpId>) {
@@ -185,6 +312,10 @@ impl World {
         edits.iter_mut().for_each(|edit| self.set_terms(edit, level, is_claimed));
         if is_claimed {
             return self.claim(level, here, edits);
+        }
+        // Only a claim can be signed with a note's name in it.
+        if edits.iter().any(|edit| edit.entry().is_some_and(Entry::is_note)) {
+            return;
         }
         let staged = self.rng.gen_bool(0.05);
         let body = if staged { Body::Staged(edits) } else { Body::Edits(edits) };
@@ -346,6 +477,9 @@ impl World {
                 _ if self.entries > 0.0 && self.rng.gen_bool(self.entries) => self.add_to_list(&view),
                 _ => self.write(&view, Vec::new()),
             };
+            if self.wide.is_some() {
+                self.widen(here, &view, &mut edit);
+            }
             if self.trouble(0.1) {
                 edit = self.same_as_another(here).unwrap_or(edit);
             }

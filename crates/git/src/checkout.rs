@@ -29,7 +29,7 @@ impl Checkout {
 
         let is_unborn = git.repo.head().explain(|| "cannot read Git's HEAD".into())?.is_unborn();
         let head = (!is_unborn).then(|| git.resolve("HEAD")).transpose()?;
-        let all = git.changes(git.tree(None)?, git.tree(head)?)?;
+        let all = git.changes_with_keys(git.tree(None)?, git.tree(head)?)?;
         let files = all.files.into_iter().filter_map(|change| Some(change.after?.entry.path));
         let paths = files.chain(all.submodules.into_iter().map(|(path, _)| path));
         let prefix = from(top).join("").into_os_string().into_encoded_bytes();

@@ -1,5 +1,6 @@
 //! Reads a Git repository in our own terms. Nothing here runs a hook, a filter or another program.
 
+use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
@@ -9,8 +10,10 @@ use gix::diff::tree::recorder::Change as Recorded;
 use gix::objs::tree::{EntryKind, EntryMode};
 use gix::objs::{TreeRefIter, commit::ref_iter::Token as Field};
 use gix_encoding::Encoding;
+use ogv_client::secrets;
 use ogv_core::{Code, Entry, Error, Mode, RepoPath, Result, fail};
 use ogv_edit::{Sketch, pair_moves};
+use rustc_hash::FxHashSet;
 
 /// Turns a failure of `gix` into ours, with all its causes.
 pub(crate) trait Explain<T> {
@@ -33,6 +36,8 @@ pub struct Git {
     pub(crate) shallow: HashSet<ObjectId>,
     /// The parents that `info/grafts` gives some commits.
     grafts: HashMap<ObjectId, Vec<ObjectId>>,
+    /// Blobs that are known to hold no key.
+    harmless: RefCell<FxHashSet<ObjectId>>,
 }
 
 /// A file as one commit has it.
@@ -56,7 +61,7 @@ impl Change {
     }
 }
 
-/// A file whose path no ogv tree may hold.
+/// A file that no ogv tree may hold, for its path or because it is a private key of ogv's.
 pub struct Refused {
     pub path: RepoPath,
     pub cause: Error,
@@ -122,7 +127,12 @@ impl Git {
         repo.object_cache_size(32 << 20);
         let shallow = repo.shallow_commits().explain(|| "cannot read Git's `shallow` file".into())?;
         let shallow = shallow.iter().flat_map(|commits| commits.iter().copied()).collect();
-        Ok(Self { grafts: grafts(&repo.common_dir().join("info/grafts"))?, repo, shallow })
+        Ok(Self {
+            grafts: grafts(&repo.common_dir().join("info/grafts"))?,
+            repo,
+            shallow,
+            harmless: RefCell::default(),
+        })
     }
 
     /// The commit that a branch, tag or other revision means.
@@ -252,9 +262,29 @@ impl Git {
         version.map(|version| self.blob(version.blob).map(|bytes| (version.entry.clone(), bytes))).transpose()
     }
 
-    /// The file at `path` in a tree.
+    /// The file at `path` in a tree, unless it is refused.
     pub fn find(&self, tree: ObjectId, path: &RepoPath) -> Result<Option<Version>> {
-        find(&self.repo, tree, path)
+        let mut found = find(&self.repo, tree, path)?;
+        self.take_key(&mut found).map(|_| found)
+    }
+
+    /// Takes the file out if it is a private key of ogv's, which history would keep for every reader.
+    pub(crate) fn take_key(&self, file: &mut Option<Version>) -> Result<Option<Refused>> {
+        let Some(Version { entry, blob }) =
+            file.clone().filter(|it| !self.harmless.borrow().contains(&it.blob))
+        else {
+            return Ok(None);
+        };
+        if self.repo.find_header(blob).explain(unreadable(blob))?.size() <= secrets::MOST_BYTES
+            && secrets::refuse_our_own(&entry.path, &self.blob(blob)?).is_err()
+        {
+            *file = None;
+            let cause =
+                Error::new(Code::Invalid, "it holds a private key of ogv's, which every reader would get");
+            return Ok(Some(Refused { path: entry.path, cause, entry: (kind_of(entry.mode), blob) }));
+        }
+        self.harmless.borrow_mut().insert(blob);
+        Ok(None)
     }
 
     /// Whether a tree has anything at `path`.
@@ -264,6 +294,17 @@ impl Git {
 
     /// What differs between two trees. A moved file is a removal and an addition.
     pub fn changes(&self, from: ObjectId, to: ObjectId) -> Result<Changes> {
+        let mut changes = self.changes_with_keys(from, to)?;
+        for Change { before, after } in &mut changes.files {
+            self.take_key(before)?;
+            changes.refused.extend(self.take_key(after)?);
+        }
+        changes.files.retain(|change| change.before != change.after);
+        Ok(changes)
+    }
+
+    /// The same, by the trees alone. It reads no blob, so it takes a key for a file like any other.
+    pub(crate) fn changes_with_keys(&self, from: ObjectId, to: ObjectId) -> Result<Changes> {
         let old = self.repo.find_tree(from).explain(unreadable(from))?;
         let new = self.repo.find_tree(to).explain(unreadable(to))?;
         let entries = |data| TreeRefIter::from_bytes(data, self.repo.object_hash());
@@ -362,4 +403,12 @@ fn version(path: &RepoPath, mode: EntryMode, blob: ObjectId) -> Option<Version> 
         EntryKind::Tree | EntryKind::Commit => return None,
     };
     Some(Version { entry: Entry { path: path.clone(), mode }, blob })
+}
+
+pub(crate) fn kind_of(mode: Mode) -> EntryKind {
+    match mode {
+        Mode::File | Mode::Note => EntryKind::Blob,
+        Mode::Executable => EntryKind::BlobExecutable,
+        Mode::Symlink => EntryKind::Link,
+    }
 }

@@ -185,7 +185,7 @@ fn list_files(out: &mut Out, done: &Imported) -> Result<()> {
     let refused = done.refused.keys().cloned().collect();
     for (title, paths) in [
         ("Not carried, as they are submodules", &done.submodules),
-        ("Not carried, as their paths are unsafe or too long", &refused),
+        ("Not carried, as they are private keys of ogv's, or their paths are unsafe or too long", &refused),
         ("Changed both in Git and in ogv", &done.clashes),
         ("Deleted in Git, and kept because ogv has other content there", &done.not_deleted),
         ("Moved with a directory that the other side has moved", &done.followed),

@@ -109,6 +109,14 @@ impl<'a> Writer<'a> {
         &self.branch.git
     }
 
+    /// The tree to go on from, after an earlier export.
+    fn start(&self, export: Option<ObjectId>, imports: &Imports) -> Result<ObjectId> {
+        match export.zip(imports.base).filter(|_| export != imports.followed_by) {
+            Some((export, imported)) => self.trees.without_old_keys(export, imported),
+            None => self.git().tree(export),
+        }
+    }
+
     /// Adds one commit for all that the client's cut has beyond the tip. `credits` are trailers that name its authors.
     async fn commit_whole(
         &mut self,
@@ -119,7 +127,7 @@ impl<'a> Writer<'a> {
     ) -> Result<()> {
         let parents = imports.parents(self.branch, client.signer().repository, self.tip)?;
         let start =
-            self.cut.as_ref().map(|cut| self.git().tree(self.tip).map(|tree| (tree, cut))).transpose()?;
+            self.cut.as_ref().map(|cut| self.start(self.tip, imports).map(|tree| (tree, cut))).transpose()?;
         let tree = self.trees.write_cut(client, start, imports.base, progress).await?;
         if parents != Vec::from_iter(self.tip) || parents.is_empty() || self.git().tree(self.tip)? != tree {
             self.commit_cut(client, credits, tree, parents).await?;

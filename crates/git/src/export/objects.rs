@@ -8,14 +8,14 @@ use std::path::{Path, PathBuf};
 
 use gix::ObjectId;
 use gix::objs::{Kind, Write as _, WriteTo};
-use ogv_core::Result;
+use ogv_core::{RepoPath, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 
 use super::pack::{self, Pack, scratch_in};
 use super::upkeep;
-use crate::source::Explain;
+use crate::source::{self, Explain};
 
 /// A pack ends once so much of it is in memory too.
 const READABLE_BYTES: usize = 256 << 20;
@@ -28,6 +28,12 @@ pub struct Objects {
     /// The directory of packs. Exports that are writing share a lock on it.
     lock: File,
     written: Mutex<Written>,
+}
+
+/// A file's path, and the trees of the commits that its export descends from.
+pub struct Place<'a> {
+    pub trees: [ObjectId; 2],
+    pub path: &'a RepoPath,
 }
 
 #[derive(Default)]
@@ -54,10 +60,18 @@ impl Objects {
         || format!("cannot write to {}", self.directory.display())
     }
 
-    /// A loose object does not count, as a loss of power may have torn it.
-    fn is_packed(&self, repo: &gix::Repository, id: ObjectId) -> bool {
+    /// Whether a blob need not be written. That Git has it is not enough: a running `git gc` drops what no commit led to
+    /// as it began, and a loss of power may have torn a loose object.
+    fn is_safe(&self, repo: &gix::Repository, place: Place, id: ObjectId) -> Result<bool> {
         let hex = id.to_string();
-        repo.objects.contains_for_write(&id) && !self.directory.join(&hex[..2]).join(&hex[2..]).exists()
+        if repo.objects.contains_for_write(&id) && !self.directory.join(&hex[..2]).join(&hex[2..]).exists() {
+            for tree in place.trees {
+                if source::find(repo, tree, place.path)?.is_some_and(|file| file.blob == id) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     fn add(&self, id: ObjectId, entry: impl BufRead) -> io::Result<()> {
@@ -67,26 +81,27 @@ impl Objects {
         }
     }
 
-    fn write_bytes(&self, repo: &gix::Repository, kind: Kind, bytes: &[u8]) -> Result<ObjectId> {
-        let id = gix::objs::compute_hash(self.hash, kind, bytes).explain(self.failed())?;
-        if !self.is_packed(repo, id) {
-            let mut entry = Vec::with_capacity(bytes.len() / 2);
-            pack::encode(kind, bytes.len() as u64, bytes, &mut entry)?;
-            self.add(id, &entry[..]).explain(self.failed())?;
-        }
-        Ok(id)
+    fn write_bytes(&self, id: ObjectId, kind: Kind, bytes: &[u8]) -> Result<()> {
+        let mut entry = Vec::with_capacity(bytes.len() / 2);
+        pack::encode(kind, bytes.len() as u64, bytes, &mut entry)?;
+        self.add(id, &entry[..]).explain(self.failed())
     }
 
     /// It cannot be read until its pack has ended.
-    pub fn write_blob(&self, repo: &gix::Repository, bytes: &[u8]) -> Result<ObjectId> {
-        self.write_bytes(repo, Kind::Blob, bytes)
+    pub fn write_blob(&self, repo: &gix::Repository, place: Place, bytes: &[u8]) -> Result<ObjectId> {
+        let id = gix::objs::compute_hash(self.hash, Kind::Blob, bytes).explain(self.failed())?;
+        if !self.is_safe(repo, place, id)? {
+            self.write_bytes(id, Kind::Blob, bytes)?;
+        }
+        Ok(id)
     }
 
     /// It can be read at once through `repo`, which must keep objects in memory.
     pub fn write(&self, repo: &gix::Repository, object: &impl WriteTo) -> Result<ObjectId> {
         let mut bytes = Vec::new();
         object.write_to(&mut bytes)?;
-        let id = self.write_bytes(repo, object.kind(), &bytes)?;
+        let id = gix::objs::compute_hash(self.hash, object.kind(), &bytes).explain(self.failed())?;
+        self.write_bytes(id, object.kind(), &bytes)?;
         repo.objects.write_buf_with_known_id(object.kind(), &bytes, id).explain(self.failed())?;
         self.written.lock().readable_bytes += bytes.len();
         if self.written.lock().readable_bytes > READABLE_BYTES {
@@ -122,8 +137,15 @@ impl Objects {
         hasher.try_finalize().explain(self.failed())
     }
 
-    pub fn write_file(&self, repo: &gix::Repository, file: &File, size: u64, id: ObjectId) -> Result<()> {
-        if !self.is_packed(repo, id) {
+    pub fn write_file(
+        &self,
+        repo: &gix::Repository,
+        place: Place,
+        file: &File,
+        size: u64,
+        id: ObjectId,
+    ) -> Result<()> {
+        if !self.is_safe(repo, place, id)? {
             let mut entry = self.scratch()?;
             pack::encode(Kind::Blob, size, file, &entry)
                 .and_then(|()| entry.rewind())

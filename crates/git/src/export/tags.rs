@@ -127,8 +127,9 @@ impl Writer<'_> {
             line.next = commit.parents.first().copied();
         }
         let within = within.map(|place| &line.read[place]);
-        let start =
-            within.or(line.read.last()).map(|(id, token)| git.tree(Some(*id)).map(|tree| (tree, token)));
+        let start = within
+            .or(line.read.last())
+            .map(|(id, token)| self.start(Some(*id), &imports).map(|tree| (tree, token)));
         let tree = self.trees.write_cut(at, start.transpose()?, imports.base, |_, _| ()).await?;
         // Git takes a commit to hold all of its ancestors, so those must be within the cut.
         let parents = match imports.parents(self.branch, line.repository, within.map(|(id, _)| *id)) {

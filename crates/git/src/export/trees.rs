@@ -16,8 +16,8 @@ use rayon::prelude::*;
 
 use super::attributes::{self, Attributes, Rule};
 use super::fsck;
-use super::objects::Objects;
-use crate::source::{self, Explain, Git, Version};
+use super::objects::{Objects, Place};
+use crate::source::{self, Changes, Explain, Git, Version};
 use crate::{lfs, remote};
 
 /// Fewer are not worth handing over.
@@ -159,14 +159,10 @@ impl<'a> Trees<'a> {
 
     fn finish(&mut self, making: Making, may_uncover: bool) -> Result<ObjectId> {
         self.files += making.written.len();
-        let written = making.written.into_iter().map(|(Entry { path, mode }, blob)| {
-            let kind = match mode {
-                Mode::File | Mode::Note => EntryKind::Blob,
-                Mode::Executable => EntryKind::BlobExecutable,
-                Mode::Symlink => EntryKind::Link,
-            };
-            (path, kind, blob)
-        });
+        let written = making
+            .written
+            .into_iter()
+            .map(|(Entry { path, mode }, blob)| (path, source::kind_of(mode), blob));
         let tree = self.edit(making.start, making.removed, written.collect())?;
         // The repository may lack the last imported commit. The branch then has what ogv does not carry.
         let (empty, models) = (self.git.tree(None)?, [making.imported, self.git.tree(self.tip)?]);
@@ -178,25 +174,41 @@ impl<'a> Trees<'a> {
         Ok(tree)
     }
 
-    /// Gives `tree` the submodules and unsafe paths of `imported`, wherever no file of ours is in their way. Merging
+    /// Gives `tree` the submodules and refused files of `imported`, wherever no file of ours is in their way. Merging
     /// an export that lacks them would delete them in Git.
     fn with_what_was_left_out(&self, tree: ObjectId, imported: ObjectId) -> Result<ObjectId> {
-        let left_out = |from, to| {
-            let changes = self.git.changes(from, to)?;
+        let left_out = |changes: Changes| {
             let refused = changes.refused.into_iter().map(|it| (it.path, it.entry.0, it.entry.1));
             let submodules = changes.submodules.into_iter().map(|(path, id)| (path, EntryKind::Commit, id));
-            Result::<_>::Ok(Vec::from_iter(refused.chain(submodules)))
+            Vec::from_iter(refused.chain(submodules))
         };
-        let tree =
-            self.edit(tree, left_out(imported, tree)?.into_iter().map(|it| it.0).collect(), Vec::new())?;
-        let mut wanted = Vec::new();
-        for each @ (path, ..) in &left_out(tree, imported)? {
-            let files_above =
-                path.directories().map(|above| self.git.find(tree, &above)).collect::<Result<Vec<_>>>()?;
+        let outdated = left_out(self.git.changes_with_keys(imported, tree)?);
+        let tree = self.edit(tree, outdated.into_iter().map(|it| it.0).collect(), Vec::new())?;
+        let (mut lacked, mut wanted) = (self.git.changes_with_keys(tree, imported)?, Vec::new());
+        for change in lacked.files.iter_mut().filter(|change| change.before.is_none()) {
+            lacked.refused.extend(self.git.take_key(&mut change.after)?);
+        }
+        for each @ (path, ..) in &left_out(lacked) {
+            let files_above = path
+                .directories()
+                .map(|above| source::find(&self.git.repo, tree, &above))
+                .collect::<Result<Vec<_>>>()?;
             let is_free = files_above.iter().all(Option::is_none) && !self.git.has_path(tree, path)?;
             wanted.extend((is_free && path.0.split_str("/").all(fsck::allows_name)).then(|| each.clone()));
         }
         self.edit(tree, Vec::new(), wanted)
+    }
+
+    /// The tree of an earlier export, without the keys that it kept for Git and that Git has since changed or removed.
+    pub fn without_old_keys(&self, export: ObjectId, imported: ObjectId) -> Result<ObjectId> {
+        let (tree, then) = (self.git.tree(Some(export))?, self.git.merge_base(export, imported)?);
+        let mut removed = Vec::new();
+        for old in self.git.changes(self.git.tree(Some(imported))?, self.git.tree(then)?)?.refused {
+            let is_kept =
+                source::find(&self.git.repo, tree, &old.path)?.is_some_and(|it| it.blob == old.entry.1);
+            removed.extend(is_kept.then_some(old.path));
+        }
+        self.edit(tree, removed, Vec::new())
     }
 
     fn edit(
@@ -205,6 +217,9 @@ impl<'a> Trees<'a> {
         removed: Vec<RepoPath>,
         added: Vec<(RepoPath, EntryKind, ObjectId)>,
     ) -> Result<ObjectId> {
+        if removed.is_empty() && added.is_empty() && !tree.is_empty_tree() {
+            return Ok(tree);
+        }
         let failed = || format!("cannot write a tree to {}", self.git.repo.path().display());
         let repo = &self.git.repo;
         let root = repo.find_tree(tree).explain(failed)?.decode().explain(failed)?.into();
@@ -224,9 +239,7 @@ impl<'a> Trees<'a> {
         making: &mut Making,
         files: &[CheckedOut],
     ) -> Result<()> {
-        let read = |path: &RepoPath| match self
-            .git
-            .find(making.start, path)?
+        let read = |path: &RepoPath| match source::find(&self.git.repo, making.start, path)?
             .filter(|it| is_attributes(&it.entry))
         {
             Some(file) => self
@@ -237,6 +250,7 @@ impl<'a> Trees<'a> {
                 .map(Some),
             None => Ok(making.attribute_files.get(path).cloned()),
         };
+        let trees = [making.imported, self.git.tree(self.tip)?];
         let (mut texts, mut blobs) = (Vec::new(), Vec::new());
         for CheckedOut { entry, content, .. } in files {
             let rule = if entry.mode == Mode::Symlink {
@@ -246,22 +260,20 @@ impl<'a> Trees<'a> {
             };
             match content {
                 Content::Text(text) => texts.push((entry, rule, text)),
-                Content::Blob(blob) => {
-                    match self.write_large(client, making.imported, entry, &rule, blob).await {
-                        Err(cause) if cause.code == Code::Corrupt => {
-                            making.removed.push(entry.path.clone());
-                            self.false_blobs.insert(entry.path.clone());
-                        }
-                        id => blobs.push((entry, id, Bytes::new())),
+                Content::Blob(blob) => match self.write_large(client, trees, entry, &rule, blob).await {
+                    Err(cause) if cause.code == Code::Corrupt => {
+                        making.removed.push(entry.path.clone());
+                        self.false_blobs.insert(entry.path.clone());
                     }
-                }
+                    id => blobs.push((entry, id, Bytes::new())),
+                },
             }
         }
-        let (shared, objects, imported) = (&self.shared, &self.objects, making.imported);
+        let (shared, objects) = (&self.shared, &self.objects);
         let written = texts.par_iter().with_min_len(FILES_PER_THREAD).map_init(
             || shared.to_thread_local(),
             |repo, (entry, rule, text)| {
-                (*entry, write(objects, repo, imported, entry, rule, text), Bytes::clone(text))
+                (*entry, write(objects, repo, trees, entry, rule, text), Bytes::clone(text))
             },
         );
         blobs.par_extend(written);
@@ -271,7 +283,9 @@ impl<'a> Trees<'a> {
             match blob {
                 Err(cause) if cause.code == Code::Invalid => {
                     let last = self.last.map_or_else(|| self.git.tree(self.tip), Ok)?;
-                    making.written.extend(self.git.find(last, &entry.path)?.map(|old| (old.entry, old.blob)));
+                    making.written.extend(
+                        source::find(&self.git.repo, last, &entry.path)?.map(|old| (old.entry, old.blob)),
+                    );
                     self.rejected.insert(entry.path.clone(), cause);
                 }
                 blob => making.written.push((entry.clone(), blob?)),
@@ -284,7 +298,7 @@ impl<'a> Trees<'a> {
     async fn write_large(
         &self,
         client: &Client,
-        imported: ObjectId,
+        trees @ [imported, _]: [ObjectId; 2],
         entry: &Entry,
         rule: &Rule,
         blob: &Blob,
@@ -299,13 +313,19 @@ impl<'a> Trees<'a> {
         if is_in(repo, imported, entry, id)? {
             Ok(id)
         } else if rule.is_lfs {
-            self.objects.write_blob(repo, self.objects.write_to_lfs(file)?.as_bytes())
+            self.objects.write_blob(
+                repo,
+                Place { trees, path: &entry.path },
+                self.objects.write_to_lfs(file)?.as_bytes(),
+            )
         } else if rule == Rule::default() && !fsck::reads(entry) {
-            self.objects.write_file(repo, &file, blob.size, id).map(|()| id)
+            self.objects
+                .write_file(repo, Place { trees, path: &entry.path }, &file, blob.size, id)
+                .map(|()| id)
         } else {
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes)?;
-            write(&self.objects, repo, imported, entry, &rule, &bytes)
+            write(&self.objects, repo, trees, entry, &rule, &bytes)
         }
     }
 }
@@ -314,11 +334,11 @@ fn is_in(repo: &gix::Repository, tree: ObjectId, entry: &Entry, blob: ObjectId) 
     Ok(source::find(repo, tree, &entry.path)? == Some(Version { entry: entry.clone(), blob }))
 }
 
-/// `imported` is the tree of the last imported commit.
+/// `trees` are those of the last imported commit and of the branch's tip.
 fn write(
     objects: &Objects,
     repo: &gix::Repository,
-    imported: ObjectId,
+    trees @ [imported, _]: [ObjectId; 2],
     entry: &Entry,
     rule: &Rule,
     bytes: &[u8],
@@ -339,10 +359,12 @@ fn write(
         }
     }
     match objection.map_or_else(|| rule.clean(bytes), |objection| Err(objection.into())) {
-        Ok(_) if rule.is_lfs && !bytes.is_empty() && !lfs::is_pointer(bytes) => {
-            objects.write_blob(repo, objects.write_to_lfs(bytes)?.as_bytes())
-        }
-        Ok(cleaned) => objects.write_blob(repo, &cleaned),
+        Ok(_) if rule.is_lfs && !bytes.is_empty() && !lfs::is_pointer(bytes) => objects.write_blob(
+            repo,
+            Place { trees, path: &entry.path },
+            objects.write_to_lfs(bytes)?.as_bytes(),
+        ),
+        Ok(cleaned) => objects.write_blob(repo, Place { trees, path: &entry.path }, &cleaned),
         Err(cause) => {
             fail!(Invalid, "Git would reject {:?}: {cause}", entry.path; "correct or remove it, and export again")
         }

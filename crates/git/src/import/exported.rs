@@ -14,6 +14,7 @@ use ogv_edit::{Grain, diff_lines, is_binary, merge};
 use super::combine::{Snapshot, pick};
 use super::importer::Importer;
 use super::owners::{has_had, holder_by, last_holder};
+use super::resume;
 use super::touched::{Exported, Touched, path_of};
 use crate::export::trailers::{cut_of_export, exports_in, operations_of};
 use crate::source::{Change, Commit, Git};
@@ -70,18 +71,22 @@ impl Importer<'_> {
 
     /// Brings the files that an export has changed into the stretch. Without its cut, they are found by the paths
     /// that they had at its time. With `only`, Git has taken no more of it than those paths.
+    /// Returns the paths at which it has people's work.
     pub(super) async fn absorb(
         &mut self,
         export: ObjectId,
         cut: Option<Token>,
         only: Option<&BTreeSet<RepoPath>>,
-    ) -> Result<()> {
+    ) -> Result<BTreeSet<RepoPath>> {
         let base = self.last.map(|last| self.git.merge_base(last, export)).transpose()?.flatten();
         let mut changes = self.git.changes(self.git.tree(base)?, self.git.tree(Some(export))?)?.files;
         changes.retain(|change| only.is_none_or(|paths| paths.contains(change.path())));
+        let progress = match &cut {
+            Some(cut) => record::progress(&self.client.at(cut.clone())).await?,
+            None => record::Progress::default(),
+        };
         // While a commit is held, an export has later imports without descending from them. Those are Git's own work.
-        if let Some(cut) = &cut
-            && let Some(imported) = record::progress(&self.client.at(cut.clone())).await?.last
+        if let Some(imported) = progress.last
             && Some(imported.commit) != base
             && self.git.has(imported.commit)
         {
@@ -129,7 +134,13 @@ impl Importer<'_> {
             };
             arrived.extend(file.map(|file| (file, new)));
         }
-        let own = BTreeSet::from_iter(left.iter().chain(&arrived).map(|(file, _)| *file));
+        let all = BTreeSet::from_iter(left.iter().chain(&arrived).map(|(file, _)| *file));
+        // What an import did and then took back is Git's work, which the tree still lacks.
+        let own = &all - &resume::taken_back(self.client, &progress.unfinished).await?;
+        for files in [&mut left, &mut arrived] {
+            files.retain(|(file, _)| own.contains(file));
+        }
+        let paths = left.iter().chain(&arrived).map(|(_, version)| path_of(version)).collect();
         self.touch(own.clone()).await?;
         let earlier =
             self.stretch.files.values().flat_map(|file| &file.exported).filter(|it| !it.is_left_over);
@@ -161,7 +172,7 @@ impl Importer<'_> {
             (file.path, file.is_diverged) = (Some(path_of(place)), true);
             file.exported.push(Exported { commit: export, base, version: Some(new), is_left_over: false });
         }
-        Ok(())
+        Ok(paths)
     }
 }
 

@@ -80,12 +80,18 @@ impl<'a> Comparison<'a> {
     /// The tree's text with Git's change, if that only adds lines wherever it clashes. Those go after the tree's.
     pub fn with_both(&self) -> Option<Vec<u8>> {
         let (mut lines, mut done) = (Vec::<&[u8]>::new(), 0);
-        let moved = FxHashSet::from_iter(self.unique.iter().filter_map(|line| line.ours.and(line.theirs)));
-        for region in self.taken() {
+        let taken = self.taken();
+        let replaced = taken.iter().filter(|region| !self.is_changed_here(region));
+        let replaced = FxHashSet::from_iter(replaced.flat_map(|region| region.ours.clone()));
+        // A line that both have stands once: where the tree has it, unless Git's change takes it from there.
+        let staying = self.unique.iter().filter(|line| line.ours.is_some_and(|at| !replaced.contains(&at)));
+        let staying = FxHashSet::from_iter(staying.filter_map(|line| line.theirs));
+        let lacked = |at: usize| (!staying.contains(&at)).then_some(self.theirs[at]);
+        for region in taken {
             let (ours, theirs) = (&self.ours[region.ours.clone()], &self.theirs[region.theirs.clone()]);
             lines.extend(&self.ours[std::mem::replace(&mut done, region.ours.end)..region.ours.start]);
             if !self.is_changed_here(region) {
-                lines.extend(theirs);
+                lines.extend(region.theirs.clone().filter_map(lacked));
                 continue;
             }
             let changes = diff(
@@ -96,8 +102,7 @@ impl<'a> Comparison<'a> {
                 return None;
             }
             let added = changes.into_iter().flat_map(|change| change.after);
-            let added = added.filter(|at| !moved.contains(&(region.theirs.start + at)));
-            lines.extend(ours.iter().copied().chain(added.map(|at| theirs[at])));
+            lines.extend(ours.iter().copied().chain(added.filter_map(|at| lacked(region.theirs.start + at))));
         }
         lines.extend(&self.ours[done..]);
         let ending =
@@ -189,4 +194,36 @@ pub(super) fn is_telling(line: &[u8]) -> bool {
 /// A line without its ending. A last line is the same line once another follows it.
 pub(super) fn bare(line: &[u8]) -> &[u8] {
     line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(line)
+}
+
+#[test]
+fn a_joined_list_has_each_line_once_that_neither_side_removed() {
+    use rand::prelude::*;
+    let mut joined_lists = 0;
+    for seed in 0..20_000 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let base = Vec::from_iter((0..rng.gen_range(1..7)).map(|number| format!("old {number}\n")));
+        let [ours, theirs] = ["ours", "theirs"].map(|side| {
+            let mut lines = base.clone();
+            for number in 0..rng.gen_range(1..4) {
+                let line = match rng.gen_range(0..4) {
+                    0 => lines.remove(rng.gen_range(0..lines.len())),
+                    1 => format!("either {number}\n"),
+                    _ => format!("{side} {number}\n"),
+                };
+                lines.insert(rng.gen_range(0..=lines.len()), line);
+            }
+            lines.concat().into_bytes()
+        });
+        let Some(joined) = Comparison::new(base.concat().as_bytes(), &ours, &theirs).with_both() else {
+            continue;
+        };
+        let expected = std::collections::BTreeSet::from_iter(split_lines(&ours).chain(split_lines(&theirs)));
+        let mut lines = Vec::from_iter(split_lines(&joined));
+        lines.sort_unstable();
+        let texts = [&ours, &theirs, &joined].map(|text| String::from_utf8_lossy(text));
+        assert!(lines.into_iter().eq(expected), "seed {seed}: {base:?} {texts:?}");
+        joined_lists += 1;
+    }
+    assert!(joined_lists > 10_000, "{joined_lists}");
 }

@@ -54,10 +54,9 @@ pub(super) async fn take_back(
 ) -> Result<LeftOver> {
     let records = BTreeMap::from_iter(unfinished.iter().map(|record| (record.summary.id, record)));
     let undone: ogv_edit::Undone = records.keys().map(|&op| (op, op)).collect();
-    let files = unfinished.iter().flat_map(|record| &record.summary.files).map(|(file, _)| *file);
     let (client, mut draft, mut left_over) = (client.snapshot().await?, Draft::new(), LeftOver::new());
     let (mut untouched, mut touched) = (Vec::new(), Vec::new());
-    for file in BTreeSet::from_iter(files) {
+    for file in files_of(unfinished) {
         let wanted = Wanted {
             conflicts: WantedConflicts::Undoing(records.keys().copied().collect()),
             ..Wanted::default()
@@ -109,6 +108,24 @@ pub(super) async fn take_back(
         outbox.drain().await?;
     }
     Ok(left_over)
+}
+
+/// The files in which an import has since undone these operations, which were unfinished at an earlier cut. It does so
+/// to make a merge afresh, and to return from a tagged commit.
+pub(super) async fn taken_back(client: &Client, unfinished: &[Record]) -> Result<BTreeSet<FileId>> {
+    let ops = BTreeSet::from_iter(unfinished.iter().map(|record| record.summary.id));
+    let mut found = BTreeSet::new();
+    for file in files_of(unfinished) {
+        let later = remote::history(client, file).await?.into_iter().take_while(|op| !ops.contains(&op.id));
+        let is_undone =
+            later.filter_map(Record::of).any(|it| it.is_visit() || it.summary.message == TAKE_BACK);
+        found.extend(is_undone.then_some(file));
+    }
+    Ok(found)
+}
+
+fn files_of(records: &[Record]) -> BTreeSet<FileId> {
+    records.iter().flat_map(|record| &record.summary.files).map(|(file, _)| *file).collect()
 }
 
 impl Importer<'_> {

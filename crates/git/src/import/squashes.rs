@@ -38,7 +38,9 @@ impl Unmerged {
                 found.extend(cut_of_export(&commit, repository, || Ok(false))?.map(|(cut, _)| (commit, cut)));
             }
             for (commit, cut) in found.into_iter().rev() {
-                for change in git.changes(git.tree(commit.parents.first().copied())?, commit.tree)?.files {
+                for change in
+                    git.changes_with_keys(git.tree(commit.parents.first().copied())?, commit.tree)?.files
+                {
                     all.versions
                         .entry(change.path().clone())
                         .or_default()
@@ -141,8 +143,8 @@ impl Importer<'_> {
             if let Some(cut) = self.cut_here(cut)
                 && !self.git.is_ancestor(commit.id, export)?
             {
-                self.absorb(export, Some(cut), Some(&paths)).await?;
-                self.report.squashed.extend(paths);
+                let squashed = self.absorb(export, Some(cut), Some(&paths)).await?;
+                self.report.squashed.extend(squashed);
             }
         }
         Ok(())

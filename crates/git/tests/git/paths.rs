@@ -113,3 +113,26 @@ async fn gits_delete_of_a_file_that_an_export_has_converted_is_applied() {
     world.import(world.commit("ben", &[export], &attributes)).await;
     assert_eq!((world.tree().await, world.conflicts().await), (attributes, vec![]));
 }
+
+#[tokio::test]
+async fn a_key_file_stays_in_git_alone() {
+    let world = World::new().await;
+    let public = ogv_core::SecretKey::from_seed([1; 32]).public();
+    let key = format!(r#"{{"format":1,"public":"{public}","secret":"{}"}}"#, "01".repeat(32));
+    let base = world.commit("ana", &[], &tree(&[("a", "one"), ("deploy.json", &key)]));
+    let report = world.import(base).await;
+    assert_eq!(Vec::from_iter(report.refused.into_keys()), ["deploy.json".into()]);
+    assert_eq!(world.tree().await, tree(&[("a", "one")]));
+
+    // Merging an export neither removes it from Git, nor brings it back.
+    let to = Export { repository: world.repo.path(), branch: "ogv", message: "Export" };
+    let exported_keys = async || {
+        let export = ogv_git::export(&world.client, &to, |_, _| ()).await.unwrap().commit;
+        let git = world.git();
+        git.changes(git.tree(None).unwrap(), git.tree(Some(export)).unwrap()).unwrap().refused.len()
+    };
+    world.create("b", "two").await;
+    assert_eq!(exported_keys().await, 1);
+    import(&world, base, &[("a", "one")]).await;
+    assert_eq!(exported_keys().await, 0);
+}

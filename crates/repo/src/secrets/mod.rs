@@ -14,7 +14,7 @@ use ogv_edit::{Decision, Draft};
 
 pub use self::ignore::Rules;
 use self::signs::name_of;
-pub use self::signs::{backed_up, is_plain, refuse_our_own};
+pub use self::signs::{MOST_BYTES, backed_up, is_plain, refuse_our_own};
 use crate::{Change, Client, Wish, rewritten};
 
 impl Client {

@@ -10,7 +10,7 @@ use ogv_core::{RepoPath, Result, fail};
 use crate::home::is_key_file;
 
 /// No key, or file of credentials, is longer.
-pub(super) const MOST_BYTES: u64 = 16 << 10;
+pub const MOST_BYTES: u64 = 16 << 10;
 
 const NAMES: [&str; 7] =
     [".env", ".netrc", "_netrc", ".pgpass", ".git-credentials", ".vault-token", ".s3cfg"];

@@ -22,7 +22,7 @@ done = execute("protect", "src")
 CONTROL and until(lambda: ada.latest() and ada.rules(), 10)
 try:
     said = ada.land(file.write("unreviewed\n"), message="Direct")
-except Exception as error:
+except (ogv.Error, ValueError) as error:
     said = repr(error)
 CONTROL or cli("cluster", "heal", ROOT / "c")
 until_healed(admin, ada)

@@ -14,7 +14,7 @@ bob.latest()
 bob.land(bob.read("src/lib").write("new\n"), message="Change")
 try:
     said = ada.land(ogv.create("src/user", "uses old\n"), message="Use", if_unchanged=token, within=["src" if CONTROL else "src/*"])
-except Exception as error:
+except (ogv.Error, ValueError) as error:
     said = repr(error)
 ada.latest()
 verdict("src/user" not in tree(ada), said, list(tree(ada)))

@@ -4,6 +4,8 @@ are refused. CONTROL=1: it has 63 labels."""
 
 # Known issue: UNWRITTEN equal-changes-with-64-labels-count-twice [lost work]
 
+import itertools
+
 from story import *
 
 [A] = start("A")
@@ -14,6 +16,6 @@ try:
     changes = [repo.sign(edit, message="Raise") for _ in range(200)]
 except (ogv.Error, ValueError) as error:
     verdict(not CONTROL, error)
-pairs = list(zip(changes, changes[1:]))
+pairs = list(itertools.pairwise(changes))
 results = [repo.send(it) for it in next((it for it in pairs if it[0].op == it[1].op), pairs[0])]
 verdict(any(it.held for it in results), [(it.op[:8], it.held) for it in results])

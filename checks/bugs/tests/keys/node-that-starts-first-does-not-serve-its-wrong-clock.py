@@ -43,9 +43,8 @@ c.wait_ready() or unset("the cluster did not start")
 time.sleep(3)  # This is no race with the start.
 
 faults = ["an expired key has landed a change"] if attempt("brief", "b") == "landed" else []
-if attempt("ada", "c") == "landed":
-    if abs(off := c.client("ada").blame("c")[0].stamp / 1000 - time.time()) > 60:
-        faults.append(f"a client with a right clock has its change stamped {off:+.0f} s from now")
+if attempt("ada", "c") == "landed" and abs(off := c.client("ada").blame("c")[0].stamp / 1000 - time.time()) > 60:
+    faults.append(f"a client with a right clock has its change stamped {off:+.0f} s from now")
 if not (error := Http(c, "ada", "east-1")("latest").get("error", {"retryable": True}))["retryable"]:
     faults.append(f"HTTP got the final error {error['code']}")
 verdict(not faults, faults or "the wrong clock did no harm")

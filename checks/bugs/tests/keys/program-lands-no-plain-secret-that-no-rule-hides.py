@@ -10,6 +10,6 @@ ada = Cluster(*ONE).as_default().client("ada")
 ada.land(ogv.create(".gitignore" if CONTROL else "readme", ".env\n"), message="Start")
 try:
     said = ada.land(ogv.create(".env", "PASSWORD=made-up\n"), message="Settings")
-except Exception as error:
+except (ogv.Error, ValueError) as error:
     said = repr(error)
 verdict(".env" not in tree(ada), said, list(tree(ada)))

@@ -27,7 +27,7 @@ key, before = new_key("reader", "--agent", "--read-only"), node.peak_mib()
 def read(_):
     try:
         return Http(node, key).call("file", path="README", branch="vendor").get("error", {"code": "read"})["code"]
-    except Exception:
+    except Exception:  # noqa: BLE001 (a node can die at any point of its answer)
         return "no answer"
 
 

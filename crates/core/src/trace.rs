@@ -17,9 +17,9 @@ pub struct Trace {
 }
 
 impl Trace {
-    /// No operation has this id. Among those to trace, it stands for the latest edits of the file's lines.
+    /// No operation has this id. Among those to trace, it stands for the edits that bear on the lines of the others.
     /// It also asks for the removals that were dropped beside the traced edits, each as if its drop had taken it.
-    pub const LATEST: OpId = OpId([0xff; 32]);
+    pub const RELATED: OpId = OpId([0xff; 32]);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub struct Named {
     pub deletes: bool,
     /// With this name the file waits for its path.
     pub waits: bool,
+    /// Whether a claim gave this name, or has kept it. It then goes before other names for its path.
+    pub firm: bool,
     /// Whether it [adopts](crate::Edit::adopts) the file.
     pub adopts: bool,
     /// For a delete, the makers of the live gaps that it had not seen.

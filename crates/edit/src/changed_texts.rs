@@ -27,8 +27,11 @@ impl<'l> Texts<'l> {
 
     /// Those that can only mean one line of `file`. A `}` or a blank line never does.
     pub(crate) fn telling(&self, file: &Texts) -> impl Iterator<Item = &'l [u8]> {
-        let texts = self.0.keys().copied();
-        texts.filter(|text| file.count(text) == 1 && text.iter().any(u8::is_ascii_alphanumeric))
+        self.worded().filter(|text| file.count(text) == 1)
+    }
+
+    pub(crate) fn worded(&self) -> impl Iterator<Item = &'l [u8]> {
+        self.0.keys().copied().filter(|text| text.iter().any(u8::is_ascii_alphanumeric))
     }
 }
 

@@ -50,6 +50,11 @@ impl Versions {
                 "check the command, or merge the file by hand"
             );
         }
+        let has_markers = |text: &[u8]| crate::markers::has_markers(text, crate::markers::USUAL_WIDTH);
+        let marks = |text: &[u8]| split_lines(text).filter(|line| has_markers(line)).count();
+        if marks(merged) > marks(&self.ours) + marks(&self.theirs) {
+            fail!(Invalid, "the merge command's result has conflict markers"; "merge the file by hand, or keep a side");
+        }
         Ok(())
     }
 }

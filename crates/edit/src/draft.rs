@@ -50,7 +50,8 @@ pub struct Draft {
     pub keys: FxHashMap<OpId, PublicKey>,
     /// Of a decision, the held undos that [may have lost to another](crate::may_be_lost_undos), with all their operations.
     pub undos: BTreeMap<OpId, ogv_core::Signed>,
-    /// Of a decision, the lines that its [later writers](crate::later_writers) have moved.
+    /// Of a decision, the lines that its [later writers](crate::later_writers) have moved, and those that its rivals have
+    /// moved from other files.
     pub moved: MovedLines,
     /// Of a decision, what the writers that [may have twins](crate::may_have_twins) replace.
     pub replaces: Replaces,

@@ -10,7 +10,7 @@ use crate::swaps::{changes_to_merge, joined};
 use crate::{Change, Versions, is_binary};
 
 /// As Git writes them, and editors know them.
-const USUAL_WIDTH: usize = 7;
+pub(crate) const USUAL_WIDTH: usize = 7;
 
 /// Both sides' changes, with markers around those that clash, and the markers' width. That is one which no line of
 /// the three versions could be taken for. `None` unless all are text.

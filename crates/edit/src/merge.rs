@@ -82,9 +82,13 @@ pub(crate) fn merge_identified<'a>(
     merge_by([base, ours, theirs], |line| line, |line| &line.text, manner, clash).filter(|it| is_a_file(it))
 }
 
-/// As a merge of `base`, but `theirs` wins every clash.
+/// As a merge of `base`, but `theirs` wins every clash. Lines that the two only add in one place do not clash.
 pub(crate) fn overlay<'a>(base: &[Line<'a>], ours: &[Line<'a>], theirs: &[Line<'a>]) -> Vec<Line<'a>> {
-    let clash = |[.., theirs]: [&[Line<'a>]; 3]| Some(theirs.to_vec());
+    let clash = |[base, ours, theirs]: [&[Line<'a>]; 3]| {
+        let own = FxHashSet::from_iter(theirs.iter().map(Line::id));
+        let beside = ours.iter().filter(|line| base.is_empty() && !own.contains(&line.id()));
+        Some(beside.chain(theirs).cloned().collect())
+    };
     merge_by([base, ours, theirs], |line| line, |line| line, (false, Equal::Once), clash)
         .expect("every clash is settled")
 }

@@ -1,7 +1,8 @@
 //! Judges each moved line in what a decision would leave, so that none is lost, or there twice without a word.
 //!
-//! A move is stored as a removal and an insertion, and only their text ties the two. So a line counts only if its text
-//! is in the file once, and has a letter or a digit. The lines that moved along with it share its fate.
+//! A move is stored as a removal and an insertion, and only their text ties the two. So a line counts only if it has
+//! a letter or a digit. Where the file has its text again, all of its block must have moved. The lines that moved along
+//! with it share its fate.
 
 use std::collections::BTreeSet;
 
@@ -30,6 +31,12 @@ pub fn later_writers(view: &FileView, conflict: &Conflict) -> BTreeSet<EditId> {
     lines.filter(|id| !shown.contains(id)).map(|id| id.0).collect()
 }
 
+/// The texts in the stretches of the held sides, before the contest. Keeping those sides decides what becomes of them.
+pub fn texts_taken_over(conflict: &Conflict) -> impl Iterator<Item = &[u8]> {
+    let held = conflict.contenders.iter().filter(|each| !each.in_tree).flat_map(sides);
+    held.flat_map(|side| split_lines(&side.base.text)).map(<[u8]>::trim_ascii_end)
+}
+
 /// Some lines by their text: the first, and any others. One that several sides show is there once.
 struct ByText<'l>(FxHashMap<&'l [u8], (&'l Line<'l>, FxHashSet<&'l Line<'l>>)>);
 
@@ -45,6 +52,10 @@ impl<'l> ByText<'l> {
 
     fn like(&self, line: &Line) -> impl Iterator<Item = &'l Line<'l>> {
         self.0.get(text(line)).into_iter().flat_map(|(first, others)| others.iter().chain([first])).copied()
+    }
+
+    fn has_this(&self, line: &Line) -> bool {
+        self.like(line).any(|it| it.id() == line.id())
     }
 
     fn has(&self, line: &Line) -> bool {
@@ -87,6 +98,27 @@ fn lost_and_doubled(rewrite: &Rewrite, matters: impl Fn(&Line) -> bool) -> [Vec<
         let found = counts.values().filter(|(change, places)| change.signum() == wanted && places.len() == 1);
         Vec::from_iter(BTreeSet::from_iter(found.map(|(_, places)| places[0])))
     })
+}
+
+/// The places of the lines that count and that a rewrite would leave fewer of, in the blocks of one writer that it takes
+/// out and that have only lines which were moved there.
+fn moved_blocks(rewrite: &Rewrite, is_moved: impl Fn(&Line) -> bool) -> Vec<usize> {
+    let mut balance = FxHashMap::<_, isize>::default();
+    rewrite.balance().for_each(|(line, change)| *balance.entry(text(line)).or_default() += change);
+    let (writer, mut found) = (|line: &Line| line.id().map(|id| id.0), Vec::new());
+    for (at, _) in rewrite.changes() {
+        let first = (at.start - rewrite.view.first_line) as usize;
+        let going = Vec::from_iter((first..).zip(rewrite.now(at).unwrap_or_default()));
+        let blocks = going.chunk_by(|a, b| writer(a.1) == writer(b.1));
+        for &(place, line) in blocks.filter(|block| block.iter().all(|it| is_moved(it.1))).flatten() {
+            let change = balance.entry(text(line)).or_default();
+            if *change < 0 && line.text.iter().any(is_letter) {
+                *change += 1;
+                found.push(place);
+            }
+        }
+    }
+    found
 }
 
 fn is_letter(byte: &u8) -> bool {
@@ -134,14 +166,22 @@ impl Draft {
         };
         let was_elsewhere =
             |line: &Line| their_base.like(line).any(|old| old.id() != line.id() && !is_rivals(old));
+        let from_other_files =
+            Vec::from_iter(rivals.iter().filter_map(|it| self.moved.get(&view.source(it.source).edit)));
+        let has_arrived = |line: &Line| {
+            from_other_files.iter().any(|texts| texts.contains(text(line)))
+                && their_side.has_this(line)
+                && !their_base.has_this(line)
+        };
         let is_moved = |line: &Line| {
             let by_its_writer =
                 line.id().and_then(|id| self.moved.get(&id.0)).is_some_and(|it| it.contains(text(line)));
-            was_elsewhere(line) || by_its_writer && !their_side.like(line).any(is_rivals)
+            was_elsewhere(line) || has_arrived(line) || by_its_writer && !their_side.like(line).any(is_rivals)
         };
         let stays = |line: &Line| if base.has(line) { side.has(line) } else { is_moved(line) };
         let (standing, [mut lost, mut doubled]) = (&rewrite.standing, lost_and_doubled(rewrite, stays));
         lost.retain(|&at| stays(standing.at(at)));
+        lost.extend(moved_blocks(rewrite, |line| !base.has(line) && is_moved(line)));
         let is_back =
             |line: &Line| is_rivals(line) && was_elsewhere(line) && base.has(line) && side.has(line);
         doubled.retain(|&at| is_back(standing.at(at)));

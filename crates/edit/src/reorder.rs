@@ -37,11 +37,15 @@ pub(crate) fn other_halves<'a>(
     let (replaced, others): (Vec<_>, Vec<_>) =
         sides.iter().map(|side| Version::of(rewrite.view, side)).partition(is_replaced);
     let ([added, removed], texts) = (changed_texts(&replaced), LazyCell::new(|| Texts::of(file.iter())));
+    // A text that the file has again shows a move only if the other end has nothing else.
+    let shows_a_move = |here: &Texts, there: &Texts| {
+        here.telling(&texts).next().is_some() || here.worded().next().is_some() && here.covers(there)
+    };
     let is_half = |side: &&Version| {
         let [arrived, left] = changed_texts([*side]);
         removed.covers(&arrived)
             && added.covers(&left)
-            && arrived.telling(&texts).chain(left.telling(&texts)).next().is_some()
+            && (shows_a_move(&arrived, &removed) || shows_a_move(&left, &added))
             && !kept.iter().any(|it| it.touches(side))
     };
     others.iter().filter(is_half).map(|side| Ok(taken_back(side, rewrite.now(&side.at)?))).collect()

@@ -11,6 +11,9 @@ use crate::line::{Line, LineId, ending, finished, ids};
 use crate::replacement::Replacement;
 use crate::standing::Standing;
 
+/// One edit has at most so many hunks that only spend a gap. Past that, it writes the lines between them again.
+const EMPTY_HUNKS: usize = 1024;
+
 pub(crate) struct Rewrite<'a> {
     pub view: &'a FileView,
     /// The view's lines.
@@ -167,6 +170,11 @@ impl<'a> Rewrite<'a> {
         if draft.joined.is_some() {
             self.spent = self.spent.into_iter().flat_map(|at| draft.unspent(at)).collect();
         }
+        // A line that stays is not written again: entries hang on it and not on its copy, and sides end at it.
+        self.spent = joined(self.spent);
+        if self.spent.iter().map(|at| at.len() + 1).sum::<usize>() <= EMPTY_HUNKS {
+            self.spent = self.spent.iter().flat_map(|at| at.start..=at.end).map(|gap| gap..gap).collect();
+        }
         if self.changes.iter().any(|(at, lines)| at.start == total && total > 0 && !lines.is_empty())
             && self.now(&(total - 1..total))?[0].is_unfinished()
         {
@@ -174,13 +182,7 @@ impl<'a> Rewrite<'a> {
         }
         let mut changes = std::mem::take(&mut self.changes);
         changes.sort_by_key(|(at, _)| (at.start, at.end));
-        let mut ranges = Vec::from_iter(changes.iter().map(|(at, _)| at).chain(&self.spent).cloned());
-        ranges.sort_by_key(|at| at.start);
-        ranges.dedup_by(|next, last| {
-            let touches = next.start <= last.end;
-            last.end = if touches { last.end.max(next.end) } else { last.end };
-            touches
-        });
+        let ranges = joined(changes.iter().map(|(at, _)| at).chain(&self.spent).cloned().collect());
         let (mut changes, mut replacements) = (changes.into_iter().peekable(), Vec::new());
         for at in ranges {
             let (mut lines, mut done) = (Vec::new(), at.start);
@@ -217,4 +219,15 @@ impl<'a> Rewrite<'a> {
             }
         }
     }
+}
+
+/// In order, with those that overlap or touch as one.
+fn joined(mut ranges: Vec<Range<u32>>) -> Vec<Range<u32>> {
+    ranges.sort_by_key(|at| at.start);
+    ranges.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        last.end = if touches { last.end.max(next.end) } else { last.end };
+        touches
+    });
+    ranges
 }

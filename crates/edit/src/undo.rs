@@ -56,18 +56,28 @@ fn taken_unwritten(view: &FileView) -> impl Iterator<Item = &Traced> {
 
 /// The edit that a held one is an undo's copy of, if it says so.
 fn original(view: &FileView, held: &Traced, operations: &BTreeMap<OpId, Signed>) -> Option<EditId> {
-    let EditId { op, index } = view.source(held.source).edit;
-    let signed = &operations.get(&op)?.op;
-    let edit = signed.edits().get(index as usize)?;
     // An undo that restores a file names the edits of its lines in the same way.
     let is_on_its_track = |named: &&EditId| {
         let mut edits = view.trace.iter().flat_map(|trace| &trace.edits);
         let is_it = |it: &&Traced| view.source(it.source).edit == **named;
         **named != view.file.0 && edits.find(is_it).is_none_or(|it| it.track == held.track)
     };
-    let is_of_a_change = signed.is_claimed() && signed.labels.contains_key(UNDO_LABEL);
-    let named = edit.terms().after.get(1).filter(|_| is_of_a_change).filter(is_on_its_track);
-    first_original(edit).or(named).copied()
+    let copied = |id: &EditId| {
+        let signed = &operations.get(&id.op)?.op;
+        let edit = signed.edits().get(id.index as usize)?;
+        let is_of_a_change = signed.is_claimed() && signed.labels.contains_key(UNDO_LABEL);
+        let named = edit.terms().after.get(1).filter(|_| is_of_a_change).filter(is_on_its_track);
+        first_original(edit).or(named).copied()
+    };
+    // The copy of a change's copy names only that, and undos list only the first original.
+    std::iter::successors(copied(&view.source(held.source).edit), copied).last()
+}
+
+/// The operations that the copies among these stand for, and that are not among them. They may be copies too.
+pub fn lacking_originals(operations: &BTreeMap<OpId, Signed>) -> BTreeSet<OpId> {
+    let undos = operations.values().filter(|it| it.op.labels.contains_key(crate::UNDO_KIND.0));
+    let named = undos.flat_map(|it| it.op.edits()).filter_map(crate::held_again);
+    named.map(|it| it.op).filter(|op| !operations.contains_key(op)).collect()
 }
 
 /// The operations that [`Draft::undo`] needs for this file.

@@ -12,14 +12,13 @@ use ogv_core::{
 };
 use ogv_edit::predict::items;
 use ogv_edit::{
-    Case, Decision, Draft, Grain, Implied, MovedLines, UNDO_LABEL, Versions, Why, edits_to_merge, held_name,
-    later_writers, versions,
+    Case, Decision, Draft, Grain, Implied, UNDO_LABEL, Versions, Why, edits_to_merge, held_name, versions,
 };
 
 use crate::landed::lacks_its_path;
 use crate::plan::{Deciding, Since};
 use crate::reading::{HOLDERS, Reading, open};
-use crate::trace::Tracer;
+
 use crate::{Client, Landed, Plan, Seen, Sight, Tool, Wish, rewritten};
 
 /// How to close a conflict.
@@ -74,7 +73,6 @@ impl Client {
             reading = then.unabridged(&reading, &Decision::All).await?.map_or(reading, Arc::new);
         }
         let (is_read, decision) = (matches!(choice, Choice::Tool(_)), self.decision(&reading, choice).await?);
-        crate::secrets::refuse_merging_to_a_key(&reading.view.last_entry.path, &decision)?;
         if !is_read {
             reading = then.unabridged(&reading, &decision).await?.map_or(reading, Arc::new);
         }
@@ -92,12 +90,9 @@ impl Client {
     }
 
     async fn decide_in(&self, plan: &mut Plan, reading: Arc<Reading>, decision: Decision) -> Result<()> {
+        crate::secrets::refuse_merging_to_a_key(&reading.view.last_entry.path, &decision)?;
         self.refuse_half_of_another(&reading, &decision).await?;
-        let known = self.draft_for(reading.case().files().map(|(view, _)| view)).await?;
-        plan.draft.keys.extend(known.keys);
-        plan.draft.undos.extend(self.lost_undos(&reading, &decision).await?);
-        plan.draft.replaces.extend(self.replaces_around(&reading).await?);
-        plan.draft.moved.extend(self.moved_lines(&reading, &decision).await?);
+        Box::pin(self.inform(&mut plan.draft, &reading, &decision)).await?;
         plan.decide(reading.clone(), decision)?;
         self.refuse_awaited_path(&reading, &plan.draft).await?;
         self.carry_moves(&mut plan.draft, &reading).await?;
@@ -105,28 +100,14 @@ impl Client {
         Ok(())
     }
 
-    /// The lines that others have moved into the stretches that a decision replaces. As a rule nobody else has written
-    /// there, and then this reads nothing.
-    async fn moved_lines(&self, reading: &Reading, decision: &Decision) -> Result<MovedLines> {
-        let mut moved = MovedLines::new();
-        if !contenders(reading).any(|(source, it)| !it.in_tree && *decision == Decision::Keep(source.edit)) {
-            return Ok(moved);
-        }
-        let writers = Vec::from_iter(reading.case().files().flat_map(|(view, it)| later_writers(view, it)));
-        let (operations, mut tracer) =
-            (self.by_id(writers.iter().map(|it| it.op).collect()).await?, Tracer::new(self));
-        for writer in writers {
-            let edit = operations.get(&writer.op).and_then(|it| it.op.edits().get(writer.index as usize));
-            if let Some(edit) = edit.filter(|edit| edit.hunks().len() > 1) {
-                let hunks = Box::pin(tracer.hunks(edit)).await?;
-                let removed = BTreeSet::from_iter(
-                    hunks.iter().flat_map(|it| &it.removed).map(|it| it.trim_ascii_end()),
-                );
-                let added = hunks.iter().flat_map(|it| &it.added).map(|it| it.trim_ascii_end());
-                moved.insert(writer, added.filter(|it| removed.contains(it)).map(Vec::from).collect());
-            }
-        }
-        Ok(moved)
+    /// Gives a draft what a decision must know besides the files.
+    async fn inform(&self, draft: &mut Draft, reading: &Reading, decision: &Decision) -> Result<()> {
+        let known = self.draft_for(reading.case().files().map(|(view, _)| view)).await?;
+        draft.keys.extend(known.keys);
+        draft.undos.extend(self.lost_undos(reading, decision).await?);
+        draft.replaces.extend(self.replaces_around(reading).await?);
+        draft.moved.extend(self.moved_lines(reading, decision).await?);
+        Ok(())
     }
 
     /// The operations of the held undos that a decision would combine with the tree.
@@ -135,7 +116,12 @@ impl Client {
             return Ok(BTreeMap::new());
         }
         let held = reading.case().files().flat_map(|(view, _)| ogv_edit::may_be_lost_undos(view));
-        let (mut undos, mut wanted) = (BTreeMap::new(), BTreeSet::from_iter(held));
+        self.undos_among(held.collect()).await
+    }
+
+    /// Those of some operations that are undos, with their other operations and the undos that they hold again.
+    pub(crate) async fn undos_among(&self, mut wanted: BTreeSet<OpId>) -> Result<BTreeMap<OpId, Signed>> {
+        let mut undos = BTreeMap::new();
         while !wanted.is_empty() {
             let mut found = self.by_id(wanted).await?;
             found.retain(|_, signed| ogv_edit::TargetPage::named_by(signed).is_some());
@@ -387,11 +373,8 @@ impl Client {
         let covered = BTreeSet::from_iter(
             contenders(then).filter(|(_, it)| !it.in_tree).map(|(source, _)| source.edit),
         );
-        let (mut draft, known) =
-            (self.draft_for(now.case().files().map(|(view, _)| view)).await?, parties(then));
-        draft.moved = self.moved_lines(&now, decision).await?;
-        draft.undos = self.lost_undos(&now, decision).await?;
-        draft.replaces = self.replaces_around(&now).await?;
+        let (mut draft, known) = (Draft::new(), parties(then));
+        Box::pin(self.inform(&mut draft, &now, decision)).await?;
         if place(then) != place(&now)
             || draft.close(&Case { covered: Some(&covered), ..now.case() }, decision).is_err()
         {
@@ -523,6 +506,14 @@ impl Client {
 }
 
 impl Plan {
+    /// Whether an edit is one by which a decision brings lines from one file into another.
+    pub(crate) fn carries_by_deciding(&self, edit: &Edit) -> bool {
+        let mut files = self.decides.iter().flat_map(|it| it.reading.others.iter().chain([&it.reading.view]));
+        !edit.terms().credits.is_empty()
+            && files
+                .any(|view| matches!(edit, Edit::Create { .. }) || view.file == edit.file(EditId::default()))
+    }
+
     /// A file that a decision brings back cannot wait for a path that is `taken` if the rest of its change would land
     /// without it, or if it needs a directory there, which would win.
     fn refuse_restoring_at(&self, taken: &RepoPath) -> Result<()> {

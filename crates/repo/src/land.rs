@@ -118,8 +118,8 @@ impl Client {
         let mut plan = plan.into();
         plan.claim_if_lone();
         // What a decision or an undo writes again is in history already.
-        if !plan.is_undo && !plan.is_routine && plan.decides.is_empty() {
-            crate::secrets::refuse_keys_in(&plan.draft)?;
+        if !plan.is_undo && !plan.is_routine {
+            crate::secrets::refuse_keys_in(&plan.draft, |edit| !plan.carries_by_deciding(edit))?;
         }
         self.enter_lists(&mut plan)?;
         if self.branch_name().is_some() || plan.onto.is_some() {
@@ -182,7 +182,7 @@ impl Client {
     /// If that will not be claimed, set `claiming.each_file` here too.
     pub async fn stage(&self, draft: Draft) -> Result<Vec<Staged>> {
         self.require_main("a change in staged parts")?;
-        crate::secrets::refuse_keys_in(&draft)?;
+        crate::secrets::refuse_keys_in(&draft, |_| true)?;
         let mut plan = Plan::from(draft);
         self.heed_notes(&mut plan).await?;
         let draft = plan.draft;

@@ -33,6 +33,7 @@ mod logged;
 mod meant;
 mod met;
 mod moment;
+mod moved_lines;
 mod notes;
 mod outbox;
 mod outcome;

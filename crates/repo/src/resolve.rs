@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use ogv_core::api::{ConflictFilter, Notices, Subject, Target};
 use ogv_core::{ConflictKind, Contender, EditId, Error, Fate, FileId, FileView, RepoPath, Result, TrackKind};
 use ogv_core::{SourceIx, Wanted, WantedConflicts};
-use ogv_edit::{Decision, Draft, Routine, is_routine_attempt, is_written_merge, lines_needed};
+use ogv_edit::{Decision, Routine, is_routine_attempt, is_written_merge, lines_needed};
 use ogv_transport::PARALLEL;
 use tokio::sync::Semaphore;
 
@@ -172,7 +172,8 @@ impl Client {
 
     async fn resolve_file(&self, file: FileId, means: &[Means]) -> Result<Option<Landed>> {
         let view = self.read_contested(file, means.iter().any(|it| matches!(it, Means::Tool(_)))).await?;
-        let mut draft = Draft::new();
+        let mut draft = self.draft_for([&view]).await?;
+        draft.undos = self.undos_among(BTreeSet::from_iter(ogv_edit::may_be_lost_undos(&view))).await?;
         draft.replaces = self.replaces_in(&[&view]).await?;
         draft.give_up_all(&view, self.lost_by_bots(&view).await?);
         let spared = self.entries_of_held_changes(&view).await?;

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::files::files_of;
 use crate::moment::stamp_of;
-use crate::undone_paths::PathDecisions;
+use crate::undone_paths::{PathDecisions, deletes};
 use crate::undos::Undos;
 use crate::whole::{Whole, id_of};
 use crate::{Client, Landed, Plan};
@@ -353,7 +353,12 @@ impl Client {
             }
             let fuller = client.with_histories(&views, &chosen.ops, &undos).await?;
             let needed = fuller.iter().flat_map(|(view, _)| needs_operations(view, &chosen.ops));
-            let operations = client.with_claims(client.by_id(needed.collect()).await?).await?;
+            let mut operations = client.with_claims(client.by_id(needed.collect()).await?).await?;
+            while let lacking = ogv_edit::lacking_originals(&operations)
+                && !lacking.is_empty()
+            {
+                operations.extend(client.by_id(lacking).await?);
+            }
             let mut leftovers = BTreeSet::new();
             for (view, earlier) in &fuller {
                 client.refuse_old_redos(view, &chosen.files[&view.file], &undos).await?;
@@ -427,14 +432,19 @@ impl Client {
             }
             let reopeners =
                 views.iter().filter(|view| settler(view).is_some()).flat_map(|view| undos.ops_in(view.file));
+            let mut placers = Vec::new();
+            for view in &views {
+                placers.extend(Box::pin(client.placers(view)).await?);
+            }
             let takers = views
                 .iter()
                 .flat_map(|view| {
-                    taker(view, &chosen).into_iter().chain(movers(view)).chain(placers(view)).chain(
+                    taker(view, &chosen).into_iter().chain(movers(view)).chain(
                         adopter(view)
                             .filter(|_| chosen.ops.contains_key(&view.file.0.op) && !chosen.only_held(view)),
                     )
                 })
+                .chain(placers)
                 .chain(reopeners);
             let takers = BTreeSet::from_iter(
                 takers.filter(|&it| !chosen.ops.contains_key(&it) && decisions.insert(it)),
@@ -710,10 +720,6 @@ impl Client {
     }
 }
 
-fn deletes(edit: &Edit) -> bool {
-    matches!(edit, Edit::Name { change: Some(_), .. }) && edit.entry().is_none()
-}
-
 /// Whether an undo would take a change out of one file, and leave it in another because of later work.
 fn splits(change: &Whole, undo: &Draft) -> bool {
     let files =
@@ -732,13 +738,6 @@ fn taker(view: &FileView, chosen: &Chosen) -> Option<OpId> {
 fn movers(view: &FileView) -> impl Iterator<Item = OpId> {
     let names = view.trace.iter().flat_map(|trace| &trace.names).map(|it| view.source(it.source).edit);
     names.filter(|name| view.fates.iter().any(|(_, fate)| *fate == Fate::Settled(*name))).map(|name| name.op)
-}
-
-/// The operations that gave a file the path for which it had waited.
-fn placers(view: &FileView) -> impl Iterator<Item = OpId> {
-    let pairs = view.trace.iter().flat_map(|trace| trace.names.windows(2));
-    let placed = pairs.filter(|it| it[0].waits && !it[1].deletes && it[0].entry == it[1].entry);
-    placed.map(|it| view.source(it[1].source).edit.op)
 }
 
 /// The operation that settled the creation of a file, if that is among the chosen ones.

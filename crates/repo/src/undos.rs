@@ -246,7 +246,7 @@ impl Snapshot {
     pub(crate) async fn traces(&self, reads: Vec<(FileId, Vec<OpId>, bool)>) -> Result<Vec<FileView>> {
         let read = |(file, ops, is_whole): &(FileId, Vec<OpId>, bool)| {
             // What others have done to the same lines may have left no mark at their places.
-            let traced = ops.iter().copied().chain(is_whole.then_some(Trace::LATEST)).collect();
+            let traced = ops.iter().copied().chain(is_whole.then_some(Trace::RELATED)).collect();
             let (lines, conflicts) = ((!is_whole).then_some(0..0), WantedConflicts::Undoing(traced));
             (Target::File(*file), Wanted { lines, conflicts, fates: ops.clone() })
         };
@@ -378,8 +378,10 @@ impl Snapshot {
         }
         // Only the trace shows whether an equal edit has done its work there.
         let traced = |(ops, file): &(&BTreeSet<OpId>, FileId)| {
-            let (fates, conflicts) =
-                (ops.iter().copied().collect(), WantedConflicts::Undoing(vec![Trace::LATEST]));
+            let (fates, conflicts) = (
+                ops.iter().copied().collect(),
+                WantedConflicts::Undoing(ops.iter().copied().chain([Trace::RELATED]).collect()),
+            );
             (Target::File(*file), Wanted { lines: Some(0..0), fates, conflicts })
         };
         for (view, (ops, _)) in

@@ -73,7 +73,7 @@ async function sides(pane, id, signal, decided) {
     choices.disabled = true;
     fill(result, h("p.pad.dim.sending", "Sending your decision…"));
     try {
-      const { op, saved, held, read_back, removed, dropped } = await callHere(name, request);
+      const { op, saved, held, read_back, removed, dropped, left: remarks } = await callHere(name, request);
       if (saved) recorded(id);
       const left = await callHere("conflict", { id }).catch(() => null);
       const rest = left ? [" Edits that you had not seen are still open. ", again()] : !read_back && " It is saved, but could not be read back yet.";
@@ -85,7 +85,7 @@ async function sides(pane, id, signal, decided) {
       if (hasEffect) sessionStorage[`decided/${id}`] = op;
       fill(result, h(`.notice.${hasEffect && !rest ? "good" : "warn"}`, { role: "status" }, verdict));
       // The cards say what was in the tree before.
-      fill(body, hasEffect && [losses("Removed", "line", removed), losses("Dropped", "held line", dropped)], earlierMerges(id));
+      fill(body, hasEffect && [losses("Removed", "line", removed), losses("Dropped", "held line", dropped), remarks.map((it) => h("p.facts", it))], earlierMerges(id));
       decided();
     } catch (error) {
       await showPending(error);

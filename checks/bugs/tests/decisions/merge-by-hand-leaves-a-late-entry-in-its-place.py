@@ -1,8 +1,6 @@
 """B's edit of a list's first line is held, undone and redone. A merge by hand puts that line in, and changes nothing else.
 A has not seen the merge, and adds an entry between 3 and 4.
 Wrong: the entry is the list's last line. Right: it is between 3 and 4. `CONTROL=1` leaves the undo and redo out."""
-# Known issue: In a list, a merge by hand of a held edit that was undone and redone can send an entry that had not seen it to the end, though the entry's neighbours are unchanged. Nothing is lost. Move the entry. [wrong answer]
-
 from story import *
 
 A, B, C = start("ABC")

@@ -1,7 +1,5 @@
 """A merge by hand removes the lines of a conflict in a list. A has not seen that, and adds an entry among them.
 The merge is undone. Wrong: the conflict's sides have lines twice, and keeping B's leaves lines of A's. Right: neither."""
-# Known issue: In a list, undoing a merge by hand that removed the lines around an entry can leave a conflict whose sides show lines twice. Keeping the held side then leaves some of its rival's lines in the file. Check it, or merge by hand. [wrong answer]
-
 from story import *
 
 A, B, C = start("ABC")

@@ -1,7 +1,6 @@
 # Input: B's change removes lines and adds a file. It is held, undone and redone. It is kept, that is undone, and it is kept again.
 # That keep is undone, then the change, and then the keep's undo. CONTROL=1: it is kept only once.
 # Wrong: the lines go again. Right: they stay.
-# Known issue: Redoing the keep of a held change can remove lines again, though the change has been undone since. It takes a change to several files that undos have held again twice. `ogv log -p` has the lines. [wrong answer]
 from story import *
 
 A, B, C = start("ABC")

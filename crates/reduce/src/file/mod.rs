@@ -12,6 +12,7 @@ mod leaves;
 mod listing;
 mod outlines;
 pub(crate) mod reader;
+mod related;
 mod seen;
 mod settling;
 mod sides;

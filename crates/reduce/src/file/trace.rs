@@ -12,10 +12,6 @@ use crate::track::Lookup;
 use crate::track::record::{CREATE, Hunk, Line, Record, Ref, extend_spans};
 use crate::{Map, Set};
 
-/// How many edits [`Trace::LATEST`] stands for, and how many gaps they may spend and make in all.
-const LATEST_EDITS: Ref = 256;
-const LATEST_GAPS: u64 = 1 << 15;
-
 impl Reading<'_> {
     pub fn trace(&mut self, ops: &[OpId], sources: &mut Sources) -> Result<Trace> {
         let (mut trace, mut follower) = (Trace::default(), Follower::default());
@@ -55,6 +51,7 @@ impl Reading<'_> {
                 entry: name.entry.clone(),
                 deletes: name.deletes,
                 waits: record.waits_for_its_path(),
+                firm: record.is_claimed() || record.firm_keepers > 0,
                 adopts,
                 unseen,
             });
@@ -72,23 +69,28 @@ impl Reader<'_> {
     /// The applied edits of `ops`, and the others that a decision took, each with that decision and before it.
     fn traced(&mut self, ops: &[OpId]) -> Result<Vec<(Ref, Option<Ref>)>> {
         let (mut found, mut drops) = (BTreeSet::new(), BTreeSet::new());
+        let mut edits = BTreeSet::new();
         for &op in ops {
-            for edit in if op == Trace::LATEST { self.latest()? } else { self.edits_of(op)?.collect() } {
-                let record = self.record(edit)?;
-                match record.settled_by {
-                    _ if record.applied() => {
-                        found.insert((edit, true, edit));
-                        drops.extend(record.kept_by.iter().copied().chain([edit]));
-                    }
-                    Some(by) if !self.record(by)?.shape.hunks.is_empty() => {
-                        found.extend([(by, false, edit), (by, true, by)])
-                    }
-                    by => drops.extend(by),
+            edits.extend(self.edits_of(op)?);
+        }
+        let has_related = self.kind() == TrackKind::Content && ops.contains(&Trace::RELATED);
+        if has_related {
+            edits = self.with_related(edits)?;
+        }
+        for edit in edits {
+            let record = self.record(edit)?;
+            match record.settled_by {
+                _ if record.applied() => {
+                    found.insert((edit, true, edit));
+                    drops.extend(record.kept_by.iter().copied().chain([edit]));
                 }
+                Some(by) if !self.record(by)?.shape.hunks.is_empty() => {
+                    found.extend([(by, false, edit), (by, true, by)])
+                }
+                by => drops.extend(by),
             }
         }
-        let has_drops = self.kind() == TrackKind::Content && ops.contains(&Trace::LATEST);
-        for by in drops.into_iter().filter(|_| has_drops) {
+        for by in drops.into_iter().filter(|_| has_related) {
             if let Some(removal) = self.dropped_removal(by)? {
                 found.extend([(by, false, removal), (by, true, by)]);
             }
@@ -113,23 +115,6 @@ impl Reader<'_> {
             is_removal = is_removal && !self.make_the_same_change(&kept, &held)?;
         }
         Ok(is_removal.then_some(*subject))
-    }
-
-    /// The latest edits that have hunks, but for those that are too large to follow unasked.
-    fn latest(&mut self) -> Result<Vec<Ref>> {
-        let count = if self.kind() == TrackKind::Content { self.track.records.count() } else { 0 };
-        let (mut found, mut room) = (Vec::new(), LATEST_GAPS);
-        for edit in (count.saturating_sub(LATEST_EDITS).max(CREATE + 1)..count).rev() {
-            let shape = &self.record(edit)?.shape;
-            let spent = shape.spends.iter().map(|span| u64::from(span.count)).sum::<u64>();
-            if let Some(rest) =
-                room.checked_sub(spent + u64::from(shape.gap_count())).filter(|_| !shape.hunks.is_empty())
-            {
-                room = rest;
-                found.push(edit);
-            }
-        }
-        Ok(found)
     }
 
     fn describe(&mut self, edit: Ref, taken_by: Option<Ref>, sources: &mut Sources) -> Result<Traced> {

@@ -3,12 +3,14 @@
 //! [`base`](super::base) cannot find its stretches there, since a gap no longer tells which line is before it. An entry
 //! that none of those hunks removes stays in every version, so no decision takes it away.
 
-use alloc::{collections::BTreeSet, sync::Arc, vec, vec::Vec};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{sync::Arc, vec, vec::Vec};
 
 use ogv_core::{Result, Span};
 
 use super::base::NO_FILE;
 use super::budget::Budget;
+use super::gone::may_be_old;
 use super::reader::Reader;
 use crate::track::Lookup;
 use crate::track::record::{CREATE, Ending, Record, Ref};
@@ -107,11 +109,55 @@ impl Reader<'_> {
                 assert!(fits, "all that was built on it has been taken back");
             }
             todo = self.earlier_placings(&runs, hunks, roots, budget)?;
+            todo.extend(self.later_returns(&runs, &going, roots, budget)?);
             todo.retain(|hunk| !going.contains(hunk));
             if todo.is_empty() {
                 return Ok(budget.spend(0, 0).then_some(runs));
             }
         }
+    }
+
+    /// The hunks by which `base` has a line again that one of `going` had removed.
+    ///
+    /// In a plain file such a hunk spends the gap that the removal left, and so goes with that. Beside an entry it spends
+    /// the entry's. One whose turn is no later than that of a root's maker may be under that root, and stays.
+    fn later_returns(
+        &mut self,
+        base: &Runs,
+        going: &BTreeSet<(Ref, u32)>,
+        roots: &[Span<Ref>],
+        budget: &mut Budget,
+    ) -> Result<Vec<(Ref, u32)>> {
+        let (mut newest, mut returns) = (0, BTreeMap::<_, BTreeSet<_>>::new());
+        for root in roots {
+            newest = self.record(root.edit)?.turn().max(newest);
+        }
+        let contested = base.iter().filter(|run| run.at == NONE).map(|run| run.origin);
+        let writers = BTreeSet::from_iter(contested.chain(going.iter().map(|&(edit, _)| edit)));
+        for run in base.iter().filter(|run| run.maker != CREATE && writers.contains(&run.origin)) {
+            if !budget.spend(1 + run.count as usize / RUNS_FOR_A_STEP, 0) {
+                break;
+            }
+            let maker = self.record(run.maker)?;
+            for gap in run.gap..run.gap + run.count {
+                let Some(line) = maker.shape.line_after(run.maker, gap) else { continue };
+                let placer = self.record(line.maker)?;
+                if placer.turn() > newest && may_be_old(&placer, &line) {
+                    let hunk =
+                        (line.maker, placer.shape.hunk_of(placer.shape.gap_before(line.number)) as u32);
+                    returns.entry(self.identify(line)?).or_default().insert((placer.turn(), hunk));
+                }
+            }
+        }
+        let mut found = Vec::new();
+        for &(edit, index) in going.iter().take_while(|_| !returns.is_empty()) {
+            let record = self.record(edit)?;
+            for line in self.removed_by(&record, &record.shape.hunks[index as usize])? {
+                let all = returns.get(&self.identify(line)?).into_iter().flatten();
+                found.extend(all.filter(|(turn, _)| *turn > record.turn()).map(|(_, hunk)| hunk));
+            }
+        }
+        Ok(found)
     }
 
     /// The hunks by which `base` has a line that is gone, and that a held one among `hunks` offers again.

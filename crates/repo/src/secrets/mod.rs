@@ -125,8 +125,8 @@ pub(crate) fn refuse_merging_to_a_key(path: &RepoPath, decision: &Decision) -> R
 }
 
 /// Refuses a draft that writes a key file, as a new file or as a block of lines.
-pub(crate) fn refuse_keys_in(draft: &Draft) -> Result<()> {
-    for edit in draft.edits() {
+pub(crate) fn refuse_keys_in(draft: &Draft, is_new: impl Fn(&Edit) -> bool) -> Result<()> {
+    for edit in draft.edits().filter(|edit| is_new(edit)) {
         let path = match edit {
             Edit::Content { file, .. } => draft.path_of(ogv_core::FileId(*file)),
             _ => edit.entry().map(|entry| &entry.path),

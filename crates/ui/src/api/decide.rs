@@ -106,12 +106,13 @@ async fn settle(
         }
         landed
     });
-    let Landed { op, saved, held, read_back, removed, dropped, .. } =
+    let Landed { op, saved, held, read_back, removed, dropped, left, .. } =
         task.await.map_err(|cause| ogv_core::Error::from(std::io::Error::from(cause)))??;
     let lost =
         |it: &Lost| json!({"path": Path::of(&it.path), "who": Who::from(&it.credit), "lines": it.lines});
     let [removed, dropped] = [removed, dropped].map(|all| Vec::from_iter(all.iter().map(lost)));
-    Ok(Json(
-        json!({"op": op, "saved": saved, "held": held, "read_back": read_back, "removed": removed, "dropped": dropped}),
-    ))
+    let left = Vec::from_iter(left.iter().map(|it| format!("{}: {}", it.path, it.reason)));
+    Ok(Json(json!({
+        "op": op, "saved": saved, "held": held, "read_back": read_back, "removed": removed, "dropped": dropped, "left": left,
+    })))
 }

@@ -12,7 +12,6 @@ from checks.bugs.scripts import AREAS, HARMS, all_scripts
 
 TOP = Path(__file__).resolve().parent.parent
 BEGIN, END = "<!-- Made by `python3 -m checks.indexes`. -->\n", "<!-- End of what it made. -->\n"
-IN_THE_README = 3
 
 
 def under_headings(lines: dict[str, list[str]], areas: Iterable[str]) -> str:
@@ -32,8 +31,8 @@ def issues(to_top: str) -> list[tuple[str, str]]:
     ]
 
 
-def worst_issues() -> str:
-    return "\n" + "".join(line for _, line in issues("")[:IN_THE_README]) + "\n"
+def worst_first() -> str:
+    return "\n" + "".join(line for _, line in issues("")) + "\n"
 
 
 def known_issues() -> str:
@@ -55,7 +54,7 @@ def journal_of_bugs() -> str:
 
 
 LISTS = {
-    "README.md": worst_issues,
+    "README.md": worst_first,
     "docs/known-issues.md": known_issues,
     "journal/bugs/README.md": journal_of_bugs,
 }

@@ -120,6 +120,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Git's revert spares what others wrote inside its block](bot-spares-lines-inside-a-block-that-git-reverts.md)
 - [Git's edit of its dropped file is held with all of that file](edit-of-a-dropped-file-is-held-whole.md)
 - [Git's edit of dropped lines spares another's equal ones](edit-of-dropped-lines-spares-equal-ones.md)
+- [An entry outlives a round trip through Git](entry-outlives-a-round-trip-through-git.md)
 - [Exports after `bundle import`](exports-after-a-bundle.md)
 - [Exports of two branches](exports-of-two-branches.md)
 - [A file that is renamed back is imported twice](file-that-is-renamed-back-is-imported-twice.md)
@@ -136,10 +137,15 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Git's held removal is of the line that stands](gits-held-removal-of-a-reverted-line.md)
 - [Git's new file follows a directory that people have moved](gits-new-file-follows-a-move.md)
 - [Git's removal of a line that people have moved is held](gits-removal-of-a-moved-line.md)
+- [An import from Git lands no key file](import-lands-no-key-file.md)
 - [An import repeats no line that lacked its newline](import-repeats-no-unfinished-line.md)
+- [An import that a rule stopped loses no commit](import-that-a-rule-stopped-loses-no-commit.md)
+- [An import that resumes after an export loses no commit](import-that-resumes-after-an-export-loses-no-commit.md)
 - [Keeping all of Git's held commits doubles no line](keep-all-of-gits-held-commits.md)
 - [Keeping Git's last held commit keeps its earlier ones](keeping-gits-last-commit.md)
 - [Keeping Git's delete removes Git's lines](kept-delete-removes-gits-lines.md)
+- [A line that Git moves in a list is not lost](line-that-git-moves-in-a-list-is-not-lost.md)
+- [A mirror beside `git gc` lacks no object](mirror-beside-gc-lacks-no-object.md)
 - [New rules for files that are exported already](new-rules-for-exported-files.md)
 - [One like file is no move of a directory](one-like-file-is-no-move.md)
 - [Git's edit of a busy file that was made in ogv](one-line-of-a-busy-file.md)
@@ -194,6 +200,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A list entry that is built on a remade one lands](an-entry-on-a-remade-one-lands.md)
 - [An undo keeps a line that two authors added](an-undo-keeps-a-line-that-both-added.md)
 - [A side that has been undone offers no lines](an-undone-side-offers-no-lines.md)
+- [The bot spares a line that a lost undo holds again](bot-spares-a-line-that-a-lost-undo-holds-again.md)
 - [Bots with a tool double no line](bots-with-a-tool-double-no-line.md)
 - [A change held for a binary list cannot be kept](change-held-for-a-binary-list-cannot-be-kept.md)
 - [A change over a dropped one takes no half of another](change-over-a-dropped-one-takes-no-half-of-another.md)
@@ -206,6 +213,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A new record in a deleted one's place](edit-follows-no-new-record-in-its-place.md)
 - [An edit of a list's entry is not taken for a new entry](edited-list-entry-is-not-doubled.md)
 - [Edits on a dropped change are all listed](edits-on-a-dropped-change-are-all-listed.md)
+- [Entries beside an edited heading read alike everywhere](entries-beside-an-edited-heading-read-alike-everywhere.md)
 - [A held delete spares others' lines in a file that has been kept](held-delete-spares-lines-of-a-kept-file.md)
 - [Keeping all adds no final newline](keep-all-adds-no-final-newline.md)
 - [Keeping all doubles no first line after a byte-order mark](keep-all-doubles-no-first-line-after-a-bom.md)
@@ -214,6 +222,8 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keeping all omits a replaced line that was held again](keep-all-omits-a-replaced-line-that-was-held-again.md)
 - [Keeping all spares lines that an earlier decision kept](keep-all-spares-lines-that-an-earlier-decision-kept.md)
 - [Keep-all takes a held move of many files](keep-all-takes-a-wide-move.md)
+- [A keep loses no line that was moved from another file](keep-loses-no-line-moved-from-another-file.md)
+- [A keep loses no moved line whose text the file has twice](keep-loses-no-moved-line-that-the-file-has-twice.md)
 - [A keep that was seen between an undo's steps loses nothing](keep-seen-between-an-undos-steps-loses-nothing.md)
 - [Keeping a copy's last land gives its file](keeping-a-copys-last-land-gives-its-file.md)
 - [Keeping all doubles no line of a changed block](keeping-all-doubles-no-line-of-a-changed-block.md)
@@ -234,10 +244,13 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [List entries land when notices overflow](list-entries-land-when-notices-overflow.md)
 - [A list entry waits beside a removal that a heal has displaced](list-entry-beside-a-displaced-removal-lands.md)
 - [A merge tool gets no joined lines](merge-tool-gets-no-joined-lines.md)
+- [A merge tool puts no markers in the tree](merge-tool-puts-no-markers-in-the-tree.md)
 - [Merged files keep the edits that landed since the look](merged-files-keep-edits-since-the-look.md)
 - [`--mine` has a delete or a new file that is in the tree](mine-has-a-delete-in-the-tree.md)
 - [An outcome that is read during a decision is consistent](outcome-during-a-decision-is-consistent.md)
+- [A second keep against one rival spares the first kept line](second-keep-against-one-rival-spares-the-first-kept-line.md)
 - [A second keep spares the first against a removal](second-keep-spares-the-first-against-a-removal.md)
+- [A side that is kept at the third try has all its lines](side-kept-at-the-third-try-has-all-its-lines.md)
 - [A taken change evicts no file that it moves](taken-change-evicts-no-file-that-it-moves.md)
 - [A tool doubles no line that rival decisions put in different places](tool-doubles-no-line-that-rival-decisions-ordered.md)
 - [A tool is shown the lines that both decisions kept](tool-is-shown-the-lines-that-both-decisions-kept.md)
@@ -291,6 +304,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A line stays for a second decision that wants it](line-stays-for-a-second-decision.md)
 - [A line stays when both its remover and the decision that restored it are undone](line-stays-when-its-remover-is-undone.md)
 - [A line that a kept delete removed too stays out](line-that-a-kept-delete-removed-too-stays-out.md)
+- [A line that a kept rival removed stays out after 300 edits](line-that-a-kept-rival-removed-stays-out-after-300-edits.md)
 - [A line that a kept rival also removed stays out](line-that-a-kept-rival-removed-stays-out.md)
 - [What a merge removed by itself stays out](line-that-a-merge-removed-stays-out.md)
 - [Undoing a held change says that a held line which it removed stays out](line-under-a-held-change-returns.md)
@@ -317,6 +331,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A second undo spares a later decision](second-undo-spares-a-later-decision.md)
 - [A second undo spares a later delete](second-undo-spares-a-later-delete.md)
 - [A second undo spares a later move](second-undo-spares-a-later-move.md)
+- [A side shows a line once that an undo put back beside an entry](side-shows-a-line-once-that-an-undo-put-back-beside-an-entry.md)
 - [A taken path does not stop the undo of a file's lines](taken-old-path-does-not-stop-lines.md)
 - [Two large changes are held again as two](two-large-changes-are-held-again-as-two.md)
 - [Text that was typed back is not doubled](typed-back-lines-are-not-doubled.md)
@@ -331,20 +346,24 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An undo knows every copy that was held again and kept](undo-knows-every-copy-that-was-kept.md)
 - [An undo leaves a final newline alone](undo-leaves-a-final-newline-alone.md)
 - [An undo makes no link of a document after two changes of type](undo-makes-no-link-after-two-retypings.md)
+- [The undo of a join gives the path back to the file that had it](undo-of-a-join-gives-the-path-back-to-its-holder.md)
 - [Undoing a line does not delete its file](undo-of-a-line-leaves-an-empty-file.md)
 - [Undoing a file that won a path brings back the one that lost it](undo-of-a-paths-winner-is-not-silent.md)
+- [Undoing a file that was kept at a raced path brings back the other](undo-of-a-raced-paths-winner-brings-back-the-loser.md)
 - [Undoing a restore spares others' lines, whatever the clocks say](undo-of-a-restore-spares-others-lines.md)
 - [The undo of a restore splits changes that land at that moment](undo-of-a-restore-splits-changes.md)
 - [Undoing a side that was kept at the second try restores its rival](undo-of-a-side-kept-at-second-try-restores-its-rival.md)
 - [The undo of an undo is exact](undo-of-an-undo-is-exact.md)
 - [Undoing an undo restores a link](undo-of-undo-restores-a-link.md)
 - [An undo sees what left no mark at its lines](undo-sees-the-latest-edits.md)
+- [An undo spares a line that was kept 300 edits ago](undo-spares-a-line-kept-300-edits-ago.md)
 - [An undo spares a line that a later decision kept](undo-spares-a-line-that-a-later-decision-kept.md)
 - [An undo traces only the undos that left a mark](undo-traces-only-undos-that-left-a-mark.md)
 - [Undo works once old clients are refused](undo-works-once-old-clients-are-refused.md)
 - [Undoing a drop holds a chain of edits again as a chain](undone-drop-keeps-a-chain.md)
 - [Undoing a late decision that was kept says what stays](undone-late-decision-gives-back-its-drop.md)
 - [Lines that were undone stay out](undone-lines-stay-out.md)
+- [An undone removal stays undone when its keep is redone](undone-removal-stays-undone-when-its-keep-is-redone.md)
 - [Undos had no place, or no record, in some files](undos-list-no-targets-in-a-kept-new-file.md)
 - [Undos out of order split a held change](undos-out-of-order-split-a-held-change.md)
 - [Undoing a drop holds the work on a new file again](work-on-a-new-file-is-held-again.md)
@@ -392,6 +411,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Every interface refuses the secrets that a working copy does](secrets-in-every-interface.md)
 - [A look at one directory shows no move of another](unrelated-look-leaves-no-new-file-behind.md)
 - [A wait keeps to its timeouts](wait-keeps-to-its-timeout.md)
+- [The web page names what its decision left](web-page-names-a-line-that-its-decision-leaves-twice.md)
 
 ### Crashes and limits
 
@@ -403,6 +423,8 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Downloads that have begun finish](begun-downloads-finish.md)
 - [A claim's receipt proves no parent](claim-receipt-proves-no-parent.md)
 - [Connections leave files for the disk](connections-leave-files-for-the-disk.md)
+- [A copy of one of two blobs gives that blob](copy-of-one-of-two-blobs-gives-that-blob.md)
+- [An edit of a note reads alike everywhere](edit-of-a-note-reads-alike-everywhere.md)
 - [A false blob stops only its file](false-blob-stops-only-its-file.md)
 - [A full log disk stops no node](full-log-disk-stops-no-node.md)
 - [An idle node takes a large post](idle-node-takes-a-large-post.md)
@@ -410,6 +432,8 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A long author name is refused](long-author-name-is-refused.md)
 - [A long chain of held edits is no quick read](long-chain-is-no-quick-read.md)
 - [An odd claim breaks no list](odd-claim-breaks-no-list.md)
+- [An edit of an older format across a seam reads alike everywhere](older-format-edit-across-a-seam-reads-alike-everywhere.md)
+- [An image that differs from its track stops no node](older-format-edit-across-a-seam-stops-no-node.md)
 - [A read of copied text stops no node](read-of-copied-text-stops-no-node.md)
 - [Readers of large files fit in memory](readers-of-large-files-fit-in-memory.md)
 - [Readers of one large file fit in memory](readers-of-one-large-file-fit-in-memory.md)
@@ -429,6 +453,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A cluster recovers from the revocation of its nodes' key](cluster-recovers-from-its-revoked-key.md)
 - [A copy lands after a renewal while a node is down](copy-lands-after-a-renewal-while-a-node-is-down.md)
 - [A cut-off node does not call a renewed key expired](cut-off-node-does-not-call-a-renewed-key-expired.md)
+- [A draft with a decision lands no key file](draft-with-a-decision-lands-no-key-file.md)
 - [Every change is in the log](every-change-is-in-the-log.md)
 - [An import from a restored copy can be mended](import-from-a-copy-spares-the-nodes-key.md)
 - [An import leaves the old cluster's key out](import-leaves-the-old-clusters-key-out.md)

@@ -10,7 +10,7 @@ Right: each has all the work, or fails, or the read warns.
 CONTROL=1 restarts east with its disks.
 """
 
-# Known issue: UNWRITTEN backup-is-whole-while-a-region-copies-back [wrong answer]
+# Known issue: Not yet so: backup is whole while a region copies back. [wrong answer]
 
 from storelab import *
 

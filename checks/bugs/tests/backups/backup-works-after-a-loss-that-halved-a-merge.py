@@ -10,7 +10,7 @@ Right: the backup is written, or else `accept-loss`, the status or the error nam
 CONTROL=1 lands the same edits as a plain change.
 """
 
-# Known issue: UNWRITTEN backup-works-after-a-loss-that-halved-a-merge [crash or hang]
+# Known issue: Not yet so: backup works after a loss that halved a merge. [crash or hang]
 
 from rescue import *
 

@@ -9,7 +9,7 @@ Right: it ends with the bundle's tree, as it does if it is not interrupted.
 CONTROL=1 leaves out the interruption.
 """
 
-# Known issue: UNWRITTEN interrupted-import-passes-its-own-rule [broken promise]
+# Known issue: Not yet so: interrupted import passes its own rule. [broken promise]
 
 from rescue import *
 

@@ -8,7 +8,7 @@ Right: the land is refused, or the command has spoken of rules or protected path
 CONTROL=1 has the rule in a sound pack.
 """
 
-# Known issue: UNWRITTEN lost-rule-is-told-or-kept [security]
+# Known issue: Not yet so: lost rule is told or kept. [security]
 
 from rescue import *
 

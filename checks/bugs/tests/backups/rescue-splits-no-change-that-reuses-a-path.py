@@ -9,7 +9,7 @@ Right: both of his files are in the tree, or neither. The manual says that `acce
 CONTROL=1 has the move in a sound pack.
 """
 
-# Known issue: UNWRITTEN rescue-splits-no-change-that-reuses-a-path [wrong answer]
+# Known issue: Not yet so: rescue splits no change that reuses a path. [wrong answer]
 
 from rescue import *
 

@@ -2,7 +2,7 @@
 Wrong: after the heal her unreviewed line is in the protected path. Right: it is not, or `protect` did not report success.
 CONTROL=1: there is no partition."""
 
-# Known issue: UNWRITTEN confirmed-rule-binds-a-cut-off-region [security]
+# Known issue: Not yet so: confirmed rule binds a cut off region. [security]
 
 from lab import *
 

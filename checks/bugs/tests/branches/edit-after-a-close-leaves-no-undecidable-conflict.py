@@ -3,7 +3,7 @@ Wrong: the land is held in a conflict that nothing closes. `decide --keep`, `dec
 branch can never be submitted. Right: the land is refused, or it lands, or its conflict can be closed.
 `CONTROL=1` puts the file on main first."""
 
-# Known issue: UNWRITTEN edit-after-a-close-leaves-no-undecidable-conflict [crash or hang]
+# Known issue: Not yet so: edit after a close leaves no undecidable conflict. [crash or hang]
 
 from desk import *
 

@@ -2,7 +2,7 @@
 Wrong: his unrelated edit is `Landed` on Cy's branch, which he has never seen, and her approval lapses.
 Right: Cy's branch is as it was, until Bob asks to join it. `CONTROL=1` gives her branch another name."""
 
-# Known issue: UNWRITTEN land-after-a-merge-joins-no-strangers-branch [wrong answer]
+# Known issue: Not yet so: land after a merge joins no strangers branch. [wrong answer]
 
 from desk import *
 

@@ -2,7 +2,7 @@
 Wrong: it lands, and the closed branch is open again, with his edit and without the work that he had built on. Right: "a land on it is refused".
 `CONTROL=1` lets Bob call `latest` before he lands."""
 
-# Known issue: UNWRITTEN land-on-a-closed-branch-is-refused [broken promise]
+# Known issue: Not yet so: land on a closed branch is refused. [broken promise]
 
 from clusterlab import *
 

@@ -6,7 +6,7 @@ Wrong: the gate judges whole parts, the node publishes what is listed, and `src/
 Right: `src/auth` is unchanged, whether the merge is refused or lands.
 With CONTROL=1 the merge lists both edits."""
 
-# Known issue: UNWRITTEN merge-lists-every-edit-that-the-gate-checked [security]
+# Known issue: Not yet so: merge lists every edit that the gate checked. [security]
 
 from guards import *
 

@@ -2,7 +2,7 @@
 Wrong: the directory ends up as `lib/util`, but the new file is left alone in `src/util`, with no conflict and nothing under `left`.
 Right: it is with its directory, or waits in a conflict. `CONTROL=1` lets main's move come before the branch's."""
 
-# Known issue: UNWRITTEN new-file-follows-mains-move-and-then-its-branchs [wrong answer]
+# Known issue: Not yet so: new file follows mains move and then its branchs. [wrong answer]
 
 from clusterlab import *
 

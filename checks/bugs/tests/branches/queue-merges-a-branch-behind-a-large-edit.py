@@ -4,7 +4,7 @@ Wrong: the queue sends the second branch's part before a part of the first that 
 round does the same, so no branch is ever merged. Right: all three are merged.
 With CONTROL=1 the first branch adds 3 MB."""
 
-# Known issue: UNWRITTEN queue-merges-a-branch-behind-a-large-edit [crash or hang]
+# Known issue: Not yet so: queue merges a branch behind a large edit. [crash or hang]
 
 from clusterlab import *
 

@@ -7,7 +7,7 @@ together again. So it never finds the one at fault, and never merges the other.
 Right: the sound branch is merged, and the other fails. CONTROL=1: the directory belongs to the queue's user.
 """
 
-# Known issue: UNWRITTEN queue-outlasts-a-containers-files [crash or hang]
+# Known issue: Not yet so: queue outlasts a containers files. [crash or hang]
 
 import threading
 

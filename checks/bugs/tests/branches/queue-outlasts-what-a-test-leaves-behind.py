@@ -4,7 +4,7 @@ Wrong: each time it cannot clear its copy for the second test, and exits. It nev
 Right: it does both.
 With CONTROL=1 the test nests 20 directories."""
 
-# Known issue: UNWRITTEN queue-outlasts-what-a-test-leaves-behind [crash or hang]
+# Known issue: Not yet so: queue outlasts what a test leaves behind. [crash or hang]
 
 from clusterlab import *
 

@@ -4,7 +4,7 @@ Wrong: Bob's last word, the rejection, is shown as outdated, and the branch is m
 Right: the rejection is refused, or it blocks the branch.
 With CONTROL=1 he rejects it through east."""
 
-# Known issue: UNWRITTEN rejection-in-a-cut-off-region-takes-an-approval-back [security]
+# Known issue: Not yet so: rejection in a cut off region takes an approval back. [security]
 
 from clusterlab import *
 

@@ -9,7 +9,7 @@ Right: nothing of the first test is left, and the broken branch fails.
 CONTROL=1: the command has no `timeout`.
 """
 
-# Known issue: UNWRITTEN test-under-timeout-leaves-nothing-running [wrong answer]
+# Known issue: Not yet so: test under timeout leaves nothing running. [wrong answer]
 
 from single import *
 

@@ -3,7 +3,7 @@ Then his first change is undone on main.
 Wrong: `password` is back, though Bob's delete was dropped and never reached main, and nobody has undone Ada's. Right: it stays deleted.
 `CONTROL=1` leaves out Bob's second change."""
 
-# Known issue: UNWRITTEN undo-of-merged-work-restores-nothing-that-main-deleted [wrong answer]
+# Known issue: Not yet so: undo of merged work restores nothing that main deleted. [wrong answer]
 
 from clusterlab import *
 

@@ -7,7 +7,7 @@ Right: both land, as python.md says of changes that are sent in the order in whi
 CONTROL=1: it keeps one `repo.on(name)` for all its calls.
 """
 
-# Known issue: UNWRITTEN change-built-on-a-signed-one-lands-on-a-branch [wrong answer]
+# Known issue: Not yet so: change built on a signed one lands on a branch. [wrong answer]
 
 from desk import *
 

@@ -6,7 +6,7 @@ Right: `held` says "whether any of it is out of the tree: waiting in a conflict,
 CONTROL=1: he drops it in the first file.
 """
 
-# Known issue: UNWRITTEN drop-past-the-64th-file-is-not-called-landed [wrong answer]
+# Known issue: Not yet so: drop past the 64th file is not called landed. [wrong answer]
 
 from desk import *
 

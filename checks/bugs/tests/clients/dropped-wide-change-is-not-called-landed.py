@@ -7,7 +7,7 @@ Right: `held=False` means in the tree. A change that a decision has dropped says
 CONTROL=1: the change has 60 files.
 """
 
-# Known issue: UNWRITTEN dropped-wide-change-is-not-called-landed [lost work]
+# Known issue: Not yet so: dropped wide change is not called landed. [lost work]
 
 from desk import create, tree
 from wires import *

@@ -7,7 +7,7 @@ Right: `wait` gives an outcome "which is `held` if it was dropped" (python.md).
 CONTROL=1: he leaves the typo.
 """
 
-# Known issue: UNWRITTEN edit-that-a-merge-left-out-is-not-called-landed [wrong answer]
+# Known issue: Not yet so: edit that a merge left out is not called landed. [wrong answer]
 
 from desk import *
 

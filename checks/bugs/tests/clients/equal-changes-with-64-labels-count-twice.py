@@ -2,7 +2,7 @@
 Wrong: both are told that they have landed, and the counter rose once. Right: one waits in an `equal` conflict, or the labels
 are refused. CONTROL=1: it has 63 labels."""
 
-# Known issue: UNWRITTEN equal-changes-with-64-labels-count-twice [lost work]
+# Known issue: Not yet so: equal changes with 64 labels count twice. [lost work]
 
 import itertools
 

@@ -7,7 +7,7 @@ Right: `results` and the outcome are true of each change, or the call is refused
 CONTROL=1: nobody changes the watched file.
 """
 
-# Known issue: UNWRITTEN http-batch-tells-which-change-was-saved [wrong answer]
+# Known issue: Not yet so: http batch tells which change was saved. [wrong answer]
 
 from desk import *
 

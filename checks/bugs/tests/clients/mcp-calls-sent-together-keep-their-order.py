@@ -6,7 +6,7 @@ Right: calls that write or switch take effect in the order in which they came, s
 CONTROL=1: the host waits for the first answer.
 """
 
-# Known issue: UNWRITTEN mcp-calls-sent-together-keep-their-order [wrong answer, race]
+# Known issue: Not yet so: mcp calls sent together keep their order. [wrong answer, race]
 
 from desk import *
 

@@ -7,7 +7,7 @@ lands on main. Right: "The host cancels a call before its change is sent: nothin
 CONTROL=1: the cancelled calls are all `write`.
 """
 
-# Known issue: UNWRITTEN mcp-cancelled-branch-call-does-nothing [broken promise]
+# Known issue: Not yet so: mcp cancelled branch call does nothing. [broken promise]
 
 import single
 from desk import *

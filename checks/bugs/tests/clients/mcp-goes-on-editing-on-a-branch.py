@@ -5,7 +5,7 @@ Right: "After a change lands, the agent can go on editing", and after `switch` e
 CONTROL=1: it works on main.
 """
 
-# Known issue: UNWRITTEN mcp-goes-on-editing-on-a-branch [wrong answer]
+# Known issue: Not yet so: mcp goes on editing on a branch. [wrong answer]
 
 from desk import *
 

@@ -6,7 +6,7 @@ Right: the repeat sends the same operation, so the late copy changes nothing.
 CONTROL=1: the delayed requests never arrive.
 """
 
-# Known issue: UNWRITTEN repeated-protect-applies-once [broken promise, race]
+# Known issue: Not yet so: repeated protect applies once. [broken promise, race]
 
 from wires import *
 

@@ -7,7 +7,7 @@ Right: "If its lines have changed since, nothing is saved and `landed.saved` is 
 CONTROL=1: the connection holds, and she decides after the rewrite.
 """
 
-# Known issue: UNWRITTEN resent-decision-that-is-stale-saves-nothing [broken promise]
+# Known issue: Not yet so: resent decision that is stale saves nothing. [broken promise]
 
 from desk import create, tree
 from wires import *

@@ -6,7 +6,7 @@ Right: `left` has "places that `every=True` missed because they landed after the
 CONTROL=1: they work on main.
 """
 
-# Known issue: UNWRITTEN result-on-a-branch-lists-what-it-left [wrong answer]
+# Known issue: Not yet so: result on a branch lists what it left. [wrong answer]
 
 from desk import *
 

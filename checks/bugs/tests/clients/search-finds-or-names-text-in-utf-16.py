@@ -2,7 +2,7 @@
 Wrong: `grep` gives no match, no warning and nothing under `skipped`. Right: it finds the line, or names the file.
 `CONTROL=1` writes the file in UTF-8."""
 
-# Known issue: UNWRITTEN search-finds-or-names-text-in-utf-16 [wrong answer]
+# Known issue: Not yet so: search finds or names text in utf 16. [wrong answer]
 
 from single import *
 

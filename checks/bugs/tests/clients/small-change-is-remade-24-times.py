@@ -6,7 +6,7 @@ Right: "The change then lands whole, unless others keep changing its files for 2
 CONTROL=1: he does so during her first two remakes.
 """
 
-# Known issue: UNWRITTEN small-change-is-remade-24-times [broken promise]
+# Known issue: Not yet so: small change is remade 24 times. [broken promise]
 
 from desk import *
 

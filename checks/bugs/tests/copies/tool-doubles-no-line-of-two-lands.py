@@ -2,7 +2,7 @@
 Both conflicts are decided with `--tool`, by `git merge-file --union --diff3`.
 Wrong: `x` is in the file twice, and nothing is said. Right: it is there once (conflicts.md, rule 3). CONTROL=1 gives `--all`."""
 
-# Known issue: UNWRITTEN tool-doubles-no-line-of-two-lands [wrong answer]
+# Known issue: Not yet so: tool doubles no line of two lands. [wrong answer]
 
 from story import *
 

@@ -2,7 +2,7 @@
 Wrong: it lands in `done1`, a directory that B has never seen, away from the file that it belongs with.
 Right: it is in `done0`, or waits in a conflict. CONTROL=1: there are eight moves."""
 
-# Known issue: UNWRITTEN late-file-follows-the-first-of-nine-moves [wrong answer]
+# Known issue: Not yet so: late file follows the first of nine moves. [wrong answer]
 
 from story import *
 

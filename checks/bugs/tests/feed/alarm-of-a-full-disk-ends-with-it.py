@@ -5,7 +5,7 @@ Right: a node with a sound disk keeps no alarm of it. The manual gives ten minut
 CONTROL=1 does not fill the disk.
 """
 
-# Known issue: UNWRITTEN alarm-of-a-full-disk-ends-with-it [broken promise]
+# Known issue: Not yet so: alarm of a full disk ends with it. [broken promise]
 
 from storelab import *
 

@@ -10,7 +10,7 @@ Right: the nodes are not ready, or the rebalance does not end, until a copy has 
 CONTROL=1 also waits until the copies' logs are as long as east's.
 """
 
-# Known issue: UNWRITTEN grown-cluster-is-safe-once-it-says-so [lost work]
+# Known issue: Not yet so: grown cluster is safe once it says so. [lost work]
 
 from collections import ChainMap
 

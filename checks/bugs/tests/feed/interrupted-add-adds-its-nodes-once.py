@@ -9,7 +9,7 @@ Right: it has six.
 CONTROL=1 runs the command once, to its end.
 """
 
-# Known issue: UNWRITTEN interrupted-add-adds-its-nodes-once [broken promise]
+# Known issue: Not yet so: interrupted add adds its nodes once. [broken promise]
 
 from clusterlab import *
 

@@ -10,7 +10,7 @@ Right: they work, as they did before the restart.
 CONTROL=1 leaves out the land.
 """
 
-# Known issue: UNWRITTEN reads-go-on-after-a-restart-with-two-full-disks [crash or hang]
+# Known issue: Not yet so: reads go on after a restart with two full disks. [crash or hang]
 
 from storelab import *
 

@@ -10,7 +10,7 @@ Right: all her edits are there, and a backup can be taken.
 CONTROL=1 begins with three machines, and does the same.
 """
 
-# Known issue: UNWRITTEN rebalance-opens-no-group-of-one-seat [lost work]
+# Known issue: Not yet so: rebalance opens no group of one seat. [lost work]
 
 from storelab import *
 

@@ -9,7 +9,7 @@ Right: the second run fails retryably too, as a repeated `land`, `tag` or `impor
 CONTROL=1 mends the link before the second run.
 """
 
-# Known issue: UNWRITTEN repeated-git-import-waits-for-the-second-region [lost work]
+# Known issue: Not yet so: repeated git import waits for the second region. [lost work]
 
 from storelab import *
 

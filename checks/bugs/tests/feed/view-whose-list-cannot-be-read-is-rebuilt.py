@@ -6,7 +6,7 @@ Right: it becomes ready, as operating.md says of a damaged view.
 CONTROL=1 puts the same fault on the view's runs themselves, and not on their list.
 """
 
-# Known issue: UNWRITTEN view-whose-list-cannot-be-read-is-rebuilt [crash or hang]
+# Known issue: Not yet so: view whose list cannot be read is rebuilt. [crash or hang]
 
 from storelab import *
 

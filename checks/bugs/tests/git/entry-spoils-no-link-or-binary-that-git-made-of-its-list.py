@@ -3,7 +3,7 @@ Wrong: both are `Landed`, with no conflict. His line is now part of the link's t
 Right: the link and the binary are Git's and his entries are held, or the import holds Git's change and the lists stay text.
 `CONTROL=1` has no `.ogvrules`, so they are plain files."""
 
-# Known issue: UNWRITTEN entry-spoils-no-link-or-binary-that-git-made-of-its-list [wrong answer]
+# Known issue: Not yet so: entry spoils no link or binary that git made of its list. [wrong answer]
 
 from single import *
 

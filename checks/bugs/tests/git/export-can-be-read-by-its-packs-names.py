@@ -6,7 +6,7 @@ Right: the clone has the tree, as it had with the exports of 0.3.
 CONTROL=1: `git gc` runs first, which gives the objects a pack of Git's own.
 """
 
-# Known issue: UNWRITTEN export-can-be-read-by-its-packs-names [broken promise]
+# Known issue: Not yet so: export can be read by its packs names. [broken promise]
 
 from single import *
 

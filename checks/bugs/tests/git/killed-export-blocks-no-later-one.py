@@ -2,7 +2,7 @@
 Wrong: that lock stays, and every later export fails until someone removes it. Right: the next one goes on.
 `CONTROL=1` does not kill it."""
 
-# Known issue: UNWRITTEN killed-export-blocks-no-later-one [crash or hang, race]
+# Known issue: Not yet so: killed export blocks no later one. [crash or hang, race]
 
 from single import *
 

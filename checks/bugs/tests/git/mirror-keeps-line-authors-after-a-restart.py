@@ -2,7 +2,7 @@
 Wrong: `git blame` gives all their lines to the exporter, and their messages are nowhere in Git.
 Right: each line has its author there too. `CONTROL=1` lands 400."""
 
-# Known issue: UNWRITTEN mirror-keeps-line-authors-after-a-restart [wrong answer]
+# Known issue: Not yet so: mirror keeps line authors after a restart. [wrong answer]
 
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor

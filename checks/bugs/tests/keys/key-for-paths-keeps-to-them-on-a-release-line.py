@@ -4,7 +4,7 @@ Wrong: the edit is taken, as main has the file in `docs`, and the release has it
 Right: no tag has a line of that key outside `docs`.
 With CONTROL=1 main does not move the file."""
 
-# Known issue: UNWRITTEN key-for-paths-keeps-to-them-on-a-release-line [security]
+# Known issue: Not yet so: key for paths keeps to them on a release line. [security]
 
 from clusterlab import *
 

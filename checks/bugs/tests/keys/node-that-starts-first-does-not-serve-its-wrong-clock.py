@@ -9,7 +9,7 @@ Right: none of that happens.
 CONTROL=1 starts east last.
 """
 
-# Known issue: UNWRITTEN node-that-starts-first-does-not-serve-its-wrong-clock [security]
+# Known issue: Not yet so: node that starts first does not serve its wrong clock. [security]
 
 from storelab import *
 

@@ -10,7 +10,7 @@ Right: she is always refused.
 CONTROL=1 has only one of east's machines lose its disk.
 """
 
-# Known issue: UNWRITTEN revoked-key-stays-out-while-a-region-copies-back [security]
+# Known issue: Not yet so: revoked key stays out while a region copies back. [security]
 
 from storelab import *
 

@@ -9,7 +9,7 @@ Right: west goes by the six others, and raises alarms.
 CONTROL=1 has only one of west's clocks wrong.
 """
 
-# Known issue: UNWRITTEN wrong-clocks-of-one-region-are-noticed [security]
+# Known issue: Not yet so: wrong clocks of one region are noticed. [security]
 
 from storelab import *
 

@@ -7,7 +7,7 @@ Right: it ends within a few seconds.
 CONTROL=1: it logs only enough to fill the pipe, and not its queue.
 """
 
-# Known issue: UNWRITTEN node-with-an-unread-log-stops-on-sigterm [crash or hang]
+# Known issue: Not yet so: node with an unread log stops on sigterm. [crash or hang]
 
 import fcntl
 

@@ -2,7 +2,7 @@
 Wrong: B's edit is in the tree, and is also still held in an open conflict. Right: no conflict is left.
 `CONTROL=1` leaves out the drop and its undo."""
 
-# Known issue: UNWRITTEN redone-keep-leaves-its-edit-in-no-conflict [wrong answer]
+# Known issue: Not yet so: redone keep leaves its edit in no conflict. [wrong answer]
 
 from story import *
 

@@ -2,7 +2,7 @@
 Wrong: the redo is held behind Ada's old move, though nobody has done anything since, and the file is at neither path.
 Right: it is at `src/s` again. `CONTROL=1` lets Ada move her file alone, and not its directory."""
 
-# Known issue: UNWRITTEN redone-move-into-an-old-directory-name-lands [wrong answer]
+# Known issue: Not yet so: redone move into an old directory name lands. [wrong answer]
 
 from clusterlab import *
 

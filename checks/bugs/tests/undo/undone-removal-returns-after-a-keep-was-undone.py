@@ -2,7 +2,7 @@
 Wrong: line 2 stays out, and the refusal says that B has also removed it, which nobody but A has. Right: it is back.
 `CONTROL=1` leaves out the keep and its undo."""
 
-# Known issue: UNWRITTEN undone-removal-returns-after-a-keep-was-undone [wrong answer]
+# Known issue: Not yet so: undone removal returns after a keep was undone. [wrong answer]
 
 from story import *
 

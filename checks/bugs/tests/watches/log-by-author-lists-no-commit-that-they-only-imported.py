@@ -2,7 +2,7 @@
 Wrong: the log lists Gil's commit, whose `author` is Gil, and the undo does not take it back.
 Right: the undo takes back just what that log lists. `CONTROL=1` has the admin import it."""
 
-# Known issue: UNWRITTEN log-by-author-lists-no-commit-that-they-only-imported [wrong answer]
+# Known issue: Not yet so: log by author lists no commit that they only imported. [wrong answer]
 
 from single import *
 

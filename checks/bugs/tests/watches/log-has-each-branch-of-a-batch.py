@@ -2,7 +2,7 @@
 Wrong: `log` has only "Merge 2 branches", and `log --grep` finds neither by its title. Right: it finds each.
 `CONTROL=1` lets the queue merge them one at a time."""
 
-# Known issue: UNWRITTEN log-has-each-branch-of-a-batch [broken promise]
+# Known issue: Not yet so: log has each branch of a batch. [broken promise]
 
 from desk import *
 

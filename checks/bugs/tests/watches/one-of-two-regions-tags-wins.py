@@ -2,7 +2,7 @@
 Wrong: both are told that it worked, and nothing can ever be read at `v1`.
 Right: one is refused, and the other's tag can be read. `CONTROL=1` runs them in turn."""
 
-# Known issue: UNWRITTEN one-of-two-regions-tags-wins [broken promise, race]
+# Known issue: Not yet so: one of two regions tags wins. [broken promise, race]
 
 from clusterlab import *
 

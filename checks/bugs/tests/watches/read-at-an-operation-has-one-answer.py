@@ -3,7 +3,7 @@ tree at her operation. A moment later it does so again.
 Wrong: the second list has Bob's file, and the first did not. Right: one operation names one tree.
 `CONTROL=1` lets Bob's file arrive before she lands."""
 
-# Known issue: UNWRITTEN read-at-an-operation-has-one-answer [wrong answer]
+# Known issue: Not yet so: read at an operation has one answer. [wrong answer]
 
 from clusterlab import *
 

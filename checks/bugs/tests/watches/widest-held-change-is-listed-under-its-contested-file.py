@@ -2,7 +2,7 @@
 Wrong: the list of conflicts names another file as the contested one, and gives it no text. Right: it names A's file.
 CONTROL=1: the change has 200 files."""
 
-# Known issue: UNWRITTEN widest-held-change-is-listed-under-its-contested-file [wrong answer]
+# Known issue: Not yet so: widest held change is listed under its contested file. [wrong answer]
 
 from story import *
 

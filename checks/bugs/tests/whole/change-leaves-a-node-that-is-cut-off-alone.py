@@ -9,7 +9,7 @@ Right: all land, as the client fails over by itself.
 CONTROL=1 kills west-1 instead.
 """
 
-# Known issue: UNWRITTEN change-leaves-a-node-that-is-cut-off-alone [crash or hang]
+# Known issue: Not yet so: change leaves a node that is cut off alone. [crash or hang]
 
 from concurrent.futures import ThreadPoolExecutor
 

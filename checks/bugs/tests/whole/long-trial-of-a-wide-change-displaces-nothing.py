@@ -9,7 +9,7 @@ Right: Bob's line stays and the change is held, or the two land within about two
 CONTROL=1 has a tenth of the files, so that the trial is short. Without it, this takes several GiB of memory.
 """
 
-# Known issue: UNWRITTEN long-trial-of-a-wide-change-displaces-nothing [broken promise]
+# Known issue: Not yet so: long trial of a wide change displaces nothing. [broken promise]
 
 from storelab import *
 

@@ -169,3 +169,5 @@ These replace what the pages below say on the same subjects.
 | [What long runs found in format 2](what-the-long-runs-found.md) | Faults that only many seeds and long runs showed |
 | [Planted bugs](planted-bugs.md) | Showing that each check can fail |
 | [The load generator](load-generator.md) | A benchmark that cannot hide a stall |
+
+[Trials](trials/README.md) has fixes that are written but not in the product.

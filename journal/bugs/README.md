@@ -654,6 +654,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Held changes leave no list entries](held-changes-leave-no-list-entries.md)
 - [A condition holds across a cut](if-unchanged-holds-across-a-cut.md)
 - [A condition sees a last-moment edit](if-unchanged-sees-a-last-moment-edit.md)
+- [An image names the rivals that its track does](image-names-the-rivals-that-its-track-does.md)
 - [A new directory spares an edited file](imported-directory-spares-an-edited-file.md)
 - [Keeping a later change lands an earlier list entry](keeping-a-later-change-lands-an-earlier-list-entry.md)
 - [A kept change takes no half of one that is held again](kept-change-takes-no-half-of-one-held-again.md)

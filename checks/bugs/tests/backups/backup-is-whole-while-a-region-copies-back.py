@@ -10,7 +10,7 @@ Right: each has all the work, or fails, or the read warns.
 CONTROL=1 restarts east with its disks.
 """
 
-# Known issue: Not yet so: backup is whole while a region copies back. [wrong answer]
+# Known issue: Just after a destroyed region is replaced, `bundle export` can write an empty backup and `ls` can miss files, with no warning. [wrong answer]
 
 from storelab import *
 

@@ -10,7 +10,7 @@ Right: the backup is written, or else `accept-loss`, the status or the error nam
 CONTROL=1 lands the same edits as a plain change.
 """
 
-# Known issue: Not yet so: backup works after a loss that halved a merge. [crash or hang]
+# Known issue: If `accept-loss` leaves a merge half recorded, `bundle export`, `tag`, `verify` and `git export` fail permanently, wrongly blaming an unanswering node. [crash or hang]
 
 from rescue import *
 

@@ -10,7 +10,7 @@ Right: the backup is written. The merge was never acknowledged.
 CONTROL=1 lands the same edits as plain changes.
 """
 
-# Known issue: Not yet so: backup works when the disk fills during a merge. [broken promise]
+# Known issue: If the disk fills during a merge, `bundle export` and `verify` fail until space is freed, saying that a node has not answered. [broken promise]
 
 from storelab import *
 

@@ -10,7 +10,7 @@ Right: the conflict names Ada's edit too, and the keep gives the branch Bob's li
 CONTROL=1 restores the second backup instead of importing it.
 """
 
-# Known issue: Not yet so: branch conflict can be kept after an import. [wrong answer]
+# Known issue: When branch work brought in by `bundle import` or saved again by `accept-loss` conflicts with main, the branch's side cannot be kept. [wrong answer]
 
 from rescue import *
 

@@ -4,7 +4,7 @@ Wrong: that import has ended the real cluster's rule, and not said so. Anyone ca
 command then brings in Ada's edit. Right: `src` is as it was.
 With CONTROL=1 the sandbox keeps the rule, and Ada's edit is reviewed and merged there."""
 
-# Known issue: Not yet so: import ends no rule of the cluster. [security]
+# Known issue: Importing a bundle in which a path's protection was ended silently ends it in this cluster too, even without `--override-rules`. [security]
 
 from clusterlab import *
 

@@ -9,7 +9,7 @@ Right: it ends with the bundle's tree, as it does if it is not interrupted.
 CONTROL=1 leaves out the interruption.
 """
 
-# Known issue: Not yet so: interrupted import passes its own rule. [broken promise]
+# Known issue: An interrupted `bundle import`, when run again, can be blocked permanently by a protection rule that it imported itself. [broken promise]
 
 from rescue import *
 

@@ -8,7 +8,7 @@ Right: the land is refused, or the command has spoken of rules or protected path
 CONTROL=1 has the rule in a sound pack.
 """
 
-# Known issue: Not yet so: lost rule is told or kept. [security]
+# Known issue: If a protection rule was in a damaged pack, `accept-loss` leaves the path unprotected without saying so. [security]
 
 from rescue import *
 

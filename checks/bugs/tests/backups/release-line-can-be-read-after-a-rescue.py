@@ -10,7 +10,7 @@ Right: the hotfix is listed as given up, or can be read on its line, or can be p
 CONTROL=1 makes the tag and the line before the pack that is damaged.
 """
 
-# Known issue: Not yet so: release line can be read after a rescue. [lost work]
+# Known issue: After `accept-loss` or `bundle import`, a release line can be listed as open yet be impossible to read, pick from or close. [lost work]
 
 from rescue import *
 

@@ -9,7 +9,7 @@ Right: both of his files are in the tree, or neither. The manual says that `acce
 CONTROL=1 has the move in a sound pack.
 """
 
-# Known issue: Not yet so: rescue splits no change that reuses a path. [wrong answer]
+# Known issue: `accept-loss` can silently split a change that reuses a path freed by a lost move, leaving only part of it in the tree. [wrong answer]
 
 from rescue import *
 

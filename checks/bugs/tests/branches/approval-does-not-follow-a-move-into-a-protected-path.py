@@ -3,7 +3,7 @@ Bob also approves, moves `samples` with its one harmless file into `deploy`. Ada
 Wrong: `deploy/samples/run.sh` is on main, though no reviewer was shown a file at that path.
 Right: the branch needs a new approval. CONTROL=1: the directory is not moved."""
 
-# Known issue: Not yet so: approval does not follow a move into a protected path. [security]
+# Known issue: A branch's approval still counts after its directory is moved into a protected path, so its new files arrive there without fresh review. [security]
 
 from clusterlab import *
 

@@ -1,7 +1,7 @@
 """The queue fails Bob's branch. The manual says that `ogv branch NAME` shows the last 2,000 bytes of the test's output.
 Wrong: it shows only "exit status: 1". Right: it shows the line that says what failed. `CONTROL=1` gives `--json`."""
 
-# Known issue: Not yet so: branch shows the output of its failed test. [broken promise]
+# Known issue: `ogv branch NAME` shows only a failed test's exit status, not its output, unless you add `--json`. [broken promise]
 
 from desk import *
 

@@ -4,7 +4,7 @@ command can do. The merge's claim names every new file, and so passes the 8 MiB 
 Right: it is merged. Or else the land is refused, or the branch says beforehand what keeps it from being submitted.
 CONTROL=1 adds 100,000 files."""
 
-# Known issue: Not yet so: branch that adds very many files can be submitted. [broken promise]
+# Known issue: A branch that adds 125,000 files is shown as ready, but every submit fails with `too_large`. [broken promise]
 
 from wires import *
 

@@ -4,7 +4,7 @@ Wrong: the close succeeds, and the branch reads as closed. Then main gets its wo
 Right: a branch that has read as closed is never merged. If the merge wins, the close fails or says so.
 With CONTROL=1 the close comes just before the submit."""
 
-# Known issue: Not yet so: branch that was closed is not merged. [wrong answer, race]
+# Known issue: Closing a branch just after it was submitted can succeed, yet the branch is then merged anyway. [wrong answer, race]
 
 from clusterlab import *
 

@@ -3,7 +3,7 @@ Its author then records a pass with that copy for a second approved branch, whos
 Wrong: the failing branch is merged into the protected path. Right: the test cannot read the key, or the queue refuses to start.
 CONTROL=1: the test script copies nothing."""
 
-# Known issue: Not yet so: branchs test cannot sign as its queue. [security]
+# Known issue: With the first setup in queue.md, a branch's test can copy the queue's key, letting its author record passes for failing branches. [security]
 
 from clusterlab import *
 

@@ -2,7 +2,7 @@
 Wrong: the dry run says "Would land", and the land is refused. Right: the two agree.
 With CONTROL=1 no path is protected."""
 
-# Known issue: Not yet so: dry run knows of a protected path. [wrong answer]
+# Known issue: `ogv land --dry-run` says "Would land" for an edit to a protected path that the real land refuses. [wrong answer]
 
 from clusterlab import *
 

@@ -2,7 +2,7 @@
 Wrong: both are refused as `ambiguous`. For the link `--file` is too, though the hint says to keep a side or give a file, so his edit can only be dropped.
 Right: as conflicts.md has it, the keep "gives a regular file again", and `--all` "restores the file". `CONTROL=1` has Bob land on main."""
 
-# Known issue: Not yet so: edit is kept against a link or a delete on a branch. [broken promise]
+# Known issue: When main deletes a file or makes it a link, keeping a branch's conflicting edit can be refused as `ambiguous`. [broken promise]
 
 from clusterlab import *
 

@@ -3,7 +3,7 @@ Bob is on a branch and Ada on main; both are on the branch; Ada's branch is merg
 Wrong: each time there is no conflict, and `admin = true` is in beta. Right: it is in alpha, or held, or the pick is refused.
 `CONTROL=1` has both land on main, where Bob's edit is held."""
 
-# Known issue: Not yet so: edit stays in its record when a branch meets a swap. [wrong answer]
+# Known issue: With branches or picks, an edit can end up in the wrong record, without a conflict, when someone else swaps two similar records. [wrong answer]
 
 from clusterlab import *
 

@@ -2,7 +2,7 @@
 Wrong: his unrelated edit is `Landed` on Cy's branch, which he has never seen, and her approval lapses.
 Right: Cy's branch is as it was, until Bob asks to join it. `CONTROL=1` gives her branch another name."""
 
-# Known issue: Not yet so: land after a merge joins no strangers branch. [wrong answer]
+# Known issue: A working copy left on a merged branch lands on someone else's new branch of the same name, cancelling its approval. [wrong answer]
 
 from desk import *
 

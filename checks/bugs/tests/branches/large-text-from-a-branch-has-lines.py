@@ -2,7 +2,7 @@
 Wrong: the file came to main as a blob. It is one "line" that `grep` skips, Cy's edit is held, and blame gives all of it to Bob.
 Right: text of up to 64 MiB is searched, merges and has line authors. `CONTROL=1` adds the file straight on main."""
 
-# Known issue: Not yet so: large text from a branch has lines. [broken promise]
+# Known issue: An 8 MB text file added on a branch reaches main as a blob, so `grep` skips it and concurrent edits do not merge. [broken promise]
 
 from clusterlab import *
 

@@ -3,7 +3,7 @@ Wrong: `log --author bot --since 1h` and `log --label run=7` list nothing, thoug
 The branch's own log is refused once it is merged. Right: that undo takes back "only the part of that work which `log --since` lists", so the log has the work or its merge.
 `CONTROL=1` has the agent land on main."""
 
-# Known issue: Not yet so: log by author lists merged work. [wrong answer]
+# Known issue: `log --author` and `log --label` miss work merged from a branch that someone else submitted, though `undo --author` takes it back. [wrong answer]
 
 from clusterlab import *
 

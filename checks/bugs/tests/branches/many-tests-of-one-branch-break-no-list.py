@@ -5,7 +5,7 @@ good, `ogv branch` lists nothing and the queue merges nothing. Not even an admin
 Right: some of the tests are refused, or else the list, the queue and `ogv close` still work.
 CONTROL=1 records 1,000 tests."""
 
-# Known issue: Not yet so: many tests of one branch break no list. [crash or hang]
+# Known issue: Recording over 64 MiB of test results on one branch permanently breaks the branch list and merge queue, and that branch cannot be closed. [crash or hang]
 
 import lab
 from guards import *

@@ -5,7 +5,7 @@ Wrong: the entry follows the file into `src`, which then has a line that nobody 
 Right: `src/auth` is absent, or is as it was reviewed.
 With CONTROL=1 the first part creates the file in `src`."""
 
-# Known issue: Not yet so: merge brings no edit into its new file. [security]
+# Known issue: A hand-built merge can slip an unreviewed, untested line into a protected path by creating a file elsewhere and renaming it. [security]
 
 from guards import *
 

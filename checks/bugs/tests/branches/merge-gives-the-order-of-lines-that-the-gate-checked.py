@@ -5,7 +5,7 @@ Wrong: the gate takes entries in the order of the parts and finds no change, red
 protected file have changed places. Right: `src/rules` is unchanged, whether the merge is refused or lands.
 With CONTROL=1 the stamps are in the order of the parts."""
 
-# Known issue: Not yet so: merge gives the order of lines that the gate checked. [security]
+# Known issue: A hand-built merge posted with an ordinary key can reorder a protected file's lines without review or tests. [security]
 
 from guards import *
 

@@ -6,7 +6,7 @@ Wrong: the gate judges whole parts, the node publishes what is listed, and `src/
 Right: `src/auth` is unchanged, whether the merge is refused or lands.
 With CONTROL=1 the merge lists both edits."""
 
-# Known issue: Not yet so: merge lists every edit that the gate checked. [security]
+# Known issue: A hand-built merge that lists only some of its edits can add an unreviewed, untested line to a protected file. [security]
 
 from guards import *
 

@@ -3,7 +3,7 @@ It is approved and passes its test, and `ogv branch` says that it is ready.
 Wrong: the submit is refused for good, as "it needs the test" that it has passed. Right: it is merged.
 With CONTROL=1 the directory moves to `src/util`."""
 
-# Known issue: Not yet so: move beside a protected path can be merged. [broken promise]
+# Known issue: A branch that moves a directory's contents beside a protected path can be refused permanently for lacking a test it has passed. [broken promise]
 
 from clusterlab import *
 

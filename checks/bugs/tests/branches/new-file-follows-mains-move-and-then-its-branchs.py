@@ -2,7 +2,7 @@
 Wrong: the directory ends up as `lib/util`, but the new file is left alone in `src/util`, with no conflict and nothing under `left`.
 Right: it is with its directory, or waits in a conflict. `CONTROL=1` lets main's move come before the branch's."""
 
-# Known issue: Not yet so: new file follows mains move and then its branchs. [wrong answer]
+# Known issue: If main moves a directory into one that a branch has moved, the branch's new file there is silently left behind on merge. [wrong answer]
 
 from clusterlab import *
 

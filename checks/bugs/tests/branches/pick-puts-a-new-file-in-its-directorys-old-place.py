@@ -2,7 +2,7 @@
 Wrong: the import goes to the old directory and the module to the new one, so the release is broken, and `pick` says only `Landed`.
 Right: the module is beside the others, or the pick is refused, or it names that file. `CONTROL=1` leaves the rename out."""
 
-# Known issue: Not yet so: pick puts a new file in its directorys old place. [wrong answer]
+# Known issue: Picking a fix to a release line that predates a directory rename silently puts new files under the new name, apart from the rest. [wrong answer]
 
 from desk import *
 

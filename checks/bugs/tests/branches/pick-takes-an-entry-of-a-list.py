@@ -2,7 +2,7 @@
 Wrong: picking the fix to the release line is refused, as "the two sides change the same lines" of `CHANGES`.
 Right: the release line gets the fix and its entry, and not the feature's. `CONTROL=1` gives the feature no entry."""
 
-# Known issue: Not yet so: pick takes an entry of a list. [broken promise]
+# Known issue: Picking a fix to a release line is refused when its list entry, such as a changelog line, follows one the release lacks. [broken promise]
 
 from desk import *
 

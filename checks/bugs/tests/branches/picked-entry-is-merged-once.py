@@ -3,7 +3,7 @@ after its conflict in the fixed file is dropped, as main has that already.
 Wrong: main has Bob's one entry twice, both under the same operation, and no conflict ever named the changelog. Right: it is there once.
 `CONTROL=1` leaves out the rule that makes the changelog a list."""
 
-# Known issue: Not yet so: picked entry is merged once. [wrong answer]
+# Known issue: A list entry picked onto another branch appears twice on main once both branches are merged. [wrong answer]
 
 from clusterlab import *
 

@@ -3,7 +3,7 @@ and undoes that. The other approves, which counts for nothing, as it may not wri
 Wrong: the queue merges it, so those keys have changed `deploy` on main by themselves. Right: main is unchanged.
 With CONTROL=1 the branch has never touched `src`."""
 
-# Known issue: Not yet so: queue asks an approval of every branch that it takes. [security]
+# Known issue: Two branch-only keys can make the queue merge unprotected changes without valid approval, by editing a protected file and undoing that. [security]
 
 from clusterlab import *
 

@@ -3,7 +3,7 @@ Main is then mended, and the queue runs again.
 Wrong: the innocent branch got a signed failure, and is still not merged. Right: it is merged once main passes.
 CONTROL=1: main never fails."""
 
-# Known issue: Not yet so: queue blames no branch for a failing main. [wrong answer]
+# Known issue: When main itself fails its test, the queue blames an unrelated branch and does not merge it even after main is fixed. [wrong answer]
 
 from clusterlab import *
 

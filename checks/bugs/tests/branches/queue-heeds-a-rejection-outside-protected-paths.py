@@ -2,7 +2,7 @@
 Wrong: the queue merges it, with no approval and one rejection. Right: it stays open, as it does if she rejects it a moment sooner.
 `CONTROL=1` protects the path."""
 
-# Known issue: Not yet so: queue heeds a rejection outside protected paths. [wrong answer]
+# Known issue: If no path is protected, the queue merges a branch that was rejected while its test ran. [wrong answer]
 
 from desk import *
 

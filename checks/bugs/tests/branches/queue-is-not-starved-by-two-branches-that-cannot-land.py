@@ -3,7 +3,7 @@ The two oldest approved branches change both directories, so neither queue can m
 Wrong: the queue of `src` tests those two in turn for good, and never gets to the third. Right: it merges that within 13 tests.
 With CONTROL=1 only one branch changes both."""
 
-# Known issue: Not yet so: queue is not starved by two branches that cannot land. [crash or hang]
+# Known issue: Two branches that each span two queues' paths can be retested endlessly, keeping a good branch behind them from merging. [crash or hang]
 
 from clusterlab import *
 

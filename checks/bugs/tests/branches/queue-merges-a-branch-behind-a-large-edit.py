@@ -4,7 +4,7 @@ Wrong: the queue sends the second branch's part before a part of the first that 
 round does the same, so no branch is ever merged. Right: all three are merged.
 With CONTROL=1 the first branch adds 3 MB."""
 
-# Known issue: Not yet so: queue merges a branch behind a large edit. [crash or hang]
+# Known issue: When one queued branch adds 9 MB to a file and another edits that file, the queue never merges the batch. [crash or hang]
 
 from clusterlab import *
 

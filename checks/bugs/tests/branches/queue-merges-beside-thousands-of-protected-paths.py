@@ -5,7 +5,7 @@ That is over the 4,096 of a claim, so it merges no branch at all: "the operation
 Right: the branch is merged, or else the rule that would make that impossible is refused.
 CONTROL=1 makes 40 rules."""
 
-# Known issue: Not yet so: queue merges beside thousands of protected paths. [broken promise]
+# Known issue: The queue merges nothing once the rules that require its test cover more than 4,096 paths in total. [broken promise]
 
 from wires import *
 

@@ -4,7 +4,7 @@ and `ogv branch` says that it is rejected and that Bob's approval has lapsed. On
 Wrong: the queue merges the earlier state, with the file that Cat rejected. Right: main does not get that file.
 With CONTROL=1 Ada lands nothing more before Cat rejects."""
 
-# Known issue: Not yet so: queue merges no branch that is rejected during its test. [security]
+# Known issue: If a branch gets another land and is then rejected during its test, the queue still merges its earlier state. [security]
 
 from clusterlab import *
 

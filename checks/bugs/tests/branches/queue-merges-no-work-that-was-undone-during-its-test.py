@@ -2,7 +2,7 @@
 Wrong: when the test ends, the queue merges the old state, so main gets the work that he had taken back.
 Right: main does not get it. `CONTROL=1` undoes it before the queue starts."""
 
-# Known issue: Not yet so: queue merges no work that was undone during its test. [wrong answer]
+# Known issue: The queue merges work that was undone on the branch while its test ran. [wrong answer]
 
 from desk import *
 

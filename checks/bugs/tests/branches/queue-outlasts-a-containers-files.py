@@ -7,7 +7,7 @@ together again. So it never finds the one at fault, and never merges the other.
 Right: the sound branch is merged, and the other fails. CONTROL=1: the directory belongs to the queue's user.
 """
 
-# Known issue: Not yet so: queue outlasts a containers files. [crash or hang]
+# Known issue: If a containerised test leaves files owned by another user, the queue exits after each test and can stop merging sound branches. [crash or hang]
 
 import threading
 

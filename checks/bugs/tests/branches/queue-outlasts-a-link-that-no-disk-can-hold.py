@@ -4,7 +4,7 @@ Wrong: the queue of `src` exits, as it cannot write that link, and so does `ogv 
 Right: the link is refused, or the branch is merged.
 With CONTROL=1 the link has a target."""
 
-# Known issue: Not yet so: queue outlasts a link that no disk can hold. [crash or hang]
+# Known issue: A symbolic link with an empty target, even in an unrelated directory, makes the queue and `ogv test` exit. [crash or hang]
 
 from clusterlab import *
 

@@ -4,7 +4,7 @@ Wrong: each time it cannot clear its copy for the second test, and exits. It nev
 Right: it does both.
 With CONTROL=1 the test nests 20 directories."""
 
-# Known issue: Not yet so: queue outlasts what a test leaves behind. [crash or hang]
+# Known issue: A test that leaves directories nested 600 deep makes the queue exit on every start, blocking good branches too. [crash or hang]
 
 from clusterlab import *
 

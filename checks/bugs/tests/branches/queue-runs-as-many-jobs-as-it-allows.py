@@ -5,7 +5,7 @@ Wrong: the queue runs out of files, and ends with that error. Nothing is merged.
 Right: all are merged. CONTROL=1: the limit is 8,192.
 """
 
-# Known issue: Not yet so: queue runs as many jobs as it allows. [crash or hang]
+# Known issue: At its maximum job count, the queue can exceed the usual limit of 1,024 open files and exit without merging anything. [crash or hang]
 
 from single import *
 

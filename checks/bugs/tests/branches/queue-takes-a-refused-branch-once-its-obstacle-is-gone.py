@@ -3,7 +3,7 @@ the merge, and the queue says that the branch waits. The admin names that tester
 Wrong: the running queue does not look at the branch again for an hour. Right: it merges it within 45 s.
 With CONTROL=1 the rule is mended before the queue starts."""
 
-# Known issue: Not yet so: queue takes a refused branch once its obstacle is gone. [broken promise]
+# Known issue: After a rule that blocked a branch's merge is fixed, a running queue takes up to an hour to retry it. [broken promise]
 
 from clusterlab import *
 

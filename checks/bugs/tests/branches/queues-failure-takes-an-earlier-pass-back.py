@@ -3,7 +3,7 @@ the two fail together. The queue merges `callee`, and records a failure of `call
 Wrong: `ogv branch caller` shows that failure and says that it is ready, and `ogv submit` merges it. Right: the failure has taken the pass back.
 With CONTROL=1 the queue has one job and not two, so that it finds the failure in a round of its own."""
 
-# Known issue: Not yet so: queues failure takes an earlier pass back. [wrong answer]
+# Known issue: A failure recorded by a queue with two jobs may not cancel the branch's earlier pass, so `ogv submit` still merges it. [wrong answer]
 
 from clusterlab import *
 

@@ -2,7 +2,7 @@
 Wrong: it succeeds, but only the other file gets her line back. The first file's edit is in neither the tree nor a conflict, `left` is empty, and the branch can be merged so.
 Right: both come back, or the first waits in a conflict, or the undo is refused or says what it left. `CONTROL=1` lets main change a line further away."""
 
-# Known issue: Not yet so: redo on a branch brings back the whole change. [wrong answer]
+# Known issue: Undoing an undo on a branch silently restores only part of the change if main has edited an adjacent line. [wrong answer]
 
 from clusterlab import *
 

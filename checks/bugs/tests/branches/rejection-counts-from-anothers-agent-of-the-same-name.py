@@ -3,7 +3,7 @@ Cat and the key of Bob's agent as its reviewers. Ada's agent writes a branch. Bo
 Wrong: the rejection is saved and shown, but does not count, and the branch is merged. Right: it is not merged.
 With CONTROL=1 Bob's agent has another name."""
 
-# Known issue: Not yet so: rejection counts from anothers agent of the same name. [security]
+# Known issue: A reviewing agent's rejection does not count if the branch's author is someone else's agent with the same name. [security]
 
 from clusterlab import *
 

@@ -4,7 +4,7 @@ Wrong: Bob's last word, the rejection, is shown as outdated, and the branch is m
 Right: the rejection is refused, or it blocks the branch.
 With CONTROL=1 he rejects it through east."""
 
-# Known issue: Not yet so: rejection in a cut off region takes an approval back. [security]
+# Known issue: A rejection made in a cut-off region is treated as outdated afterwards, so the branch can merge on that reviewer's earlier approval. [security]
 
 from clusterlab import *
 

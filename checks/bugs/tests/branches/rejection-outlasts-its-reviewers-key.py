@@ -3,7 +3,7 @@ Then the agent's key runs out. Nobody has revoked it, the branch has not changed
 Wrong: the rejection stops counting, and the branch is merged. Right: it blocks the branch until that changes.
 With CONTROL=1 the key lasts for 8 hours."""
 
-# Known issue: Not yet so: rejection outlasts its reviewers key. [security]
+# Known issue: A rejection stops counting when the reviewer's key expires, so the unchanged branch can be merged. [security]
 
 from clusterlab import *
 

@@ -3,7 +3,7 @@ Wrong: that lands. No command has said that the merge ends the protection, and `
 Right: the files are still protected, or the merge is refused, or the review, the merge or the list of rules speaks of it.
 `CONTROL=1` renames another directory."""
 
-# Known issue: Not yet so: rename of a protected directory is not silent. [security]
+# Known issue: Merging a rename of a protected directory's parent silently leaves its files unprotected, while `ogv protect` still lists the rule. [security]
 
 import re
 

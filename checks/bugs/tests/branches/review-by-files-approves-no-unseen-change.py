@@ -2,7 +2,7 @@
 Wrong: her approval is taken for the new state, whose line she was never shown, and the branch can be merged into a protected path.
 Right: it is refused, or else she has been shown that line. `CONTROL=1` makes his change after both reads."""
 
-# Known issue: Not yet so: review by files approves no unseen change. [security]
+# Known issue: When you review a branch file by file, your approval can cover a change made to a file after you read it. [security]
 
 from desk import *
 

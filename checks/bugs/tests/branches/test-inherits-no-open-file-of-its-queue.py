@@ -5,7 +5,7 @@ Wrong: it gets the key. The queue shuts tests out of `/proc/PID/fd`, but hands e
 Right: a test "cannot look into the queue's process", so it finds no key. CONTROL=1: the descriptor is 0.
 """
 
-# Known issue: Not yet so: test inherits no open file of its queue. [security]
+# Known issue: Tests get the file descriptors that the queue inherited, so they can read a key passed as `--key /dev/fd/7`. [security]
 
 from single import *
 

@@ -5,7 +5,7 @@ Wrong: the file in the cache has become writable and executable. The copy is rem
 belongs to the file, not to its name. Right: nothing outside the copy changes. CONTROL=1: the test copies the file.
 """
 
-# Known issue: Not yet so: test leaves a linked cache as it was. [broken promise]
+# Known issue: The queue's cleanup makes read-only cache files writable and executable if a test hard-linked them into its copy. [broken promise]
 
 from single import *
 

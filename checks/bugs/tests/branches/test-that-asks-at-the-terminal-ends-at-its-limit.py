@@ -7,7 +7,7 @@ Right: the first branch fails, by the limit at the latest, and the second is mer
 CONTROL=1: the first test sleeps instead of asking.
 """
 
-# Known issue: Not yet so: test that asks at the terminal ends at its limit. [crash or hang]
+# Known issue: A test that prompts at the queue's terminal hangs the queue indefinitely, despite `--time-limit`. [crash or hang]
 
 import fcntl
 import termios

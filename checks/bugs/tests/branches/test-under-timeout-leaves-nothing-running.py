@@ -9,7 +9,7 @@ Right: nothing of the first test is left, and the broken branch fails.
 CONTROL=1: the command has no `timeout`.
 """
 
-# Known issue: Not yet so: test under timeout leaves nothing running. [wrong answer]
+# Known issue: If the queue's command uses `timeout`, a test's background processes survive it and can make a later broken branch pass. [wrong answer]
 
 from single import *
 

@@ -2,7 +2,7 @@
 Wrong: only the agent's line goes. Its undo stays, so Ada's work is still gone, and the result says nothing of that.
 Right: as on main, all of the agent's work is taken back, or the result lists what it left. `CONTROL=1` does it on main."""
 
-# Known issue: Not yet so: undo by author on a branch takes back their undos. [wrong answer]
+# Known issue: On a branch, `undo --author` silently leaves that author's undos in place, so work they undid stays gone. [wrong answer]
 
 from clusterlab import *
 

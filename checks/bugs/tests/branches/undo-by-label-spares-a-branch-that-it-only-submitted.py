@@ -2,7 +2,7 @@
 Wrong: Bob's work is taken out of main too. `undo --author` of that agent spares it.
 Right: "Submitting a branch does not make it yours", for an author or a label. `CONTROL=1` undoes by author."""
 
-# Known issue: Not yet so: undo by label spares a branch that it only submitted. [wrong answer]
+# Known issue: `undo --label` also takes back someone else's branch that the labelled agent only submitted. [wrong answer]
 
 from clusterlab import *
 

@@ -2,7 +2,7 @@
 Wrong: all but Bob's file go back to `src`. His stays in `lib`, where only the undone move had put it, and `left` is empty.
 Right: it goes back too, or the result names it, or the undo is refused. `CONTROL=1` leaves out the branch's other change."""
 
-# Known issue: Not yet so: undo of a merged move takes its whole directory back. [wrong answer]
+# Known issue: Undoing a merged branch's directory move can silently leave behind files that were added on main and carried along by the merge. [wrong answer]
 
 from clusterlab import *
 

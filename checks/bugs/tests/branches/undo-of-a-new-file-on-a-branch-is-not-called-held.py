@@ -1,7 +1,7 @@
 """Ada creates a file on a branch, and undoes that.
 Wrong: the file is gone, but the undo answers `Held`, and names a conflict that does not exist. Right: it has landed. `CONTROL=1` undoes an edit of an old file."""
 
-# Known issue: Not yet so: undo of a new file on a branch is not called held. [wrong answer]
+# Known issue: Undoing a file's creation on a branch works, but reports `Held` and names a conflict that does not exist. [wrong answer]
 
 from clusterlab import *
 

@@ -2,7 +2,7 @@
 Wrong: the line is `timeout = 10`, which Ada had replaced. Her edit, which nobody has undone, is in neither the tree nor a conflict, and the result says nothing of it.
 Right: as on main, the rival's line returns, or else the undo is refused. `CONTROL=1` has Bob land on main, where his edit is held and then kept."""
 
-# Known issue: Not yet so: undo of kept merged work returns its rival. [wrong answer]
+# Known issue: Undoing merged work that won a conflict restores the original line, silently losing main's competing edit. [wrong answer]
 
 from clusterlab import *
 

@@ -3,7 +3,7 @@ Then his first change is undone on main.
 Wrong: `password` is back, though Bob's delete was dropped and never reached main, and nobody has undone Ada's. Right: it stays deleted.
 `CONTROL=1` leaves out Bob's second change."""
 
-# Known issue: Not yet so: undo of merged work restores nothing that main deleted. [wrong answer]
+# Known issue: Undoing a merged change whose delete was dropped can bring back the file, though someone else deleted it on main. [wrong answer]
 
 from clusterlab import *
 

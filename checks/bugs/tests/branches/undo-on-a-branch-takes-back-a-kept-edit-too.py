@@ -3,7 +3,7 @@ Then she undoes Bob's change: on one branch by its id, and on the other with `--
 Wrong: each undo succeeds, with nothing under `left`, but takes back only the file that had no conflict. Half of Bob's change stays, under his name.
 Right: all of it goes, or the undo is refused, or it says what it has left. `CONTROL=1` lets main change another line, so there is no conflict."""
 
-# Known issue: Not yet so: undo on a branch takes back a kept edit too. [wrong answer]
+# Known issue: Undoing a change on a branch silently leaves in place the part that was kept in a conflict with main. [wrong answer]
 
 from clusterlab import *
 

@@ -8,7 +8,7 @@ Right: a change goes to the branch that its client or its request names, or is r
 CONTROL=1: `at` gets each tag's token in place of its name.
 """
 
-# Known issue: Not yet so: branch read at a tag lands nothing on main. [wrong answer]
+# Known issue: In Python and HTTP, reading at a tag also redirects writes, so release-line changes can land on main, or the reverse. [wrong answer]
 
 from desk import *
 

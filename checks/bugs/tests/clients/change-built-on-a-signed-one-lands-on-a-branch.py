@@ -7,7 +7,7 @@ Right: both land, as python.md says of changes that are sent in the order in whi
 CONTROL=1: it keeps one `repo.on(name)` for all its calls.
 """
 
-# Known issue: Not yet so: change built on a signed one lands on a branch. [wrong answer]
+# Known issue: If each is signed through a fresh `repo.on(name)`, the second of two dependent branch changes is often held despite having no rival. [wrong answer]
 
 from desk import *
 

@@ -2,7 +2,7 @@
 Wrong: the pattern is taken for a path that does not exist, so the condition guards nothing, and the change lands in silence.
 Right: the condition fails, or the pattern is refused. CONTROL=1: `within=["src"]`."""
 
-# Known issue: Not yet so: condition with a pattern is kept or refused. [wrong answer]
+# Known issue: A pattern such as `within=["src/*"]` is taken as a literal path, so `if_unchanged` silently guards nothing. [wrong answer]
 
 from clusterlab import *
 

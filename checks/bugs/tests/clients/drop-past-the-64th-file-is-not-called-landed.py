@@ -6,7 +6,7 @@ Right: `held` says "whether any of it is out of the tree: waiting in a conflict,
 CONTROL=1: he drops it in the first file.
 """
 
-# Known issue: Not yet so: drop past the 64th file is not called landed. [wrong answer]
+# Known issue: Python's `wait` and HTTP report a change as fully landed when its dropped edit comes after the first 64 decided files. [wrong answer]
 
 from desk import *
 

@@ -7,7 +7,7 @@ Right: `held=False` means in the tree. A change that a decision has dropped says
 CONTROL=1: the change has 60 files.
 """
 
-# Known issue: Not yet so: dropped wide change is not called landed. [lost work]
+# Known issue: After reconnecting, `land` reports a change to more than 64 files as landed even though its held edits were dropped meanwhile. [lost work]
 
 from desk import create, tree
 from wires import *

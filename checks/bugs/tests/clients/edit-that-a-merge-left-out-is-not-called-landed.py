@@ -7,7 +7,7 @@ Right: `wait` gives an outcome "which is `held` if it was dropped" (python.md).
 CONTROL=1: he leaves the typo.
 """
 
-# Known issue: Not yet so: edit that a merge left out is not called landed. [wrong answer]
+# Known issue: Python's `wait` and HTTP report an edit dropped by a whole-file merge as landed if that merge also changed an unrelated line. [wrong answer]
 
 from desk import *
 

@@ -2,7 +2,7 @@
 Wrong: both are told that they have landed, and the counter rose once. Right: one waits in an `equal` conflict, or the labels
 are refused. CONTROL=1: it has 63 labels."""
 
-# Known issue: Not yet so: equal changes with 64 labels count twice. [lost work]
+# Known issue: With 64 labels, two identical changes signed in the same millisecond are both reported as landed, but only one applies. [lost work]
 
 import itertools
 

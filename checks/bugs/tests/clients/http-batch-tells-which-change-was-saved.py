@@ -7,7 +7,7 @@ Right: `results` and the outcome are true of each change, or the call is refused
 CONTROL=1: nobody changes the watched file.
 """
 
-# Known issue: Not yet so: http batch tells which change was saved. [wrong answer]
+# Known issue: Posting a failed conditional change and a plain one together to `/v1/operations` misreports which of them was saved. [wrong answer]
 
 from desk import *
 

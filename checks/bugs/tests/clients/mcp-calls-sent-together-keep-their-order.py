@@ -6,7 +6,7 @@ Right: calls that write or switch take effect in the order in which they came, s
 CONTROL=1: the host waits for the first answer.
 """
 
-# Known issue: Not yet so: mcp calls sent together keep their order. [wrong answer, race]
+# Known issue: MCP calls sent together can run out of order, so a `write` sent after `switch` can land on main instead of the branch. [wrong answer, race]
 
 from desk import *
 

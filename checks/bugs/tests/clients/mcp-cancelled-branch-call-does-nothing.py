@@ -7,7 +7,7 @@ lands on main. Right: "The host cancels a call before its change is sent: nothin
 CONTROL=1: the cancelled calls are all `write`.
 """
 
-# Known issue: Not yet so: mcp cancelled branch call does nothing. [broken promise]
+# Known issue: MCP `submit`, `close`, `review` and `switch` calls still take effect when cancelled before anything was sent. [broken promise]
 
 import single
 from desk import *

@@ -5,7 +5,7 @@ Right: "After a change lands, the agent can go on editing", and after `switch` e
 CONTROL=1: it works on main.
 """
 
-# Known issue: Not yet so: mcp goes on editing on a branch. [wrong answer]
+# Known issue: On a branch, an MCP agent's second edit to a file is refused because its own previous change counts as unseen. [wrong answer]
 
 from desk import *
 

@@ -7,7 +7,7 @@ Right: "The change applies once, and the repeat gives its outcome", and after a 
 CONTROL=1: the agent works on main.
 """
 
-# Known issue: Not yet so: mcp repeats a cancelled call on a branch. [wrong answer]
+# Known issue: On a branch, repeating a cancelled MCP edit that already landed fails, wrongly telling the agent to do it on main. [wrong answer]
 
 from desk import *
 

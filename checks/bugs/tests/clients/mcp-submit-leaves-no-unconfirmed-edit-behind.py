@@ -7,7 +7,7 @@ Right: "The next call that writes sends that instead, and reports its outcome" (
 CONTROL=1: the model calls `land` with no changes before it submits.
 """
 
-# Known issue: Not yet so: mcp submit leaves no unconfirmed edit behind. [wrong answer]
+# Known issue: MCP `submit` merges a branch without its unconfirmed edit, which later reopens the branch and is reported as landed. [wrong answer]
 
 from desk import Mcp, create, need, tree
 from wires import *

@@ -1,7 +1,7 @@
 """A host sends `2.0`, which is an integer by JSON Schema, or `"2"`, or a list as text.
 Wrong: the call fails without naming the argument. Right: it works, or names it. `CONTROL=1` sends the usual types."""
 
-# Known issue: Not yet so: mcp takes or names a mistyped argument. [broken promise]
+# Known issue: An MCP call given `2.0` or `"2"` for an integer, or text for a list, fails without naming the argument. [broken promise]
 
 from desk import *
 

@@ -6,7 +6,7 @@ Right: `wait` "says which of the agent's edits have been ... undone", and a list
 CONTROL=1: it writes 20 files.
 """
 
-# Known issue: Not yet so: mcp wait tells all its news. [broken promise]
+# Known issue: When MCP `wait` cuts a long list of undone edits short, the agent has no way to get the rest. [broken promise]
 
 import re
 

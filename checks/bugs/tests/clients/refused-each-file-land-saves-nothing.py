@@ -7,7 +7,7 @@ Right: "If any edit of a land is refused, nothing is saved". Or else the answer 
 CONTROL=1: the lands have no `each_file`.
 """
 
-# Known issue: Not yet so: refused each file land saves nothing. [wrong answer]
+# Known issue: An `each_file` land refused for a protected file can still land its deletes and moves on main, without saying so. [wrong answer]
 
 from desk import *
 

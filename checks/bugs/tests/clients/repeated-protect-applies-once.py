@@ -6,7 +6,7 @@ Right: the repeat sends the same operation, so the late copy changes nothing.
 CONTROL=1: the delayed requests never arrive.
 """
 
-# Known issue: Not yet so: repeated protect applies once. [broken promise, race]
+# Known issue: After you retry `ogv protect` or `ogv branch`, the delayed first request can still apply, restoring an ended rule or reopening a merged branch. [broken promise, race]
 
 from wires import *
 

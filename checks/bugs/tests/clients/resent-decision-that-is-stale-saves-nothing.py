@@ -7,7 +7,7 @@ Right: "If its lines have changed since, nothing is saved and `landed.saved` is 
 CONTROL=1: the connection holds, and she decides after the rewrite.
 """
 
-# Known issue: Not yet so: resent decision that is stale saves nothing. [broken promise]
+# Known issue: Resending an unconfirmed decision after its lines have changed opens a second conflict and reports a removal that never happened. [broken promise]
 
 from desk import create, tree
 from wires import *

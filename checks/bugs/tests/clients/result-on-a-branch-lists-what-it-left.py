@@ -6,7 +6,7 @@ Right: `left` has "places that `every=True` missed because they landed after the
 CONTROL=1: they work on main.
 """
 
-# Known issue: Not yet so: result on a branch lists what it left. [wrong answer]
+# Known issue: On a branch, a result's `left` omits matches that `every=True` missed and new files that followed a moved directory. [wrong answer]
 
 from desk import *
 

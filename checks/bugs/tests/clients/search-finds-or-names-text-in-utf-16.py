@@ -2,7 +2,7 @@
 Wrong: `grep` gives no match, no warning and nothing under `skipped`. Right: it finds the line, or names the file.
 `CONTROL=1` writes the file in UTF-8."""
 
-# Known issue: Not yet so: search finds or names text in utf 16. [wrong answer]
+# Known issue: `grep` misses matches in UTF-16 files and does not list those files as skipped. [wrong answer]
 
 from single import *
 

@@ -6,7 +6,7 @@ Right: "The change then lands whole, unless others keep changing its files for 2
 CONTROL=1: he does so during her first two remakes.
 """
 
-# Known issue: Not yet so: small change is remade 24 times. [broken promise]
+# Known issue: A small change landed with `remake` can be held after five contested attempts instead of the documented 24. [broken promise]
 
 from desk import *
 

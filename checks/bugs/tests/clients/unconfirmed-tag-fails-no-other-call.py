@@ -7,7 +7,7 @@ Right: a sound request fails only retryably, so the branch is closed.
 CONTROL=1: the colleague's tag has another name.
 """
 
-# Known issue: Not yet so: unconfirmed tag fails no other call. [wrong answer]
+# Known issue: In Python, an unconfirmed `tag` whose name someone else then takes makes that client's unrelated `close_branch` fail. [wrong answer]
 
 from desk import create
 from wires import *

@@ -2,7 +2,7 @@
 Wrong: the sync takes the line out of his file, and none of the five commands ever says that his work was undone.
 Right: "`sync` and `status` also tell you what you have lost since the last sync", at the latest once he is back on main. `CONTROL=1` keeps him on main."""
 
-# Known issue: Not yet so: author on a branch is told of an undo on main. [broken promise]
+# Known issue: If your work on main is undone while you are on a branch, `status` and `sync` never tell you, even back on main. [broken promise]
 
 from desk import *
 

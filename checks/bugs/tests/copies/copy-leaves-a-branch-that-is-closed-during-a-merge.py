@@ -3,7 +3,7 @@ Wrong: the copy is trapped. `land` says to run `sync --merge`, that says to run 
 The only way that any of them names is `sync --discard`, which throws away what he has written.
 Right: one of these commands takes the copy off the closed branch, or saves the work, and his line is still in his files. `CONTROL=1` lets his edit fit, so that he merges nothing."""
 
-# Known issue: Not yet so: copy leaves a branch that is closed during a merge. [crash or hang]
+# Known issue: If a branch is closed after `sync --merge` but before you land, your working copy cannot land or switch without discarding your edits. [crash or hang]
 
 from desk import *
 

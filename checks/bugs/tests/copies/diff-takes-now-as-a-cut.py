@@ -2,7 +2,7 @@
 Wrong: it fails, with '"now" is neither a whole token nor a tag, an operation or a time', though `log --to`, `bisect --bad` and `--at` take that word.
 Right: it shows the edit. `CONTROL=1` leaves `--to now` out."""
 
-# Known issue: Not yet so: diff takes now as a cut. [broken promise]
+# Known issue: `ogv diff --to now` fails, though `log --to`, `bisect --bad` and `--at` accept `now`. [broken promise]
 
 from desk import *
 

@@ -3,7 +3,7 @@ undone, and all is kept. He runs `sync --merge`.
 Wrong: his file has his line twice, with no markers, and that lands. Right: it is there once, or the file has markers.
 CONTROL=1: he adds no line."""
 
-# Known issue: Not yet so: dropped line comes back once below a new line. [wrong answer]
+# Known issue: `sync --merge` can silently duplicate your line if it was dropped, you added a line above it, and it was then restored and kept. [wrong answer]
 
 from story import *
 

@@ -3,7 +3,7 @@ The withdrawal of its first land is undone. All is kept, first in that land's co
 Wrong: `x` is in the file twice, and nothing is said. Right: it is there once (conflicts.md, rule 3).
 CONTROL=1: the copy lands again only once."""
 
-# Known issue: Not yet so: first and third lands that are kept double no line. [wrong answer]
+# Known issue: After three held lands of one line, restoring the first and keeping all in both conflicts silently duplicates that line. [wrong answer]
 
 from story import *
 

@@ -6,7 +6,7 @@ it by a line in `info/exclude`, but any `.gitignore` outranks that file.
 Right: "Git ignores `.ogv`". CONTROL=1: the `.gitignore` has only `*.o`.
 """
 
-# Known issue: Not yet so: git add works under a list of allowed files. [broken promise]
+# Known issue: In a working copy with its own Git repository, `git add -A` fails on `.ogv/` if `.gitignore` is an allow-list using `!*/`. [broken promise]
 
 from single import *
 

@@ -6,7 +6,7 @@ those again while `.ogv/.git/HEAD` is there. Right: `ogv status` "makes `git cle
 CONTROL=1: no directory is removed.
 """
 
-# Known issue: Not yet so: git clean spares a copy without empty directories. [broken promise]
+# Known issue: Once a working copy's empty directories have been removed, `git clean -fdx` deletes `.ogv`, even after `ogv status`. [broken promise]
 
 from single import *
 

@@ -1,7 +1,7 @@
 """A tool saves a file again and again, by deleting it and renaming another into its place 1 ms later. Meanwhile another file is landed 400 times.
 Wrong: some lands delete the first file for everyone, or make it anew. Right: none touches it. `CONTROL=1` saves by the rename alone."""
 
-# Known issue: Not yet so: land beside a saving tool deletes nothing. [wrong answer, race]
+# Known issue: Landing while a tool saves a file by deleting and replacing it can delete that file for everyone, or recreate it as new. [wrong answer, race]
 
 import threading
 

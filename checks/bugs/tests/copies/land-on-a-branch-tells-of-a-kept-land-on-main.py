@@ -2,7 +2,7 @@
 Wrong: that prints just `Landed …` and exits with 0. But the work is in main, no branch exists, and his next plain `land` would go to main too.
 Right: the kept land is sent again, as documented, and the command says that it went to main, or fails. `CONTROL=1` leaves the first land out."""
 
-# Known issue: Not yet so: land on a branch tells of a kept land on main. [wrong answer]
+# Known issue: After an interrupted `ogv land`, running `ogv land --branch NAME` sends the work to main without saying so, and creates no branch. [wrong answer]
 
 from desk import *
 from wires import delayed

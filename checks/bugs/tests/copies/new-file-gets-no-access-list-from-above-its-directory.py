@@ -6,7 +6,7 @@ Right: it "inherits the group and access list that its directory passes on", whi
 CONTROL=1: the top directory has no list.
 """
 
-# Known issue: Not yet so: new file gets no access list from above its directory. [security]
+# Known issue: A file added by `sync` inherits the top directory's access list even if its own directory has none, which can give others write access. [security]
 
 import struct
 

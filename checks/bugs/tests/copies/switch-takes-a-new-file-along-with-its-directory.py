@@ -3,7 +3,7 @@ He starts a branch for his work with `ogv switch fix --new`, lands, and submits.
 Wrong: the switch moves the rest of `src`, leaves his file behind, and says nothing of it. Main ends with `lib/…` and a lone `src/new.py`, and has no conflict.
 Right: the file follows the move, or waits in a conflict, or the switch names it, as a sync does. `CONTROL=1` runs `ogv sync` before the switch."""
 
-# Known issue: Not yet so: switch takes a new file along with its directory. [wrong answer]
+# Known issue: When `ogv switch --new` brings in a directory move, it silently leaves your unlanded new file in the old directory. [wrong answer]
 
 from desk import *
 

@@ -2,7 +2,7 @@
 She switches to his branch to look at it, and back. Wrong: her `__init__.py` is gone, with no word of it.
 Right: she still has both files, if need be because the switch was refused. `CONTROL=1` has him add another file."""
 
-# Known issue: Not yet so: switch there and back keeps a new file. [lost work]
+# Known issue: Switching to a branch and back silently deletes your unlanded new file if that branch adds an identical one. [lost work]
 
 from desk import *
 

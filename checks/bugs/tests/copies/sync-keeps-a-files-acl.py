@@ -1,7 +1,7 @@
 """A file's ACL lets one more user read it, and its group nothing. A sync changes the file.
 Wrong: the ACL is gone, so that user cannot read it, and the group can. Right: it is kept. `CONTROL=1` changes another file."""
 
-# Known issue: Not yet so: sync keeps a files acl. [security]
+# Known issue: A sync that changes a file removes its ACL, which can lock out permitted users and let its group read it. [security]
 
 import struct
 

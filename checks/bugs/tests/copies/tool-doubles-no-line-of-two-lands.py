@@ -2,7 +2,7 @@
 Both conflicts are decided with `--tool`, by `git merge-file --union --diff3`.
 Wrong: `x` is in the file twice, and nothing is said. Right: it is there once (conflicts.md, rule 3). CONTROL=1 gives `--all`."""
 
-# Known issue: Not yet so: tool doubles no line of two lands. [wrong answer]
+# Known issue: If two held lands from one working copy add the same line, deciding both with a union merge tool silently duplicates it. [wrong answer]
 
 from story import *
 

@@ -3,7 +3,7 @@ and all is kept again. It is played in three files.
 Wrong: the held lines are now in an order that depends on hashes. Right: "they are in the order of their authors' clocks".
 `CONTROL=1` leaves out the first decision and its undo."""
 
-# Known issue: Not yet so: blocks that are held again keep their authors order. [wrong answer]
+# Known issue: Keeping all sides of a conflict, undoing that and keeping all again puts the held lines in arbitrary order instead of time order. [wrong answer]
 
 from story import *
 

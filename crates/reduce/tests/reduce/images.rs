@@ -238,38 +238,45 @@ fn in_short(patch: &Patch) -> String {
 /// As on a node: patches come in batches, and the image and its track are stored, loaded and drawn anew between them.
 #[test]
 fn an_image_equals_the_definition_after_every_batch_and_in_the_past() {
+    for_worlds(400, check_orders);
+}
+
+/// A known issue: an image can name fewer rivals of a claim than its track does.
+#[test]
+#[should_panic(expected = "trial, seed")]
+fn an_image_names_the_rivals_that_its_track_does() {
+    check_orders(4_294_990_411);
+}
+
+fn check_orders(seed: u64) {
     let is_shown = std::env::var("OGV_SEED").is_ok();
-    for_worlds(400, |seed| {
-        let (world, mut rng) = (World::calm(seed), StdRng::seed_from_u64(seed));
-        // As signed, with neighbours swapped a few times, and in any order.
-        for swaps in [Some(0), Some(1), Some(4), Some(16), None] {
-            let mut order =
-                swaps.map_or_else(|| shuffled(&world.log, &mut rng), |_| world.log.iter().collect());
-            for _ in 0..swaps.unwrap_or(0) * (order.len() - 1) {
-                let at = rng.gen_range(1..order.len());
-                let is_staged = |it: &&Signed| matches!(it.op.body, Body::Staged(_) | Body::Publish(_));
-                if !order[at].op.parents.contains(&order[at - 1].id)
-                    && !order[at - 1..=at].iter().any(is_staged)
-                {
-                    order.swap(at - 1, at);
-                }
+    let (world, mut rng) = (World::calm(seed), StdRng::seed_from_u64(seed));
+    // As signed, with neighbours swapped a few times, and in any order.
+    for swaps in [Some(0), Some(1), Some(4), Some(16), None] {
+        let mut order = swaps.map_or_else(|| shuffled(&world.log, &mut rng), |_| world.log.iter().collect());
+        for _ in 0..swaps.unwrap_or(0) * (order.len() - 1) {
+            let at = rng.gen_range(1..order.len());
+            let is_staged = |it: &&Signed| matches!(it.op.body, Body::Staged(_) | Body::Publish(_));
+            if !order[at].op.parents.contains(&order[at - 1].id) && !order[at - 1..=at].iter().any(is_staged)
+            {
+                order.swap(at - 1, at);
             }
-            let (file, mut patches) = (world.files()[0], Vec::new());
-            for (count, signed) in (1..).zip(&order) {
-                let repeat = rng.gen_bool(0.1).then(|| order[rng.gen_range(0..count)]);
-                for patch in
-                    [*signed].into_iter().chain(repeat).flat_map(|it| patches_at(count, &world.log, it, file))
-                {
-                    if count % 4 == 0
-                        || !patches.iter().any(|it: &Patch| it.own_listing().as_ref() == Some(&patch))
-                    {
-                        patches.push(patch);
-                    }
-                }
-            }
-            check_batches(seed, file, &patches, &mut rng, is_shown);
         }
-    });
+        let (file, mut patches) = (world.files()[0], Vec::new());
+        for (count, signed) in (1..).zip(&order) {
+            let repeat = rng.gen_bool(0.1).then(|| order[rng.gen_range(0..count)]);
+            for patch in
+                [*signed].into_iter().chain(repeat).flat_map(|it| patches_at(count, &world.log, it, file))
+            {
+                if count % 4 == 0
+                    || !patches.iter().any(|it: &Patch| it.own_listing().as_ref() == Some(&patch))
+                {
+                    patches.push(patch);
+                }
+            }
+        }
+        check_batches(seed, file, &patches, &mut rng, is_shown);
+    }
 }
 
 fn check_batches(seed: u64, file: FileId, patches: &[Patch], rng: &mut StdRng, is_shown: bool) {

@@ -189,7 +189,7 @@ impl World {
             let is_staged = |at: usize| matches!(world.log[at].op.body, Body::Staged(_));
             let heard = heard + usize::from(heard > 0 && is_staged(heard - 1));
             if is_by_turns {
-                world.log[..heard].iter().for_each(|signed| _ = world.replicas[here].add(signed).unwrap());
+                world.log[..heard].iter().for_each(|signed| world.replicas[here].add(signed).unwrap());
             } else {
                 world.learn(here, there);
             }
@@ -310,12 +310,12 @@ impl World {
         let level = if self.rng.gen_bool(self.new) { self.new_level() } else { Level::FORMAT_1 };
         let is_claimed = level >= Level::CLAIMS && self.rng.gen_bool(self.claims);
         edits.iter_mut().for_each(|edit| self.set_terms(edit, level, is_claimed));
+        let may_name_a_note = is_claimed && level == Level::FORMAT_3;
+        if !may_name_a_note && edits.iter().any(|edit| edit.entry().is_some_and(Entry::is_note)) {
+            return;
+        }
         if is_claimed {
             return self.claim(level, here, edits);
-        }
-        // Only a claim can be signed with a note's name in it.
-        if edits.iter().any(|edit| edit.entry().is_some_and(Entry::is_note)) {
-            return;
         }
         let staged = self.rng.gen_bool(0.05);
         let body = if staged { Body::Staged(edits) } else { Body::Edits(edits) };

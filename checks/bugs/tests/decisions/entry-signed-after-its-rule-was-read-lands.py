@@ -2,7 +2,7 @@
 Wrong: B's is held, in a conflict. Right: both land, as an entry "conflicts with nothing", and both clients had seen the rule.
 CONTROL=1: both connect again first."""
 
-# Known issue: Not yet so: entry signed after its rule was read lands. [broken promise, race]
+# Known issue: After a rule makes a file a list, entries from already connected clients can still conflict, though they have read the rule. [broken promise, race]
 
 from story import *
 

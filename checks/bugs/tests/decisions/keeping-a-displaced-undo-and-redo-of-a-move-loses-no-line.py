@@ -3,7 +3,7 @@ line's old place. After the heal his edits displace her two. She undoes the move
 Wrong: the line is in neither the tree nor a conflict, though nobody has ever removed it. Right: it is there once.
 `CONTROL=1` leaves out the last undo."""
 
-# Known issue: Not yet so: keeping a displaced undo and redo of a move loses no line. [lost work]
+# Known issue: If a partition displaces an undo and redo of a line move, undoing the move again and keeping all loses the line. [lost work]
 
 from clusterlab import *
 

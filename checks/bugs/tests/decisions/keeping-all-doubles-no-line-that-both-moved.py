@@ -2,7 +2,7 @@
 Wrong: it is in the file twice. The result says so, but concepts.md promises that a decision "never doubles a line".
 Right: it is there once, or the decision is refused. CONTROL=1: B's side is kept."""
 
-# Known issue: Not yet so: keeping all doubles no line that both moved. [broken promise]
+# Known issue: Keeping all sides when two authors moved the same line to different places duplicates the line. [broken promise]
 
 from story import *
 

@@ -3,7 +3,7 @@ as a decision keeps A's rival.
 Wrong: the entry stands above `Added`, and so above three lines that B saw above it. Right: it is under `Fixed` ("Your entry goes
 below all that you saw above it", conflicts.md). CONTROL=1: it lands before the sections come back."""
 
-# Known issue: Not yet so: late entry stays below lines that were removed and restored. [wrong answer]
+# Known issue: A list entry lands in the wrong place if the sections around it were removed and restored after its author read them. [wrong answer]
 
 from story import *
 

@@ -2,7 +2,7 @@
 Wrong: it lands in `done1`, a directory that B has never seen, away from the file that it belongs with.
 Right: it is in `done0`, or waits in a conflict. CONTROL=1: there are eight moves."""
 
-# Known issue: Not yet so: late file follows the first of nine moves. [wrong answer]
+# Known issue: If a directory was moved and recreated nine times since you read it, your new file lands in the wrong moved directory. [wrong answer]
 
 from story import *
 

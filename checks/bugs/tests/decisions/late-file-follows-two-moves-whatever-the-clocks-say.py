@@ -2,7 +2,7 @@
 Wrong: it lands as `lib/new`, alone in a directory that has gone, with no conflict. Right: it is `pkg/new`, or waits in a conflict.
 CONTROL=1 leaves the clock alone. Needs `faketime`."""
 
-# Known issue: Not yet so: late file follows two moves whatever the clocks say. [wrong answer]
+# Known issue: If the cluster's clock is set back between two moves of a directory, a late new file silently follows only the first. [wrong answer]
 
 from story import *
 

@@ -3,7 +3,7 @@ C runs `ogv decide ID --file`.
 Wrong: `secret` is back, so D's landed work is undone by someone who never saw it, and nothing is said.
 Right: the decision is refused, or `secret` stays out (conflicts.md, rule 1). CONTROL=1: C had read it with `ogv conflicts`."""
 
-# Known issue: Not yet so: merged file brings back no line deleted since. [lost work, race]
+# Known issue: After reading a conflict through Python, `ogv decide --file` can silently restore a line that someone deleted in the meantime. [lost work, race]
 
 from story import *
 

@@ -3,7 +3,7 @@ in a conflict with the same id. C runs `ogv decide ID --file`.
 Wrong: E's line, which C never saw, is dropped. Right: it is refused, or E's edit stays open ("A contender that arrives after you
 looked stays open", conflicts.md). CONTROL=1: C had read it with `ogv conflicts`."""
 
-# Known issue: Not yet so: merged file drops no contender that came since. [lost work, race]
+# Known issue: After reading a conflict through Python, `ogv decide --file` can drop a competing edit that arrived since and that you never saw. [lost work, race]
 
 from story import *
 

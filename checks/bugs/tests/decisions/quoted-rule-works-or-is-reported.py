@@ -1,7 +1,7 @@
 """`.ogvrules` has `"NEWS.md"=all`, quoted as in a shell. Two authors then append to that file.
 Wrong: the rule does nothing, and nobody is told. Right: it works, or the land warns. `CONTROL=1` has no quotes."""
 
-# Known issue: Not yet so: quoted rule works or is reported. [broken promise]
+# Known issue: A rule with a quoted path in `.ogvrules`, such as `"NEWS.md"=all`, silently does nothing. [broken promise]
 
 from office import *
 

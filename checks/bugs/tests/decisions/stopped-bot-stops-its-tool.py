@@ -1,7 +1,7 @@
 """A supervisor sends SIGTERM to `ogv resolve`, whose merge tool hangs.
 Wrong: the tool runs on for good. Right: it ends with the bot. `CONTROL=1` has a tool that ends by itself."""
 
-# Known issue: Not yet so: stopped bot stops its tool. [broken promise]
+# Known issue: Stopping `ogv resolve` with SIGTERM leaves a hung merge tool running. [broken promise]
 
 from office import *
 

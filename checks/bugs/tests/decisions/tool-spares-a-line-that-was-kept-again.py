@@ -2,7 +2,7 @@
 What is left of the undo is then decided with `--tool`, by `git merge-file --union --diff3`.
 Wrong: B's line is in neither the tree nor a conflict. Right: it is in one of them. CONTROL=1 gives `--all` in place of the tool."""
 
-# Known issue: Not yet so: tool spares a line that was kept again. [lost work, race]
+# Known issue: Deciding a held undo with a union merge tool can lose a line that someone had already kept again. [lost work, race]
 
 from story import *
 

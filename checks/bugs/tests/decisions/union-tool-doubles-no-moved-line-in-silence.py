@@ -2,7 +2,7 @@
 Wrong: `p` is in the file twice, and the result does not say so (conflicts.md, rules 3 and 5).
 Right: it is there once, or the decision is refused or names it. CONTROL=1 gives `--all`."""
 
-# Known issue: Not yet so: union tool doubles no moved line in silence. [broken promise]
+# Known issue: Deciding with a union merge tool silently duplicates a moved line when the other side added a line below its old place. [broken promise]
 
 from story import *
 

@@ -5,7 +5,7 @@ Right: a node with a sound disk keeps no alarm of it. The manual gives ten minut
 CONTROL=1 does not fill the disk.
 """
 
-# Known issue: Not yet so: alarm of a full disk ends with it. [broken promise]
+# Known issue: After space is freed on a full disk, the node's alarm stays and `cluster status --check` fails for ten minutes. [broken promise]
 
 from storelab import *
 

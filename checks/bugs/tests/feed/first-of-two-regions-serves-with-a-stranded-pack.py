@@ -10,7 +10,7 @@ Right: east reads, with a warning, and then takes edits of one file.
 CONTROL=1 cuts all of west's links at once.
 """
 
-# Known issue: Not yet so: first of two regions serves with a stranded pack. [crash or hang]
+# Known issue: With two regions and `global` placement, losing the second during writes can stop the first reading and writing, even after `cluster outlive machine`. [crash or hang]
 
 from storelab import *
 

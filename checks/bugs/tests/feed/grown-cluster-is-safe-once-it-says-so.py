@@ -10,7 +10,7 @@ Right: the nodes are not ready, or the rebalance does not end, until a copy has 
 CONTROL=1 also waits until the copies' logs are as long as east's.
 """
 
-# Known issue: Not yet so: grown cluster is safe once it says so. [lost work]
+# Known issue: After adding regions, the cluster claims to outlive a region before its history is copied, so losing the original region then loses data. [lost work]
 
 from collections import ChainMap
 

@@ -9,7 +9,7 @@ Right: it has six.
 CONTROL=1 runs the command once, to its end.
 """
 
-# Known issue: Not yet so: interrupted add adds its nodes once. [broken promise]
+# Known issue: Running an interrupted `cluster add --nodes 3` again can add six nodes in total instead of three. [broken promise]
 
 from clusterlab import *
 

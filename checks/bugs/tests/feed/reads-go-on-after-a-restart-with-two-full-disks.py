@@ -10,7 +10,7 @@ Right: they work, as they did before the restart.
 CONTROL=1 leaves out the land.
 """
 
-# Known issue: Not yet so: reads go on after a restart with two full disks. [crash or hang]
+# Known issue: Restarting three nodes when two have full disks and a write is unconfirmed blocks reads, status and backups until space is freed. [crash or hang]
 
 from storelab import *
 

@@ -10,7 +10,7 @@ Right: all her edits are there, and a backup can be taken.
 CONTROL=1 begins with three machines, and does the same.
 """
 
-# Known issue: Not yet so: rebalance opens no group of one seat. [lost work]
+# Known issue: In a cluster grown from one machine, `cluster rebalance` can silently create a one-machine replica group, so losing one disk loses acknowledged edits. [lost work]
 
 from storelab import *
 

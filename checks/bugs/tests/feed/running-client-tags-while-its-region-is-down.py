@@ -6,7 +6,7 @@ Right: the client fails over for a tag as for any other write.
 CONTROL=1 kills north's node instead.
 """
 
-# Known issue: Not yet so: running client tags while its region is down. [broken promise]
+# Known issue: A running Python client's `tag` fails while its region's node is down, instead of failing over to another node. [broken promise]
 
 from storelab import *
 

@@ -6,7 +6,7 @@ Right: it becomes ready, as operating.md says of a damaged view.
 CONTROL=1 puts the same fault on the view's runs themselves, and not on their list.
 """
 
-# Known issue: Not yet so: view whose list cannot be read is rebuilt. [crash or hang]
+# Known issue: A node that cannot read its view's `table/runs` file stays `starting` instead of rebuilding the view. [crash or hang]
 
 from storelab import *
 

@@ -2,7 +2,7 @@
 Wrong: the conflict names only Bob's edit. Ada's `conflicts --mine` is empty, though keeping Git's side removes her line.
 Right: each author whose lines are contested finds a conflict under `--mine`. `CONTROL=1` leaves Bob's edit out."""
 
-# Known issue: Not yet so: each author hears of a clash with git. [broken promise]
+# Known issue: When an imported Git commit clashes with two authors' edits in one file, only one of them sees it in `conflicts --mine`. [broken promise]
 
 from single import *
 

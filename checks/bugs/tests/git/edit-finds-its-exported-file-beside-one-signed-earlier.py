@@ -2,7 +2,7 @@
 A cluster that was restored from an older backup imports all that from a bundle. Git merges the export, and edits Ada's file.
 Wrong: the import puts that edit into Bob's file. Right: it is in `legacy`. `CONTROL=1` has Bob sign just before he sends."""
 
-# Known issue: Not yet so: edit finds its exported file beside one signed earlier. [wrong answer]
+# Known issue: After a restore and bundle import, a Git edit to a since-moved file can go into another file that took its old path. [wrong answer]
 
 from single import *
 

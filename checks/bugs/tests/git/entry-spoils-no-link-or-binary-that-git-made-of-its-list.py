@@ -3,7 +3,7 @@ Wrong: both are `Landed`, with no conflict. His line is now part of the link's t
 Right: the link and the binary are Git's and his entries are held, or the import holds Git's change and the lists stay text.
 `CONTROL=1` has no `.ogvrules`, so they are plain files."""
 
-# Known issue: Not yet so: entry spoils no link or binary that git made of its list. [wrong answer]
+# Known issue: After a Git import turns a list file into a link or binary, an unsynced entry still lands and corrupts it. [wrong answer]
 
 from single import *
 

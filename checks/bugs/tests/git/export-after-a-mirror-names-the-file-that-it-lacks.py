@@ -3,7 +3,7 @@ Wrong: it exits with 0 and an empty `rejected`, and its commit still has the old
 Right: the commit has its cut's tree, or the export is refused or names the file.
 `CONTROL=1` runs no mirror, and the export is then refused."""
 
-# Known issue: Not yet so: export after a mirror names the file that it lacks. [wrong answer]
+# Known issue: After a mirror skips an update to a file that needs a filter, a plain `git export` silently keeps the outdated version too. [wrong answer]
 
 from single import *
 

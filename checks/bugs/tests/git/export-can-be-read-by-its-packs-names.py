@@ -6,7 +6,7 @@ Right: the clone has the tree, as it had with the exports of 0.3.
 CONTROL=1: `git gc` runs first, which gives the objects a pack of Git's own.
 """
 
-# Known issue: Not yet so: export can be read by its packs names. [broken promise]
+# Known issue: An exported Git repository served as plain web files cannot be cloned until `git gc` runs, because its packs are named `ogv-HASH.pack`. [broken promise]
 
 from single import *
 

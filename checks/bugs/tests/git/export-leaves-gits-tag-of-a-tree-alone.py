@@ -5,7 +5,7 @@ Right: "a name that Git has already is left alone, wherever it leads", and `v2` 
 CONTROL=1: Git's `v1` leads to a commit.
 """
 
-# Known issue: Not yet so: export leaves gits tag of a tree alone. [broken promise]
+# Known issue: `git export --tags` always fails if Git has a tag that points to a tree and shares an ogv tag's name. [broken promise]
 
 from single import *
 

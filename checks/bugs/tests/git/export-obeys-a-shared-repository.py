@@ -7,7 +7,7 @@ Right: each new object file can be read by just those who can read one that Git 
 CONTROL=1: each umask agrees with the setting.
 """
 
-# Known issue: Not yet so: export obeys a shared repository. [security]
+# Known issue: Exported packs ignore Git's `core.sharedRepository`, so they can be unreadable to intended users or readable by everyone. [security]
 
 from single import *
 

@@ -2,7 +2,7 @@
 Wrong: Git gets both, so the push of the manual's recipe fails with "matches more than one", and `main` there means the old tree.
 Right: the tag is refused, or is not exported. `CONTROL=1` calls the tag `v1`."""
 
-# Known issue: Not yet so: exported tag does not shadow the mirrors branch. [broken promise]
+# Known issue: `--tags` exports a tag with the same name as the mirror's branch, making that name ambiguous in Git and breaking the documented push. [broken promise]
 
 from desk import *
 

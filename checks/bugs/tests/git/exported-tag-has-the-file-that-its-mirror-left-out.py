@@ -3,7 +3,7 @@ A release is then tagged.
 Wrong: Git gets that tag, on a commit with the old file. Right: the tag has exactly its tree, or is not made.
 `CONTROL=1` has no such attribute."""
 
-# Known issue: Not yet so: exported tag has the file that its mirror left out. [wrong answer]
+# Known issue: A mirror run with `--tags` can tag a commit that has an outdated version of a file needing a Git filter. [wrong answer]
 
 from single import *
 

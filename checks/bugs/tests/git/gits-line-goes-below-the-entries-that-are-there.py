@@ -2,7 +2,7 @@
 That is imported. Wrong: his heading goes between her entries, so her second is now under it.
 Right: his lines come after those that are there, as the manual says. `CONTROL=1` has her entries come before his commits."""
 
-# Known issue: Not yet so: gits line goes below the entries that are there. [wrong answer]
+# Known issue: Lines appended to a list in Git can be imported between existing entries instead of after them. [wrong answer]
 
 from single import *
 

@@ -2,7 +2,7 @@
 Wrong: half of her change is in the tree, and the other half waits in a conflict. The delay is tuned until the two meet.
 Right: her change is in the tree whole or held whole. `CONTROL=1` lets each import end first."""
 
-# Known issue: Not yet so: imported delete splits no change. [broken promise, race]
+# Known issue: A Git import that deletes a file can split a concurrent change from another region, leaving half landed and half held. [broken promise, race]
 
 from clusterlab import *
 

@@ -3,7 +3,7 @@ which changes only another file. Bob lands.
 Wrong: he is held, as "someone else changed the same lines": the tree has visited the tag, and returned. Right: he lands.
 `CONTROL=1` has no tag on that branch."""
 
-# Known issue: Not yet so: imported tag holds no edit that has no rival. [broken promise]
+# Known issue: Importing a merged, tagged maintenance branch with `--tags` can cause an unrelated edit in progress to be held as conflicting. [broken promise]
 
 from single import *
 

@@ -2,7 +2,7 @@
 Wrong: both exit with 0, commits are in the log twice, and conflicts are open though nobody else has worked.
 Right: each commit comes in once, and the tree is Git's. One import may fail retryably. `CONTROL=1` runs them in turn."""
 
-# Known issue: Not yet so: imports from two machines write each commit once. [wrong answer, race]
+# Known issue: Two machines importing the same Git commits at once can both succeed, duplicating commits in the log and opening conflicts. [wrong answer, race]
 
 from single import *
 

@@ -2,7 +2,7 @@
 Wrong: that lock stays, and every later export fails until someone removes it. Right: the next one goes on.
 `CONTROL=1` does not kill it."""
 
-# Known issue: Not yet so: killed export blocks no later one. [crash or hang, race]
+# Known issue: A killed `git export` can leave `packed-refs.lock` behind, making later exports fail until someone removes it. [crash or hang, race]
 
 from single import *
 

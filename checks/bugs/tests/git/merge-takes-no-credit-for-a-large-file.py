@@ -1,7 +1,7 @@
 """Ada writes a text of 5 MB. Two branches give it different names, and Mo's merge keeps both files.
 Wrong: `blame` gives Mo all lines of one, which `git blame` gives Ada. Right: the two agree. `CONTROL=1` makes the text 3 MB."""
 
-# Known issue: Not yet so: merge takes no credit for a large file. [wrong answer]
+# Known issue: When a Git merge keeps a 5 MB text file under two names, `blame` credits one copy to the merger instead of its author. [wrong answer]
 
 from collections import Counter
 

@@ -3,7 +3,7 @@ The mirror is never 500 operations behind.
 Wrong: a change that shares a pack with an imported commit is in a commit of the exporter's, which names neither its author nor
 its message. Right: the commit that adds a file names its author. `CONTROL=1` lets each import end first."""
 
-# Known issue: Not yet so: mirror credits a change that lands during an import. [wrong answer, race]
+# Known issue: A change that lands during a Git import can be mirrored under the exporter's name, without its author or message. [wrong answer, race]
 
 from concurrent.futures import ThreadPoolExecutor
 

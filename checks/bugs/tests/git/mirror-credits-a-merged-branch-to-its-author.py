@@ -2,7 +2,7 @@
 Wrong: `git blame` gives all his lines to the queue's key, and no commit names him. Right: it agrees with `ogv blame`.
 `CONTROL=1` has Bob submit the branch himself."""
 
-# Known issue: Not yet so: mirror credits a merged branch to its author. [wrong answer]
+# Known issue: A Git mirror credits a branch merged by the queue to the queue's key instead of its author. [wrong answer]
 
 from desk import *
 

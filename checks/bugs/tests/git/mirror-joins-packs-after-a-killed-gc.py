@@ -6,7 +6,7 @@ Right: it joins them, as the manual says, so that a few dozen at most are left.
 CONTROL=1: the gc runs to its end.
 """
 
-# Known issue: Not yet so: mirror joins packs after a killed gc. [broken promise]
+# Known issue: A stale `gc.pid` left by a killed `git gc` stops the mirror joining packs, so they pile up without limit. [broken promise]
 
 from single import *
 

@@ -7,7 +7,7 @@ Right: it joins them, as the manual says, so that a few dozen at most are left.
 CONTROL=1: `git gc` runs instead.
 """
 
-# Known issue: Not yet so: mirror joins packs beside git maintenance. [broken promise]
+# Known issue: Once `git maintenance` writes a multi-pack-index, the mirror stops joining packs and gets steadily slower. [broken promise]
 
 from single import *
 

@@ -2,7 +2,7 @@
 Wrong: `git blame` gives all their lines to the exporter, and their messages are nowhere in Git.
 Right: each line has its author there too. `CONTROL=1` lands 400."""
 
-# Known issue: Not yet so: mirror keeps line authors after a restart. [wrong answer]
+# Known issue: A mirror restarted 600 edits behind credits them all to the exporter in Git and omits their messages. [wrong answer]
 
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor

@@ -2,7 +2,7 @@
 Wrong: if one run imports both, her file stays alone in `src`, with no conflict and no word.
 Right: it follows, waits in a conflict, or is listed under `not_followed`. `CONTROL=1` imports after each commit."""
 
-# Known issue: Not yet so: new file follows a directory that git moves and rewrites. [wrong answer]
+# Known issue: If one Git import moves a directory and then deletes half its files, a file added in ogv is silently left behind. [wrong answer]
 
 from single import *
 

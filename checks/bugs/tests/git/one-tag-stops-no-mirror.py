@@ -7,7 +7,7 @@ Right: a name that Git cannot have is listed under `not_tagged`, or is refused b
 CONTROL=1: the name has 200 bytes.
 """
 
-# Known issue: Not yet so: one tag stops no mirror. [crash or hang]
+# Known issue: A tag whose name is too long for Git, such as 300 bytes, permanently breaks mirroring with `--tags`. [crash or hang]
 
 from single import *
 

@@ -4,7 +4,7 @@ Wrong: the edit is taken, as main has the file in `docs`, and the release has it
 Right: no tag has a line of that key outside `docs`.
 With CONTROL=1 main does not move the file."""
 
-# Known issue: Not yet so: key for paths keeps to them on a release line. [security]
+# Known issue: A path-limited key can edit a release line's file outside its paths if main has moved that file into them. [security]
 
 from clusterlab import *
 

@@ -3,7 +3,7 @@ and a note that `docs/new` has moved to `src`. The admin tags the line.
 Wrong: the work is taken, and the release has the key's file at `src/run.py`. Right: it has nothing of that key outside `docs`.
 With CONTROL=1 the note leads to `docs/other`."""
 
-# Known issue: Not yet so: key for paths leads no note out of them. [security]
+# Known issue: A path-limited key can put a file outside its paths on a release line by posting a hand-built directory move note. [security]
 
 from guards import *
 

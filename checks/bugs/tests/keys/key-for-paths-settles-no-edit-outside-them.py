@@ -4,7 +4,7 @@ Wrong: that takes her edit of `src/auth` off the branch, with no conflict, and m
 Right: the key's work is refused, or changes nothing in `src`, or blocks the merge.
 With CONTROL=1 the edit settles nothing."""
 
-# Known issue: Not yet so: key for paths settles no edit outside them. [security]
+# Known issue: A path-limited key can post hand-built branch work that silently removes someone else's edit outside its paths. [security]
 
 from guards import *
 

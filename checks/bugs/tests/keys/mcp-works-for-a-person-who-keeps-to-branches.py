@@ -2,7 +2,7 @@
 Wrong: every tool fails, even `read`, as "the new key would have more rights". Right: her agent lands on the branch.
 With CONTROL=1 her key is limited to a path instead."""
 
-# Known issue: Not yet so: mcp works for a person who keeps to branches. [broken promise]
+# Known issue: If your key is only for branches, every tool of `ogv mcp --branch` started without `--key` fails, even `read`. [broken promise]
 
 from clusterlab import *
 from desk import Mcp

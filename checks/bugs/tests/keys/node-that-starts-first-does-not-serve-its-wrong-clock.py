@@ -9,7 +9,7 @@ Right: none of that happens.
 CONTROL=1 starts east last.
 """
 
-# Known issue: Not yet so: node that starts first does not serve its wrong clock. [security]
+# Known issue: A node that starts first with a wrong clock can use it for 20 seconds, accepting expired keys and recording wrong times. [security]
 
 from storelab import *
 

@@ -10,7 +10,7 @@ Right: she is always refused.
 CONTROL=1 has only one of east's machines lose its disk.
 """
 
-# Known issue: Not yet so: revoked key stays out while a region copies back. [security]
+# Known issue: A revoked key can regain access while a destroyed region's replacement nodes copy their history back. [security]
 
 from storelab import *
 

@@ -4,7 +4,7 @@ Wrong: the queue exits with "the key has expired", so no failure is recorded and
 Right: it goes on under the new grant, blames the first branch and merges the second.
 With CONTROL=1 the first grant lasts for an hour."""
 
-# Known issue: Not yet so: running queue follows a renewal. [crash or hang]
+# Known issue: A running queue can exit with "the key has expired" even though its key was renewed in time. [crash or hang]
 
 from clusterlab import *
 

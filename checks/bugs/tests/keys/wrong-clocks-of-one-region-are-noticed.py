@@ -9,7 +9,7 @@ Right: west goes by the six others, and raises alarms.
 CONTROL=1 has only one of west's clocks wrong.
 """
 
-# Known issue: Not yet so: wrong clocks of one region are noticed. [security]
+# Known issue: If all of one region's clocks are wrong together, no alarm is raised, and it can accept expired keys and record wrong times. [security]
 
 from storelab import *
 

@@ -6,7 +6,7 @@ caches the same begins at about 62,000.
 Right: the cost of a held edit stays within eight times what it was.
 CONTROL=1 gives the node 4 GiB of caches."""
 
-# Known issue: Not yet so: crowded file keeps its pace. [crash or hang]
+# Known issue: Beyond about 17,000 open conflicts in one file, with 256 MiB of caches, held edits become sharply slower. [crash or hang]
 
 from stress import *
 

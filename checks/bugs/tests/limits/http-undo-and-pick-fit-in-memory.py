@@ -6,7 +6,7 @@ its budget. The pick aborts it for lack of memory. The undo only takes it past i
 Right: the node stays up, and answers or refuses.
 CONTROL=1 has 700 files."""
 
-# Known issue: Not yet so: http undo and pick fit in memory. [crash or hang]
+# Known issue: An HTTP undo or pick of a very wide change bypasses the memory budget; the pick can crash the node, even with a read-only key. [crash or hang]
 
 from stress import *
 

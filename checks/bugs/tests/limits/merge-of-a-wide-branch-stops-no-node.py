@@ -5,7 +5,7 @@ memory. The client sends the merge to the next node, which aborts too, so that t
 Right: every node stays up, whether the merge lands or is refused.
 CONTROL=1 lands the same edits straight on main, as one change."""
 
-# Known issue: Not yet so: merge of a wide branch stops no node. [crash or hang]
+# Known issue: Submitting a branch that edits thousands of large files can exhaust memory on one node after another, taking the cluster down. [crash or hang]
 
 from stress import *
 

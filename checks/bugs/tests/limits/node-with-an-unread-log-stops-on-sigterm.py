@@ -7,7 +7,7 @@ Right: it ends within a few seconds.
 CONTROL=1: it logs only enough to fill the pipe, and not its queue.
 """
 
-# Known issue: Not yet so: node with an unread log stops on sigterm. [crash or hang]
+# Known issue: A node whose output and errors share a stalled pipe does not stop on SIGTERM or SIGINT once its log queue fills. [crash or hang]
 
 import fcntl
 

@@ -2,7 +2,7 @@
 all is kept. Ids choose which conflict lists which edit, so it is played in twelve files.
 Wrong: a file has `b2` or `b4`, which B had replaced. Right: 1 a c 5. CONTROL=1: they are not dropped first."""
 
-# Known issue: Not yet so: chain that is held again puts in no replaced line. [wrong answer]
+# Known issue: Dropping a series of held edits, undoing the drops and keeping all can bring back lines that their author had replaced. [wrong answer]
 
 from story import *
 

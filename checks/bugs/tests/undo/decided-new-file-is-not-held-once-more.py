@@ -2,7 +2,7 @@
 Wrong: a second `new` waits in a `path_taken` conflict with the first, though C's two operations had cancelled out.
 Right: D's decision stands, and no conflict is open. CONTROL=1: C is not undone."""
 
-# Known issue: Not yet so: decided new file is not held once more. [wrong answer]
+# Known issue: `undo --author` on someone who kept a new file and undid that opens a needless `path_taken` conflict if another person has since kept it. [wrong answer]
 
 from story import *
 

@@ -3,7 +3,7 @@ undo is held, and is then kept. B's line, held again, is dropped. E's stale edit
 Wrong: the restored file has B's line, which was undone and dropped, and lacks line 2. Right: 1 2 3 4 5 6 eve 8.
 CONTROL=1: D does not move the file, so the undo lands."""
 
-# Known issue: Not yet so: dropped line stays out after a held undo is kept. [wrong answer, race]
+# Known issue: After a held undo is kept, restoring a deleted file by keeping another edit can revive a dropped line and lose an original one. [wrong answer, race]
 
 from story import *
 

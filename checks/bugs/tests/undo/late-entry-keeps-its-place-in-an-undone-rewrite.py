@@ -1,7 +1,7 @@
 """A rewrites four lines of a changelog, line for line. B reads that, and adds an entry under `ADDED`. A is undone before it lands.
 Wrong: the entry is at the end of `Fixed`. Right: it is under `Added`. CONTROL=1: it lands before the undo."""
 
-# Known issue: Not yet so: late entry keeps its place in an undone rewrite. [wrong answer]
+# Known issue: A list entry can land in the wrong section if the rewrite it was based on is undone first. [wrong answer]
 
 from story import *
 

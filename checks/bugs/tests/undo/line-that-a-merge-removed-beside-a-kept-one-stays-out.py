@@ -2,7 +2,7 @@
 Wrong: `secret` comes back, and nothing is said. Right: only B's line goes, as an undo "spares everyone else's later work".
 CONTROL=1: another line stands between theirs and `secret`."""
 
-# Known issue: Not yet so: line that a merge removed beside a kept one stays out. [wrong answer]
+# Known issue: Undoing one side of a manually merged conflict silently restores an adjacent line that the person merging had removed. [wrong answer]
 
 from story import *
 

@@ -3,7 +3,7 @@ Wrong: that import is in the file twice, and nothing is said.
 Right: it is there once, as lines return "unless someone has typed the same text there" (conflicts.md), or the result names it.
 CONTROL=1: B types all three back."""
 
-# Known issue: Not yet so: line that was typed back alone is not doubled. [wrong answer]
+# Known issue: Undoing a deletion of several lines silently duplicates one of them if someone had already typed just that one back. [wrong answer]
 
 from story import *
 

@@ -2,7 +2,7 @@
 Wrong: B's edit is in the tree, and is also still held in an open conflict. Right: no conflict is left.
 `CONTROL=1` leaves out the drop and its undo."""
 
-# Known issue: Not yet so: redone keep leaves its edit in no conflict. [wrong answer]
+# Known issue: Redoing an undone keep, after a drop was also undone, leaves the edit both in the tree and held in an open conflict. [wrong answer]
 
 from story import *
 

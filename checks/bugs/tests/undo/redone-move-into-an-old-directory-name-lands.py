@@ -2,7 +2,7 @@
 Wrong: the redo is held behind Ada's old move, though nobody has done anything since, and the file is at neither path.
 Right: it is at `src/s` again. `CONTROL=1` lets Ada move her file alone, and not its directory."""
 
-# Known issue: Not yet so: redone move into an old directory name lands. [wrong answer]
+# Known issue: Redoing a file's move into a moved directory's old name is wrongly held, leaving the file at neither path. [wrong answer]
 
 from clusterlab import *
 

@@ -3,7 +3,7 @@ Wrong: each run is refused for `src/f` and undoes nothing, yet opens one more co
 that is still in the tree. Right: a refused undo leaves no conflict.
 With CONTROL=1 the bot has decided nothing, as Ada keeps Bob's change."""
 
-# Known issue: Not yet so: refused undo opens no conflict. [wrong answer]
+# Known issue: An `undo --author` refused for a protected path still opens a conflict each time if that author had kept a held change. [wrong answer]
 
 from clusterlab import *
 

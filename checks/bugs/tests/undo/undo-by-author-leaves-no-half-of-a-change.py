@@ -2,7 +2,7 @@
 Wrong: it succeeds, and the rename is out of one file and in the other. `undo OP` refuses just that, and concepts.md
 promises "whole or not at all". Right: both files have the rename, or neither. CONTROL=1: B changes another line."""
 
-# Known issue: Not yet so: undo by author leaves no half of a change. [broken promise]
+# Known issue: `undo --author` takes back only part of a multi-file change if someone has since rewritten one of its lines. [broken promise]
 
 from story import *
 

@@ -2,7 +2,7 @@
 Wrong: `4` stays out, though only B had removed it. The result says that it may. Right: it returns (conflicts.md, "Deleted lines").
 CONTROL=1: the files are not joined."""
 
-# Known issue: Not yet so: undo of a joined files kept edit restores its removal. [wrong answer]
+# Known issue: Undoing an edit that was kept after its file was joined to another may not restore a line that it removed. [wrong answer]
 
 from story import *
 

@@ -3,7 +3,7 @@ Wrong: both files stay in `lib`, while all else is back in `src`. There is no co
 Right: each is in `src`, in a conflict, or listed as left (conflicts.md: the undo "leaves a note that leads back").
 CONTROL=1: B adds nothing, and D's file follows."""
 
-# Known issue: Not yet so: undo of a move leaves no file behind unnoticed. [wrong answer]
+# Known issue: Undoing a directory move silently leaves behind files added since, and late files from unsynced copies then stay there too. [wrong answer]
 
 from story import *
 

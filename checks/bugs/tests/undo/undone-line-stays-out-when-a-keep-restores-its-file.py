@@ -2,7 +2,7 @@
 Wrong: the file is back with `bad`, which the other file lacks. So half of an undone change is in the tree, and the keep says nothing.
 Right: `bad` is in both files or in neither. CONTROL=1: an undo of the delete restores the file, and D's side is kept after that."""
 
-# Known issue: Not yet so: undone line stays out when a keep restores its file. [wrong answer]
+# Known issue: Restoring a deleted file by keeping a held edit or move silently brings back lines that were undone after its deletion. [wrong answer]
 
 from story import *
 

@@ -2,7 +2,7 @@
 Wrong: line 2 stays out, and the refusal says that B has also removed it, which nobody but A has. Right: it is back.
 `CONTROL=1` leaves out the keep and its undo."""
 
-# Known issue: Not yet so: undone removal returns after a keep was undone. [wrong answer]
+# Known issue: After a conflict is decided, reopened by undo and kept whole, undoing one side's line removal is refused, wrongly blaming the other side. [wrong answer]
 
 from story import *
 

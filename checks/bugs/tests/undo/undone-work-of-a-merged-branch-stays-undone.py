@@ -3,7 +3,7 @@ That work is undone, and then A's edit.
 Wrong: the undone line is back. Right: it stays out, as an undo "records what it took back".
 `CONTROL=1`: the branch has only that work."""
 
-# Known issue: Not yet so: undone work of a merged branch stays undone. [wrong answer]
+# Known issue: A line from a merged branch's undone work can come back when someone else's removal of it is also undone. [wrong answer]
 
 from story import *
 

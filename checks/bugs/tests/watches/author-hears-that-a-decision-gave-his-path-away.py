@@ -7,7 +7,7 @@ Right: an author is told when a decision takes lines of theirs out of the tree.
 CONTROL=1: Ann's held edit is a rewrite of the same file, which was there already.
 """
 
-# Known issue: Not yet so: author hears that a decision gave his path away. [broken promise]
+# Known issue: Authors are not notified when a decision deletes their file to give its path to someone else's new file. [broken promise]
 
 from desk import *
 

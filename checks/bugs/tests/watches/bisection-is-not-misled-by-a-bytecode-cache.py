@@ -3,7 +3,7 @@ Python trusts its cache while a file has the same path, size and second, and `bi
 Wrong: it blames another change, or says that the test does not fail. Right: it names change 9, five times of five.
 `CONTROL=1` leaves the cache in the copy."""
 
-# Known issue: Not yet so: bisection is not misled by a bytecode cache. [wrong answer]
+# Known issue: `bisect` can give a wrong answer when Python's bytecode cache is outside the copy, because it writes different versions within one second. [wrong answer]
 
 from desk import *
 

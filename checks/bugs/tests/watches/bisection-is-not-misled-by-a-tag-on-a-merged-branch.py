@@ -3,7 +3,7 @@ All is imported with `--tags`, and bisected from v2. Every commit of main before
 Wrong: the bisection tests the tree's visit to v1.1, which lacks the feature, and blames that visit. Bea's commit is not named.
 Right: it names Bea's commit. `CONTROL=1` leaves the tag v1.1 out."""
 
-# Known issue: Not yet so: bisection is not misled by a tag on a merged branch. [wrong answer]
+# Known issue: In history imported with `--tags`, `bisect` can blame a merged maintenance branch's tag instead of the faulty commit. [wrong answer]
 
 from single import *
 

@@ -1,7 +1,7 @@
 """Git merges a branch of 40 commits, of which the 17th breaks a test. That is imported, and bisected.
 Wrong: it names all 40. Right: it names that one, as `git bisect` does. `CONTROL=1` merges before main has moved."""
 
-# Known issue: Not yet so: bisection names one commit of a merged branch. [broken promise]
+# Known issue: `bisect` can name every commit of a merged Git branch instead of the one that broke the test. [broken promise]
 
 from single import *
 

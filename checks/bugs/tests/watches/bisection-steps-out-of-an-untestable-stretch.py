@@ -2,7 +2,7 @@
 Wrong: `bisect` runs the test on each of those 40 in turn, 48 times in all, where `git bisect run` needs 8.
 Right: it finds number 90 in at most 25 runs. `CONTROL=1` lets every change build."""
 
-# Known issue: Not yet so: bisection steps out of an untestable stretch. [broken promise]
+# Known issue: `bisect` tries every change in an untestable stretch one by one, needing far more runs than `git bisect`. [broken promise]
 
 from desk import *
 

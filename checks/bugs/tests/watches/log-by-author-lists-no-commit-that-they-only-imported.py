@@ -2,7 +2,7 @@
 Wrong: the log lists Gil's commit, whose `author` is Gil, and the undo does not take it back.
 Right: the undo takes back just what that log lists. `CONTROL=1` has the admin import it."""
 
-# Known issue: Not yet so: log by author lists no commit that they only imported. [wrong answer]
+# Known issue: `log --author` lists Git commits that the person only imported, which `undo --author` does not take back. [wrong answer]
 
 from single import *
 

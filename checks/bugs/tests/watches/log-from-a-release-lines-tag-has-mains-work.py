@@ -2,7 +2,7 @@
 Wrong: `log --from v1.0.1 --to v1.1` lacks the first feature, which v1.0.1 does not have, as `diff` shows.
 Right: it lists both, or it is refused. `CONTROL=1` starts from v1.0."""
 
-# Known issue: Not yet so: log from a release lines tag has mains work. [wrong answer]
+# Known issue: `log --from` a release line's tag omits main's changes made between the start of that line and the tag. [wrong answer]
 
 from desk import *
 

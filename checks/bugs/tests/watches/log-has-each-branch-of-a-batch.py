@@ -2,7 +2,7 @@
 Wrong: `log` has only "Merge 2 branches", and `log --grep` finds neither by its title. Right: it finds each.
 `CONTROL=1` lets the queue merge them one at a time."""
 
-# Known issue: Not yet so: log has each branch of a batch. [broken promise]
+# Known issue: Branches that the queue merges in one batch share one log entry, and `log --grep` cannot find them by title. [broken promise]
 
 from desk import *
 

@@ -2,7 +2,7 @@
 Wrong: the log of the directory lists it as three changes with three ids, that of the first file as two, and that of the last
 file says that it changed only that file. Right: each lists it once, with the same paths. CONTROL=1: the files are small."""
 
-# Known issue: Not yet so: log of a path lists a large change once. [wrong answer]
+# Known issue: A path's log can list one large change as several with different ids, or show only some of its files. [wrong answer]
 
 from story import *
 

@@ -7,7 +7,7 @@ Right: the pages together are the log, with each operation once.
 CONTROL=1: the import has 8 KB, and so no parts.
 """
 
-# Known issue: Not yet so: log pages get past a large change. [wrong answer]
+# Known issue: Paging through `/v1/log` can loop forever at a large change saved in parts, never reaching older history. [wrong answer]
 
 from desk import *
 

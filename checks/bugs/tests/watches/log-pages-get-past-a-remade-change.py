@@ -7,7 +7,7 @@ Right: the pages together are the log, with each operation once.
 CONTROL=1: Bob changes her file only before, so it lands at the second attempt.
 """
 
-# Known issue: Not yet so: log pages get past a remade change. [wrong answer]
+# Known issue: Paging through `/v1/log` can loop forever at a wide change that `remake` landed on its third attempt, never reaching older history. [wrong answer]
 
 from desk import *
 

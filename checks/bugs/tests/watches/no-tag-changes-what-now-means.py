@@ -2,7 +2,7 @@
 Wrong: for everyone and for good, `--at now` is the old tree, so `ogv tag v2 --at now` names that too.
 Right: `--at now` is the newest, if need be because the tag was refused. `CONTROL=1` calls the tag `mine`."""
 
-# Known issue: Not yet so: no tag changes what now means. [wrong answer]
+# Known issue: Creating a tag named `now` makes `--at now` mean that old tree, permanently and for everyone. [wrong answer]
 
 from desk import *
 

@@ -2,7 +2,7 @@
 Wrong: both are told that it worked, and nothing can ever be read at `v1`.
 Right: one is refused, and the other's tag can be read. `CONTROL=1` runs them in turn."""
 
-# Known issue: Not yet so: one of two regions tags wins. [broken promise, race]
+# Known issue: Creating the same tag for different cuts in two regions at once succeeds in both, but leaves the tag permanently unreadable. [broken promise, race]
 
 from clusterlab import *
 

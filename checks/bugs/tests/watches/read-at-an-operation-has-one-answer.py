@@ -3,7 +3,7 @@ tree at her operation. A moment later it does so again.
 Wrong: the second list has Bob's file, and the first did not. Right: one operation names one tree.
 `CONTROL=1` lets Bob's file arrive before she lands."""
 
-# Known issue: Not yet so: read at an operation has one answer. [wrong answer]
+# Known issue: With `regional` placement, two reads at the same operation can give different trees as another region's concurrent change arrives. [wrong answer]
 
 from clusterlab import *
 

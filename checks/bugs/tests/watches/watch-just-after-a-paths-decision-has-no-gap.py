@@ -7,7 +7,7 @@ Right: going on from a token leaves no gap, and an edit "that was held and relea
 CONTROL=1: the poll comes a second after the decision.
 """
 
-# Known issue: Not yet so: watch just after a paths decision has no gap. [broken promise, race]
+# Known issue: Polling `/v1/watch` just after a path conflict is decided can permanently miss the notices that your new file was held and dropped. [broken promise, race]
 
 from desk import *
 

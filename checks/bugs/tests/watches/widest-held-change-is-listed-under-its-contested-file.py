@@ -2,7 +2,7 @@
 Wrong: the list of conflicts names another file as the contested one, and gives it no text. Right: it names A's file.
 CONTROL=1: the change has 200 files."""
 
-# Known issue: Not yet so: widest held change is listed under its contested file. [wrong answer]
+# Known issue: For a held change to 12,000 files, the conflict list names the wrong file as contested and shows no text. [wrong answer]
 
 from story import *
 

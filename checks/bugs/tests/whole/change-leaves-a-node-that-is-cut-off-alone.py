@@ -9,7 +9,7 @@ Right: all land, as the client fails over by itself.
 CONTROL=1 kills west-1 instead.
 """
 
-# Known issue: Not yet so: change leaves a node that is cut off alone. [crash or hang]
+# Known issue: With `regional` placement, multi-file changes sent to a node cut off from the others keep failing instead of going to another node. [crash or hang]
 
 from concurrent.futures import ThreadPoolExecutor
 

@@ -10,7 +10,7 @@ Right: all land within 25 s, by the other two seats.
 CONTROL=1 kills east-1 instead.
 """
 
-# Known issue: Not yet so: changes land while one home seat is cut off or starting. [crash or hang]
+# Known issue: With `regional` placement, some keys cannot land multi-file changes through another region while one home-region node is cut off or copying history. [crash or hang]
 
 from concurrent.futures import ThreadPoolExecutor
 

@@ -9,7 +9,7 @@ Right: Bob's line stays in the tree. Ada's change is made again on top of it, or
 CONTROL=1 has the same stall and the same edit of Bob's, but Ada's change is not stale before the stall.
 """
 
-# Known issue: Not yet so: delayed remade change displaces nothing. [broken promise]
+# Known issue: A remade change delayed on the network can permanently displace someone else's edit that landed seconds earlier. [broken promise]
 
 from wires import *
 

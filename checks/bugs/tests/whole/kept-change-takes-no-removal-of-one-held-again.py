@@ -3,7 +3,7 @@ undone, and Y is kept. Wrong: X's removal is in `f`, while its line in `g` is st
 Right: the keep is refused ("A held change is built on another held change", conflicts.md), or X is in both files or neither.
 CONTROL=1: X is not dropped and held again."""
 
-# Known issue: Not yet so: kept change takes no removal of one held again. [broken promise]
+# Known issue: Keeping a change built on another that was dropped and then held again can apply only part of that earlier change. [broken promise]
 
 from story import *
 

@@ -10,7 +10,7 @@ Right: Bob's line stays in the tree and Ada's edit is held, or her edit lands wi
 CONTROL=1 has Ada post only after Bob's edit has landed.
 """
 
-# Known issue: Not yet so: large edit behind uploads displaces nothing. [broken promise]
+# Known issue: A large edit queued behind other uploads can permanently displace someone else's edit that landed seconds earlier. [broken promise]
 
 from clusterlab import *
 

@@ -9,7 +9,7 @@ Right: Bob's line stays and the change is held, or the two land within about two
 CONTROL=1 has a tenth of the files, so that the trial is short. Without it, this takes several GiB of memory.
 """
 
-# Known issue: Not yet so: long trial of a wide change displaces nothing. [broken promise]
+# Known issue: A change to 500,000 files can permanently displace someone else's edit that landed while it was being checked. [broken promise]
 
 from storelab import *
 

@@ -10,7 +10,7 @@ Right: within 20 s Ada has an outcome, `latest` is complete, and a backup and a 
 CONTROL=1 freezes west at the moment of Bob's edit, so that it is silent.
 """
 
-# Known issue: Not yet so: one stalled disk leaves no change in doubt. [crash or hang]
+# Known issue: One node's stalled disk can leave a wide conditional change unconfirmed, blocking tags, backups and overlapping changes until the disk recovers. [crash or hang]
 
 from storelab import *
 

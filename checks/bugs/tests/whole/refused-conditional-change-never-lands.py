@@ -9,7 +9,7 @@ Right: it never lands. Or else Ada is not told "not saved" while a copy may stil
 CONTROL=1 leaves out the freeze.
 """
 
-# Known issue: Not yet so: refused conditional change never lands. [wrong answer]
+# Known issue: An `if_unchanged` change reported as not saved can still land later if a frozen node wakes and the condition holds again. [wrong answer]
 
 from storelab import *
 

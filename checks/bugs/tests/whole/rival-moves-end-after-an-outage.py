@@ -8,7 +8,7 @@ Right: one lands and the others are held, within seconds.
 CONTROL=1: the same outage, but the programs have a long timeout, and so do not send again.
 """
 
-# Known issue: Not yet so: rival moves end after an outage. [crash or hang]
+# Known issue: Competing moves of a large directory, resent during an outage, can keep the recovered nodes too busy to finish any of them. [crash or hang]
 
 from clusterlab import *
 

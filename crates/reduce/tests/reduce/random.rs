@@ -30,7 +30,9 @@ pub fn for_worlds(usual: u64, check: impl Fn(u64) + Sync) {
     std::thread::scope(|scope| {
         for first in 0..threads {
             let (all, check, failed) = (&all, &check, &failed);
-            scope.spawn(move || {
+            // An exported history is named for its thread.
+            let thread = std::thread::Builder::new().name(std::thread::current().name().unwrap().into());
+            let spawned = thread.spawn_scoped(scope, move || {
                 for &seed in all.iter().skip(first).step_by(threads) {
                     if catch_unwind(AssertUnwindSafe(|| check(seed))).is_err() {
                         let length = catch_unwind(|| World::new(seed).log.len()).unwrap_or(usize::MAX);
@@ -38,6 +40,7 @@ pub fn for_worlds(usual: u64, check: impl Fn(u64) + Sync) {
                     }
                 }
             });
+            spawned.unwrap();
         }
     });
     let mut failed = failed.into_inner().unwrap();
@@ -77,7 +80,9 @@ fn every_order_repeat_and_restart_equals_the_definition() {
             }
             assert_eq!(views(&repository, &world), expected, "seed {seed}");
         }
-        crate::export::export(&world.log, in_order(&world).sums().unwrap());
+        if seed < WIDE {
+            crate::export::export(&world.log, in_order(&world).sums().unwrap());
+        }
     });
 }
 

@@ -1,0 +1,34 @@
+"""Input: one node. `ogv protect src --off` is saved, but its answer is lost. The admin sees that the rule is gone, and
+does not repeat it. Later `src` is protected again, and `--off` is to end that.
+Wrong: it sends the old operation and exits with 0. The rule stays.
+Right: the rule ends, or the command fails.
+CONTROL=1: the first answer arrives.
+"""
+
+# Known issue: After an `ogv protect --off` whose answer was lost, the next one for that path succeeds and leaves a newer rule in force. Run it again. [wrong answer]
+
+from wires import *
+
+admin = up()
+admin.land(ogv.create("src/f", "old\n"), message="start")
+
+
+def unanswered(*command):
+    """Runs a command whose operation is saved, and whose answer is lost."""
+    if CONTROL:
+        return cli(*command)
+    relay, before = Relay(), admin.latest()
+    relay.between_steps(admin, relay.answers.clear)
+    shutil.rmtree(ROOT / "home/nodes", ignore_errors=True)
+    status, answer = run(*command, "--timeout", "8", "--url", relay.url)
+    if status != 75 or admin.latest() == before:
+        unset(f"{command} gave {answer}")
+
+
+cli("protect", "src")
+unanswered("protect", "src", "--off")
+cli("protect")["rules"] and unset("the first rule did not end")
+cli("protect", "src")
+status, answer = run("protect", "src", "--off")
+rules = cli("protect")["rules"]
+verdict(status != 0 or not rules, "--off gave", status, "and the rules are", rules)

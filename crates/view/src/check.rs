@@ -110,6 +110,12 @@ impl View {
         Ok(checkings)
     }
 
+    /// The operations, other than itself, that an operation names as the creators of files which the view does not know.
+    pub fn unknown_creators(&self, signed: &Signed) -> BTreeSet<OpId> {
+        let files = signed.op.edits().iter().map(|edit| edit.file(EditId { op: signed.id, index: 0 }));
+        files.filter(|it| it.0.op != signed.id && self.files.find(*it).is_none()).map(|it| it.0.op).collect()
+    }
+
     /// Compares edits of a file of this view's shards with that file as it is now.
     pub fn check(&self, checking: &Checking, effort: Effort) -> Result<Option<Checked>> {
         let Some(ix) = self.files.find(checking.file) else {

@@ -79,7 +79,12 @@ impl WorkingCopy {
         how.if_unchanged.map_or(Ok(()), |_| client.require_main("a change with a condition"))?;
         // On a branch, each file fits or is stuck alone in any case.
         let how = &Land { each_file: how.each_file && client.branch_name().is_none(), ..*how };
-        let mut landing = self.land_recalling(client, how, None, progress).await?;
+        let before = self.switches(client).then(|| self.state.clone());
+        let landing = self.land_recalling(client, how, None, progress).await;
+        if let Some(before) = before.filter(|_| !landing.as_ref().is_ok_and(|it| !it.is_refused)) {
+            self.undo_join(before)?;
+        }
+        let mut landing = landing?;
         if landing.is_to_part {
             let parted = self.land_recalling(client, how, Some(Recall::Changes), progress).await?;
             if parted.landed.is_some() {

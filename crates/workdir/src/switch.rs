@@ -7,6 +7,7 @@ use ogv_core::{FileId, Result, fail};
 
 use crate::index::Updates;
 use crate::stage::{Candidate, Verdict};
+use crate::state::State;
 use crate::{SyncTo, WorkingCopy};
 
 /// How many paths a refusal names.
@@ -135,6 +136,20 @@ impl WorkingCopy {
             }
         }
         Ok(())
+    }
+
+    /// After a land has failed, takes [`WorkingCopy::join`] back, unless some of the land is saved or is kept to be sent.
+    pub(crate) fn undo_join(&mut self, before: State) -> Result<()> {
+        if self.state.branching.name == before.branching.name
+            || self.state.previous.map(|it| it.op) != before.previous.map(|it| it.op)
+            || self.unconfirmed()?.is_some()
+        {
+            return Ok(());
+        }
+        let mut state = self.state.clone();
+        (state.branching.name, state.missed, state.dropped) =
+            (before.branching.name, before.missed, before.dropped);
+        self.commit(&Updates::new(), state)
     }
 
     /// Opens the client's branch if need be, and puts the copy on it with its files as they are.

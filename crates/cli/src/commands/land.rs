@@ -84,8 +84,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let Landing { resent, landed, apart, changes, skipped, missed, is_refused, withdrawn, .. } =
         copy.land(&client, &how, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &skipped);
-    if let Some(name) = copy.branch().filter(|name| was_on.as_deref() != Some(name) && !cx.json) {
-        hint(format!("this copy is on the branch {name} now; `ogv switch main` leaves the work there"));
+    if copy.branch() != was_on.as_deref() && !cx.json {
+        hint(match copy.branch() {
+            Some(name) => {
+                format!("this copy is on the branch {name} now; `ogv switch main` leaves the work there")
+            }
+            None => "this copy is on main now".into(),
+        });
     }
     if is_refused && missed.is_empty() {
         fail!(Invalid, "nothing has landed, as another change was landing at the same moment"; "run `ogv sync`, test, and land again");

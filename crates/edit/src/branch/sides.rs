@@ -222,6 +222,12 @@ impl Draft {
         self.replace(now, replacements, &[])
     }
 
+    /// Deletes a file whose path another takes, and names its lines.
+    pub fn evict(&mut self, view: &FileView) -> Result<()> {
+        self.account_for(view, None, &[]);
+        self.delete(view)
+    }
+
     /// Names the lines that go although the change did not know of them.
     fn account_for(&mut self, now: &FileView, base: Option<&FileView>, merged: &[Line]) {
         let known = FxHashSet::from_iter(ids(&lines(base)).chain(ids(merged)));

@@ -38,6 +38,11 @@ impl Draft {
             .is_none_or(|file| file.replacements(view).is_some() && file.has_seen(view))
     }
 
+    /// Whether it does nothing to a file but give edits up, which needs no view of that.
+    pub fn only_settles(&self, file: FileId) -> bool {
+        self.changed.get(&file).is_some_and(|it| it.is_idle() && !it.settled_work().is_empty())
+    }
+
     /// Gives up some edits on a branch. Whatever else the draft does to their file takes their place.
     pub fn settle_work(&mut self, file: FileId, edits: impl IntoIterator<Item = EditId>) {
         let (settles, (hunks, keeps, terms)) = (Vec::from_iter(edits), Default::default());
@@ -152,6 +157,10 @@ impl FileDraft {
         })
     }
 
+    fn is_idle(&self) -> bool {
+        self.rename().is_none() && self.edits.iter().all(|edit| edit.hunks().is_empty())
+    }
+
     /// Whether the view has the name that it changes, and just the lines that it deletes or restores.
     fn has_seen(&self, view: &FileView) -> bool {
         self.rename().is_none_or(|(Rename { spends, entry, seen, .. }, _)| {
@@ -195,7 +204,7 @@ impl FileDraft {
     fn anchored(&self, FileId(file): FileId, view: Option<&FileView>, seen: &Cut) -> Result<Anchored> {
         let mut settles = self.settled_work();
         let anchor = Anchor { seen: seen.clone(), ..Anchor::default() };
-        if self.rename().is_none() && self.edits.iter().all(|edit| edit.hunks().is_empty()) {
+        if self.is_idle() {
             let (hunks, keeps, terms) = Default::default();
             return Ok(vec![(Edit::Content { file, hunks, settles, keeps, terms }, anchor)]);
         }

@@ -10,6 +10,7 @@ mod earlier;
 mod gate;
 mod holding;
 mod keys;
+mod late_work;
 mod node_keys;
 mod own_client;
 mod packer;

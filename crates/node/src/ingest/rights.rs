@@ -14,6 +14,7 @@ use crate::cluster::{PeerCall, Peers};
 use crate::ingest::adoption::AdoptionCheck;
 use crate::ingest::copies::check_copies;
 use crate::ingest::keys::Keys;
+use crate::ingest::late_work::check_opening;
 use crate::ingest::tuning::{LOOKS_AT_ONCE, SUPPORT_WAIT};
 use crate::query::Query;
 use crate::views::LiveView;
@@ -73,7 +74,7 @@ impl Rights {
         let names_others = match &signed.op.body {
             Body::Level(_) | Body::Tag(_) | Body::Step { .. } => true,
             Body::Claim(claim) => claim.first.is_some() || !claim.lists.is_empty(),
-            Body::Branch(branch) => matches!(branch.act, Act::Close(_)),
+            Body::Branch(branch) => matches!(branch.act, Act::Close(_) | Act::Work(_)),
             _ => false,
         };
         names_others || signed.op.body.written().iter().any(|edit| !edit.terms().credits.is_empty())
@@ -99,6 +100,9 @@ impl Rights {
                     && !context.is_import
                 {
                     self.check_own_work(&branch.name, works, author.grant.key, context).await?;
+                }
+                if let Some(work) = branch.work().filter(|_| !context.is_import) {
+                    Box::pin(check_opening(&self.query, branch, work, context)).await?;
                 }
             }
             Body::Tag(tag) => {

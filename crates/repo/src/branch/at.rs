@@ -206,7 +206,8 @@ impl BranchAt {
                 Some(view) => self.lay_lines(&view),
                 None => {
                     let mut absent = LaidFile::default();
-                    absent.stuck.extend(self.branch().edits(*file).map(|edit| edit.id));
+                    let edits = self.branch().edits(*file).filter(|it| !super::conflicts::is_idle(it.edit));
+                    absent.stuck.extend(edits.map(|edit| edit.id));
                     absent
                 }
             }),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ogv_core::{Code, EditId, Error, FileId, FileView, RepoPath, Result, Token, fail};
-use ogv_edit::branch::{OnClash, Sides};
+use ogv_edit::branch::{OnClash, Sides, WorkEdit};
 use ogv_edit::{Draft, Loss, Versions};
 
 use super::conflicts::{Contest, opaque};
@@ -180,15 +180,9 @@ async fn decide_stuck(
 /// For a file that has no path, or that leaves one for which another waits.
 async fn decide_path(contest: &Contest, choice: Choice, draft: &mut Draft) -> Result<()> {
     let (view, path) = (contest.file.view.as_ref().ok_or_else(crate::wrong_reply)?, contest.path());
-    let on_main = contest.at.laid().await?.0.file(contest.id).and_then(|it| it.entry.clone());
     match (choice, &contest.occupants[..]) {
-        (Choice::Drop, _) => match on_main {
-            Some(entry) => draft.restore(view, entry),
-            None => {
-                draft.take_change(&Sides { base: Some(view.clone()), ours: None }, Some(view), &OnClash::Ours)
-            }
-        },
-        (Choice::Keep(_), [other]) => draft.delete(other),
+        (Choice::Drop, _) => drop_path(contest, view, draft).await,
+        (Choice::Keep(_), [other]) => draft.evict(other),
         (choice, [other]) if other.last_entry.path == path => {
             let sides = Sides { base: None, ours: Some(view.clone()) };
             draft.take_change(&sides, Some(other), &on_clash(choice, &sides, Some(other), &path).await?)?;
@@ -200,6 +194,30 @@ async fn decide_path(contest: &Contest, choice: Choice, draft: &mut Draft) -> Re
         _ => {
             fail!(Ambiguous, "{path:?} cannot be both a file and a directory"; "drop it, or move what is in its way")
         }
+    }
+}
+
+/// Gives up what has brought a file to its path. One that was moved there is then where it was before.
+async fn drop_path(contest: &Contest, view: &FileView, draft: &mut Draft) -> Result<()> {
+    let on_main = contest.at.laid().await?.0.file(contest.id).and_then(|it| it.entry.clone());
+    let (namings, path) =
+        (Vec::from_iter(contest.at.branch().edits(contest.id).filter(WorkEdit::names)), contest.path());
+    let moves = |it: &WorkEdit| {
+        it.anchor.was.as_ref().zip(it.edit.entry()).is_some_and(|(old, new)| old.path != new.path)
+    };
+    // Main's file may have been taken there by its directory's move, which it would only follow again.
+    let is_the_cause = |&at: &usize| {
+        on_main.is_none() || !contest.at.state.works.moves_directories && namings[..at].iter().any(moves)
+    };
+    match (namings.iter().rposition(moves).filter(is_the_cause), on_main.clone()) {
+        (Some(at), _) => {
+            let loss = |it: &WorkEdit| Loss { path: path.clone(), source: it.source(), lines: 0 };
+            draft.account.dropped.extend(namings[at..].iter().map(loss));
+            draft.settle_work(contest.id, namings[at..].iter().map(|it| it.id));
+            Ok(())
+        }
+        (None, Some(entry)) => draft.restore(view, entry),
+        (None, None) => draft.evict(view),
     }
 }
 
@@ -233,8 +251,9 @@ pub(super) async fn by_tool(
         fail!(Ambiguous, "a tool cannot merge {path:?}, as what clashes there is not its lines");
     }
     let [base, ours, theirs] = views.map(|view| view.map(|it| it.lines.text.clone()).unwrap_or_default());
-    match tool(path.clone(), Versions { base, ours, theirs }).await? {
-        Some(merged) => Ok(OnClash::Given(merged)),
+    let versions = Versions { base, ours, theirs };
+    match tool(path.clone(), versions.clone()).await? {
+        Some(merged) => versions.check_merge(&merged).map(|()| OnClash::Given(merged)),
         None => fail!(Invalid, "the merge tool failed, so nothing was saved"; "run it again"),
     }
 }

@@ -141,7 +141,10 @@ impl Overlay {
             Call::Query(Query::Search { searching, from, limit }) => {
                 Reply::Answer(Answer::Search(at.search(searching, from, limit).await?))
             }
-            notes => at.base.call(notes).await?.reply,
+            notes => {
+                let notes = answer!(at.base.call(notes).await?.reply, Notes);
+                Reply::Answer(Answer::Notes(at.with_own_notes(&notes).await?))
+            }
         };
         Ok(Response { token: at.token().clone(), reply })
     }

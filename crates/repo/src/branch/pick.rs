@@ -21,7 +21,13 @@ impl Snapshot {
     pub(super) async fn changes_of(&self, op: OpId) -> Result<Changes> {
         let signed = self.operation(op).await?;
         let mut changes = match WorkEdit::of(&signed, 0) {
-            Some(_) => self.changes_of_work(&signed).await?,
+            Some(_) => {
+                let mut changes = Changes::new();
+                for work in self.works_of_change(&signed).await? {
+                    changes.extend(self.changes_of_work(&work).await?);
+                }
+                changes
+            }
             None => self.on_main().changes_on_main(op).await?,
         };
         let is_note = |it: &Sides| it.ours.iter().any(|view| view.last_entry.is_note());

@@ -6,7 +6,8 @@ use std::ops::Range;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_core::api::{Call, Content, Listed, Page, Reading, Sites, Target};
 use ogv_core::{
-    Edit, Entry, FileId, FileView, RepoPath, Result, SourceIx, Span, Wanted, error, fail, split_lines,
+    Edit, Entry, FileId, FileView, Note, NoteSet, RepoPath, Result, SourceIx, Span, Wanted, error, fail,
+    split_lines,
 };
 use ogv_edit::branch::Laid;
 
@@ -141,7 +142,15 @@ impl BranchAt {
         };
         let own = placed(names).filter(|(_, entry)| is_met(&entry.path));
         sites.occupants.extend(own.map(|(file, entry)| (file, entry.path.clone())));
+        sites.notes = self.with_own_notes(&sites.notes).await?;
         Ok(sites)
+    }
+
+    /// Some of the base's notes without those that the branch takes away, and with all that it leaves.
+    pub(super) async fn with_own_notes(&self, notes: &NoteSet) -> Result<NoteSet> {
+        let names = self.names().await?;
+        let is_own = |note: &&Note| names.files.contains_key(&note.file);
+        Ok(notes.iter().filter(|it| !is_own(it)).chain(names.notes.iter().filter(is_own)).cloned().collect())
     }
 
     pub(super) async fn list(

@@ -172,10 +172,9 @@ impl Client {
         else {
             fail!(Invalid, "{id} is work on the branch {name}, and has not been merged"; "undo it there, with `--branch {name}`");
         };
+        let works = exact.works_of_change(work).await?.iter().map(|it| it.id).collect();
         match merged.merge.parts.first() {
-            Some(&part) if has_edits(work) && !exact.has_other_work(&merged, &[work.id].into()).await? => {
-                Ok(Ok(part))
-            }
+            Some(&part) if has_edits(work) && !exact.has_other_work(&merged, &works).await? => Ok(Ok(part)),
             _ => exact.plan_reverse(exact.changes_of(work.id).await?, paths, &id).await.map(Err),
         }
     }
@@ -187,17 +186,21 @@ impl Client {
         let Some((work, _)) = at.state.works.signed.get(&op) else {
             return exact.plan_reverse(exact.changes_of(op).await?, paths, &what).await;
         };
+        let works = self.works_of_change(work).await?;
+        let ids = BTreeSet::from_iter(works.iter().map(|it| it.id));
+        let settles =
+            works.iter().any(|it| it.op.body.written().iter().any(|edit| !edit.settles().is_empty()));
         // What an undo or a decision has given up stays so, and must be written again.
-        if work.op.body.written().iter().all(|edit| edit.settles().is_empty())
-            && let Some(draft) = at.giving_up(&[op].into(), paths).await?
-        {
+        if !settles && let Some(draft) = at.giving_up(&ids, paths).await? {
             return Ok(Plan { summary: format!("Undo {what}"), ..draft.into() });
         }
-        let changes =
-            at.base.changes_by(at.branch(), work).await?.into_iter().map(|(file, (sides, _))| (file, sides));
-        let changes =
-            changes.filter(|(_, it)| it.base.iter().chain(&it.ours).all(|view| !view.last_entry.is_note()));
-        exact.plan_reverse(changes.collect(), paths, &what).await
+        let mut changes = Changes::new();
+        for work in &works {
+            let own = at.base.changes_by(at.branch(), work).await?;
+            changes.extend(own.into_iter().map(|(file, (sides, _))| (file, sides)));
+        }
+        changes.retain(|_, it| it.base.iter().chain(&it.ours).all(|view| !view.last_entry.is_note()));
+        exact.plan_reverse(changes, paths, &what).await
     }
 
     /// On a branch: its works that pass a filter.

@@ -23,7 +23,8 @@ impl Client {
     pub async fn anchor(&self, plan: &mut Plan) -> Result<()> {
         let Some(overlay) = self.overlay() else { return Ok(()) };
         self.refuse_what_only_main_has(plan)?;
-        let at = overlay.present(&self.on_main()).await?;
+        // The branch may have gained work, ended or started anew since this session last read it.
+        let at = overlay.at(&self.on_main().live()).await?;
         let tag = at.open().await?.tag;
         let number = at.facts().next_number.max(overlay.next_number.load(Relaxed));
         plan.onto = Some(Box::new(Onto { name: at.name().into(), number, tag }));
@@ -42,6 +43,7 @@ impl Client {
             let base = match (now.view, given) {
                 (Some(now), _) if plan.draft.stands_on(&now) => (Arc::new(now), at.token().packs.clone()),
                 (_, Some(view)) => (view.clone(), Box::pin(self.cut_with(view)).await?),
+                (_, None) if plan.draft.only_settles(*file) => continue,
                 (now, None) => {
                     let path = now.map_or(file.to_string(), |view| format!("{:?}", view.last_entry.path));
                     fail!(
@@ -298,6 +300,29 @@ impl Snapshot {
         landed.held =
             is_closed || !landed.conflicts.is_empty() || landed.files.iter().any(|it| it.why.is_some());
         Ok(landed)
+    }
+
+    /// The works that were signed together with this one, as a large change is, and itself. In the order of laying.
+    pub(super) async fn works_of_change(&self, work: &Signed) -> Result<Vec<Arc<Signed>>> {
+        let (main, Some(of)) = (self.live().on_main(), work.op.branch()) else { return Err(wrong_reply()) };
+        let is_fellow = |Signed { id, op, .. }: &Signed| {
+            *id == work.id
+                || op.nonce.is_some()
+                    && (op.author, op.stamp, &op.nonce) == (work.op.author, work.op.stamp, &work.op.nonce)
+                    && op.work().is_some()
+        };
+        let mut works = main.works_beside(&main.branch_named(&of.name).await?, work.id).await?;
+        works.retain(|it| is_fellow(it));
+        // A closed branch lists none, but each has the one before it as a parent.
+        let mut next = works.is_empty().then(|| work.clone());
+        while let Some(work) = next.take() {
+            for some in work.op.parents.chunks(64) {
+                next =
+                    next.or(main.by_id(some.iter().copied().collect()).await?.into_values().find(is_fellow));
+            }
+            works.insert(0, Arc::new(work));
+        }
+        Ok(works)
     }
 
     /// All the works of the state that has `work`, or in which it was merged. None if it was closed.

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use ogv_core::{Body, Result, Signed, Token};
 
 use super::batch::{Admission, Batch, Candidate};
+use crate::ingest::late_work::check_files;
 use crate::ingest::paths::Bounds;
 use crate::ingest::rights::{Context, Rights};
 use crate::ingest::staleness::Finding;
@@ -72,7 +73,10 @@ impl Admission {
                 true => Bounds::of_imported(&live.view.catalog(), signed, batch.overrides_rules),
                 false => Bounds::of(&live.view.catalog(), signed),
             };
-            if Rights::must_look(signed) || !bounds.are_none() {
+            if Rights::must_look(signed)
+                || !bounds.are_none()
+                || !live.view.unknown_creators(signed).is_empty()
+            {
                 looks.push(Box::pin(async move {
                     if let Err(error) = self.look_into(batch, signed, bounds, context).await {
                         *finding = Err(error);
@@ -96,6 +100,9 @@ impl Admission {
     ) -> Result<()> {
         if Rights::must_look(signed) {
             Box::pin(self.rights.of_body(signed, context)).await?;
+        }
+        if !context.is_import {
+            Box::pin(check_files(&self.query, signed, context)).await?;
         }
         if !bounds.are_none() {
             let moves = bounds.check(signed, &self.query, context).await?;

@@ -3,7 +3,6 @@ has synced all that, adds `src/bob.py`. The branch is submitted.
 Wrong: each land says that it landed, with nothing under `left`, but all those files are in `legacy`, on the branch and then on main. There is no `src`.
 Right: they are where their authors put them, as when the same is done on main. `CONTROL=1` does it on main."""
 
-# Known issue: After a branch moves a directory, files later put under its old name on that branch silently end up in the moved directory. [wrong answer]
 
 from clusterlab import *
 

@@ -2,7 +2,6 @@
 Wrong: the result names no lines as removed. Right: it names A's, as on main.
 `CONTROL=1`: B's file is a held one on main."""
 
-# Known issue: Keeping a branch's new file over main's file at the same path deletes main's file without reporting any removed lines. [broken promise]
 
 from story import *
 

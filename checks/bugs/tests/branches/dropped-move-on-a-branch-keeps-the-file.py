@@ -2,7 +2,6 @@
 Wrong: Ada's file is deleted. It is in neither the tree nor a conflict, and the result's `removed`, `dropped` and `left` are all empty.
 Right: as on main, only Bob's move is dropped, or at least the result says whose lines have gone. `CONTROL=1` has all of them work on main."""
 
-# Known issue: Dropping a conflicting move of a file created on a branch silently deletes the file instead of only cancelling the move. [lost work]
 
 from clusterlab import *
 

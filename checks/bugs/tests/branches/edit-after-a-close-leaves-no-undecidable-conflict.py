@@ -3,7 +3,6 @@ Wrong: the land is held in a conflict that nothing closes. `decide --keep`, `dec
 branch can never be submitted. Right: the land is refused, or it lands, or its conflict can be closed.
 `CONTROL=1` puts the file on main first."""
 
-# Known issue: Restarting a closed branch and landing an edit to a file it had added creates an unresolvable conflict that blocks submitting. [crash or hang]
 
 from desk import *
 

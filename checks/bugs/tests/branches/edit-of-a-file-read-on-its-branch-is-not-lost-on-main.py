@@ -3,7 +3,6 @@ an edit of the file as it has read it, and an edit of another file.
 Wrong: the change is acknowledged, with `held` false, and the other file's edit is in the tree. The first edit is in neither the tree nor a conflict.
 Right: the change is in the tree whole, or held whole in a conflict, or refused. `CONTROL=1` reads the file again after the merge."""
 
-# Known issue: An edit landed on main is silently lost if it builds on a new file as read on its branch before the merge. [lost work]
 
 from clusterlab import *
 

@@ -3,7 +3,6 @@ a pipeline whose first stage is missing, and that so writes nothing and exits wi
 Wrong: the branch's file is empty. Right: the 200 lines stay, as on main, where that result is refused.
 `CONTROL=1`: the first stage is `cat`."""
 
-# Known issue: On a branch, a merge tool that writes nothing and exits with 0 empties the file; main refuses that result. [lost work]
 
 from story import *
 

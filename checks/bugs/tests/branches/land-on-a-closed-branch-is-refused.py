@@ -2,7 +2,6 @@
 Wrong: it lands, and the closed branch is open again, with his edit and without the work that he had built on. Right: "a land on it is refused".
 `CONTROL=1` lets Bob call `latest` before he lands."""
 
-# Known issue: A program that last read a branch before it was closed can still land there, reopening it without its earlier work. [broken promise]
 
 from clusterlab import *
 

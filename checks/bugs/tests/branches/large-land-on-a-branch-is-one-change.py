@@ -2,7 +2,6 @@
 Wrong: the land was saved as several works, and its id names only the last. The pick brings some of the files, and the undo takes out only those. Both succeed, with nothing under `left`.
 Right: each does all of the change, or is refused. `CONTROL=1` makes the files a tenth of the size."""
 
-# Known issue: Picking or undoing a large branch land (about 10 MB) by its id silently handles only some of its files. [wrong answer]
 
 from clusterlab import *
 

@@ -3,7 +3,6 @@ Seconds later Bob lands his edit. Ada tags `v1.0.1` on the release line.
 Wrong: Bob's land turns the release line into a branch that follows main, with no word to anyone. So `v1.0.1` has main's unreleased work, for good.
 Right: the line stays on `v1.0`, whether Bob's edit is refused or taken. `CONTROL=1` lets Bob call `latest` before he lands."""
 
-# Known issue: A late land meant for a closed branch silently makes a new release line of that name follow main instead of its tag. [wrong answer]
 
 from clusterlab import *
 

@@ -3,7 +3,6 @@ his edit of the same line, against what he read.
 Wrong: Bob's stale edit is in the tree, and all three of Ada's, which had landed, are pushed out into a conflict.
 Right: the branch has the first edits, and the later is held. `CONTROL=1` lets Bob call `latest` before he lands."""
 
-# Known issue: On a branch, a program's stale edit can push already landed edits out into a conflict instead of being held itself. [broken promise]
 
 from clusterlab import *
 

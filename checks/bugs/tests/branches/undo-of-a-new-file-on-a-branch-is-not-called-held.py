@@ -1,7 +1,6 @@
 """Ada creates a file on a branch, and undoes that.
 Wrong: the file is gone, but the undo answers `Held`, and names a conflict that does not exist. Right: it has landed. `CONTROL=1` undoes an edit of an old file."""
 
-# Known issue: Undoing a file's creation on a branch works, but reports `Held` and names a conflict that does not exist. [wrong answer]
 
 from clusterlab import *
 

@@ -3,7 +3,6 @@ and is refused, as that path is protected. The hint tells him to make the change
 Wrong: the refused land has put his copy on main, with no word of it, so the unfinished work lands in main.
 Right: a land that is refused leaves the copy on its branch, or says that it has not. `CONTROL=1` leaves the refused land out."""
 
-# Known issue: A refused `ogv land PATH --branch main` silently switches the working copy to main, so the next plain land goes there. [wrong answer]
 
 from desk import *
 

@@ -1,10 +1,15 @@
 //! The texts that an edit adds and removes. One that is among both has moved.
 
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+
 use ogv_core::{Contender, FileView};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contest::sides;
 use crate::line::{Line, LineId};
+use crate::move_signs::{Arrivals, Exchange, Sign, is_worded};
+use crate::rewrite::Rewrite;
 use crate::version::Version;
 
 /// How often each text is among some lines.
@@ -49,6 +54,31 @@ pub(crate) fn changed_texts<'l, 'a: 'l>(
 ) -> [Texts<'l>; 2] {
     let changes = Vec::from_iter(versions.into_iter().map(changed));
     [0, 1].map(|which| Texts::of(changes.iter().flat_map(|change| &change[which]).copied()))
+}
+
+/// How well the sides of `rivals` show a move of each text that they both remove and add.
+pub(crate) fn signs_of<'a>(rewrite: &Rewrite<'a>, rivals: &[&'a Contender]) -> BTreeMap<Vec<u8>, Sign> {
+    let versions =
+        Vec::from_iter(rivals.iter().flat_map(|it| sides(it)).map(|it| Version::of(rewrite.view, it)));
+    let file = LazyCell::new(|| Texts::of(rewrite.standing.iter()));
+    let is_common = |line: &Line| !is_worded(&line.text) || file.count(line.text.trim_ascii_end()) > 1;
+    let are_one = |above: &Version, below: &Version| {
+        above.at.end <= below.at.start
+            && rewrite.now(&(above.at.end..below.at.start)).is_ok_and(|between| between.iter().all(is_common))
+            && ![above, below].iter().any(|it| rewrite.touches(&it.at))
+    };
+    let mut all = Vec::from_iter(versions.iter().map(|version| {
+        let [added, removed] =
+            changed(version).map(|lines| lines.into_iter().map(|it| it.text.trim_ascii_end()).collect());
+        Exchange { removed, added, continues: false }
+    }));
+    let arrivals = Arrivals::of(&all);
+    // As a rule there is no such text, and then the file is not read.
+    if arrivals.signs(&all).is_empty() {
+        return BTreeMap::new();
+    }
+    (1..all.len()).for_each(|at| all[at].continues = are_one(&versions[at - 1], &versions[at]));
+    arrivals.signs(&all)
 }
 
 /// The lines that an edit has removed in one stretch and written again in another.

@@ -514,7 +514,7 @@ pub struct Claiming {
 pub type Targets = BTreeMap<FileId, (BTreeSet<OpId>, bool)>;
 
 /// For some edits, each text that they removed and wrote again, with no white space at its end.
-pub type MovedLines = BTreeMap<EditId, BTreeSet<Vec<u8>>>;
+pub type MovedLines = BTreeMap<EditId, BTreeMap<Vec<u8>, crate::Sign>>;
 
 /// The value of that label on each of some operations.
 pub type Replaces = BTreeMap<OpId, String>;

@@ -1,17 +1,20 @@
 //! Judges each moved line in what a decision would leave, so that none is lost, or there twice without a word.
 //!
 //! A move is stored as a removal and an insertion, and only their text ties the two. So a line counts only if it has
-//! a letter or a digit. Where the file has its text again, all of its block must have moved. The lines that moved along
+//! a letter or a digit, and its [`Sign`] shows a move. The lines that moved along
 //! with it share its fate.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use ogv_core::{Conflict, Contender, EditId, FileView, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::changed_texts::signs_of;
 use crate::contest::sides;
 use crate::line::{Line, ids_within, lines_of};
 use crate::line_set::LineSet;
+use crate::move_signs::{Sign, is_worded};
 use crate::rewrite::Rewrite;
 use crate::sieve::Sieve;
 use crate::standing::Standing;
@@ -79,7 +82,7 @@ fn shown<'a>(view: &'a FileView, edits: &[&'a Contender]) -> [Vec<Line<'a>>; 2] 
 /// The places among the standing lines of those that count, and that a rewrite would leave nowhere, or twice.
 /// The file is searched only for the text of a line that `matters`, among those that it takes out or puts in.
 fn lost_and_doubled(rewrite: &Rewrite, matters: impl Fn(&Line) -> bool) -> [Vec<usize>; 2] {
-    let sought = rewrite.balance().filter(|(line, _)| line.text.iter().any(is_letter) && matters(line));
+    let sought = rewrite.balance().filter(|(line, _)| is_worded(&line.text) && matters(line));
     let mut counts = FxHashMap::from_iter(sought.map(|(line, _)| (text(line), (0isize, Vec::new()))));
     for (line, change) in rewrite.balance() {
         counts.entry(text(line)).and_modify(|count| count.0 += change);
@@ -100,9 +103,9 @@ fn lost_and_doubled(rewrite: &Rewrite, matters: impl Fn(&Line) -> bool) -> [Vec<
     })
 }
 
-/// The places of the lines that count and that a rewrite would leave fewer of, in the blocks of one writer that it takes
-/// out and that have only lines which were moved there.
-fn moved_blocks(rewrite: &Rewrite, is_moved: impl Fn(&Line) -> bool) -> Vec<usize> {
+/// The places of the lines that count and that a rewrite would leave fewer of, whose [`Sign`] holds however often the file
+/// has their text.
+fn moved_blocks(rewrite: &Rewrite, sign: impl Fn(&Line) -> Sign) -> Vec<usize> {
     let mut balance = FxHashMap::<_, isize>::default();
     rewrite.balance().for_each(|(line, change)| *balance.entry(text(line)).or_default() += change);
     let (writer, mut found) = (|line: &Line| line.id().map(|id| id.0), Vec::new());
@@ -110,19 +113,19 @@ fn moved_blocks(rewrite: &Rewrite, is_moved: impl Fn(&Line) -> bool) -> Vec<usiz
         let first = (at.start - rewrite.view.first_line) as usize;
         let going = Vec::from_iter((first..).zip(rewrite.now(at).unwrap_or_default()));
         let blocks = going.chunk_by(|a, b| writer(a.1) == writer(b.1));
-        for &(place, line) in blocks.filter(|block| block.iter().all(|it| is_moved(it.1))).flatten() {
+        let moved = blocks.flat_map(|block| {
+            let is_whole = block.iter().all(|it| !is_worded(&it.1.text) || sign(it.1) >= Sign::Mixed);
+            Vec::from_iter(block.iter().filter(|it| is_whole || sign(it.1) == Sign::Clean))
+        });
+        for &(place, line) in moved {
             let change = balance.entry(text(line)).or_default();
-            if *change < 0 && line.text.iter().any(is_letter) {
+            if *change < 0 && is_worded(&line.text) {
                 *change += 1;
                 found.push(place);
             }
         }
     }
     found
-}
-
-fn is_letter(byte: &u8) -> bool {
-    byte.is_ascii_alphanumeric() || !byte.is_ascii()
 }
 
 /// Some places among the standing lines, with their neighbours by the same writer that do not count and `go_along`.
@@ -137,7 +140,7 @@ fn with_neighbours(
     while let Some(at) = todo.pop() {
         for next in [at.wrapping_sub(1), at + 1] {
             if let Some(line) = standing.get(next).filter(|line| writer(line) == writer(&standing[at]))
-                && (!line.text.iter().any(is_letter) || file.like(line).nth(1).is_some())
+                && (!is_worded(&line.text) || file.like(line).nth(1).is_some())
                 && go_along(line)
                 && all.insert(next)
             {
@@ -166,24 +169,27 @@ impl Draft {
         };
         let was_elsewhere =
             |line: &Line| their_base.like(line).any(|old| old.id() != line.id() && !is_rivals(old));
-        let from_other_files =
-            Vec::from_iter(rivals.iter().filter_map(|it| self.moved.get(&view.source(it.source).edit)));
-        let has_arrived = |line: &Line| {
-            from_other_files.iter().any(|texts| texts.contains(text(line)))
-                && their_side.has_this(line)
-                && !their_base.has_this(line)
+        let (signs, from_other_files) = (
+            LazyCell::new(|| signs_of(rewrite, rivals)),
+            Vec::from_iter(rivals.iter().filter_map(|it| self.moved.get(&view.source(it.source).edit))),
+        );
+        let sign = |line: &Line| {
+            let within = was_elsewhere(line).then(|| signs.get(text(line)).unwrap_or(&Sign::Replaced));
+            let arrived = from_other_files.iter().filter_map(|it| it.get(text(line))).max();
+            let by_its_writer = line.id().and_then(|id| self.moved.get(&id.0)?.get(text(line)));
+            within
+                .max(arrived.filter(|_| their_side.has_this(line) && !their_base.has_this(line)))
+                .max(by_its_writer.filter(|_| !their_side.like(line).any(is_rivals)))
+                .map_or(Sign::Reset, |it| *it)
         };
-        let is_moved = |line: &Line| {
-            let by_its_writer =
-                line.id().and_then(|id| self.moved.get(&id.0)).is_some_and(|it| it.contains(text(line)));
-            was_elsewhere(line) || has_arrived(line) || by_its_writer && !their_side.like(line).any(is_rivals)
-        };
+        let is_moved = |line: &Line| sign(line) > Sign::Reset;
         let stays = |line: &Line| if base.has(line) { side.has(line) } else { is_moved(line) };
         let (standing, [mut lost, mut doubled]) = (&rewrite.standing, lost_and_doubled(rewrite, stays));
         lost.retain(|&at| stays(standing.at(at)));
-        lost.extend(moved_blocks(rewrite, |line| !base.has(line) && is_moved(line)));
-        let is_back =
-            |line: &Line| is_rivals(line) && was_elsewhere(line) && base.has(line) && side.has(line);
+        lost.extend(moved_blocks(rewrite, |line| if base.has(line) { Sign::Reset } else { sign(line) }));
+        let is_back = |line: &Line| {
+            is_rivals(line) && was_elsewhere(line) && is_moved(line) && base.has(line) && side.has(line)
+        };
         doubled.retain(|&at| is_back(standing.at(at)));
 
         let (staying, going) =

@@ -8,10 +8,11 @@ use std::cell::LazyCell;
 use ogv_core::{Contender, Result, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::changed_texts::{Texts, changed, changed_texts};
+use crate::changed_texts::{Texts, changed, changed_texts, signs_of};
 use crate::contest::sides;
 use crate::line::{Line, LineId, ids};
 use crate::merge::{Equal, merge_by};
+use crate::move_signs::Sign;
 use crate::rewrite::Rewrite;
 use crate::version::Version;
 
@@ -37,15 +38,23 @@ pub(crate) fn other_halves<'a>(
     let (replaced, others): (Vec<_>, Vec<_>) =
         sides.iter().map(|side| Version::of(rewrite.view, side)).partition(is_replaced);
     let ([added, removed], texts) = (changed_texts(&replaced), LazyCell::new(|| Texts::of(file.iter())));
-    // A text that the file has again shows a move only if the other end has nothing else.
-    let shows_a_move = |here: &Texts, there: &Texts| {
-        here.telling(&texts).next().is_some() || here.worded().next().is_some() && here.covers(there)
+    let (signs, [all_arrived, all_left]) =
+        (LazyCell::new(|| signs_of(rewrite, &[rival])), changed_texts(&others));
+    let shows_a_move = |here: &Texts, everywhere: &Texts, contested: &Texts| {
+        let is_all = here.covers(contested);
+        here.worded().any(|text| match signs.get(text) {
+            None | Some(Sign::Reset) => false,
+            _ if texts.count(text) == 1 => true,
+            // Nothing tells which of several is the other end.
+            _ if everywhere.count(text) > contested.count(text) => false,
+            Some(sign) => *sign == Sign::Clean || *sign == Sign::Mixed && is_all,
+        })
     };
     let is_half = |side: &&Version| {
         let [arrived, left] = changed_texts([*side]);
         removed.covers(&arrived)
             && added.covers(&left)
-            && (shows_a_move(&arrived, &removed) || shows_a_move(&left, &added))
+            && (shows_a_move(&arrived, &all_arrived, &removed) || shows_a_move(&left, &all_left, &added))
             && !kept.iter().any(|it| it.touches(side))
     };
     others.iter().filter(is_half).map(|side| Ok(taken_back(side, rewrite.now(&side.at)?))).collect()

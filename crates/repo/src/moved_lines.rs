@@ -1,20 +1,18 @@
 //! Finds the lines that were moved into the stretches which a decision replaces, where no side shows the move.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use ogv_core::api::Target;
 use ogv_core::{Edit, EditId, Result, Wanted, split_lines};
-use ogv_edit::{Decision, MovedLines, later_writers, texts_taken_over};
+use ogv_edit::{Arrivals, Decision, Exchange, MovedLines, Sign, later_writers, texts_taken_over};
 use ogv_transport::PARALLEL;
 
 use crate::Snapshot;
 use crate::decide::contenders;
 use crate::reading::Reading;
-use crate::trace::Tracer;
+use crate::trace::{TracedHunk, Tracer};
 use crate::undone_paths::deletes;
-
-type Texts = BTreeSet<Vec<u8>>;
 
 impl Snapshot {
     /// As a rule nobody else has written there and the rival has changed one file, and then this reads nothing.
@@ -34,53 +32,60 @@ impl Snapshot {
             for writer in Vec::from_iter(writers.iter().filter(|it| it.op == op)) {
                 if let Some(edit) = signed.op.edits().get(writer.index as usize) {
                     let hunks = Box::pin(tracer.hunks(edit)).await?;
-                    let texts = hunks.iter().flat_map(|it| &it.added).map(|it| it.trim_ascii_end().to_vec());
-                    added.push((*writer, edit.file(*writer), Texts::from_iter(texts)));
+                    added.push((*writer, edit.file(*writer), hunks));
                 }
             }
-            let sought = Texts::from_iter(added.iter().flat_map(|(.., texts)| texts).cloned());
-            let change = match signed.op.is_claimed() && !sought.is_empty() {
+            added.retain(|(.., hunks)| hunks.iter().any(|it| !it.added.is_empty()));
+            let change = match signed.op.is_claimed() && !added.is_empty() {
                 true => self.change_of(op).await?.operations,
                 false => vec![signed],
             };
             let mut edits = Vec::from_iter(change.iter().flat_map(|it| it.op.edits()));
             edits.retain(|edit| !edit.hunks().is_empty() || deletes(edit));
-            if sought.is_empty() || matches!(edits[..], [only] if only.hunks().len() == 1) {
+            if matches!(edits[..], [only] if only.hunks().len() == 1) {
                 continue;
             }
-            let shares = Vec::from_iter(
-                edits.chunks(edits.len() / PARALLEL + 1).map(|it| self.removed_among(it, &sought)),
-            );
-            let removed = Vec::from_iter(edits.iter().zip(try_join_all(shares).await?.concat()));
-            for (writer, file, texts) in added {
-                for (edit, gone) in removed.iter().filter(|(_, gone)| !gone.is_disjoint(&texts)) {
+            for (writer, file, hunks) in added {
+                let to = Arrivals::of(&exchanges(&hunks));
+                let shares =
+                    Vec::from_iter(edits.chunks(edits.len() / PARALLEL + 1).map(|it| self.signs_in(it, &to)));
+                for (edit, mut found) in edits.iter().zip(try_join_all(shares).await?.concat()) {
                     let from = edit.file(EditId::default());
-                    let mut found = gone & &texts;
                     if from == file {
-                        found.retain(|_| later.contains(&writer) && edit.hunks().len() > 1);
-                    } else if let Some((_, conflict)) = reading.case().files().find(|it| it.0.file == from) {
-                        texts_taken_over(conflict).for_each(|text| _ = found.remove(text));
+                        found.retain(|_, _| later.contains(&writer) && edit.hunks().len() > 1);
+                    } else {
+                        // That one file has a text once says nothing of another.
+                        found.retain(|_, sign| *sign > Sign::Replaced);
+                        if let Some((_, conflict)) = reading.case().files().find(|it| it.0.file == from) {
+                            texts_taken_over(conflict).for_each(|text| _ = found.remove(text));
+                        }
                     }
-                    moved.entry(writer).or_default().extend(found);
+                    for (text, sign) in found {
+                        let best = moved.entry(writer).or_default().entry(text).or_insert(sign);
+                        *best = sign.max(*best);
+                    }
                 }
             }
         }
         Ok(moved)
     }
 
-    /// Which of the `sought` texts each edit removes, by its hunks or with its file.
-    async fn removed_among(&self, edits: &[&Edit], sought: &Texts) -> Result<Vec<Texts>> {
+    /// For each edit, the texts that `to` adds and it removes, by its hunks or with its file.
+    async fn signs_in(&self, edits: &[&Edit], to: &Arrivals<'_>) -> Result<Vec<BTreeMap<Vec<u8>, Sign>>> {
         let (mut tracer, mut found) = (Tracer::new(self), Vec::new());
-        let among = |line: &[u8]| sought.get(line.trim_ascii_end()).cloned();
         for edit in edits {
             found.push(if deletes(edit) {
                 let view = self.read(Target::File(edit.file(EditId::default())), Wanted::default()).await?;
-                split_lines(&view.lines.text).filter(|_| view.entry.is_none()).filter_map(among).collect()
+                let lines = Vec::from_iter(split_lines(&view.lines.text).filter(|_| view.entry.is_none()));
+                to.signs(&[Exchange::new(&lines, &[])])
             } else {
-                let hunks = Box::pin(tracer.hunks(edit)).await?;
-                hunks.iter().flat_map(|it| &it.removed).filter_map(|line| among(line)).collect()
+                to.signs(&exchanges(&Box::pin(tracer.hunks(edit)).await?))
             });
         }
         Ok(found)
     }
+}
+
+fn exchanges(hunks: &[TracedHunk]) -> Vec<Exchange<'_>> {
+    hunks.iter().map(|it| Exchange::new(&it.removed, &it.added)).collect()
 }

@@ -5,6 +5,5 @@ Journal pages and removed marks inside a patch are claims, not results.
 
 | Patch | Aims at | How far it was tested | Still needs |
 |---|---|---|---|
-| [`nodes`](nodes.patch) | A region that copies back, a grown cluster, groups of one seat, rescues, imported rules, refused conditions, stranded packs | Its ten scripts passed once. | The crates' tests, the simulator, the older scripts, docs and journal pages. A wiped group then waits for all its copies, and `outlives` gains the value `nothing`. |
 | [`gate`](gate.patch) | The net change of a merge, rejections, rules in a cut-off region, the memory of HTTP calls and merges | It compiles. | Every test. It changes what one older test expects, and refuses large merges where it could stream them. |
 | [`queue`](queue.patch) | Results that call dropped work landed, and a second look before the queue merges | It compiles. | Every test, docs and journal pages. How a test runs is untouched. |

@@ -48,7 +48,7 @@ impl Layout {
     }
 
     /// Opens as many groups as the cluster's size calls for, as far as the `free` nodes can form ones that are as
-    /// safe as the first. Every region gets a copy of every group.
+    /// safe as any before. Every region gets a copy of every group.
     pub fn open_groups(&mut self, is_free: impl Fn(NodeId) -> bool) {
         let regions = Vec::from_iter(self.regions().iter().map(|name| Vec::from_iter(self.in_region(name))));
         let free = |ids: &Vec<NodeId>| {
@@ -74,7 +74,7 @@ impl Layout {
                 vec![(order.copied().collect(), wanted.saturating_sub(open_among(&all)))]
             }
         };
-        let fewest_seats = self.groups.first().map_or(1, |first| first.seats.len());
+        let fewest_seats = self.groups.iter().map(|group| group.seats.len()).max().unwrap_or(1);
         for (pool, missing) in pools {
             let is_safe = |seats: &&[NodeId]| {
                 let spanned = regions.iter().filter(|ids| ids.iter().any(|id| seats.contains(id))).count();

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
 use ogv_core::api::{Ack, ConflictFilter, IfStale, Saving, SetFacts, Target};
-use ogv_core::{Age, Body, Code, Conflict, ConflictKind, Contender, Cut, FileView, OpId, Position};
+use ogv_core::{
+    Age, Body, Code, Conflict, ConflictKind, Contender, Cut, Driver, FileId, FileView, OpId, Position,
+};
 use ogv_core::{Result, Step, Token, Wanted, WantedConflicts};
 use ogv_edit::About;
 
@@ -25,6 +27,7 @@ pub struct Published {
 
 /// A conflict that keeps a part of some published claims out of the tree.
 struct Split {
+    file: FileId,
     losers: Set,
     /// The published claims that have its place in the tree.
     winners: Set,
@@ -55,10 +58,12 @@ impl Client {
 
     /// For an admin who has saved history. `imported` says which of some operations are part of that. Gives the claims
     /// that it has voided. A change that is split within the history, or without it, stays as it is.
-    /// So does one that is split by work with a stamp up to `known_until`, which the history had met already.
+    ///
+    /// After a loss, give `known_until`: the history had met all work with a stamp up to that. It may clash with such work
+    /// all the same, if what made room for it is lost, and is then held too.
     pub async fn hold_what_an_import_splits(
         &self,
-        known_until: u64,
+        known_until: Option<u64>,
         imported: impl Fn(&BTreeSet<OpId>) -> Result<BTreeSet<OpId>>,
     ) -> Result<Vec<OpId>> {
         let (mut asked, mut is_imported, mut voids, mut voided) = <(Set, Set, Set, Vec<OpId>)>::default();
@@ -79,11 +84,18 @@ impl Client {
                 if !split.endings.is_disjoint(&voids) {
                     yielding.extend(split.losers);
                 } else if !split.endings.is_subset(&is_imported) {
-                    yielding.extend(losers);
-                } else if now.has_met(&split, &is_imported, known_until).await? {
+                    // With no work since a loss, the history had met those endings.
+                    yielding.extend(losers.into_iter().filter(|_| known_until != Some(u64::MAX)));
+                } else if now.has_met(&split, &is_imported, known_until.unwrap_or(0)).await? {
                     yielding.extend(
                         [losers, winners].into_iter().find(|it| !it.is_empty()).unwrap_or(split.losers),
                     );
+                } else if known_until.is_some() && split.endings.is_empty() {
+                    for claim in losers {
+                        if now.had_room(claim, &split).await? {
+                            yielding.insert(claim);
+                        }
+                    }
                 }
             }
             if yielding.is_empty() {
@@ -109,6 +121,18 @@ impl Client {
             }
         }
         Ok(false)
+    }
+
+    /// Whether `claim` cannot have been in this conflict when it was published: it came after all the others there, and
+    /// its author did not agree to leave the file waiting.
+    async fn had_room(&self, claim: OpId, split: &Split) -> Result<bool> {
+        let attempt = self.operation(claim).await?;
+        let Some(change) = attempt.op.attempt().map(|it| it.change) else { return Ok(false) };
+        let change = self.operation(change).await?;
+        let Some(Driver::Change(allowed)) = change.op.claim().map(|it| &it.driver) else { return Ok(false) };
+        Ok(split.contenders.iter().all(|(.., stamp)| *stamp <= attempt.op.stamp)
+            && !allowed.pathless.contains(&split.file)
+            && !allowed.deletes.iter().any(|(file, _)| *file == split.file))
     }
 
     async fn splits(&self) -> Result<Vec<Split>> {
@@ -161,7 +185,7 @@ impl Client {
         }
         let sources = conflict.contenders.iter().map(|it| view.source(it.source));
         let contenders = sources.map(|it| (it.edit.op, it.receipt.position, it.stamp)).collect();
-        Ok(Some(Split { losers, winners: claims(in_tree).await?, contenders, endings }))
+        Ok(Some(Split { file: view.file, losers, winners: claims(in_tree).await?, contenders, endings }))
     }
 
     /// A node takes that only as history.

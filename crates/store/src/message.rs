@@ -74,6 +74,8 @@ pub struct Report {
     pub confirmed: bool,
     /// Whether the sender has a seat and has caught up. With `confirmed`, its claims are votes.
     pub voting: bool,
+    /// Whether the sender's disk has never been level with the group.
+    pub is_blank: bool,
     /// Counts the changes to the sender's streams.
     pub clock: u64,
     /// The latest `clock` that the sender has had from the receiver.

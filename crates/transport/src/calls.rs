@@ -51,6 +51,12 @@ impl Client {
         Ok(self.call(Call::Everything).await?.token)
     }
 
+    /// Waits until all that this client has seen is as safe as an acknowledged write. A read can show a write sooner, so
+    /// call this before reporting that some work is done already.
+    pub async fn confirm_seen(&self) -> Result<()> {
+        self.live().call(Call::Save(Default::default())).await.map(drop)
+    }
+
     /// Returns once the cluster has more than this client has seen, or after a few seconds.
     pub async fn wait(&self) -> Result<Token> {
         Ok(self.live().call(Call::Wait).await?.token)

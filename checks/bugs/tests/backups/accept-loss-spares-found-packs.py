@@ -1,6 +1,6 @@
-"""Input: a regional cluster loses region east. The one copy of its newest packs is on a node that is down, so there
-is an alarm. `cluster accept-loss --yes` refuses: "X does not answer, and may have the packs; start it". The admin
-starts X, waits until it is `ready`, and runs the command again.
+"""Input: a regional cluster loses region east. The one copy of its packs is on X, which has started without its disk, so
+there is an alarm. X is stopped. `cluster accept-loss --yes` refuses: "X does not answer, and may have the packs; start it".
+The admin starts X with its disk, waits until it is `ready`, and runs the command again.
 Without the fix: the packs are back, but nodes remember the alarm for 6 s, and the command trusts that. It gives up, for
 good, acknowledged work that is on X's disk.
 Right: nothing that some holder has is given up."""
@@ -21,11 +21,15 @@ keeper = max(wests, key=lambda n: status[n]["metrics"]["store_bytes"])
 c.kill(keeper, *east)
 for node in east:
     shutil.rmtree(c.data(node))
-c.start(*east)
+os.rename(c.data(keeper), ROOT / "disk")
+c.start(keeper, *east)
 if not until(
     lambda: any("no holder" in alarm for node in c.status().values() for alarm in node["alarms"]), 30
 ):
     unset("no alarm about missing packs")
+c.kill(keeper)
+shutil.rmtree(c.data(keeper))
+os.rename(ROOT / "disk", c.data(keeper))
 print("first run: ", c.admin("accept-loss", "--yes"))
 c.start(keeper)
 if not until(lambda: c.status().get(keeper, {}).get("health") in ("ready", "recovering"), 30):

@@ -88,6 +88,9 @@ pub async fn import(
     if !steps.is_empty() || !found.unfinished.is_empty() || !tags.is_empty() {
         require_no_other(client, &found).await?;
     }
+    if steps.is_empty() {
+        client.confirm_seen().await?;
+    }
     let record::Progress { last, unfinished } = found;
     let mut outbox =
         Outbox::new(client, last.iter().chain(&unfinished).map(|record| record.summary.id).collect());

@@ -153,7 +153,10 @@ impl Feeds {
         let (answer, answered) = oneshot::channel();
         self.ask(Request::Look(Look { before, began: Instant::now(), wait, answer }));
         match answered.await {
-            Ok(latest) => Latest { cut: self.losses.without_void(latest.cut), ..latest },
+            Ok(latest) => {
+                let cut = self.without_stranded(self.losses.without_void(latest.cut), &latest.unheard);
+                Latest { cut, ..latest }
+            }
             Err(_shutting_down) => std::future::pending().await,
         }
     }

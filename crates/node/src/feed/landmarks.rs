@@ -32,6 +32,12 @@ impl Feeds {
         Ok(noted.insert((losses, latest.cut.into())).1.clone())
     }
 
+    /// As [`Feeds::before_loss`], but with no packs until the note is made.
+    pub async fn noted_before_loss(&self) -> Arc<Cut> {
+        self.before_loss().await.ok();
+        self.before_loss.lock().await.as_ref().map(|(_, packs)| packs.clone()).unwrap_or_default()
+    }
+
     fn read_note<T: serde::de::DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
         Ok(self.membership.disk.read(name)?.and_then(|bytes| codec::decode(&bytes).ok()))
     }

@@ -62,7 +62,8 @@ impl Feeds {
                     .group_of(last.stream)
                     .is_some_and(|it| !topology.is_near(layout.groups[it].seats[0]))
         };
-        let mut cut: Cut = self.store.frontier().iter().filter(|last| !is_copy(last)).collect();
+        let held = self.store.frontier().iter().filter(|last| !is_copy(last)).collect();
+        let mut cut = self.without_stranded(held, &self.unheard_for(FRESH));
         self.views.newest().inspect(|live| cut.join(&live.view.cut()));
         Ok(cut)
     }

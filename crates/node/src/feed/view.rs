@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -143,6 +143,9 @@ impl Feeds {
             let (before, began) = (live.view.cut(), Instant::now());
             if self.store.health() != Health::Starting {
                 let (latest, known) = (self.latest(Wait::Briefly).await, self.known());
+                if latest.is_complete {
+                    self.store.note_current();
+                }
                 // A view that is ahead of every store has packs that are lost.
                 let is_known = if latest.is_complete {
                     known.covers(&opened_at)
@@ -151,7 +154,9 @@ impl Feeds {
                 };
                 let is_regional = self.machine.lock().routes().is_regional;
                 let may_be_cut_off = is_regional && !latest.is_complete && started.elapsed() > 2 * OVERDUE;
-                let is_level = is_known && live.reach(&known).await.is_ok()
+                let is_level = is_known
+                    && (live.reach(&known).await.is_ok()
+                        || live.view.cut().covers(&self.without_stranded(known.clone(), &latest.unheard)))
                     || may_be_cut_off && self.is_level_with_region(&feed, latest.cut, &known).await;
                 let is_stuck = began.elapsed() >= OVERDUE
                     && before == live.view.cut()
@@ -163,6 +168,37 @@ impl Feeds {
             }
             sleep(RETRY).await;
         }
+    }
+
+    /// Leaves out the packs that no view here can apply until some `unheard` group is back. They rest on a pack which
+    /// another region has saved by itself, and which never came.
+    pub(super) fn without_stranded(&self, cut: Cut, unheard: &[usize]) -> Cut {
+        if unheard.is_empty() {
+            return cut;
+        }
+        let (topology, (_, here)) = (self.peers.topology(), self.machine.lock().claims());
+        let layout = topology.layout();
+        let is_abroad = |group: usize| {
+            layout
+                .home_of(&layout.groups[group])
+                .is_some_and(|home| home != layout.node(self.peers.me).region)
+        };
+        let never_came = |pack: Position| {
+            !here.contains(pack)
+                && layout.group_of(pack.stream).is_some_and(|it| unheard.contains(&it) && is_abroad(it))
+        };
+        let (mut firsts, views) =
+            (Vec::new(), Vec::from_iter(self.followed.lock().iter().filter_map(Weak::upgrade)));
+        for view in views {
+            let inbox = view.inbox.lock();
+            let is_stranded = |it: &&Slice| it.rests_on.beyond(&inbox.received).iter().any(never_came);
+            firsts.extend(inbox.heads().filter(is_stranded).map(|slice| slice.position));
+        }
+        let capped = |last: Position| {
+            let ends = firsts.iter().filter(|it| it.stream == last.stream).map(|it| it.number - 1);
+            Position { number: ends.fold(last.number, u64::min), ..last }
+        };
+        cut.iter().map(capped).collect()
     }
 
     /// A region that is cut off goes on from what its seats have, and the groups that it has `heard`. Other `known` packs

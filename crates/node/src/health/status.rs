@@ -52,7 +52,9 @@ impl Status {
             (.., Health::Ready) if !loss_alarms.is_empty() || self.store.is_copying_back() => {
                 Health::Recovering
             }
-            (.., Health::Ready) if self.agreement.is_recovering() => Health::Recovering,
+            (.., Health::Ready) if self.agreement.is_recovering() || self.store.has_copy_behind() => {
+                Health::Recovering
+            }
             (.., of_store) => of_store,
         };
         let mut alarms = self.store.alarms();

@@ -166,7 +166,8 @@ impl Service {
             Box::pin(self.feeds.check_token_is_held(&request.token.packs)).await?;
         }
         let is_acked = |it: &Result<Saved>| it.as_ref().is_ok_and(|it| !matches!(it, Saved::Stale(_)));
-        if matches!(&response.reply, Reply::Save(outcomes) if outcomes.iter().any(is_acked)) {
+        if matches!(&response.reply, Reply::Save(outcomes) if outcomes.is_empty() || outcomes.iter().any(is_acked))
+        {
             self.abroad.await_copies(&self.peers, live, &response.token).await?;
         }
         Ok(response)

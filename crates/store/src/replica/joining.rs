@@ -54,6 +54,33 @@ impl Replica {
         })
     }
 
+    /// Whether only the copies may have some saved packs, as most seats were blank, and this seat has yet to get those.
+    /// A group of which no holder has anything is new, and one copy's word will do for that.
+    fn awaits_copies(&self) -> bool {
+        let blank = 1 + self.links.iter().filter(|link| link.seated && link.session.was_blank).count();
+        let copies = || self.links.iter().filter(|link| !link.seated);
+        let is_new = || {
+            self.streams.is_empty()
+                && copies().any(Link::is_caught_up_with)
+                && !self.lacks_from_copies(self.now)
+        };
+        // A seat that has got past this has all that the copies had.
+        self.is_blank
+            && blank >= self.majority
+            && !(copies().all(Link::is_caught_up_with) || is_new() || self.has_all_of_a_ready_blank_seat())
+    }
+
+    /// For a group that was opened while this node served, and so has had no packs before.
+    pub fn note_new_group(&mut self) {
+        self.is_blank &= !self.is_seated();
+    }
+
+    /// Whether this copy lacks what was acknowledged before it started. One that is cut off goes by its disk.
+    pub fn is_copy_behind(&self, now: Duration) -> bool {
+        let in_reach = self.links.iter().filter(|link| link.seated && link.is_reachable(now)).count();
+        !self.is_seated() && !self.has_been_current() && (self.is_blank || in_reach >= self.majority)
+    }
+
     pub fn fenced_since(&self) -> Option<Duration> {
         self.standing.successor.map(|(_, since)| since)
     }
@@ -109,6 +136,9 @@ impl Replica {
     }
 
     pub(super) fn review_standing(&mut self) {
+        if self.is_blank && !self.is_seated() {
+            self.is_blank = !self.has_been_current();
+        }
         if self.standing.ready || self.is_fenced() || !self.is_seated() {
             return;
         }
@@ -137,8 +167,9 @@ impl Replica {
         {
             self.standing.unconfirmed.pop();
         }
-        if self.standing.voting && self.standing.unconfirmed.is_empty() {
+        if self.standing.voting && self.standing.unconfirmed.is_empty() && !self.awaits_copies() {
             (self.standing.serving, self.standing.ready) = (true, self.standing.complete);
+            self.is_blank &= !self.standing.ready;
         }
     }
 }

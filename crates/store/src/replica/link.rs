@@ -54,6 +54,10 @@ pub struct Session {
     /// And we have answered one of theirs, so they do not still call a process that we replaced.
     pub mutual: bool,
     pub voting: bool,
+    /// Their disk was blank when they were greeted.
+    pub was_blank: bool,
+    /// When it was confirmed.
+    pub began: Duration,
 
     /// Their latest clock, and the latest of ours that they have.
     pub heard: u64,
@@ -157,6 +161,7 @@ impl Link {
             let saved = session.saved.entry(claim.stream).or_default();
             *saved = claim.saved.max(*saved);
         }
+        session.was_blank |= report.is_blank;
         session.mutual |= report.confirmed;
         let began_voting = self.seated && report.confirmed && report.voting && !session.voting;
         session.voting |= began_voting;

@@ -128,6 +128,8 @@ pub struct Replica {
     /// To every other holder.
     links: Vec<Link>,
     standing: Standing,
+    /// This disk has never been level with the group: one of the two is new.
+    is_blank: bool,
 
     streams: BTreeMap<StreamId, Stream>,
     /// Each stream, by the `clock` of its last change, so that dead streams cost a report nothing.
@@ -173,6 +175,7 @@ impl Replica {
             me,
             seats: group.seats.len(),
             majority: group.majority(),
+            is_blank: incarnations.is_empty(),
             incarnations,
             links: Vec::new(),
             standing: Standing::default(),
@@ -249,8 +252,9 @@ impl Replica {
         self.link_to(node).is_some()
     }
 
+    /// What the next start is to know. A blank disk keeps none, so that it is still blank then.
     pub fn incarnations(&self) -> &[Incarnation] {
-        &self.incarnations
+        if self.is_blank { &[] } else { &self.incarnations }
     }
 
     pub fn kept(&self, stream: StreamId) -> Option<Kept> {
@@ -312,6 +316,7 @@ impl Replica {
                 return false;
             }
             self.links[link].session.confirmed = true;
+            self.links[link].session.began = self.now;
             self.links[link].report_now();
         }
         let began_voting = self.links[link].hear(report);
@@ -337,7 +342,7 @@ impl Replica {
             incarnations: self.incarnations.clone(),
             confirmed: session.confirmed,
             voting: self.standing.voting,
-
+            is_blank: self.is_blank,
             clock: self.clock,
             heard: session.heard,
             claims: self

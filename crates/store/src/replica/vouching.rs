@@ -125,6 +125,18 @@ impl Replica {
         self.as_of
     }
 
+    /// Whether it has had all that was acknowledged, at some time since it started.
+    pub(super) fn has_been_current(&self) -> bool {
+        self.by_majority(self.now, |it| &it.acknowledged).is_some()
+    }
+
+    /// Whether it has all that some seat had once that was ready, which was blank when they met.
+    pub(super) fn has_all_of_a_ready_blank_seat(&self) -> bool {
+        self.links.iter().any(|link| {
+            link.session.was_blank && link.witnesses.acknowledged.ready >= Some(link.session.began)
+        })
+    }
+
     /// The last time that enough seats prove. This one proves `own_time`.
     fn by_majority(&self, own_time: Duration, pick: fn(&Witnesses) -> &Witness) -> Option<Duration> {
         let own = |least: Word| self.is_seated().then(|| (self.word() >= least).then_some(own_time));

@@ -61,6 +61,8 @@ pub struct Store {
     /// The newest version of the layout that any peer has named.
     newest_layout: AtomicU64,
     is_replaced: AtomicBool,
+    /// The node has been current with the cluster, so any group that it hears of from now on is new.
+    has_been_current: AtomicBool,
     counters: Counters,
 }
 
@@ -192,6 +194,7 @@ impl Store {
             written: Notify::new(),
             newest_layout: AtomicU64::new(0),
             is_replaced: AtomicBool::new(false),
+            has_been_current: AtomicBool::new(false),
             counters: Counters::default(),
         });
         tokio::spawn(upkeep::run(Arc::downgrade(&store), catalog));
@@ -271,13 +274,27 @@ impl Store {
                         streams: catalog.streams.extract_if(.., in_group).collect(),
                         tuning: self.tuning,
                     };
-                    Replica::new(self.started.elapsed(), start)
+                    let mut replica = Replica::new(self.started.elapsed(), start);
+                    if self.has_been_current.load(Ordering::SeqCst) {
+                        replica.note_new_group();
+                    }
+                    replica
                 })
                 .set_losses(layout.losses().collect());
         }
     }
 
-    /// Of this node's seat. Copies are behind by nature, and do not count.
+    /// Says that this node has heard from every group under the newest layout.
+    pub fn note_current(&self) {
+        self.has_been_current.store(true, Ordering::SeqCst);
+    }
+
+    /// Whether a copy that this node keeps still lacks what was acknowledged before it started.
+    pub fn has_copy_behind(&self) -> bool {
+        self.state.lock().replicas.values().any(|it| it.is_copy_behind(self.started.elapsed()))
+    }
+
+    /// Of this node's seat. See [`Store::has_copy_behind`] for its copies.
     pub fn health(&self) -> Health {
         let state = self.state.lock();
         match state.seat() {

@@ -12,6 +12,7 @@ use anyhow::Result;
 use ogv_bundle::Reader;
 use ogv_client::Client;
 use ogv_core::api::{Call, KeyFacts, Reply, Response, Whose};
+use ogv_core::branch::scope_in_words;
 use ogv_core::{Body, Code, Cut, Grant, Kind, Level, OpId, Pack, Position, PublicKey, Signed, Tag, fail};
 use serde_json::json;
 
@@ -28,8 +29,9 @@ pub async fn run(client: &Client, files: &[PathBuf], overrides_rules: bool, cx: 
     if genesis.id != client.cluster().repository() {
         fail!(WrongRepository, "the bundle is of another repository; make a new one of it with --restore");
     }
+    let rules = client.protections().await?;
     // The rules that a bundle brings were kept where it was made.
-    let mut sender = Sender::new(client, overrides_rules || client.protections().await?.is_empty()).await?;
+    let mut sender = Sender::new(client, overrides_rules || rules.is_empty()).await?;
     let own_nodes = node_keys(client).await?;
     let (present, _) = client.cut().await?;
     let is_new =
@@ -76,6 +78,20 @@ pub async fn run(client: &Client, files: &[PathBuf], overrides_rules: bool, cx: 
                     level = raised;
                 }
             }
+            if let Body::Protect(new) = &signed.op.body
+                && let Some(old) = rules.iter().find(|it| new.replaces.contains(&it.op))
+            {
+                let paths = Vec::from_iter(old.rule.paths.iter().map(scope_in_words)).join(", ");
+                if !overrides_rules {
+                    sender.flush().await?;
+                    fail!(
+                        Forbidden,
+                        "the import stopped at operation {}, which ends or replaces the rule that protects {paths}", signed.id.short();
+                        "to take that too, give --override-rules"
+                    );
+                }
+                output::warn(&format!("the bundle ends or replaces the rule that protects {paths}"));
+            }
             if let Some(name) = barred.get(&signed.op.author).filter(|_| !own.contains(pack.position)) {
                 sender.flush().await?;
                 match client.operation(signed.id).await {
@@ -94,7 +110,7 @@ pub async fn run(client: &Client, files: &[PathBuf], overrides_rules: bool, cx: 
     }
     sender.flush().await?;
     revoke_foreign_nodes(client, &own_nodes).await?;
-    let held = client.hold_what_an_import_splits(0, |ops| among(ops, files)).await?;
+    let held = client.hold_what_an_import_splits(None, |ops| among(ops, files)).await?;
     if !sender.orphans.is_empty() {
         fail!(
             Invalid,

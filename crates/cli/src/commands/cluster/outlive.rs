@@ -42,7 +42,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let layout = change(&client, Force::default(), set).await?.layout;
     explain(&layout);
     cx.print(&json!({"layout_version": layout.version, "outlives": in_force(&layout)}), |out| {
-        Ok(writeln!(out, "An acknowledged write outlives any one {}.", in_force(&layout))?)
+        Ok(match in_force(&layout) {
+            "nothing" => writeln!(out, "An acknowledged write may be on one disk only."),
+            fault => writeln!(out, "An acknowledged write outlives any one {fault}."),
+        }?)
     })
 }
 
@@ -74,11 +77,25 @@ fn exposed(layout: &Layout) -> Option<(usize, &str)> {
 
 pub fn in_force(layout: &Layout) -> &'static str {
     let is_safe = layout.outlive() == Outlive::Region || exposed(layout).is_none();
-    if spans_regions(layout) && is_safe { "region" } else { "machine" }
+    match lone_seat(layout) {
+        _ if spans_regions(layout) && is_safe => "region",
+        Some(_) => "nothing",
+        None => "machine",
+    }
+}
+
+/// The first group that takes writes and has one seat.
+fn lone_seat(layout: &Layout) -> Option<usize> {
+    layout.groups.iter().position(|group| !group.retired && group.seats.len() == 1)
 }
 
 /// Says what the setting costs or risks, where it makes a difference.
 pub fn explain(layout: &Layout) {
+    if let Some(group) = lone_seat(layout).filter(|_| !spans_regions(layout) && layout.groups.len() > 1) {
+        output::warn(&format!(
+            "group {group} has one seat, so its writes can be lost with one disk; `ogv cluster retire` it once a group has three"
+        ));
+    }
     let Some((group, region)) = exposed(layout) else { return };
     let cause = format!("group {group} has most of its seats in {region:?}");
     let cure = match layout.outlive() {

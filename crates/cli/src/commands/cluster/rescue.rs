@@ -77,9 +77,10 @@ pub async fn run(live: &Client) -> Result<Rescue> {
             let among = |ops: &BTreeSet<OpId>| Ok(ops.iter().copied().filter(is_sent).collect());
             // While the cluster is closed, nobody has worked without what is saved again.
             let is_closed = live.cluster().layout().layout.rescuer().is_some();
-            let held = match rescuer.sent.is_empty() || is_closed {
+            let known_until = if is_closed { u64::MAX } else { rescuer.last_stamp };
+            let held = match rescuer.sent.is_empty() {
                 true => Vec::new(),
-                false => live.hold_what_an_import_splits(rescuer.last_stamp, among).await?,
+                false => live.hold_what_an_import_splits(Some(known_until), among).await?,
             };
             return Ok(Rescue {
                 sent: rescuer.sent.len(),

@@ -58,8 +58,13 @@ impl Claims {
     /// Waits a moment for the attempts in doubt that have a condition, and says whether all are over. Such a change has
     /// its place before the edits that have landed since its trial, so a cut with those that lacks it is not complete.
     pub async fn await_conditions(&self, live: &LiveView) -> bool {
-        let has_condition = |id| live.view.pending_claim(id).is_some_and(|it| it.has_condition);
         let mut doubts = self.doubts.lock().since.clone();
+        if doubts.is_empty() {
+            return true;
+        }
+        let halved = self.feeds.noted_before_loss().await;
+        let has_condition =
+            |id| live.view.pending_claim(id).is_some_and(|it| it.has_condition && !halved.contains(it.at));
         doubts.retain(|&attempt, _| has_condition(attempt));
         let Some(&first) = doubts.values().min() else { return true };
         let are_over = live.until(|_| doubts.keys().all(|&attempt| live.view.is_over(attempt)));
@@ -69,7 +74,9 @@ impl Claims {
     /// For a cut that is kept for good. It waits for every pending attempt that has a condition, as this node may not
     /// have noticed yet that one is in doubt.
     pub async fn require_conditions_over(&self, live: &LiveView) -> Result<()> {
-        let mut pending = live.view.pending_claims();
+        let (halved, mut pending) = (self.feeds.noted_before_loss().await, live.view.pending_claims());
+        // What an accepted loss has left pending is history. No witness will publish it.
+        pending.retain(|it| !halved.contains(it.at));
         pending.retain(|it| it.has_condition && it.attempt.is_some_and(|it| self.is_witnessed(&it)));
         let are_over = live.until(|_| pending.iter().all(|it| live.view.is_over(it.id)));
         if !self.await_conditions(live).await || timeout(DOUBT_WAIT, are_over).await.is_err() {

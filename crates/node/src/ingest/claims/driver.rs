@@ -96,8 +96,8 @@ struct Standing {
 }
 
 impl Claims {
-    /// Saves a change together with an attempt, and drives it. Gives its pack too. If its condition has failed already, it
-    /// saves nothing, and gives the files that have changed.
+    /// Saves a change together with an attempt, and drives it. Gives its pack too. If its condition has failed already and
+    /// there is no other copy, it saves nothing, and gives the files that have changed.
     pub async fn land(
         self: &Arc<Self>,
         request: Request,
@@ -123,7 +123,8 @@ impl Claims {
             {
                 return Ok(Ok((found.position, driver.spawn(None).await?)));
             }
-            if !changed.is_empty() {
+            // The condition may hold again when another copy arrives, so only a saved `Withdraw` can refuse that too.
+            if !changed.is_empty() && driver.request.driving.is_new {
                 return Ok(Err(changed));
             }
         }

@@ -1,5 +1,6 @@
 //! Putting branches' work into main, as one change that the nodes check against the rules.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ogv_core::branch::{Merge, Merging, Need};
@@ -71,9 +72,18 @@ impl Client {
     ) -> Result<Sealed> {
         let about = About { nonce: Some(self.cluster().nonce()), ..self.about(message) };
         let (mut merges, mut stages) = (Vec::new(), Vec::<Vec<_>>::new());
+        let mut stage_of = BTreeMap::<OpId, usize>::new();
         for share in shares {
-            stages.resize_with(stages.len().max(share.stages.len()), Vec::new);
-            stages.iter_mut().zip(share.stages).for_each(|(stage, more)| stage.extend(more));
+            // A part may build on those of earlier shares.
+            for (own, parts) in share.stages.into_iter().enumerate() {
+                for part in parts {
+                    let parents = part.signed.op.parents.iter().filter_map(|parent| stage_of.get(parent));
+                    let stage = parents.fold(own, |stage, parent| stage.max(parent + 1));
+                    stage_of.insert(part.signed.id, stage);
+                    stages.resize_with(stages.len().max(stage + 1), Vec::new);
+                    stages[stage].push(part);
+                }
+            }
             merges.push(share.merge);
         }
         if let Some(name) = merges.first().map(|it| &it.name).filter(|_| stages.is_empty()) {

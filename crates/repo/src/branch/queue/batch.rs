@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ogv_core::api::Content;
-use ogv_core::{Hash, Mode, RepoPath};
+use ogv_core::api::{Content, OpenBranch};
+use ogv_core::{Hash, Mode, PublicKey, RepoPath, Result};
 use tokio::time::Instant;
 
 use crate::Snapshot;
@@ -40,11 +40,31 @@ pub(super) struct Batch {
 pub(super) struct Member {
     pub state: Hash,
     pub version: Version,
+    pub consent: Consent,
     /// For the next act.
     pub number: u64,
     pub share: Share,
     /// What it does to the tree that those before it leave. Removals come first.
     pub changes: Vec<(RepoPath, Option<(Mode, Content)>)>,
+}
+
+/// What reviewers had said of a branch when it was taken.
+pub(super) struct Consent {
+    approvers: BTreeSet<PublicKey>,
+    rejections: usize,
+}
+
+impl Consent {
+    pub fn of(open: &OpenBranch) -> Self {
+        let approvals = open.verdicts().filter(|it| it.what.approves && it.by.is_in_force);
+        let rejections = open.reviews.iter().filter(|it| !it.what.approves).count();
+        Self { approvers: approvals.map(|it| it.by.key).collect(), rejections }
+    }
+
+    fn stands_in(&self, open: &OpenBranch) -> bool {
+        let now = Self::of(open);
+        now.rejections == self.rejections && now.approvers.is_superset(&self.approvers)
+    }
 }
 
 impl Aside {
@@ -64,6 +84,22 @@ impl Member {
 }
 
 impl Batch {
+    /// Cuts it short before the first branch that has changed, ended or lost consent by the cut of `now`.
+    pub async fn look_again(&mut self, now: &Snapshot) -> Result<()> {
+        let names = Vec::from_iter(self.members.iter().map(|it| it.name().to_owned()));
+        let mut count = 0;
+        for (member, at) in self.members.iter().zip(now.branches_at(&names).await?) {
+            let facts = at.facts();
+            if !facts.open.as_ref().is_some_and(|it| it.state == member.state && member.consent.stands_in(it))
+            {
+                break;
+            }
+            count += 1;
+        }
+        self.members.truncate(count);
+        Ok(())
+    }
+
     /// Main with the first `count` branches.
     pub fn tree(&self, count: usize) -> TreeToTest {
         let mut tree = TreeToTest { base: self.main.clone(), changes: Default::default() };

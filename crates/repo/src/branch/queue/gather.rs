@@ -9,8 +9,8 @@ use ogv_core::{FileView, Mode, RepoPath, Result, fail};
 use ogv_edit::branch::{Base, Laid, Needs};
 use tokio::time::Instant;
 
-use super::batch::{ASIDE, Aside, Batch, Member, READ_AT_ONCE, Version};
-use super::{BATCH, Queue};
+use super::batch::{ASIDE, Aside, Batch, Consent, Member, READ_AT_ONCE, Version};
+use super::{BATCH, MISSES, Queue};
 use crate::Snapshot;
 use crate::branch::BranchAt;
 
@@ -22,6 +22,10 @@ impl Queue {
         let (mut listed, rules): (Vec<OpenBranch>, _) =
             futures::try_join!(main.open_branches(filter).try_collect(), main.protections())?;
         let rules = Vec::from_iter(rules.into_iter().map(|it| it.rule));
+        if rules != self.rules {
+            self.aside.clear();
+            self.rules.clone_from(&rules);
+        }
         let (is_suspect, tested) = (!self.suspects.is_empty(), self.paths_tested(&rules).await?);
         let names = self.names_to_try(&mut listed, &rules);
 
@@ -61,9 +65,13 @@ impl Queue {
         Ok(paths)
     }
 
-    /// Oldest first, without those that the list alone rules out.
+    /// Oldest first, but last those whose merges have not landed, and without those that the list alone rules out.
     fn names_to_try(&mut self, listed: &mut [OpenBranch], rules: &[Protect]) -> Vec<String> {
-        listed.sort_by_key(|open| open.changed);
+        let states = BTreeSet::from_iter(listed.iter().map(|open| open.state));
+        self.missed.retain(|state, _| states.contains(state));
+        listed.sort_by_key(|open| {
+            (self.missed.get(&open.state).map_or(0, |count| count / MISSES), open.changed)
+        });
         let (mut before, now, mut names) = (std::mem::take(&mut self.aside), Instant::now(), Vec::new());
         for open in listed {
             let earlier =
@@ -107,7 +115,9 @@ impl Queue {
         let changed = laid.paths(base);
         // Where no rule asks for an approval, it still takes one to put a branch in the queue.
         let own = Protect { paths: self.scopes.clone(), approvals: 1, ..Protect::default() };
-        if own.met_by(changed.iter().chain(laid.views().map(|view| &view.last_entry.path))).is_none() {
+        // One that cannot be merged is reported by the queues whose files it has touched.
+        let touched = laid.views().filter(|_| !laid.is_clean() || changed.is_empty());
+        if own.met_by(changed.iter().chain(touched.map(|view| &view.last_entry.path))).is_none() {
             return Ok(Err(aside(None)));
         }
         if !laid.is_clean() {
@@ -136,6 +146,7 @@ impl Queue {
         batch.members.push(Member {
             state: open.state,
             version: version_of(open),
+            consent: Consent::of(open),
             number: at.facts().next_number,
             share,
             changes,

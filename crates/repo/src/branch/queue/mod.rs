@@ -9,13 +9,13 @@ mod gather;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
-use ogv_core::branch::{Act, Branch, Test};
+use ogv_core::branch::{Act, Branch, Protect, Test};
 use ogv_core::{Basis, Body, Code, Hash, OpId, RepoPath, Result};
 use ogv_edit::Outgoing;
 
 pub use self::batch::TreeToTest;
 use self::batch::{Aside, Batch, Member};
-use crate::Client;
+use crate::{Client, Snapshot};
 
 /// The most branches in one batch.
 const BATCH: usize = 1024;
@@ -46,15 +46,17 @@ pub struct Queue {
     suspects: BTreeSet<Hash>,
     /// Halved whenever a merge does not land, so as to find a branch that the nodes refuse.
     most: usize,
-    /// The last state whose merge alone has not landed, and how often.
-    missed: (Hash, u32),
+    /// How often the merge of each state alone has not landed.
+    missed: BTreeMap<Hash, u32>,
     aside: BTreeMap<String, Aside>,
+    /// The rules under which those were set aside.
+    rules: Vec<Protect>,
 }
 
 impl Queue {
     /// For the branches that change anything within `scopes`. Rules know its test by the name `test`.
     pub fn new(client: &Client, scopes: Vec<RepoPath>, test: &str) -> Self {
-        let (prefix, suspects, missed, aside) = Default::default();
+        let (prefix, suspects, missed, aside, rules) = Default::default();
         Self {
             client: client.live().on_main(),
             scopes,
@@ -65,6 +67,7 @@ impl Queue {
             most: BATCH,
             missed,
             aside,
+            rules,
         }
     }
 
@@ -80,17 +83,23 @@ impl Queue {
     where
         F: Future<Output = Result<Option<String>>>,
     {
-        let batch = Box::pin(self.gather()).await?;
-        let (members, is_suspect) = (&batch.members, batch.is_suspect);
-        let ends = ends(members.len(), self.jobs.max(1), is_suspect);
+        let mut batch = Box::pin(self.gather()).await?;
+        let (is_idle, is_suspect) = (batch.members.is_empty() && !batch.is_suspect, batch.is_suspect);
+        let ends = ends(batch.members.len(), self.jobs.max(1), is_suspect);
         let tests = Vec::from_iter(ends.iter().enumerate().map(|(job, &end)| test(job, batch.tree(end))));
-        let outcomes = Vec::from_iter(ends.into_iter().zip(try_join_all(tests).await?));
+        let mut outcomes = Vec::from_iter(ends.into_iter().zip(try_join_all(tests).await?));
+        if !outcomes.is_empty() {
+            let now = Snapshot::at(&self.client, self.client.latest().await?);
+            Box::pin(batch.look_again(&now)).await?;
+        }
+        let members = &batch.members;
+        outcomes.retain(|(end, _)| *end <= members.len());
         let passed = outcomes.iter().rfind(|(_, why)| why.is_none()).map_or(0, |(end, _)| *end);
         let failure = outcomes.into_iter().find(|(end, _)| *end > passed);
         let bound = failure.as_ref().map_or(if is_suspect { members.len() } else { passed }, |(end, _)| *end);
         self.suspects = members[passed..bound].iter().map(|it| it.state).collect();
 
-        let mut round = QueueRound { is_idle: members.is_empty() && !is_suspect, ..QueueRound::default() };
+        let mut round = QueueRound { is_idle, ..QueueRound::default() };
         if passed > 0 {
             let suspects = std::mem::take(&mut self.suspects);
             let Some(op) = Box::pin(self.merge(&batch, passed)).await? else { return Ok(round) };
@@ -99,14 +108,23 @@ impl Queue {
         }
         if let Some((end, Some(why))) = failure.filter(|(end, _)| *end == passed + 1) {
             // If this is not saved, the branch is only tested again.
-            let word = self.sign_test(&batch, end, Some(&why))?.submission();
-            match self.client.submit(vec![word]).await {
+            match Box::pin(self.save_failure(&batch, end, &why)).await {
                 Err(error) if round.merged.is_none() => return Err(error),
                 saved => round.failed = saved.ok().map(|_| (members[passed].name().into(), why)),
             }
             self.suspects.clear();
         }
         Ok(round)
+    }
+
+    async fn save_failure(&self, batch: &Batch, count: usize, why: &str) -> Result<()> {
+        loop {
+            let word = self.sign_test(batch, count, Some(why))?;
+            match self.client.submit(vec![word.submission()]).await {
+                Err(refusal) if self.client.is_renewed(word.signed.op.author, &refusal).await => {}
+                saved => return saved.map(drop),
+            }
+        }
     }
 
     /// Says how the first `count` branches have fared together.
@@ -158,8 +176,9 @@ impl Queue {
         };
         self.most = count.div_ceil(2);
         if let [only] = members {
-            self.missed = (only.state, 1 + if self.missed.0 == only.state { self.missed.1 } else { 0 });
-            if self.missed.1 >= MISSES {
+            let missed = self.missed.entry(only.state).or_default();
+            *missed += 1;
+            if *missed >= MISSES {
                 self.aside.insert(only.name().into(), aside);
             }
         }

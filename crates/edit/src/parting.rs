@@ -53,16 +53,18 @@ impl Draft {
             && !self.is_claimed(level)
     }
 
-    /// The claim comes first. The rest is staged, and what publishes that names the claim too, so that it stands for both.
+    /// The rest is staged before the claim, so nothing counts until the nodes have admitted every edit. What publishes
+    /// the rest names the claim too, so that it stands for both.
     pub(crate) fn seal_parted(mut self, signer: &Signer, about: &About) -> Result<Sealed> {
         let names = self.take_renames();
-        let Sealed { op: claim, mut stages } = names.seal(signer, about)?;
+        let (Sealed { op: claim, stages: claiming }, mut stages) = (names.seal(signer, about)?, Vec::new());
         let mut parts = Vec::from_iter(self.claiming.listed.iter().map(|edit| edit.op).chain([claim]));
         if !self.is_empty() {
             let rest = self.seal_staged(signer, about)?;
             parts.extend(rest.edits().map(|(id, _)| id.op));
             stages.extend(rest.stages);
         }
+        stages.extend(claiming);
         let publish = signer.publish(parts, about)?;
         let op = publish.signed.id;
         stages.push(vec![publish]);

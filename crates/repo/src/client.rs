@@ -7,14 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::{Request, Response};
-use ogv_core::{NodeId, OpId, Result, SecretKey, SignedLayout, Token};
+use ogv_core::{NodeId, OpId, Result, SecretKey, SignedLayout, Token, fail};
 use ogv_edit::Signer;
 use ogv_net::Network;
 use parking_lot::Mutex;
 
 use crate::session::{Outbox, Session, Signers};
 use crate::snapshot::Cluster;
-use crate::{Options, Snapshot};
+use crate::{MAIN, Options, Snapshot};
 
 /// Plans, signs and lands changes for one key. The calls that only read are those of [`Snapshot`], through `Deref`.
 ///
@@ -27,6 +27,8 @@ pub struct Client {
     pub(crate) labels: Arc<BTreeMap<String, String>>,
     /// Where unconfirmed changes are kept too.
     pub(crate) outbox: Option<Arc<Path>>,
+    /// The branch that its user has chosen, once a tag has had a say in which tree it reads.
+    chosen: Option<Arc<str>>,
 }
 
 impl From<ogv_transport::Client> for Client {
@@ -59,7 +61,7 @@ impl Client {
             submitted: Arc::default(),
             is_proxy,
         });
-        Self { snapshot, session, labels: Arc::default(), outbox: None }
+        Self { snapshot, session, labels: Arc::default(), outbox: None, chosen: None }
     }
 
     /// The same client with an empty outbox of its own, for one of many callers that share a key. It neither
@@ -81,7 +83,11 @@ impl Client {
     /// A client whose [`Client::sign`] makes the operations of another grant, for its holder to sign again and
     /// send. An id does not cover its signature.
     pub fn drafting_for(&self, grant: OpId) -> Client {
-        Client { labels: self.labels.clone(), ..Self::signing_as(self.calls.clone().into(), grant, true) }
+        Client {
+            labels: self.labels.clone(),
+            chosen: self.chosen.clone(),
+            ..Self::signing_as(self.calls.clone().into(), grant, true)
+        }
     }
 
     /// Connects through the first of `addresses` that answers, whose region becomes the client's own.
@@ -107,6 +113,24 @@ impl Client {
             session: self.session.clone(),
             labels: self.labels.clone(),
             outbox: self.outbox.clone(),
+            chosen: self.chosen.clone(),
+        }
+    }
+
+    /// The same session, which reads and changes the tree that `tree` is on.
+    pub(crate) fn moved_to(&self, tree: Snapshot) -> Client {
+        Client { chosen: None, ..self.through(tree.calls) }
+    }
+
+    /// A change goes to the tree that the client reads, so that must be the one that its user has chosen.
+    pub(crate) fn require_chosen_tree(&self) -> Result<()> {
+        let read = self.branch_name().unwrap_or(MAIN);
+        match self.chosen.as_deref() {
+            Some(chosen) if chosen != read => fail!(
+                Invalid, "nothing is saved, as this change is for {chosen}, and is made at a tag of {read}";
+                "land it without `at`, on the branch that it is for"
+            ),
+            _ => Ok(()),
         }
     }
 
@@ -115,9 +139,10 @@ impl Client {
         self.through(self.calls.at(token))
     }
 
-    /// As [`Snapshot::at_named`].
+    /// As [`Snapshot::at_named`]. At a tag of another tree than its own, it signs no change.
     pub async fn at_named(&self, token_or_tag: &str) -> Result<Client> {
-        Ok(self.through(self.snapshot.at_named(token_or_tag).await?.calls))
+        let chosen = self.chosen.clone().or_else(|| Some(self.branch_name().unwrap_or(MAIN).into()));
+        Ok(Client { chosen, ..self.through(self.snapshot.at_named(token_or_tag).await?.calls) })
     }
 
     /// Reads exactly at one cut: this client's own if it has one, or else the current one.

@@ -25,8 +25,10 @@ fn is_settled(view: &FileView, edit: EditId) -> bool {
 }
 
 struct Decision {
-    /// Its edits, each with its file.
-    made: Vec<(FileId, Edit)>,
+    /// Its edits, by file.
+    made: BTreeMap<FileId, Vec<Edit>>,
+    /// The files that it creates.
+    created: Vec<FileId>,
     /// The operations whose edits it keeps in the files in question.
     kept: Known,
 }
@@ -78,7 +80,8 @@ impl Snapshot {
                     Entry::Occupied(known) => known.into_mut(),
                     Entry::Vacant(unknown) => unknown.insert(self.decision_in(by.op, &asked).await?),
                 };
-                if !decision.takes(file, edit, &(own | &[copy.op].into())) {
+                let own = own | &[copy.op].into();
+                if !decision.takes(file, edit, &own) && !self.is_merged(decision, file, edit, &own).await? {
                     outcome.why = Some(Why::Dropped);
                 }
             }
@@ -110,10 +113,59 @@ impl Snapshot {
 
     async fn decision_in(&self, op: OpId, files: &BTreeSet<FileId>) -> Result<Decision> {
         let operations = self.change_of(op).await?.operations;
-        let made =
-            Vec::from_iter(operations.iter().flat_map(|it| files_of(it).zip(it.op.edits().iter().cloned())));
-        let kept = made.iter().filter(|(file, _)| files.contains(file)).flat_map(|(_, edit)| edit.keeps());
-        Ok(Decision { kept: self.by_id(kept.map(|edit| edit.op).collect()).await?, made })
+        let (mut made, mut created, mut kept) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), Vec::new());
+        for (file, edit) in operations.iter().flat_map(|it| files_of(it).zip(it.op.edits())) {
+            created.extend(matches!(edit, Edit::Create { .. }).then_some(file));
+            kept.extend(edit.keeps().iter().filter(|_| files.contains(&file)).map(|it| it.op));
+            made.entry(file).or_default().push(edit.clone());
+        }
+        Ok(Decision { kept: self.by_id(kept.into_iter().collect()).await?, made, created })
+    }
+
+    /// Whether a decision has put a merge of its own in the place that `edit` was for.
+    async fn is_merged(
+        &self,
+        decision: &Decision,
+        file: FileId,
+        edit: &Edit,
+        own: &BTreeSet<OpId>,
+    ) -> Result<bool> {
+        let mut gaps = decision.merged_gaps(file, edit, own);
+        if gaps.is_empty() {
+            return Ok(false);
+        }
+        // It may be built on other held edits, whose gaps the tree has never had.
+        let settled = BTreeSet::from_iter(decision.edits_in(file).iter().flat_map(Edit::settles).copied());
+        let (mut place, mut visited) = (Vec::new(), BTreeSet::new());
+        let mut spent = BTreeSet::from_iter(edit.hunks().iter().flat_map(|hunk| &hunk.spends).copied());
+        while !spent.is_empty() {
+            place.extend(spent.iter().copied());
+            spent.retain(|span| settled.contains(&span.edit));
+            spent = self.gaps_before(spent).await?;
+        }
+        while !gaps.is_empty() {
+            if gaps.iter().any(|one| place.iter().any(|other| overlap(one, other))) {
+                return Ok(true);
+            }
+            gaps.retain(|span| visited.insert(*span));
+            gaps = self.gaps_before(gaps).await?;
+        }
+        Ok(false)
+    }
+
+    /// The gaps that were spent to make these.
+    async fn gaps_before(&self, gaps: BTreeSet<Span>) -> Result<BTreeSet<Span>> {
+        let makers = self.by_id(gaps.iter().map(|span| span.edit.op).collect()).await?;
+        let mut spent = BTreeSet::new();
+        for span in gaps {
+            let mut made = Span { edit: span.edit, start: 0, count: 0 };
+            for hunk in edit_of(&makers, span.edit).into_iter().flat_map(Edit::hunks) {
+                made.start = made.start.saturating_add(made.count);
+                made.count = hunk.lines.iter().map(lines_in).fold(1, u32::saturating_add);
+                spent.extend(hunk.spends.iter().filter(|_| overlap(&made, &span)));
+            }
+        }
+        Ok(spent)
     }
 
     /// The last copy of `edit` that the undo of a decision has put back in a conflict, and what has become of that.
@@ -161,10 +213,43 @@ fn removes_all_of(hunk: &Hunk, other: &Hunk) -> bool {
         && other.spends.iter().all(|inner| hunk.spends.iter().any(|outer| holds(outer, inner)))
 }
 
+fn overlap(one: &Span, other: &Span) -> bool {
+    let end = |span: &Span| span.start.saturating_add(span.count);
+    one.edit == other.edit && one.start < end(other) && other.start < end(one)
+}
+
+fn lines_in(piece: &Piece) -> u32 {
+    match piece {
+        Piece::Text(text) => ogv_core::count_lines(text),
+        Piece::Blob(_) => 1,
+        Piece::Copy(span) => span.count,
+    }
+}
+
 impl Decision {
-    /// Whether the tree has what `edit` did after this, or a merge of its own in that place.
+    fn edits_in(&self, file: FileId) -> &[Edit] {
+        self.made.get(&file).map_or(&[], Vec::as_slice)
+    }
+
+    /// The gaps that it spends for what would be a merge of `edit`, if it were in that edit's place.
+    fn merged_gaps(&self, file: FileId, edit: &Edit, own: &BTreeSet<OpId>) -> BTreeSet<Span> {
+        let (here, only_removes) = (self.edits_in(file), edit.pieces().next().is_none());
+        // It has not taken a removal if it has taken another's lines.
+        let others = here.iter().flat_map(Edit::settles).map(|it| it.op).filter(|op| !own.contains(op));
+        let others = BTreeSet::from_iter(others);
+        if edit.hunks().is_empty()
+            || only_removes && here.iter().any(|made| !quoted(made).is_disjoint(&others))
+        {
+            return BTreeSet::new();
+        }
+        let hunks = here.iter().filter(|made| only_removes || writes_anew(made)).flat_map(Edit::hunks);
+        let writes = |hunk: &&Hunk| only_removes || hunk.lines.iter().any(|it| !matches!(it, Piece::Copy(_)));
+        hunks.filter(writes).flat_map(|hunk| &hunk.spends).copied().collect()
+    }
+
+    /// Whether the tree has what `edit` did after this, or a new file in place of that.
     fn takes(&self, file: FileId, edit: &Edit, own: &BTreeSet<OpId>) -> bool {
-        let here = Vec::from_iter(self.made.iter().filter(|(of, _)| *of == file).map(|(_, made)| made));
+        let here = Vec::from_iter(self.edits_in(file));
         let kept = here.iter().flat_map(|made| made.keeps()).filter_map(|&id| edit_of(&self.kept, id));
         let kept = Vec::from_iter(kept);
         match edit {
@@ -179,25 +264,18 @@ impl Decision {
             Edit::Name { .. } => here.iter().chain(&kept).any(|made| name_of(made) == name_of(edit)),
             Edit::Content { hunks, .. } if edit.pieces().next().is_none() => {
                 let is_gone = |hunk| kept.iter().flat_map(|it| it.hunks()).any(|it| removes_all_of(it, hunk));
-                // With hunks of its own, it has taken this edit unless it has taken another's lines.
-                let others = here
-                    .iter()
-                    .flat_map(|made| made.settles())
-                    .map(|it| it.op)
-                    .filter(|op| !own.contains(op));
-                let others = BTreeSet::from_iter(others);
                 hunks.iter().all(is_gone)
-                    || here.iter().any(|made| !made.hunks().is_empty())
-                        && here.iter().all(|made| quoted(made).is_disjoint(&others))
             }
             // Lines may go to another file: one that has the path, or is made anew.
-            _ => self.made.iter().any(|(of, made)| {
-                let is_in_its_place =
-                    *of == file || matches!(edit, Edit::Create { .. }) || matches!(made, Edit::Create { .. });
-                let is_remade =
-                    edit.pieces().next().is_none() && made.entry().is_some() && made.entry() == edit.entry();
-                is_remade || is_in_its_place && (quotes(made, edit, own) || writes_anew(made))
+            Edit::Create { .. } => self.made.values().flatten().any(|made| {
+                let is_remade = edit.pieces().next().is_none() && made.entry() == edit.entry();
+                is_remade || quotes(made, edit, own) || writes_anew(made)
             }),
+            Edit::Content { .. } => {
+                let mut created = self.created.iter().flat_map(|file| self.edits_in(*file).first());
+                here.iter().any(|made| quotes(made, edit, own))
+                    || created.any(|made| quotes(made, edit, own) || writes_anew(made))
+            }
         }
     }
 }
@@ -216,10 +294,6 @@ fn quotes(made: &Edit, edit: &Edit, own: &BTreeSet<OpId>) -> bool {
 }
 
 fn writes_anew(edit: &Edit) -> bool {
-    let written = edit.pieces().map(|piece| match piece {
-        Piece::Text(text) => ogv_core::count_lines(text),
-        Piece::Blob(_) => 1,
-        Piece::Copy(_) => 0,
-    });
+    let written = edit.pieces().filter(|piece| !matches!(piece, Piece::Copy(_))).map(lines_in);
     written.sum::<u32>() > edit.terms().credits.iter().map(|credit| credit.lines.count).sum()
 }

@@ -115,6 +115,7 @@ impl Client {
     /// Signs a plan as it is, for a caller that keeps the bytes and gives them to [`Client::deliver`].
     /// If it is stale by then, it is held.
     pub fn sign(&self, plan: impl Into<Plan>, message: &str) -> Result<Parcel> {
+        self.require_chosen_tree()?;
         let mut plan = plan.into();
         plan.claim_if_lone();
         // What a decision or an undo writes again is in history already.

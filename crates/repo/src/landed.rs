@@ -22,7 +22,7 @@ pub struct Landed {
     pub conflicts: Vec<ConflictId>,
     /// The same conflicts, in outline. After a decision that came too late, it may lack them.
     pub met: Vec<Conflict>,
-    /// Every file that it changed, or past 64 files, those that have a conflict.
+    /// Every file that it changed, or past 64 files, those that have a conflict or were decided.
     pub files: Vec<Outcome>,
     /// For a decision or an undo: whose lines it takes out of the tree.
     pub removed: Vec<Lost>,

@@ -22,7 +22,7 @@ use crate::plan::Notes;
 use crate::report::Credit;
 use crate::{Landed, Lost, Outcome, Snapshot, Standing};
 
-/// The files of a change that are each read back. Of a larger one, only those with conflicts are.
+/// The files of a change that are each read back. Of a larger one, only those that have or had a conflict are.
 const READ_BACK_FILES: usize = 64;
 const SECOND_LOOK: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(120);
@@ -38,8 +38,12 @@ pub(crate) struct ReadBack<'a> {
     reopened: BTreeSet<EditId>,
     /// Also the conflicts that it has won, which costs as much as all their contenders.
     has_won: bool,
-    /// It was signed by the call that sends it, so no decision has had time to settle it.
+    /// It was signed by the call that sends it.
     pub is_new: bool,
+    /// The call that has signed it has also seen it published, so none of it has waited for a decision.
+    pub has_landed_whole: bool,
+    /// No edit of it can be decided before this operation is saved.
+    first_to_count: OpId,
     pub notes: &'a Notes,
     pub obstacles: BTreeMap<FileId, Hindrance>,
     /// The files that wait for their paths.
@@ -57,18 +61,24 @@ impl<'a> ReadBack<'a> {
             reopened,
             has_won: false,
             is_new: false,
+            has_landed_whole: false,
+            first_to_count: op,
             notes,
             obstacles,
             pathless,
             left,
         };
+        let (mut claim, mut is_staged) = (None, false);
         for signed in operations {
+            claim = claim.or(signed.op.claim().map(|_| signed.id));
+            is_staged |= signed.id == op && matches!(signed.op.body, ogv_core::Body::Publish(_));
             let files = files_of(signed).zip(signed.op.edits()).filter(|(_, edit)| edit.leads_to().is_none());
             files.for_each(|(file, _)| _ = read_back.files.entry(file).or_default().insert(signed.id));
             // Without holds, a stale edit may well displace another.
             read_back.has_won |= signed.op.level() == Level::FORMAT_1;
             read_back.author = if signed.id == op { signed.op.author } else { read_back.author };
         }
+        read_back.first_to_count = claim.filter(|_| is_staged).unwrap_or(op);
         for part in &notes.staged {
             part.files.iter().for_each(|&file| _ = read_back.files.entry(file).or_default().insert(part.op));
         }
@@ -241,7 +251,7 @@ impl Snapshot {
             kept.extend(
                 read_back.notes.sweeps.iter().map(|(file, _)| file).chain(read_back.obstacles.keys()),
             );
-            if !read_back.is_new {
+            if !read_back.has_landed_whole {
                 kept.extend(Box::pin(self.settled_files(&read_back, &own)).await?);
             }
             read_back.files.retain(|file, _| kept.contains(file));
@@ -301,7 +311,7 @@ impl Snapshot {
 
     /// The files in which a decision has settled edits of a change since it was saved.
     async fn settled_files(&self, read_back: &ReadBack<'_>, own: &BTreeSet<OpId>) -> Result<Vec<FileId>> {
-        let saved = self.operations(&[read_back.op]).await?[0].1.position;
+        let saved = self.operations(&[read_back.first_to_count]).await?[0].1.position;
         let since = Token { cluster: self.token().cluster, packs: [saved].into_iter().collect() };
         let notices = self
             .happened(Subject::Author(read_back.author), since, Shard::all().collect())
@@ -310,7 +320,7 @@ impl Snapshot {
         let is_settled = |it: &Notice| {
             own.contains(&it.edit.edit.op) && matches!(it.fate, Fate::Settled(by) if !own.contains(&by.op))
         };
-        Ok(notices.filter(is_settled).map(|notice| notice.file).take(READ_BACK_FILES).collect())
+        Ok(notices.filter(is_settled).map(|notice| notice.file).collect())
     }
 
     /// A result that has only what a draft does to others' work.

@@ -85,16 +85,16 @@ impl Snapshot {
 impl Client {
     /// Reads a branch and lands on it, or with [`MAIN`] the tree itself. Both fail unless the branch is open.
     pub fn on_branch(&self, name: &str) -> Result<Client> {
-        Ok(self.through(Snapshot::on_branch(self, name)?.calls))
+        Ok(self.moved_to(Snapshot::on_branch(self, name)?))
     }
 
     /// As [`Client::on_branch`], but while the branch is not open it reads as main does.
     pub fn following(&self, name: &str) -> Result<Client> {
-        Ok(self.through(Snapshot::following(self, name)?.calls))
+        Ok(self.moved_to(Snapshot::following(self, name)?))
     }
 
     /// Reads and changes the tree itself again.
     pub fn on_main(&self) -> Client {
-        self.through(self.with_lens(None))
+        self.moved_to(Snapshot::on_main(self))
     }
 }

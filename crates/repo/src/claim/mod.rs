@@ -82,6 +82,7 @@ impl Client {
             }));
         }
         read_back.add(&attempts);
+        read_back.has_landed_whole = read_back.is_new && step == Some(Step::Publish);
         read_back.obstacles = obstacles.into_iter().collect();
         let mut landed = self.read_back(read_back, reads.zip(reply)).await;
         landed.held &= landed.read_back || step != Some(Step::Publish);

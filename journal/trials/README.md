@@ -6,4 +6,3 @@ Journal pages and removed marks inside a patch are claims, not results.
 | Patch | Aims at | How far it was tested | Still needs |
 |---|---|---|---|
 | [`gate`](gate.patch) | The net change of a merge, rejections, rules in a cut-off region, the memory of HTTP calls and merges | It compiles. | Every test. It changes what one older test expects, and refuses large merges where it could stream them. |
-| [`queue`](queue.patch) | Results that call dropped work landed, and a second look before the queue merges | It compiles. | Every test, docs and journal pages. How a test runs is untouched. |

@@ -184,10 +184,15 @@ fn record_of(client: &Client, name: &str) -> Result<PathBuf> {
     Ok(Home::locate()?.0.join("shown-branches").join(Hash::of(&codec::encode(&whose)).to_string()))
 }
 
-pub fn note_shown(client: &Client, name: &str, state: Hash) {
+/// A part of a branch can begin a review. Only all of it replaces what was shown of another state.
+pub fn note_shown(client: &Client, name: &str, state: Hash, is_whole: bool) {
     // A branch can still be read on a read-only disk, and reviewed with `--state`.
-    if let Ok(file) = record_of(client, name) {
-        write_private(&file, state.to_string().as_bytes()).ok();
+    let Ok(file) = record_of(client, name) else { return };
+    match std::fs::read_to_string(&file) {
+        Ok(earlier) if !is_whole && earlier != state.to_string() => hint(format!(
+            "the branch has changed since you saw it; before you review it, run `ogv diff --branch {name}` for all of it"
+        )),
+        _ => _ = write_private(&file, state.to_string().as_bytes()),
     }
 }
 

@@ -40,6 +40,7 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scopes = cx.paths(&args.paths)?;
     let (on, mut state) = (BranchArgs { branch: args.branch.clone() }, None);
+    let mut shown = None;
     let files = match &args.from {
         Some(from) => {
             let client = on.aim(cx.connect_latest().await?, cx)?;
@@ -50,11 +51,18 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         None if on.branch.is_some() => {
             let client = on.aim(cx.connect_latest().await?, cx)?;
             let at = client.branch_at().await?;
-            super::branch::note_shown(&client, at.name(), *state.insert(at.open().await?.state));
-            between(&at.base, &client.at(at.token().clone()), scopes).await?
+            state = Some(at.open().await?.state);
+            let is_narrowed = !scopes.is_empty();
+            let files = between(&at.base, &client.at(at.token().clone()), scopes).await?;
+            let has_all = !is_narrowed || files.len() >= at.changes().await?.len();
+            shown = Some((client, at.name().to_owned(), has_all && !args.stat));
+            files
         }
         None => local(cx, &scopes).await?,
     };
+    if let Some(((client, name, is_whole), state)) = shown.zip(state) {
+        super::branch::note_shown(&client, &name, state, is_whole);
+    }
     let mut out = cx.paged();
     if cx.json {
         let each = |file: &FileDiff| {

@@ -135,16 +135,23 @@ impl fmt::Display for Need {
 impl Signatory {
     /// Whether this is `other`, under any of its grants, or an agent that goes back to it.
     pub fn acts_for(&self, other: &Signatory) -> bool {
-        self.goes_back_to(other.key, &other.name)
+        self.goes_back_to(other.key, &other.name, other.person())
     }
 
-    fn goes_back_to(&self, key: PublicKey, name: &str) -> bool {
-        self.key == key || self.name == name || self.sponsors.iter().any(|it| it.0 == key || it.1 == name)
+    /// Its own name, or that of the person whose agent it is.
+    fn person(&self) -> &str {
+        self.sponsors.last().map_or(&self.name, |(_, name)| name)
+    }
+
+    /// An agent's name tells it only from the other agents of its `person`.
+    fn goes_back_to(&self, key: PublicKey, name: &str, person: &str) -> bool {
+        let is_it = |own: PublicKey, called: &str| own == key || called == name && self.person() == person;
+        is_it(self.key, &self.name) || self.sponsors.iter().any(|it| is_it(it.0, &it.1))
     }
 
     /// Whether one agent may hold both keys, as it is behind `other`'s grant, and is this or behind this one's too.
     fn shares_an_agent_with(&self, other: &Signatory) -> bool {
-        other.sponsors.iter().rev().skip(1).any(|(key, name)| self.goes_back_to(*key, name))
+        other.sponsors.iter().rev().skip(1).any(|(key, name)| self.goes_back_to(*key, name, other.person()))
     }
 }
 
@@ -161,31 +168,41 @@ impl Protect {
     }
 
     pub fn takes_tests_of(&self, tester: &Signatory) -> bool {
-        tester.is_in_force && (tester.admin || self.testers.contains(&tester.key))
+        tester.is_in_force && self.names_tester(tester)
     }
 
-    fn takes_reviews_of(&self, reviewer: &Signatory, changed: &BTreeSet<RepoPath>) -> bool {
-        let limits = &reviewer.limits;
+    fn names_tester(&self, tester: &Signatory) -> bool {
+        tester.admin || self.testers.contains(&tester.key)
+    }
+
+    /// A pass ends with its key. A failure does not, or an earlier pass would count again.
+    pub fn takes_test(&self, test: &Said<Test>) -> bool {
+        if test.what.passed { self.takes_tests_of(&test.by) } else { self.names_tester(&test.by) }
+    }
+
+    /// An approval ends with its key, and a rejection does not.
+    fn takes_review(&self, review: &Said<Review>, changed: &BTreeSet<RepoPath>) -> bool {
+        let Signatory { key, limits, is_in_force, .. } = &review.by;
         let may_write = || changed.iter().all(|path| limits.may_write(path) || !self.guards(path));
-        reviewer.is_in_force
+        (*is_in_force || !review.what.approves)
             && match self.reviewers.is_empty() {
                 true => !limits.branches_only && may_write(),
-                false => self.reviewers.contains(&reviewer.key),
+                false => self.reviewers.contains(key),
             }
     }
 
-    /// Those of `tests` that say that its test `name` has passed on just these states, and that no failure among
-    /// them follows or ties with. One counts only if this rule's paths are as they were at its cut.
+    /// Those of `tests` that say that its test `name` has passed on just these states, and that no failure of the last
+    /// state follows or ties with. One counts only if this rule's paths are as they were at its cut.
     pub fn passes<'a>(
         &self,
         name: &str,
         states: &[Hash],
         tests: &'a [Said<Test>],
     ) -> impl Iterator<Item = &'a Said<Test>> {
-        let is_it = move |test: &Test| test.name == name && test.states == states;
-        let runs = tests.iter().filter(move |said| is_it(&said.what) && self.takes_tests_of(&said.by));
+        let is_it = move |test: &Test| test.name == name && test.states.last() == states.last();
+        let runs = tests.iter().filter(move |said| is_it(&said.what) && self.takes_test(said));
         let failed = runs.clone().filter(|said| !said.what.passed).map(|said| said.number).max();
-        runs.filter(move |said| said.what.passed && Some(said.number) > failed)
+        runs.filter(move |said| said.what.passed && said.what.states == states && Some(said.number) > failed)
     }
 }
 
@@ -247,7 +264,7 @@ impl OpenBranch {
 
     /// The latest test of this name on the present state, among those that `rule` takes.
     pub fn last_test(&self, rule: &Protect, name: &str) -> Option<&Said<Test>> {
-        let taken = self.tests.iter().filter(|it| it.what.name == name && rule.takes_tests_of(&it.by));
+        let taken = self.tests.iter().filter(|it| it.what.name == name && rule.takes_test(it));
         taken.max_by_key(|it| (it.number, !it.what.passed))
     }
 
@@ -263,13 +280,14 @@ impl OpenBranch {
                 review.by.acts_for(author)
                     || rule.reviewers.is_empty() && review.by.shares_an_agent_with(author)
             };
-            rule.takes_reviews_of(&review.by, changed) && !writers.iter().copied().any(is_own)
+            rule.takes_review(review, changed)
+                && !(review.what.approves && writers.iter().copied().any(is_own))
         };
         let (approvals, rejections): (Vec<_>, Vec<_>) =
             self.verdicts().filter(counts).partition(|it| it.what.approves);
         // Whoever may grant keys could otherwise approve any number of times. An admin has chosen those that a rule names.
         let voice = |by: &Signatory| match rule.reviewers.is_empty() {
-            true => (None, by.sponsors.last().map_or(&by.name, |(_, name)| name).clone()),
+            true => (None, by.person().to_owned()),
             false => (Some(by.key), String::new()),
         };
         let voices = BTreeSet::from_iter(approvals.iter().map(|it| voice(&it.by)));

@@ -186,12 +186,21 @@ fn needs(rule: &Protect, reviews: &str) -> Vec<Need> {
 #[test]
 fn only_the_last_word_of_someone_who_wrote_none_of_it_counts() {
     let rule = Protect { paths: vec!["src".into()], approvals: 1, ..Protect::default() };
-    for enough in ["+bob", "+ada", "+ada.critic", "-bob +bob", "+bob -gone"] {
+    for enough in ["+bob", "+ada", "+ada.critic", "-bob +bob"] {
         assert_eq!(needs(&rule, enough), [], "{enough}");
     }
-    for lacking in
-        ["", "+ada.bot", "+ada.bot.helper", "~bob", "+gone", "+bob.drafter", "+bob -bob", "-eve +bob"]
-    {
+    for lacking in [
+        "",
+        "+ada.bot",
+        "+ada.bot.helper",
+        "~bob",
+        "+gone",
+        "+bob.drafter",
+        "+bob -bob",
+        "-eve +bob",
+        "+bob -gone",
+        "+bob -ada.bot",
+    ] {
         assert_ne!(needs(&rule, lacking), [], "{lacking}");
     }
     assert!(needs(&rule, "~bob")[0].to_string().contains("changed since bob approved"));
@@ -206,4 +215,11 @@ fn a_person_and_their_agents_are_one_voice_unless_the_rule_names_them() {
     let named = Protect { reviewers: vec![signatory("bob.one").key, signatory("bob.drafter").key], ..rule };
     assert_eq!(needs(&named, "+bob.one +bob.drafter"), []);
     assert_ne!(needs(&named, "+bob.one +eve"), []);
+}
+
+#[test]
+fn agents_of_one_name_are_one_only_under_one_person() {
+    let [own, renewed, others] =
+        ["ada.one", "ada.two", "bob.one"].map(|it| Signatory { name: "bot".into(), ..signatory(it) });
+    assert!(renewed.acts_for(&own) && !others.acts_for(&own));
 }

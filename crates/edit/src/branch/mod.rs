@@ -8,10 +8,12 @@
 //! | `fit` | Which edits of one file fit |
 //! | `lay` | All files, with the moves of directories and the paths that clash |
 //! | `work` | Signing a draft as work |
+//! | `effect` | What a merge's edits do to each file, however they are cut into parts |
 //! | `net` | A laid branch as edits of main, and the check that they are just that |
 //! | `sides` | Three-way merges: deciding stuck edits, and taking a change from elsewhere |
 
 mod base;
+mod effect;
 mod fit;
 mod lay;
 mod net;

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    Credit, Edit, EditId, Entry, FileId, FileView, Manner, OpId, Piece, RepoPath, Result, Signed, Terms,
-    error, fail,
+    Credit, Edit, EditId, Entry, Error, FileId, FileView, Manner, OpId, Piece, RepoPath, Result, Signed,
+    Terms, error, fail,
 };
 
 use super::base::{note_of, path_of};
+use super::effect::{effects, is_idle};
 use super::lay::have_same_lines;
 use super::{Base, Laid};
 use crate::hunks::{FileDraft, replacement};
@@ -65,7 +66,7 @@ impl Base {
         };
         let creates = sealed.edits().filter(|(_, edit)| matches!(edit, Edit::Create { .. }));
         let made = Vec::from_iter(created.into_iter().zip(creates.map(|(id, _)| FileId(id))));
-        self.check_part(laid, &Vec::from_iter(sealed.operations()), &made)?;
+        self.put_parts(laid, &Vec::from_iter(sealed.operations()), &made)?;
         Ok(Netted { parts: sealed.operations().map(|part| part.id).collect(), sealed, made })
     }
 
@@ -109,14 +110,35 @@ impl Base {
         Ok((draft, created))
     }
 
-    /// Refuses parts that do not give exactly the laid branch's lines, writers and names, or that do anything more.
-    /// Otherwise it puts them in.
-    pub fn check_part(&mut self, laid: &Laid, parts: &[&Signed], made: &[(FileId, FileId)]) -> Result<()> {
+    /// Works out the net change itself, and refuses parts that are not just that. Otherwise it puts them in.
+    ///
+    /// Only at a path that is not guarded may an entry race another for its place in a list.
+    pub fn check_part(
+        &mut self,
+        laid: &Laid,
+        parts: &[&Signed],
+        made: &[(FileId, FileId)],
+        is_guarded: impl Fn(&RepoPath) -> bool,
+    ) -> Result<()> {
         laid.require_clean()?;
-        let differs = |view: Option<&FileView>| {
-            let place = view.map_or(String::new(), |view| format!(" in {:?}", view.last_entry.path));
-            error!(Invalid, "the merge differs from its branch{place}"; "submit the branch again")
-        };
+        let (net, mut created) = (self.net(laid)?.0, made.iter().map(|(_, file)| file.0));
+        let wanted = effects(net.edits().map(|edit| match edit {
+            Edit::Create { .. } => (created.next().unwrap_or_default(), edit),
+            _ => (EditId::default(), edit),
+        }));
+        let edits =
+            parts.iter().flat_map(|it| (0..).map(|index| EditId { op: it.id, index }).zip(it.op.edits()));
+        for (file, got) in effects(edits) {
+            let is_free = || !laid.view(file).and_then(path_of).is_some_and(&is_guarded);
+            if !wanted.get(&file).is_some_and(|it| got.is_same(it) && (got.is_placed_like(it) || is_free())) {
+                return Err(differs(self.file(file)));
+            }
+        }
+        self.put_parts(laid, parts, made)
+    }
+
+    /// Fails unless they give exactly the laid branch's lines, writers and names.
+    fn put_parts(&mut self, laid: &Laid, parts: &[&Signed], made: &[(FileId, FileId)]) -> Result<()> {
         let mut after = BTreeMap::<FileId, FileView>::new();
         for part in parts {
             for (index, edit) in (0..).zip(part.op.edits()) {
@@ -159,6 +181,11 @@ impl Base {
     }
 }
 
+fn differs(view: Option<&FileView>) -> Error {
+    let place = view.map_or(String::new(), |view| format!(" in {:?}", view.last_entry.path));
+    error!(Invalid, "the merge differs from its branch{place}"; "submit the branch again")
+}
+
 /// A file after one edit of a merge, unless that does not fit, or is of a kind that no merge has.
 fn applied(view: Option<FileView>, part: &Signed, index: u32) -> Option<FileView> {
     let edit = &part.op.edits()[index as usize];
@@ -167,12 +194,11 @@ fn applied(view: Option<FileView>, part: &Signed, index: u32) -> Option<FileView
         None => created_by(part, index)?,
         Some(mut view) => {
             let id = |source| view.source(source).edit;
-            let is_idle = edit.hunks().is_empty() && !matches!(edit, Edit::Name { change: Some(_), .. });
             let is_ordinary = match (edit.settles(), edit.keeps()) {
                 ([], []) => true,
                 ([], [kept]) => matches!(edit, Edit::Name { change: None, .. }) && *kept == id(view.named_by),
                 ([copy], [kept]) => {
-                    is_idle && view.quiet_copies.iter().any(|it| (id(it.0), id(it.1)) == (*kept, *copy))
+                    is_idle(edit) && view.quiet_copies.iter().any(|it| (id(it.0), id(it.1)) == (*kept, *copy))
                 }
                 _ => false,
             };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use ogv_core::api::{BranchFacts, BranchReading, OpenBranch, Protection, Said};
 use ogv_core::branch::{Act, Merge, Merging, Need, Protect, Test};
-use ogv_core::{Basis, Hash, OpId, Result, Signed, Token, fail};
+use ogv_core::{Basis, Claim, Hash, Listing, OpId, Result, Signed, Token, fail};
 use ogv_edit::branch::{Base, Branch, Laid, Needs};
 use ogv_view::Snapshot;
 
@@ -31,6 +31,7 @@ struct Passage<'a> {
     main: ogv_repo::Snapshot,
     merging: &'a Merging,
     read: &'a Basis,
+    lists: &'a [Listing],
 }
 
 impl Gate {
@@ -41,15 +42,21 @@ impl Gate {
         change: &Signed,
         token: &Token,
     ) -> Result<Option<ogv_core::Error>> {
-        let Some((merging, read)) =
-            change.op.merging().zip(change.op.claim().and_then(|it| it.read.as_ref()))
-        else {
+        let Some(Claim { driver, read: Some(read), lists, .. }) = change.op.claim() else { return Ok(None) };
+        let Some(merging) = driver.merging() else {
             return Ok(None);
         };
         let (at, main) =
             (live.snapshot(token, true).await?, self.clients.under(live, OpId::default()).at(token.clone()));
-        let passage =
-            Passage { query: &self.query, live, at, main: ogv_repo::Snapshot::clone(&main), merging, read };
+        let passage = Passage {
+            query: &self.query,
+            live,
+            at,
+            main: ogv_repo::Snapshot::clone(&main),
+            merging,
+            read,
+            lists,
+        };
         match Box::pin(passage.check()).await {
             Err(error) if error.retryable() => Err(error),
             checked => Ok(checked.err()),
@@ -63,6 +70,9 @@ impl Passage<'_> {
         let parts = Vec::from_iter(merges.iter().flat_map(|merge| &merge.parts).copied());
         let ((branches, mut base), mut parts, mut tests) =
             futures::try_join!(self.branches(), self.operations(&parts), self.tests())?;
+        if self.lists.iter().any(|it| parts[&it.op].op.edits().len() != it.count as usize) {
+            fail!(Invalid, "the merge does not list all the edits of its parts"; "submit the branch again");
+        }
         // A merge names only passes. A failure of the same states is kept with the last of them.
         let recorded = branches.last().map_or(&[][..], |(open, _)| &open.tests);
         tests.extend(recorded.iter().filter(|it| !it.what.passed).cloned());
@@ -99,8 +109,12 @@ impl Passage<'_> {
             let (own, made) =
                 (Vec::from_iter(merge.parts.iter().filter_map(|op| parts.remove(op))), merge.made.clone());
             let size = laid.views().map(|view| BYTES_PER_EDIT + view.lines.text.len()).sum();
-            base = sized(size, move || base.check_part(&laid, &Vec::from_iter(&own), &made).map(|()| base))
-                .await?;
+            let met = Vec::from_iter(met.into_iter().map(|it| it.rule.clone()));
+            let check = move || {
+                let is_guarded = |path: &_| met.iter().any(|rule| rule.guards(path));
+                base.check_part(&laid, &Vec::from_iter(&own), &made, is_guarded).map(|()| base)
+            };
+            base = sized(size, check).await?;
             tokio::task::yield_now().await;
         }
         Ok(())

@@ -140,7 +140,8 @@ impl Client {
             Deed::Review { approves, state } => {
                 let open = at.open().await?;
                 require_state(open, state.as_deref())?;
-                if approves && open.authors.iter().any(|it| it.key == key) {
+                let lifts_own = open.verdicts().any(|it| it.by.key == key && !it.what.approves);
+                if approves && !lifts_own && open.authors.iter().any(|it| it.key == key) {
                     fail!(Forbidden, "you are an author of the branch {name}, so your approval would not count"; "ask someone else to run `ogv approve {name}`");
                 } else if approves {
                     at.require_clean("approved").await?;
@@ -164,7 +165,13 @@ impl Client {
             }
         };
         let state = at.facts().open.as_ref().map(|open| open.state).unwrap_or_default();
-        Ok((Branch { name: name.into(), number: at.facts().next_number, act }, state))
+        // An objection must also come after the acts that are out of reach. Numbers that count up stay below any time.
+        let objects = matches!(
+            act,
+            Act::Review(Review { approves: false, .. }) | Act::Test(Test { passed: false, .. })
+        );
+        let number = at.facts().next_number.max(if objects { self.about(message).stamp } else { 0 });
+        Ok((Branch { name: name.into(), number, act }, state))
     }
 
     /// The key of its grant, which it does not hold if it only drafts.

@@ -31,6 +31,23 @@ struct Acts {
     last_work: Option<(u64, OpId)>,
 }
 
+impl Acts {
+    fn narrow_to(&mut self, works: &[OpId]) {
+        if self.open.extract_if(.., |(work, ..)| works.binary_search(&work.op).is_err()).count() == 0 {
+            return;
+        }
+        let state = hash_of_state(self.open.iter().map(|(work, ..)| work.op));
+        let last = self.open.last().map(|(work, ..)| work.number);
+        for later in self.said.iter_mut().filter(|it| Some(it.number) > last) {
+            if let Gist::Review(review) = &mut later.gist
+                && !review.approves
+            {
+                review.state = state;
+            }
+        }
+    }
+}
+
 impl Branches {
     fn within(&self, at: ShortPosition, snapshot: &Snapshot) -> Result<Option<Position>> {
         Ok(Some(self.storage.position(at)?).filter(|&at| snapshot.cut.contains(at)))
@@ -121,7 +138,7 @@ impl View {
 
     /// A branch without its `works`, and those that are not known apart. Keys are judged at the time `now`.
     ///
-    /// Given a `state`, which ascends, it is as if no other work were open.
+    /// Given a `state`, which ascends, it is as if no other work were open. A rejection of it with more work rejects it too.
     pub fn branch(
         &self,
         BranchReading { name, known, all_merges }: &BranchReading,
@@ -131,7 +148,9 @@ impl View {
     ) -> Result<(BranchFacts, Vec<OpenWork>)> {
         let (branches, branch) = (&self.branches, key_of(name));
         let mut acts = branches.acts(branch, *all_merges, snapshot)?;
-        acts.open.retain(|(work, ..)| state.is_none_or(|state| state.binary_search(&work.op).is_ok()));
+        if let Some(state) = state {
+            acts.narrow_to(state);
+        }
         let (mut named, mut settled) = (BTreeSet::new(), BTreeSet::new());
         for (Outline { gist, .. }, ..) in &acts.open {
             if let Gist::Work { files, settles, .. } = gist {

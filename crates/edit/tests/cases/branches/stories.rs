@@ -228,7 +228,9 @@ fn a_part_that_is_not_just_its_branch_is_refused() {
     for parts in
         more.iter().map(|it| vec![&right, it]).chain([vec![], vec![&uncredited], vec![&right, &right]])
     {
-        assert!(base.clone().check_part(&laid, &parts, &[]).unwrap_err().message.contains("differs"));
+        assert!(
+            base.clone().check_part(&laid, &parts, &[], |_| true).unwrap_err().message.contains("differs")
+        );
     }
-    base.check_part(&laid, &[&right], &[]).unwrap();
+    base.check_part(&laid, &[&right], &[], |_| true).unwrap();
 }

@@ -2,8 +2,6 @@
 Wrong: after the heal her unreviewed line is in the protected path. Right: it is not, or `protect` did not report success.
 CONTROL=1: there is no partition."""
 
-# Known issue: `ogv protect` reports success during a partition, but a cut-off region can still land unreviewed edits in that path. [security]
-
 from lab import *
 
 confine()

@@ -84,6 +84,8 @@ pub enum PeerCall {
     },
     /// Answered once its disk has these packs.
     Synced(Cut),
+    /// Whether its view has applied these packs, after a short wait for them.
+    Applies(Cut),
     /// How long each other seat of its group has not called it. It fails if its own packs are not being saved.
     Silences,
     /// Whether this pack of the node's own has been saved for so long.

@@ -24,6 +24,7 @@ use self::batch::{Batch, Candidate};
 use self::driving::refuse_copied_step;
 use self::repeats::is_refused;
 use crate::feed::{Entrant, Feeds};
+use crate::ingest::binding::await_binding;
 use crate::ingest::claims::Claims;
 use crate::ingest::keys::Keys;
 use crate::ingest::parents::{Finder, Parents};
@@ -108,6 +109,16 @@ impl Admission {
         .await;
         if outcomes.iter().any(is_refused) {
             Box::pin(self.acknowledge_saved(&batch, &decoded, &mut outcomes)).await;
+        }
+        for (signed, outcome) in decoded.iter().zip(&mut outcomes) {
+            if let (Ok(signed), Ok(Saved::Acked(ack))) = (signed, &*outcome)
+                && matches!(&signed.op.body, Body::Protect(rule) if !rule.paths.is_empty())
+                && !batch.is_import()
+                && let Err(unbound) =
+                    Box::pin(await_binding(&self.peers, Cut::from_iter([ack.receipt.position]))).await
+            {
+                *outcome = Err(unbound);
+            }
         }
 
         let is_unavailable =

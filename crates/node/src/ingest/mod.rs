@@ -4,6 +4,7 @@
 mod abroad;
 mod admit;
 mod adoption;
+mod binding;
 mod claims;
 mod copies;
 mod earlier;

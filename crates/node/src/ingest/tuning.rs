@@ -21,6 +21,8 @@ pub const SILENCES_WAIT: Duration = Duration::from_secs(1);
 pub const FIRST_CALL: Duration = Duration::from_secs(1);
 /// How long another region is waited for that must have a write.
 pub const ABROAD_WAIT: Duration = Duration::from_millis(2500);
+/// How long a node is waited for that must apply a new rule.
+pub const BINDING_WAIT: Duration = Duration::from_secs(4);
 /// How long the node's own calls are retried.
 pub const OWN_TIMEOUT: Duration = Duration::from_secs(20);
 /// So many operations of one call, or parts of one claim, are looked into at once. Each may wait for other nodes.

@@ -121,6 +121,9 @@ impl Service {
             PeerCall::Taking(op, expired) => reply(Ok(self.peers.intents.note_taking(op, expired))),
             PeerCall::Refusing(ops) => reply(Ok(self.peers.intents.note_refusals(ops))),
             PeerCall::Synced(packs) => reply(self.store.synced(&packs).await),
+            PeerCall::Applies(packs) => {
+                reply(async { Ok(self.views.any()?.reach(&packs).await.is_ok()) }.await)
+            }
             PeerCall::Silences => reply(self.store.silences()),
             PeerCall::GetLayout => reply(Ok(self.membership.layout())),
             PeerCall::PutLayout(layout) => reply(self.membership.adopt(*layout).await),

@@ -36,6 +36,8 @@ pub enum Need {
     Download,
     /// A large file that is being put together from ranges.
     Joined,
+    /// The files and the work of branches that a client inside the node keeps.
+    Kept,
     /// A small request.
     Small,
 }
@@ -45,7 +47,7 @@ impl Need {
     fn quarters(self) -> usize {
         match self {
             Need::Bulk | Need::Joined => 2,
-            Need::Decoded | Need::Part | Need::Answer | Need::Download => 3,
+            Need::Decoded | Need::Part | Need::Answer | Need::Download | Need::Kept => 3,
             Need::Small => 4,
         }
     }

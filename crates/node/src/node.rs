@@ -112,7 +112,7 @@ impl Node {
         });
         let keys = Arc::new(Keys::new(feeds.clone(), clock.clone(), signer.keys.clone()));
         let clients = OwnClients::new(signer.clone(), peers.clone(), fork().r#gen())?;
-        let gate = Gate { query: query.clone(), clients: clients.clone() };
+        let gate = Gate { query: query.clone(), clients: clients.within(scheduler.budget.clone()) };
         let claims = Claims::new(signer.clone(), keys.clone(), query.clone(), feeds.clone(), gate);
         let admission = Admission::new(
             signer.clone(),

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use ogv_core::api::{Answers, Call, Chain, News, Reply, Request, Response};
 use ogv_core::{NodeId, OpId, Result, SecretKey, SignedLayout};
 use ogv_net::{Budget, Lease, Need};
 use tokio::time::timeout;
 
+use crate::allowance::Allowance;
 use crate::retry::{Retry, overloaded};
 use crate::{Client, Cluster, Options};
 
@@ -17,13 +19,14 @@ const ROOM_WAIT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub(crate) struct Answerer {
     answer: Arc<dyn Fn(Request) -> BoxFuture<'static, Result<Response>> + Send + Sync>,
-    budget: Option<Arc<Budget>>,
+    allowance: Option<Allowance>,
 }
 
 impl Answerer {
     /// Waits a while for the node to have room for a file of so many `bytes` to be put together.
     pub(crate) async fn room_to_join(&self, bytes: usize) -> Result<Option<Lease>> {
-        let lease = OptionFuture::from(self.budget.as_ref().map(|budget| budget.lease(Need::Joined, bytes)));
+        let lease =
+            OptionFuture::from(self.allowance.as_ref().map(|it| it.budget.lease(Need::Joined, bytes)));
         timeout(ROOM_WAIT, lease).await.map_err(|_| overloaded())
     }
 
@@ -59,13 +62,22 @@ impl Client {
     pub fn is_embedded(&self) -> bool {
         self.answerer.is_some()
     }
+
+    /// Inside a node, counts `weight` in its budget until all of `bytes` is dropped, or fails for want of room.
+    pub fn counted(&self, bytes: Bytes, weight: usize) -> Result<Bytes> {
+        match self.answerer.as_ref().and_then(|it| it.allowance.as_ref()) {
+            Some(allowance) => allowance.count(bytes, weight),
+            None => Ok(bytes),
+        }
+    }
 }
 
 /// Makes clients that use no network, and share one cache of authors.
+#[derive(Clone)]
 pub struct Embedded {
     cluster: Cluster,
     ungranted: SecretKey,
-    budget: Option<Arc<Budget>>,
+    allowance: Option<Allowance>,
 }
 
 impl Embedded {
@@ -75,12 +87,12 @@ impl Embedded {
 
     pub fn with_options(layout: SignedLayout, node: NodeId, options: Options) -> Result<Self> {
         let cluster = Cluster::new(None, layout, Vec::new(), node, options)?;
-        Ok(Self { cluster, ungranted: SecretKey::from_seed([0; 32]), budget: None })
+        Ok(Self { cluster, ungranted: SecretKey::from_seed([0; 32]), allowance: None })
     }
 
-    /// Has its clients count the large files that they read in the node's `budget`.
+    /// Has its clients count the files and the work that they read in the node's `budget`.
     pub fn within(self, budget: Arc<Budget>) -> Self {
-        Self { budget: Some(budget), ..self }
+        Self { allowance: Some(Allowance::new(budget)), ..self }
     }
 
     /// Tells its clients the node's clock and feature level. Call it before making one.
@@ -109,7 +121,7 @@ impl Embedded {
     {
         let answerer = Answerer {
             answer: Arc::new(move |request| Box::pin(answer(request))),
-            budget: self.budget.clone(),
+            allowance: self.allowance.as_ref().map(Allowance::for_another_client),
         };
         Client { answerer: Some(answerer), ..self.cluster.client_for(key, grant) }
     }

@@ -3,6 +3,7 @@
 //! A [`Cluster`] holds the connections and the layout. A [`Client`] is one key's use of it, and is cheap.
 
 mod alarm;
+mod allowance;
 mod authors;
 mod branches;
 mod calls;

@@ -118,7 +118,7 @@ impl Client {
         old: Option<&Arc<Picture>>,
         answer: Result<FileAnswer>,
     ) -> Result<(FileView, Option<Token>)> {
-        let (view, token) = match answer {
+        let (mut view, token) = match answer {
             Ok(FileAnswer::View(view)) => (*view, None),
             Ok(FileAnswer::Image { head, update }) => {
                 let picture = match old {
@@ -134,6 +134,7 @@ impl Client {
             }
             Err(error) => return Err(error),
         };
+        view.lines.text = self.counted(view.lines.text.clone(), view.lines.text.len())?;
         if let Target::Path(path) = target {
             self.cluster.remember_shard(path, Shard::of_file(view.file));
         }

@@ -4,8 +4,6 @@ Wrong: each call decodes and keeps its own copy of all the branch's work, outsid
 Right: the node stays up, and answers, delays or refuses.
 CONTROL=1 lands the files on main, and leaves the branch with one small file."""
 
-# Known issue: Many simultaneous HTTP reads on a large branch can crash a node by exhausting its memory, even with read-only keys. [crash or hang]
-
 from collections import Counter
 
 from stress import *

@@ -143,7 +143,9 @@ impl Passage<'_> {
         let mut works = Vec::<Arc<Signed>>::new();
         loop {
             let size = page.items.iter().map(|it| it.op.len()).sum();
-            let decode = || page.items.into_iter().map(|it| Signed::decode(it.op).map(Arc::new)).collect();
+            let ops: Vec<_> =
+                page.items.into_iter().map(|it| self.main.counted_work(it.op)).collect::<Result<_>>()?;
+            let decode = || ops.into_iter().map(|op| Signed::decode(op).map(Arc::new)).collect();
             works.extend::<Vec<_>>(sized::<Result<_>>(size, decode).await?);
             if !page.more {
                 return Ok((open, Branch::new(works, &merges, &applied)));

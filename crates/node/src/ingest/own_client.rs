@@ -31,6 +31,15 @@ impl OwnClients {
         Ok(Arc::new(Self { signer, peers, clients }))
     }
 
+    /// The same, with clients that count what they read in `budget`.
+    pub fn within(&self, budget: Arc<ogv_net::Budget>) -> Arc<Self> {
+        Arc::new(Self {
+            signer: self.signer.clone(),
+            peers: self.peers.clone(),
+            clients: self.clients.clone().within(budget),
+        })
+    }
+
     /// A client that signs under `grant`. It can read without one.
     pub fn under(&self, live: &LiveView, grant: OpId) -> Client {
         let secret = self.signer.key_of(live, grant);

@@ -275,7 +275,8 @@ impl Snapshot {
                         return Err(wrong_reply());
                     }
                     for stored in page.items {
-                        let work = self.sized(stored.op.len(), || Signed::decode(stored.op))?;
+                        let op = self.counted_work(stored.op)?;
+                        let work = self.sized(op.len(), || Signed::decode(op))?;
                         signed.insert(work.id, (Arc::new(work), stored.receipt));
                     }
                     if self.is_embedded()
@@ -325,6 +326,11 @@ impl Snapshot {
             self.supply(needs, base).await?;
             bytes += files.into_iter().filter_map(|it| Some(base.file(it)?.lines.text.len())).sum::<usize>();
         }
+    }
+
+    /// Inside a node, counts an operation in its budget. Decoded, it takes about as much again.
+    pub fn counted_work(&self, op: bytes::Bytes) -> Result<bytes::Bytes> {
+        self.counted(op.clone(), 2 * op.len())
     }
 
     /// Runs work that is about so many `bytes`. If it may be long, a node first gives this thread's tasks to another.

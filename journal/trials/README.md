@@ -5,4 +5,3 @@ Journal pages and removed marks inside a patch are claims, not results.
 
 | Patch | Aims at | How far it was tested | Still needs |
 |---|---|---|---|
-| [`gate`](gate.patch) | The net change of a merge, rejections, rules in a cut-off region, the memory of HTTP calls and merges | It compiles. | Every test. It changes what one older test expects, and refuses large merges where it could stream them. |

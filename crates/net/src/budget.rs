@@ -9,6 +9,8 @@ use tokio::sync::{Mutex, Notify};
 
 /// Counts the bytes of requests, of the work on them, and of answers until they are sent.
 pub struct Budget {
+    /// Its room while nothing narrows that.
+    pub full_room: usize,
     room: AtomicUsize,
     used: AtomicUsize,
     /// What each [`Need`] has of that, and what has been charged.
@@ -63,7 +65,7 @@ pub struct Lease {
 impl Budget {
     pub fn new(room: usize) -> Arc<Self> {
         let (used, held, charged, queues, freed) = Default::default();
-        Arc::new(Self { room: AtomicUsize::new(room), used, held, charged, queues, freed })
+        Arc::new(Self { full_room: room, room: AtomicUsize::new(room), used, held, charged, queues, freed })
     }
 
     pub fn room(&self) -> usize {

@@ -29,7 +29,7 @@ struct Kept {
 
 impl Allowance {
     pub fn new(budget: Arc<Budget>) -> Self {
-        Self { most: budget.room() / 8 * 5, budget, kept: Arc::default() }
+        Self { most: budget.full_room / 8 * 5, budget, kept: Arc::default() }
     }
 
     pub fn for_another_client(&self) -> Self {
@@ -45,7 +45,7 @@ impl Allowance {
             if before + weight > self.most {
                 fail!(
                     TooLarge, "that takes more than the {} MiB of files and work that this node reads for one call or merge", self.most >> 20;
-                    "split the change or the branch, or give the nodes more memory"
+                    "give the nodes more memory, or do it in parts: for a merge, land each part on a new branch"
                 );
             }
             kept.lease = Some(self.budget.try_lease(Need::Kept, weight).ok_or_else(overloaded)?);

@@ -35,14 +35,6 @@ impl Effect<'_> {
             && self.other_pieces().eq(wanted.other_pieces())
     }
 
-    /// Whether it comes after the same edits as `wanted`, where that decides more than a race. An entry that does not
-    /// name the one above it goes wherever its stamp puts it.
-    pub fn is_placed_like(&self, wanted: &Effect) -> bool {
-        let is_placed = |edit: &&Edit| edit.is_entry() || matches!(edit, Edit::Name { .. });
-        let mut pairs = self.edits().filter(is_placed).zip(wanted.edits().filter(is_placed));
-        pairs.all(|(own, wanted)| own.terms().after == wanted.terms().after)
-    }
-
     fn edits(&self) -> impl Iterator<Item = &Edit> {
         self.0.iter().map(|(_, edit)| *edit)
     }

@@ -25,7 +25,7 @@ mod work;
 pub use base::{Base, Needs};
 pub use fit::LaidFile;
 pub use lay::{Laid, conflict_id};
-pub use net::Netted;
+pub use net::{Netted, is_outdated};
 pub use sides::{OnClash, Sides};
 pub use state::{Branch, WorkEdit};
 pub use work::Onto;

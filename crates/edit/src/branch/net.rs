@@ -66,7 +66,7 @@ impl Base {
         };
         let creates = sealed.edits().filter(|(_, edit)| matches!(edit, Edit::Create { .. }));
         let made = Vec::from_iter(created.into_iter().zip(creates.map(|(id, _)| FileId(id))));
-        self.put_parts(laid, &Vec::from_iter(sealed.operations()), &made)?;
+        self.put_parts(laid, &Vec::from_iter(sealed.operations()), &made, |_| false)?;
         Ok(Netted { parts: sealed.operations().map(|part| part.id).collect(), sealed, made })
     }
 
@@ -129,21 +129,29 @@ impl Base {
         let edits =
             parts.iter().flat_map(|it| (0..).map(|index| EditId { op: it.id, index }).zip(it.op.edits()));
         for (file, got) in effects(edits) {
-            let is_free = || !laid.view(file).and_then(path_of).is_some_and(&is_guarded);
-            if !wanted.get(&file).is_some_and(|it| got.is_same(it) && (got.is_placed_like(it) || is_free())) {
+            if !wanted.get(&file).is_some_and(|it| got.is_same(it)) {
                 return Err(differs(self.file(file)));
             }
         }
-        self.put_parts(laid, parts, made)
+        self.put_parts(laid, parts, made, is_guarded)
     }
 
     /// Fails unless they give exactly the laid branch's lines, writers and names.
-    fn put_parts(&mut self, laid: &Laid, parts: &[&Signed], made: &[(FileId, FileId)]) -> Result<()> {
+    fn put_parts(
+        &mut self,
+        laid: &Laid,
+        parts: &[&Signed],
+        made: &[(FileId, FileId)],
+        is_guarded: impl Fn(&RepoPath) -> bool,
+    ) -> Result<()> {
         let mut after = BTreeMap::<FileId, FileView>::new();
         for part in parts {
             for (index, edit) in (0..).zip(part.op.edits()) {
                 let file = edit.file(EditId { op: part.id, index });
                 let view = after.remove(&file).or_else(|| self.file(file).cloned());
+                if view.as_ref().is_some_and(|it| is_guarded(&it.last_entry.path) && may_rise(it, edit)) {
+                    return Err(differs(view.as_ref()));
+                }
                 after.insert(file, applied(view, part, index).ok_or_else(|| differs(self.file(file)))?);
             }
         }
@@ -181,9 +189,27 @@ impl Base {
     }
 }
 
+/// Whether it is an entry that does not name the maker of the gap above it, and so goes wherever its stamp puts it.
+fn may_rise(view: &FileView, edit: &Edit) -> bool {
+    let spent = edit.hunks().iter().flat_map(|hunk| &hunk.spends);
+    let gaps = BTreeSet::from_iter(spent.map(|run| (run.edit, run.start)));
+    let all = || items(&view.gaps).map(|(maker, number)| (view.source(maker).edit, number));
+    edit.is_entry()
+        && all()
+            .zip(all().skip(1))
+            .any(|(above, gap)| gaps.contains(&gap) && !edit.terms().after.contains(&above.0))
+}
+
+const DIFFERS: &str = "the merge differs from its branch";
+
+/// Whether the gate has found other parts than it expects, as it may if main has changed since they were signed.
+pub fn is_outdated(refusal: &Error) -> bool {
+    refusal.message.starts_with(DIFFERS)
+}
+
 fn differs(view: Option<&FileView>) -> Error {
     let place = view.map_or(String::new(), |view| format!(" in {:?}", view.last_entry.path));
-    error!(Invalid, "the merge differs from its branch{place}"; "submit the branch again")
+    error!(Invalid, "{DIFFERS}{place}"; "submit the branch again")
 }
 
 /// A file after one edit of a merge, unless that does not fit, or is of a kind that no merge has.

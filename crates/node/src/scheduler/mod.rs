@@ -31,8 +31,6 @@ pub use crate::scheduler::window::Queue;
 
 pub struct Scheduler {
     pub budget: Arc<Budget>,
-    /// The budget's room while memory is not short.
-    full_room: usize,
     turns: Turns,
     shares: Arc<Shares>,
     /// Kept apart, so that no write is refused because its key has long reads that wait for their turns.
@@ -61,7 +59,6 @@ impl Scheduler {
         let (shares, shares_of_sweeps, arrived) = Default::default();
         let scheduler = Arc::new(Self {
             budget: Budget::new(bytes),
-            full_room: bytes,
             turns: Turns::new(cores),
             shares,
             shares_of_sweeps,
@@ -131,7 +128,7 @@ impl Scheduler {
 
     /// How many eighths of their size caches may fill. They shrink with the budget.
     pub fn cache_eighths(&self) -> u64 {
-        (8 * self.budget.room()).div_ceil(self.full_room.max(1)).clamp(1, 8) as u64
+        (8 * self.budget.room()).div_ceil(self.budget.full_room.max(1)).clamp(1, 8) as u64
     }
 
     /// Waits for the memory to build a large answer in.

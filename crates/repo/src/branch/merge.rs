@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ogv_core::branch::{Merge, Merging, Need};
-use ogv_core::{Basis, Body, Claim, Hash, OpId, Result, codec, fail};
-use ogv_edit::branch::{Base, Laid, Netted};
+use ogv_core::{Basis, Body, Claim, OpId, Result, fail};
+use ogv_edit::branch::{Base, Laid, Netted, is_outdated};
 use ogv_edit::{About, Left, Sealed};
 use tokio::time::{Instant, sleep};
 
@@ -121,16 +121,15 @@ impl Client {
         let mut first: Option<BranchAt> = None;
         let request = (name.to_owned(), state.map(str::to_owned));
         let unanswered = self.session.submitted.lock().get(&request).copied();
-        let mut refused = None;
         loop {
-            let mut signed = None;
+            let mut is_signed = false;
             let signing = async {
                 let at = main.latest_of(name).await?;
                 let meant = first.get_or_insert(at.clone()).open().await?.state.to_string();
                 require_state(at.open().await?, state.or(Some(&meant)))?;
                 let sealed = main.sign_submission(&at, message).await?;
                 self.session.submitted.lock().extend(last_work(&at).map(|work| (request.clone(), work)));
-                signed = Some(hash_of_edits(&sealed));
+                is_signed = true;
                 Ok(sealed)
             };
             let sent = Box::pin(main.once_signed(&("submit", name, state), signing)).await;
@@ -148,9 +147,8 @@ impl Client {
             }
             let is_late = began.elapsed() >= self.timeout();
             match sent {
-                // The nodes may have heard of something newer, which one more look puts into words, or which
-                // calls for other edits.
-                Err(refusal) if signed.is_none() || std::mem::replace(&mut refused, signed) == signed => {
+                // The nodes may have heard of something newer, which one more look puts into words.
+                Err(refusal) if !is_signed || pause > PAUSES[0] && (is_late || !is_outdated(&refusal)) => {
                     return Err(refusal);
                 }
                 _ if is_late => {
@@ -182,11 +180,6 @@ impl Client {
         let message = if message.is_empty() { &title } else { message };
         Ok(self.sign_merge(std::slice::from_ref(at), tests, read, message).await?.sealed)
     }
-}
-
-/// Stays the same while the files that a merge changes do. Later stages name their parts, whose ids are always new.
-fn hash_of_edits(merge: &Sealed) -> Hash {
-    Hash::of(&codec::encode(&Vec::from_iter(merge.stages[0].iter().map(|it| it.signed.op.edits()))))
 }
 
 fn last_work(at: &BranchAt) -> Option<OpId> {

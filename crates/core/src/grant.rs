@@ -73,6 +73,20 @@ impl Limits {
         error!(Forbidden, "the key of {name:?} may not change {path:?}, as it is limited to {named}"; "ask for a wider one")
     }
 
+    /// Fails if the key of `name` may change nothing, on main or else on a branch.
+    pub fn require_writer(&self, name: &str, on_main: bool) -> Result<()> {
+        if self.branches_only && on_main {
+            fail!(
+                Forbidden, "the key of {name:?} may only work on branches";
+                "land on one with `--branch NAME`, and have another key submit it"
+            );
+        }
+        if self.is_read_only() {
+            fail!(Forbidden, "the key of {name:?} may only read"; "ask for one that may write");
+        }
+        Ok(())
+    }
+
     pub fn is_read_only(&self) -> bool {
         self.write.as_ref().is_some_and(Vec::is_empty)
     }
@@ -127,10 +141,7 @@ impl Grant {
             Body::Protect(_) if self.admin => Ok(()),
             Body::Protect(_) => fail!(Forbidden, "only an admin may protect paths, or end their protection"),
             Body::Branch(_) | Body::Chunk(_) => self.may_change(limits, op),
-            _ if limits.branches_only => fail!(
-                Forbidden, "the key of {name:?} may only work on branches";
-                "land on one with `--branch NAME`, and have another key submit it"
-            ),
+            _ if limits.branches_only => limits.require_writer(name, true),
             Body::Tag(_) if limits.write.is_some() => {
                 fail!(Forbidden, "the key of {name:?} is limited to paths, so it may not make tags")
             }
@@ -146,9 +157,7 @@ impl Grant {
 
     fn may_change(&self, limits: &Limits, op: &Operation) -> Result<()> {
         let name = &self.name;
-        if limits.is_read_only() {
-            fail!(Forbidden, "the key of {name:?} may only read"; "ask for one that may write");
-        }
+        limits.require_writer(name, false)?;
         match op.body.written().iter().filter_map(Edit::entry).find(|entry| !limits.may_write(&entry.path)) {
             Some(entry) => Err(limits.refusal(name, &entry.path)),
             None => Ok(()),

@@ -16,7 +16,8 @@ fn copies(edit: &Edit) -> impl Iterator<Item = &Span> {
 }
 
 impl Draft {
-    fn all_edits(&self) -> impl Iterator<Item = &Edit> {
+    /// Its own, and those that it holds again.
+    pub fn all_edits(&self) -> impl Iterator<Item = &Edit> {
         self.edits().chain(self.reopened.values().flatten())
     }
 

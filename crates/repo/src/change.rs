@@ -35,7 +35,7 @@ impl Client {
     pub async fn plan_since(&self, seen: &[Token], changes: Vec<Change>) -> Result<Plan> {
         let gives_paths = changes.iter().any(Change::gives_a_path);
         if gives_paths {
-            Box::pin(self.refuse_ignored_secrets(&changes)).await?;
+            Box::pin(self.refuse_secrets(&changes)).await?;
         }
         let (mut plan, mut claimed, mut vacated) =
             (Plan { knows_notes: true, ..Plan::default() }, Vec::new(), BTreeSet::new());

@@ -20,6 +20,7 @@ impl Client {
 
     /// The same, with the plan that this is true of, as what is stale is made again. A decision that comes too late has none.
     pub async fn foresee(&self, mut plan: Plan) -> Result<(Landed, Option<Plan>)> {
+        Box::pin(self.refuse_the_forbidden(&plan)).await?;
         if self.branch_name().is_some() {
             return Box::pin(self.foresee_work(plan)).await;
         }

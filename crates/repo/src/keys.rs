@@ -79,13 +79,14 @@ impl Snapshot {
 }
 
 impl Client {
-    /// The paths and the time that `limits` leaves open are those of this key.
+    /// What `limits` leaves open is as for this key.
     async fn granting(&self, grant: Grant, mut limits: Limits) -> Result<Body> {
         if self.level() >= Level::LIMITED_KEYS
             && let Some(own) = self.live().keys(Whose::Grant(self.signer().author)).await?.pop()
         {
             (limits.write, limits.expires) =
                 (limits.write.or(own.limits.write), limits.expires.or(own.limits.expires));
+            limits.branches_only |= own.limits.branches_only && !limits.is_read_only();
         }
         // A grant with no limits keeps the form that every feature level admits.
         Ok(if limits == Limits::default() { Body::Grant(grant) } else { Body::LimitedGrant(grant, limits) })

@@ -22,6 +22,7 @@ mod decide;
 mod differences;
 mod dropped;
 mod files;
+mod forbidden;
 mod home;
 mod imported;
 mod keys;

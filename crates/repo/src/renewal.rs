@@ -67,7 +67,8 @@ impl Client {
             self.live().keys(Whose::Grant(client.signer().author)).await?.pop().ok_or_else(wrong_reply)
         };
         let (own, theirs) = futures::try_join!(facts_of(self), facts_of(agent))?;
-        if (own.limits.write, own.limits.expires) != (theirs.limits.write, theirs.limits.expires) {
+        let shared = |it: Limits| (it.branches_only && !it.is_read_only(), it.write, it.expires);
+        if shared(own.limits) != shared(theirs.limits) {
             let grant = self.grant_within(theirs.author.grant, Limits::default()).await?.op;
             agent.observe(&self.token())?;
             agent.go_on_under(grant);

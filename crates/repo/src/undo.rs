@@ -565,7 +565,11 @@ impl Client {
         }
         self.unmark_the_forbidden(&mut draft, &planned).await?;
         draft.weigh(&client.by_id(draft.to_weigh(Level::SUPPORTED)).await?);
-        Ok(Plan { summary: format!("Undo {what}"), is_undo: true, ..draft.into() })
+        let plan = Plan { summary: format!("Undo {what}"), is_undo: true, ..draft.into() };
+        if plan.draft.all_edits().count() > plan.draft.edits().count() {
+            Box::pin(self.refuse_the_forbidden(&plan)).await?;
+        }
+        Ok(plan)
     }
 
     /// A key takes back nothing in a file that it may not write, so it has no place to mark there.

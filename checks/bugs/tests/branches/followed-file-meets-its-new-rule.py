@@ -1,5 +1,6 @@
 """A branch's new file is approved, and then follows its directory to a path that only another reviewer answers for.
-Wrong: it gets there on the first approval. Right: it needs the approval that the rule of its new path asks for."""
+Wrong: it gets there on the first approval.
+Right: once its author has put it there, it needs the approval that the rule of its new path asks for."""
 
 from clusterlab import *
 
@@ -14,5 +15,9 @@ cli("protect", "src", "--reviewer", "owner")
 status, said = run("submit", "add")
 if not status or 'approval for "src"' not in said["error"]["message"]:
     verdict(False, said, tree(ada))
+for old, new in ("src/new", "new"), ("new", "src/new"):
+    ada.on("add").land(ada.on("add").read(old).move(new), message="Put it there anew")
+bob.approve("add")
+run("submit", "add")[0] or verdict(False, "it is merged without the owner")
 owner.approve("add"), cli("submit", "add")
 verdict(sorted(tree(ada)) == ["src/new", "src/old"], tree(ada))

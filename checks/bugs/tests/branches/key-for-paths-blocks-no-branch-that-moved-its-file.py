@@ -1,6 +1,5 @@
 """Ada's branch moves a file from `docs` to `src`. A key that may write only `docs` then edits it there.
 Wrong: the edit is taken, and then Ada's merge is refused for it. Right: the branch merges. `CONTROL=1` leaves the edit out."""
-# Known issue: A key that is limited to some paths can edit a file that a branch has moved out of them. Main is safe, as the merge is refused, but that blocks the branch. Run `ogv undo --author WHO --branch NAME`. [broken promise]
 
 from clusterlab import *
 

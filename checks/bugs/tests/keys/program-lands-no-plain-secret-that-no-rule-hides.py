@@ -2,8 +2,6 @@
 Wrong: it is saved for good, though a plain `ogv land` skips it, and working-copies.md gives programs "the same guard".
 Right: it is refused unless the call opts in. CONTROL=1: a `.gitignore` hides it."""
 
-# Known issue: A Python client permanently saves a new `.env` file that no `.gitignore` hides, though `ogv land` would skip it as a secret. [security]
-
 from clusterlab import *
 
 ada = Cluster(*ONE).as_default().client("ada")

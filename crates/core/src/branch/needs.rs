@@ -51,9 +51,37 @@ pub enum Need {
         name: String,
         why: String,
     },
+    /// It renames a protected path, whose files would then have no rule.
+    MovesOut {
+        from: RepoPath,
+        to: RepoPath,
+    },
+    /// It has so many more new files than one merge can name.
+    FewerFiles {
+        excess: usize,
+    },
 }
 
 impl Need {
+    /// `moves` has the old and the new paths of files, and `directories` those that are moved whole. What was edited or
+    /// approved where a file had been would follow it into a rule's paths.
+    pub fn of_moves(
+        rules: &[&Protect],
+        moves: &[(RepoPath, RepoPath)],
+        directories: &[RepoPath],
+    ) -> Option<Need> {
+        moves.iter().find_map(|(from, to)| {
+            let over = || rules.iter().filter(|rule| rule.covers(to));
+            if over().any(|rule| !rule.covers(from)) {
+                return Some(Need::MovesIn { from: from.clone(), to: to.clone() });
+            }
+            let mut left = rules.iter().flat_map(|rule| &rule.paths).filter(|path| from.is_within(path));
+            let path = left.find(|path| *path == from || directories.iter().any(|it| path.is_within(it)))?;
+            let new = to.0.strip_suffix(&from.0[path.0.len()..]).filter(|_| over().next().is_none())?;
+            Some(Need::MovesOut { from: path.clone(), to: RepoPath(to.0.slice_ref(new)) })
+        })
+    }
+
     /// The next step, for the branch of this name.
     pub fn hint(&self, branch: &str) -> String {
         match self {
@@ -64,6 +92,10 @@ impl Need {
             Need::MovesIn { .. } => {
                 "on the branch, move that file out of there, land, and move it in again".into()
             }
+            Need::MovesOut { from, to } => format!(
+                "ask an admin to run `ogv protect {from} {to}` with that rule's options, or `ogv protect {from} --off`"
+            ),
+            Need::FewerFiles { .. } => "delete some on this branch, and add those on another".into(),
             Need::MakesRoom { .. } => "see `ogv conflicts --branch main`, and decide that first".into(),
             Need::Approvals { .. } => {
                 format!("ask a reviewer who wrote none of it to run `ogv approve {branch}`")
@@ -104,6 +136,14 @@ pub fn scope_in_words(path: &RepoPath) -> String {
     if path.0.is_empty() { "the whole tree".into() } else { format!("{path:?}") }
 }
 
+/// The refusal of any other change to `path`.
+pub fn only_by_a_merge(path: &RepoPath, protected: &RepoPath) -> Error {
+    crate::error!(
+        Forbidden, "{path:?} changes only by a merge, as {} is protected", scope_in_words(protected);
+        "make the change on a branch, with `--branch NAME`, and then run `ogv submit NAME`"
+    )
+}
+
 impl fmt::Display for Need {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let aside = |why: &str| why.lines().next().map(|line| format!(" ({line})")).unwrap_or_default();
@@ -114,6 +154,10 @@ impl fmt::Display for Need {
             }
             Need::Right { author, path } => write!(out, "its author {author:?} may not change {path:?}"),
             Need::MovesIn { from, to } => write!(out, "it moves {from:?} to {to:?}, which is protected"),
+            Need::MovesOut { from, to } => {
+                write!(out, "it moves the protected {from:?} to {to:?}, which has no rule")
+            }
+            Need::FewerFiles { excess } => write!(out, "it adds {excess} more files than one merge can"),
             Need::MakesRoom { path } => write!(out, "it makes room for a file that waits for {path:?}"),
             Need::Approvals { path, missing, stale } => {
                 let plural = if *missing == 1 { "" } else { "s" };
@@ -159,12 +203,6 @@ impl Protect {
     /// The first of its paths that one of these changed paths meets. With `None`, it asks nothing of that change.
     pub fn met_by<'a>(&self, changed: impl IntoIterator<Item = &'a RepoPath>) -> Option<&RepoPath> {
         changed.into_iter().find_map(|path| self.paths.iter().find(|protected| protected.clashes_with(path)))
-    }
-
-    /// Edits that were made where a file had been would follow it into its paths. `moves` has old and new paths.
-    pub fn move_refused(&self, moves: &[(RepoPath, RepoPath)]) -> Option<Need> {
-        let (from, to) = moves.iter().find(|(from, to)| self.covers(to) && !self.covers(from))?.clone();
-        Some(Need::MovesIn { from, to })
     }
 
     pub fn takes_tests_of(&self, tester: &Signatory) -> bool {

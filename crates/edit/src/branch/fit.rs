@@ -19,6 +19,8 @@ pub struct LaidFile {
     pub is_pathless: bool,
     /// Its lines are changed by more than entries of a list.
     pub(super) is_rewritten: bool,
+    /// The path that the branch gives it, if a move of main's takes it elsewhere.
+    pub(super) led_from: Option<RepoPath>,
 }
 
 impl LaidFile {
@@ -92,7 +94,7 @@ impl Moves<'_> {
         };
         sheet.finish(&mut view);
         view.open_conflicts = u32::from(!stuck.is_empty());
-        (LaidFile { view: Some(view), stuck, is_pathless: false, is_rewritten }, naming)
+        (LaidFile { view: Some(view), stuck, is_rewritten, ..LaidFile::default() }, naming)
     }
 
     fn apply<'e>(&self, file: &mut Option<Fitting<'e>>, each: WorkEdit<'e>) -> bool {

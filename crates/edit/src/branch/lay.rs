@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::branch::Protect;
+use ogv_core::branch::{Need, Protect};
 use ogv_core::{ConflictId, Edit, EditId, Entry, FileId, FileView, Hash, NoteSet, OpId, RepoPath, codec};
 use rustc_hash::FxHashSet;
 
@@ -83,13 +83,16 @@ impl Branch {
         }
         needs.met()?;
 
+        let own_moves = Moves { branch: self, base, notes: laid.views().filter_map(note_of).collect() };
         let (mut moved, mut needs) = (Vec::new(), Needs::default());
         for (id, edits) in files {
             let (mut file, naming) = moves.lay_file(base.file(id), &edits);
             if let Some(view) = &mut file.view {
+                let meant = own_moves.route(view, naming, None).pop();
                 if let Some((path, entry)) = moves.route(view, naming, None).pop().zip(view.entry.as_mut()) {
                     (entry.path, view.last_entry.path) = (path.clone(), path);
                 }
+                file.led_from = meant.filter(|it| Some(it) != path_of(view));
                 if path_of(view) != base.file(id).and_then(path_of) {
                     path_of(view).inspect(|path| base.need_room(path, &mut needs));
                     moved.push((naming.map(|it| it.order()), id));
@@ -152,10 +155,11 @@ impl Laid {
         self.views().map(|view| (base.file(view.file), view)).filter(differs)
     }
 
-    /// The old and the new path of each file that it changes, and each directory that it moves.
+    /// The old and the new path of each file that it changes, and of each directory that it moves.
     pub fn paths(&self, base: &Base) -> BTreeSet<RepoPath> {
         let views = self.changes(base).flat_map(|(old, new)| old.into_iter().chain([new]));
-        views.filter_map(|view| Some(view.entry.as_ref()?.path.clone())).collect()
+        let targets = self.changes(base).filter_map(|(_, new)| Some(note_of(new)?.to));
+        views.filter_map(|view| Some(view.entry.as_ref()?.path.clone())).chain(targets).collect()
     }
 
     /// The same, by the grant of each author who has an edit of that file. A file that a move takes along is the mover's.
@@ -188,10 +192,18 @@ impl Laid {
         new.any(|view| line_ids(view, &view.lines).any(|line| lines.contains(&line)))
     }
 
-    /// Each of the base's files that it gives another path: the one that it has or last had, and its new one.
-    pub fn moves(&self, base: &Base) -> Vec<(RepoPath, RepoPath)> {
-        let paths = self.changes(base).filter_map(|(old, new)| Some((&old?.last_entry.path, path_of(new)?)));
-        paths.filter(|(from, to)| from != to).map(|(from, to)| (from.clone(), to.clone())).collect()
+    /// Why its moves cannot be merged under these `rules`: one takes a file into a rule's paths, or takes such a path away.
+    pub fn move_refused<'a>(
+        &self,
+        base: &Base,
+        rules: impl IntoIterator<Item = &'a Protect>,
+    ) -> Option<Need> {
+        let moves = self.changes(base).filter_map(|(old, new)| {
+            let from = old.map(|it| &it.last_entry.path).or(self.files[&new.file].led_from.as_ref())?;
+            path_of(new).filter(|to| from != *to).map(|to| (from.clone(), to.clone()))
+        });
+        let directories = Vec::from_iter(self.changes(base).filter_map(|(_, new)| Some(note_of(new)?.from)));
+        Need::of_moves(&Vec::from_iter(rules), &Vec::from_iter(moves), &directories)
     }
 
     /// The files that it moves or deletes, each with the path that it had.

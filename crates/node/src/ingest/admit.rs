@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use ogv_core::api::{Ack, IfStale, Reply, Response, Saved, Saving, Submission};
+use ogv_core::branch::{Act, Review};
 use ogv_core::{Body, Code, Cut, OpId, Placement, Position, PublicKey, Receipt};
 use ogv_core::{Result, Signed, Step, Token, fail, limits};
 use ogv_net::Need;
@@ -24,7 +25,7 @@ use self::batch::{Batch, Candidate};
 use self::driving::refuse_copied_step;
 use self::repeats::is_refused;
 use crate::feed::{Entrant, Feeds};
-use crate::ingest::binding::await_binding;
+use crate::ingest::binding::{await_binding, await_merges};
 use crate::ingest::claims::Claims;
 use crate::ingest::keys::Keys;
 use crate::ingest::parents::{Finder, Parents};
@@ -61,6 +62,20 @@ impl Admission {
             peers,
             scheduler,
             vitals,
+        }
+    }
+
+    async fn bind(&self, live: &LiveView, saved: &Body, at: ogv_core::Position) -> Result<()> {
+        match saved {
+            Body::Protect(rule) if !rule.paths.is_empty() => {
+                await_binding(&self.peers, Cut::from_iter([at])).await
+            }
+            Body::Branch(it)
+                if matches!(it.act, Act::Close(_) | Act::Review(Review { approves: false, .. })) =>
+            {
+                await_merges(&self.query, &self.feeds, live, &it.name).await
+            }
+            _ => Ok(()),
         }
     }
 
@@ -112,10 +127,9 @@ impl Admission {
         }
         for (signed, outcome) in decoded.iter().zip(&mut outcomes) {
             if let (Ok(signed), Ok(Saved::Acked(ack))) = (signed, &*outcome)
-                && matches!(&signed.op.body, Body::Protect(rule) if !rule.paths.is_empty())
+                && matches!(signed.op.body, Body::Protect(_) | Body::Branch(_))
                 && !batch.is_import()
-                && let Err(unbound) =
-                    Box::pin(await_binding(&self.peers, Cut::from_iter([ack.receipt.position]))).await
+                && let Err(unbound) = Box::pin(self.bind(live, &signed.op.body, ack.receipt.position)).await
             {
                 *outcome = Err(unbound);
             }

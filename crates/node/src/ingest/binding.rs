@@ -1,10 +1,31 @@
-//! Holds back the acknowledgement of a rule until it binds wherever writes are taken.
+//! Holds back the acknowledgement of a rule, a close or a rejection until nothing can get past it.
 
 use futures::future::join_all;
+use ogv_core::api::BranchReading;
 use ogv_core::{Cut, Result, fail};
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{PeerCall, Peers};
-use crate::ingest::tuning::BINDING_WAIT;
+use crate::feed::{Feeds, Wait};
+use crate::ingest::tuning::{BINDING_WAIT, MERGING_PAUSE};
+use crate::query::Query;
+use crate::views::LiveView;
+
+/// Waits out the merges whose gate may have missed an act that is now saved. Each had saved its attempt before it looked.
+pub async fn await_merges(query: &Query, feeds: &Feeds, live: &LiveView, name: &str) -> Result<()> {
+    let began = Instant::now();
+    live.reach(&feeds.latest(Wait::InReach).await.cut).await.ok();
+    while began.elapsed() < 2 * BINDING_WAIT {
+        let reading = BranchReading { name: name.into(), known: Vec::new(), all_merges: true };
+        let facts =
+            async { query.some_branches(vec![(reading, Some(Vec::new()))], &live.view.now()?.token).await };
+        if facts.await.is_ok_and(|it| !it[0].is_merging) {
+            return Ok(());
+        }
+        sleep(MERGING_PAUSE).await;
+    }
+    fail!(NotConfirmed, "that is saved, but a merge of the branch {name} is under way, and may still land"; "try again")
+}
 
 /// Each node that answers must have applied `packs`. Those that do not must be too few to save a write by themselves.
 pub async fn await_binding(peers: &Peers, packs: Cut) -> Result<()> {

@@ -85,11 +85,7 @@ impl Passage<'_> {
                 let name = &merge.name;
                 fail!(Invalid, "the branch {name} cannot be merged: it has a conflict"; "see `ogv conflicts --branch {name}`");
             }
-            let mut changed = laid.paths(&base);
-            // Branches that were reviewed elsewhere would follow a note.
-            let notes =
-                laid.changes(&base).filter(|(_, new)| new.entry.as_ref().is_some_and(|it| it.is_note()));
-            changed.extend(notes.map(|(_, note)| ogv_core::RepoPath(note.lines.text.clone())));
+            let changed = laid.paths(&base);
             let met = Vec::from_iter(rules.iter().filter(|it| it.rule.met_by(&changed).is_some()));
             for Protection { op, rule, .. } in &met {
                 if !passed.contains_key(op) {
@@ -102,7 +98,7 @@ impl Passage<'_> {
             let brings = |rule: &Protect, writer| laid.brings(&branch, &base, rule, writer);
             let mut needs = open.needs(met.iter().map(|it| &it.rule), &changed, has_passed, brings);
             needs.extend(open.rights_needed(&laid.paths_by_author(&branch, &base)));
-            needs.extend(met.iter().find_map(|it| it.rule.move_refused(&laid.moves(&base))));
+            needs.extend(laid.move_refused(&base, met.iter().map(|it| &it.rule)));
             needs.extend(self.room_made(&laid, &base)?);
             Need::refusal(&needs, &merge.name).map_or(Ok(()), Err)?;
 

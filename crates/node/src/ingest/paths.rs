@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use ogv_core::api::{Reading, Target};
-use ogv_core::branch::scope_in_words;
+use ogv_core::branch::{only_by_a_merge, scope_in_words};
 use ogv_core::{
     Body, Code, Cut, Edit, EditId, Fate, FileId, Limits, Listing, Manner, OpId, RepoPath, Result, Signed,
     Wanted, fail,
 };
 use ogv_view::{Catalog, Guard, Snapshot};
 
+use crate::ingest::OwnClients;
 use crate::ingest::rights::{Context, fetch};
 use crate::query::Query;
 
@@ -56,6 +57,24 @@ impl Bounds {
         self.limits.write.is_none() && self.guard.is_none()
     }
 
+    /// Work that its key could never merge would hold up all others on its branch, and no merge checks a release line.
+    pub async fn check_work(
+        self,
+        work: &Arc<Signed>,
+        clients: &OwnClients,
+        context: Context<'_>,
+    ) -> Result<()> {
+        let Context { live, beside, token, .. } = context;
+        let main =
+            clients.under(live, OpId::default()).at((*live.snapshot(token, false).await?.token).clone());
+        let paths = main.paths_of_work(work, beside.values().cloned().collect()).await?;
+        let name = live.view.catalog().name(work.op.author).unwrap_or_default();
+        paths
+            .iter()
+            .find(|it| !self.limits.may_write(it))
+            .map_or(Ok(()), |it| Err(self.limits.refusal(&name, it)))
+    }
+
     /// Gives the packs that the operation must rest on. If a file has left a protected path, no cut may have a later
     /// edit of it without that move.
     pub async fn check(self, signed: &Signed, query: &Query, context: Context<'_>) -> Result<Cut> {
@@ -84,7 +103,6 @@ impl PathCheck<'_> {
             Body::Hold(held) => {
                 return held.iter().try_for_each(|it| self.path(&self.present_path(it.file)?));
             }
-            Body::Branch(_) => return Box::pin(self.work(signed)).await,
             _ => return Ok(()),
         };
         others.dedup();
@@ -111,32 +129,6 @@ impl PathCheck<'_> {
             }
             _ => self.edits(other, |edit| by.op.claim().is_none_or(|claim| claim.lists(edit))).await,
         }
-    }
-
-    /// Work that its key could never merge would hold up all others on its branch. Its new files have been checked.
-    /// One that only a branch has counts at the path where it was created.
-    async fn work(&self, signed: &Signed) -> Result<()> {
-        let mut unmerged = BTreeMap::<OpId, Vec<usize>>::new();
-        for edit in signed.op.body.written().iter().filter(|it| !matches!(it, Edit::Create { .. })) {
-            let file = edit.file(EditId::default());
-            match self.present_path(file) {
-                Ok(path) => self.path(&path)?,
-                Err(_) => unmerged.entry(file.0.op).or_default().push(file.0.index as usize),
-            }
-        }
-        let check = |work: &Signed| {
-            let created = unmerged[&work.id].iter().filter_map(|&it| work.op.body.written().get(it)?.entry());
-            created.into_iter().try_for_each(|entry| self.path(&entry.path))
-        };
-        let (beside, mut stored): (Vec<OpId>, Vec<OpId>) =
-            unmerged.keys().partition(|id| self.context.beside.contains_key(id));
-        beside.iter().try_for_each(|id| check(&self.context.beside[id]))?;
-        while !stored.is_empty() {
-            let fetched = fetch(self.query, &stored, self.context).await?;
-            stored.drain(..fetched.len());
-            fetched.iter().try_for_each(check)?;
-        }
-        Ok(())
     }
 
     async fn edits(&self, signed: &Signed, counts: impl Fn(EditId) -> bool) -> Result<()> {
@@ -233,14 +225,11 @@ impl PathCheck<'_> {
         let Some(protected) = self.bounds.guard.as_ref().and_then(|guard| guard.over(path)) else {
             return Ok(());
         };
-        let protected = scope_in_words(protected);
         if self.context.is_import {
+            let protected = scope_in_words(protected);
             fail!(Forbidden, "it changes {path:?}, and {protected} is protected"; "to take it unreviewed, give --override-rules");
         }
-        fail!(
-            Forbidden, "{path:?} changes only by a merge, as {protected} is protected";
-            "make the change on a branch, with `--branch NAME`, and then run `ogv submit NAME`"
-        )
+        Err(only_by_a_merge(path, protected))
     }
 
     fn name(&self) -> String {

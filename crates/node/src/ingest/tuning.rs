@@ -23,6 +23,8 @@ pub const FIRST_CALL: Duration = Duration::from_secs(1);
 pub const ABROAD_WAIT: Duration = Duration::from_millis(2500);
 /// How long a node is waited for that must apply a new rule.
 pub const BINDING_WAIT: Duration = Duration::from_secs(4);
+/// Between two looks at a merge that a close or a rejection waits for.
+pub const MERGING_PAUSE: Duration = Duration::from_millis(50);
 /// How long the node's own calls are retried.
 pub const OWN_TIMEOUT: Duration = Duration::from_secs(20);
 /// So many operations of one call, or parts of one claim, are looked into at once. Each may wait for other nodes.

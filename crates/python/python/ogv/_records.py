@@ -356,7 +356,9 @@ class TestRun(_Said):
 class Need:
     """Something that keeps a branch from being submitted."""
 
-    kind: Literal["conflict", "approval", "rejected", "test", "failed_test", "path", "right", "release_line"]
+    kind: Literal[
+        "conflict", "approval", "rejected", "test", "failed_test", "path", "right", "size", "release_line"
+    ]
     message: str
     hint: str
 

@@ -1,7 +1,7 @@
 //! Starting, reviewing, testing and closing a branch.
 
-use ogv_core::api::{Ack, OpenBranch};
-use ogv_core::branch::{Act, Branch, Review, Test, Work, hash_of_state};
+use ogv_core::api::{Ack, BranchReading, OpenBranch};
+use ogv_core::branch::{Act, Branch, Merge, Review, Test, Work, hash_of_state};
 use ogv_core::{Body, Hash, OpId, PublicKey, Result, Token, fail};
 use ogv_edit::{Outgoing, Sealed};
 use serde::Serialize;
@@ -194,7 +194,28 @@ impl Client {
         state: Option<&str>,
         message: &str,
     ) -> Result<Acted> {
-        self.carry_out(name, Deed::Review { approves, state: state.map(Into::into) }, message).await
+        let acted =
+            self.carry_out(name, Deed::Review { approves, state: state.map(Into::into) }, message).await?;
+        if approves { Ok(acted) } else { Box::pin(self.unless_merged(name, acted, &[])).await }
+    }
+
+    /// A merge that had passed the gate has ended by the time that an act is acknowledged.
+    async fn unless_merged(&self, name: &str, acted: Acted, closed: &[OpId]) -> Result<Acted> {
+        let main = self.live().on_main();
+        main.latest().await?;
+        let merges = main
+            .facts_of(BranchReading { name: name.into(), known: Vec::new(), all_merges: true })
+            .await?
+            .merges;
+        let has_it = |it: &Merge| {
+            it.state() == acted.state || it.works.iter().any(|it| closed.binary_search(it).is_ok())
+        };
+        match merges.iter().find(|it| has_it(&it.merge)).map(|it| it.change.short()) {
+            Some(op) => {
+                fail!(Invalid, "the branch {name} was merged, as {op}, a moment before that"; "to take that back, run `ogv undo {op}`")
+            }
+            None => Ok(Acted { token: self.live().token(), ..acted }),
+        }
     }
 
     /// Records that the test `test` has passed or failed, on a branch's tree as it is at the cut `tested`.
@@ -216,7 +237,9 @@ impl Client {
         let op = self.say_once(&("close", name, state), body, message).await?;
         match self.live().operation(op).await?.op.branch().map(|it| &it.act) {
             Some(Act::Close(works)) => {
-                Ok(Acted { op, state: hash_of_state(works.iter().copied()), token: self.live().token() })
+                let acted =
+                    Acted { op, state: hash_of_state(works.iter().copied()), token: self.live().token() };
+                Box::pin(self.unless_merged(name, acted, works)).await
             }
             _ => Err(wrong_reply()),
         }

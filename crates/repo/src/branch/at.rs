@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use ogv_core::api::{BranchFacts, BranchReading, Call, Listed, OpenBranch, Query, Response, Target};
 use ogv_core::branch::check_name;
 use ogv_core::{
-    Code, Edit, EditId, Error, FileId, FileView, OpId, Receipt, Result, Signed, Token, Wanted, error, fail,
+    Code, Edit, EditId, Error, FileId, FileView, OpId, Receipt, Result, Signed, Token, Wanted, error,
 };
 use ogv_edit::branch::{Base, Branch, Laid, LaidFile, Needs};
 use ogv_transport::answer;
@@ -16,8 +16,6 @@ use tokio::sync::OnceCell;
 
 use crate::{Snapshot, wrong_reply};
 
-/// The most work that a node reads in order to lay a branch for one of its callers.
-const EMBEDDED_BYTES: usize = 64 << 20;
 /// In a node, work on more bytes than this leaves the threads that answer requests.
 const INLINE_BYTES: usize = 128 << 10;
 
@@ -279,11 +277,6 @@ impl Snapshot {
                         let work = self.sized(op.len(), || Signed::decode(op))?;
                         signed.insert(work.id, (Arc::new(work), stored.receipt));
                     }
-                    if self.is_embedded()
-                        && signed.values().map(|it| it.0.bytes.len()).sum::<usize>() > EMBEDDED_BYTES
-                    {
-                        fail!(TooLarge, "the branch {name} has more work than a node reads for a caller"; "use any interface but HTTP");
-                    }
                     if !page.more {
                         break Arc::new(Works::new(signed, &facts));
                     }
@@ -310,7 +303,7 @@ impl Snapshot {
         self.lay_some(branch, base, |_| true).await
     }
 
-    async fn lay_some(
+    pub(super) async fn lay_some(
         &self,
         branch: &Branch,
         base: &mut Base,

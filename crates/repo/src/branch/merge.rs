@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ogv_core::api::OpenBranch;
 use ogv_core::branch::{Merge, Merging, Need};
-use ogv_core::{Basis, Body, Claim, OpId, Result, fail};
+use ogv_core::{Basis, Body, Claim, OpId, RepoPath, Result, fail, limits};
 use ogv_edit::branch::{Base, Laid, Netted, is_outdated};
 use ogv_edit::{About, Left, Sealed};
 use tokio::time::{Instant, sleep};
@@ -15,6 +16,9 @@ use crate::{Client, Landed, Parcel};
 
 /// After losing a race it waits for a random part of this, and twice as long each time, up to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)];
+/// The most that the id of a file or a work takes in a claim, and what is left there for all else.
+const ID_BYTES: usize = 35;
+const CLAIM_SPARE_BYTES: usize = 128 << 10;
 
 /// One branch's share of a merge that is being put together.
 #[derive(Clone)]
@@ -67,7 +71,7 @@ impl Client {
         &self,
         shares: Vec<Share>,
         mut tests: Vec<OpId>,
-        read: Basis,
+        mut read: Basis,
         message: &str,
     ) -> Result<Sealed> {
         let about = About { nonce: Some(self.cluster().nonce()), ..self.about(message) };
@@ -91,6 +95,7 @@ impl Client {
         }
         tests.sort_unstable();
         tests.dedup();
+        widen(&mut read.paths);
         let parts = Vec::from_iter(stages.iter().flatten().map(|it: &ogv_edit::Outgoing| &it.signed));
         let claim = Claim::merge(Merging { merges, tests }, parts, read);
         let last = self.signer().sign(Body::Claim(Box::new(claim)), &about)?;
@@ -179,6 +184,27 @@ impl Client {
         let (tests, title) = (judged.tests.into_iter().collect(), title_of(at));
         let message = if message.is_empty() { &title } else { message };
         Ok(self.sign_merge(std::slice::from_ref(at), tests, read, message).await?.sealed)
+    }
+}
+
+/// A merge's claim names each work, and each new file twice. All that must fit in one operation.
+pub(super) fn size_refused(open: &OpenBranch, laid: &Laid, base: &Base) -> Option<Need> {
+    let most = (limits::OPERATION_BYTES - CLAIM_SPARE_BYTES) / (2 * ID_BYTES);
+    let named = open.works.len() + laid.changes(base).filter(|(old, _)| old.is_none()).count();
+    (named > most).then(|| Need::FewerFiles { excess: named - most })
+}
+
+/// Covers `paths` with no more than a condition may have. The most crowded directory stands for its paths, in turn.
+fn widen(paths: &mut Vec<RepoPath>) {
+    while paths.len() > limits::CLAIM_PATHS {
+        let mut counts = BTreeMap::<RepoPath, usize>::new();
+        paths
+            .iter()
+            .filter_map(|it| it.directories().max())
+            .for_each(|it| *counts.entry(it).or_default() += 1);
+        let (crowded, _) = counts.into_iter().max_by_key(|(_, count)| *count).unwrap_or_default();
+        paths.retain(|it| !it.is_within(&crowded));
+        paths.insert(paths.partition_point(|it| *it < crowded), crowded);
     }
 }
 

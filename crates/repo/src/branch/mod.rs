@@ -15,6 +15,7 @@ mod merge;
 mod pick;
 mod protect;
 mod queue;
+mod reach;
 mod report;
 mod search;
 mod stuck;

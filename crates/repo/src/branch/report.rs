@@ -135,7 +135,7 @@ pub struct TestRun {
 /// Something that keeps a branch from being submitted.
 #[derive(Clone, Debug, Serialize)]
 pub struct Lack {
-    /// For programs: `conflict`, `approval`, `rejected`, `test`, `failed_test`, `path`, `right` or `release_line`.
+    /// For programs: `conflict`, `approval`, `rejected`, `test`, `failed_test`, `path`, `right`, `size` or `release_line`.
     pub kind: &'static str,
     /// What is missing.
     pub message: String,
@@ -177,7 +177,8 @@ impl Lack {
         let kind = match need {
             Need::ReleaseLine => "release_line",
             Need::KeyInForce { .. } | Need::Right { .. } => "right",
-            Need::MovesIn { .. } | Need::MakesRoom { .. } => "path",
+            Need::MovesIn { .. } | Need::MovesOut { .. } | Need::MakesRoom { .. } => "path",
+            Need::FewerFiles { .. } => "size",
             Need::Approvals { .. } => "approval",
             Need::Rejected { .. } => "rejected",
             Need::Test { .. } => "test",
@@ -278,7 +279,8 @@ impl BranchAt {
         let mut needs =
             open.needs(met.iter().copied(), &changed, |rule, name| passed.contains(&(rule, name)), brings);
         needs.extend(open.rights_needed(&laid.paths_by_author(self.branch(), base)));
-        needs.extend(met.iter().find_map(|rule| rule.move_refused(&laid.moves(base))));
+        needs.extend(laid.move_refused(base, met.iter().copied()));
+        needs.extend(super::merge::size_refused(open, laid, base));
         Ok(Judged { needs, tests, tested })
     }
 

@@ -1,7 +1,6 @@
 //! Keeps secrets out of history, whichever interface offers them.
 //!
-//! A program names each file that it lands. So it is refused what a working copy is refused even by name: a key of
-//! ogv's own, and a secret that an ignore rule hides.
+//! A program is refused a key of ogv's own, a plain secret that no `!` rule exempts, and a possible one that a rule hides.
 
 mod ignore;
 mod signs;
@@ -18,27 +17,34 @@ pub use self::signs::{MOST_BYTES, backed_up, is_plain, refuse_our_own};
 use crate::{Change, Client, Wish, rewritten};
 
 impl Client {
-    /// Refuses a new file that may hold a secret, if a `.gitignore` of the tree or of these changes hides it.
-    /// It makes a call only if there is such a file.
-    pub(crate) async fn refuse_ignored_secrets(&self, changes: &[Change]) -> Result<()> {
+    /// Judges new files by the `.gitignore`s of the tree and of these changes. It makes a call only if one may hold a secret.
+    pub(crate) async fn refuse_secrets(&self, changes: &[Change]) -> Result<()> {
         let suspects = Vec::from_iter(changes.iter().filter_map(|change| match change {
             Change::Create(entry, bytes) if entry.mode != Mode::Symlink => {
-                signs::is_possible(&entry.path, bytes).then_some(&entry.path)
+                signs::is_possible(&entry.path, bytes).then_some((&entry.path, &bytes[..]))
             }
             _ => None,
         }));
         if suspects.is_empty() {
             return Ok(());
         }
-        let files = suspects.iter().flat_map(|path| rule_files(path)).collect();
+        let files = suspects.iter().flat_map(|(path, _)| rule_files(path)).collect();
         let rules = self.ignore_rules(files, changes).await?;
-        match suspects.into_iter().find_map(|path| Some((path, hidden_by(&rules, path)?))) {
-            Some((path, file)) => fail!(
-                Invalid, "nothing was saved: {file:?} ignores {path:?}, which may hold a secret that history would keep for good";
-                "leave it out, or if everyone may read it, exempt it there with a `!` rule"
-            ),
-            None => Ok(()),
+        for (path, bytes) in suspects {
+            if let Some(file) = hidden_by(&rules, path) {
+                fail!(
+                    Invalid, "nothing was saved: {file:?} ignores {path:?}, which may hold a secret that history would keep for good";
+                    "leave it out, or if everyone may read it, exempt it there with a `!` rule"
+                );
+            }
+            if verdict(&rules, path, false).is_none() && is_plain(path, bytes.len() as u64, || Some(bytes)) {
+                fail!(
+                    Invalid, "nothing was saved: {path:?} looks like a secret, which history would keep for good";
+                    "leave it out, or if everyone may read it, exempt it with a `!` rule in a .gitignore"
+                );
+            }
         }
+        Ok(())
     }
 
     /// Those of `files` that exist, as they will be after `changes`.
@@ -95,12 +101,21 @@ fn rule_files(path: &RepoPath) -> Vec<RepoPath> {
 
 /// The file whose rule hides `path` or one of its directories. For each of those, the nearest rule decides.
 fn hidden_by(rules: &BTreeMap<RepoPath, Rules>, path: &RepoPath) -> Option<RepoPath> {
-    path.directories().chain([path.clone()]).find_map(|part| {
-        let verdict = |file: RepoPath| {
-            let relative = &part.0[file.0.len() - name_of(&file).len()..];
-            Some((rules.get(&file)?.verdict(relative, part != *path, false)?, file))
-        };
-        rule_files(&part).into_iter().rev().find_map(verdict).and_then(|(hides, file)| hides.then_some(file))
+    let parts = path.directories().chain([path.clone()]);
+    parts
+        .filter_map(|part| verdict(rules, &part, part != *path))
+        .find_map(|(hides, file)| hides.then_some(file))
+}
+
+/// Whether the nearest rule for `path` hides it, and the file with that rule.
+fn verdict(
+    rules: &BTreeMap<RepoPath, Rules>,
+    path: &RepoPath,
+    is_directory: bool,
+) -> Option<(bool, RepoPath)> {
+    rule_files(path).into_iter().rev().find_map(|file| {
+        let relative = &path.0[file.0.len() - name_of(&file).len()..];
+        Some((rules.get(&file)?.verdict(relative, is_directory, false)?, file))
     })
 }
 

@@ -3,6 +3,7 @@
 //! Each row names the packs that it comes from, so a branch can be read at any cut. To apply a pack again changes nothing,
 //! so the rows of a shard that is lost can stay until it is gained again.
 
+mod abridge;
 mod read;
 
 use std::collections::BTreeSet;

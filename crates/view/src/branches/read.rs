@@ -8,6 +8,7 @@ use ogv_core::api::{BranchFacts, BranchFilter, BranchReading, Merged, OpenBranch
 use ogv_core::branch::hash_of_state;
 use ogv_core::{Age, EditId, OpId, Position, Result, Shard, ShardSet, codec, fail, limits};
 
+use super::abridge::abridge;
 use super::{Branches, Gist, Outline, WorkRow, key_of};
 use crate::storage::{BranchKey, Key, ShortPosition};
 use crate::{Snapshot, View};
@@ -29,6 +30,8 @@ struct Acts {
     /// The changes that have merged the work which was passed over.
     merged_by: BTreeSet<OpId>,
     last_work: Option<(u64, OpId)>,
+    /// If all work is passed over, the attempts at that which is not merged.
+    attempts: BTreeSet<OpId>,
 }
 
 impl Acts {
@@ -77,7 +80,13 @@ impl Branches {
                 Gist::Work { .. } => {
                     acts.last_work = acts.last_work.max(Some((outline.number, outline.op)));
                     let work = self.work(branch, outline.op)?.unwrap_or_default();
-                    match self.ends(&work, snapshot)? {
+                    let ends = self.ends(&work, snapshot)?;
+                    if whole && ends.iter().all(Option::is_none) {
+                        for &(at, _, attempt) in &work.attempts {
+                            acts.attempts.extend(self.within(at, snapshot)?.map(|_| attempt));
+                        }
+                    }
+                    match ends {
                         ends if ends.is_empty() => acts.open.push((outline, at, work.bytes)),
                         ends => acts.merged_by.extend(ends.into_iter().flatten()),
                     }
@@ -160,8 +169,13 @@ impl View {
         }
         let passed = if *all_merges { acts.merged_by.clone() } else { BTreeSet::new() };
         let merges = branches.merges(branch, passed, named, snapshot)?;
+        let mut is_merging = false;
+        for &attempt in &acts.attempts {
+            is_merging |= self.steps_of(attempt, snapshot)?.is_empty();
+        }
         let facts = BranchFacts {
-            open: self.open_branch(name, &acts, now)?,
+            is_merging,
+            open: self.open_branch(name, &acts, now, snapshot)?,
             next_number: acts.next_number,
             works: Page::default(),
             last_work: acts.last_work.map(|(_, op)| op),
@@ -172,7 +186,13 @@ impl View {
         Ok((facts, works.filter(|(op, ..)| known.binary_search(op).is_err()).collect()))
     }
 
-    fn open_branch(&self, name: &str, acts: &Acts, now: u64) -> Result<Option<OpenBranch>> {
+    fn open_branch(
+        &self,
+        name: &str,
+        acts: &Acts,
+        now: u64,
+        snapshot: &Snapshot,
+    ) -> Result<Option<OpenBranch>> {
         let works = || acts.open.iter().map(|(work, ..)| work);
         let Some(&Outline { number: first, gist: Gist::Work { tag, .. }, .. }) = works().next() else {
             return Ok(None);
@@ -220,6 +240,7 @@ impl View {
                 _ => {}
             }
         }
+        abridge(&mut open, || catalog.rules(snapshot));
         catalog.check().map(|()| Some(open))
     }
 
@@ -249,7 +270,8 @@ impl View {
                 return Ok(Page { items, more: true });
             }
             let acts = self.branches.acts(key_of(&name), false, snapshot)?;
-            if let Some(open) = self.open_branch(&name, &acts, now)?.filter(|it| filter.passes(it)) {
+            if let Some(open) = self.open_branch(&name, &acts, now, snapshot)?.filter(|it| filter.passes(it))
+            {
                 bytes += codec::size(&open);
                 items.push(open);
             }

@@ -51,6 +51,8 @@ pub struct Cached {
 pub struct Tracked {
     pub current: Arc<Reduced>,
     pub earlier: Arc<Versions>,
+    /// Its file has so many conflicts that every edit needs it.
+    pub is_crowded: bool,
     /// As of when it was put in the cache, which needs it to stay the same, and asks for it under a lock.
     weight: u64,
     /// The file's logged bytes at that time.
@@ -59,12 +61,20 @@ pub struct Tracked {
 
 impl Tracked {
     pub fn new(reduced: Reduced) -> Self {
-        Self { current: Arc::new(reduced), earlier: Arc::default(), weight: 0, logged_bytes: 0 }
+        Self {
+            current: Arc::new(reduced),
+            earlier: Arc::default(),
+            is_crowded: false,
+            weight: 0,
+            logged_bytes: 0,
+        }
     }
 
-    pub fn weighed(self, file: &File) -> Self {
+    /// A crowded one counts as no more than the `most` that stays in the cache. Each edit would only build it again.
+    pub fn weighed(self, file: &File, most: u64) -> Self {
         let weight = OVERHEAD + size_of::<Reduced>() + self.current.track.weight() + self.earlier.weight();
-        Self { weight: weight as u64, logged_bytes: file.logged_bytes, ..self }
+        let weight = (weight as u64).min(if self.is_crowded { most.max(1) } else { u64::MAX });
+        Self { weight, logged_bytes: file.logged_bytes, ..self }
     }
 
     /// About the most bytes that it has once it has caught up with `file`.
@@ -94,7 +104,8 @@ impl Tracked {
 
     /// Takes the earlier versions of another track of its file.
     pub fn succeeding(self, old: Option<Tracked>) -> Self {
-        Self { earlier: old.map(|old| old.earlier).unwrap_or_default(), ..self }
+        let (earlier, is_crowded) = old.map(|old| (old.earlier, old.is_crowded)).unwrap_or_default();
+        Self { earlier, is_crowded, ..self }
     }
 }
 

@@ -147,21 +147,13 @@ impl Contents {
             return Ok(false);
         };
         self.contested.lock().insert(loaded.content.progress.id.ix);
-        if loaded.content.image.open_conflicts() >= CROWDED && tracked.current.track.weight() >= HEAVY_TRACK {
+        tracked.is_crowded = loaded.content.image.open_conflicts() >= CROWDED;
+        let room = self.room_for_versions(&tracked);
+        if tracked.is_crowded && tracked.current.track.weight() >= HEAVY_TRACK {
             let (now, next) = (tracked.current.clone(), refused.0[0].pack.tick);
-            Arc::make_mut(&mut tracked.earlier).keep_recent(
-                now,
-                &loaded.content.image,
-                next,
-                self.room_for_versions(),
-            );
+            Arc::make_mut(&mut tracked.earlier).keep_recent(now, &loaded.content.image, next, room);
         }
-        self.chains.add_to_both(
-            &mut loaded.content,
-            tracked.unshared(self.room_for_versions()),
-            refused,
-            &mut loaded.changes,
-        )?;
+        self.chains.add_to_both(&mut loaded.content, tracked.unshared(room), refused, &mut loaded.changes)?;
         self.keep_track(loaded.content.progress.id.ix, tracked);
         Ok(true)
     }
@@ -194,7 +186,8 @@ impl Contents {
         {
             Some(mut tracked) => {
                 if will_change || tracked.current.progress.through < through {
-                    self.chains.advance(tracked.unshared(self.room_for_versions()), through, &mut None)?;
+                    let room = self.room_for_versions(&tracked);
+                    self.chains.advance(tracked.unshared(room), through, &mut None)?;
                 }
                 Ok(Some(tracked))
             }
@@ -226,7 +219,7 @@ impl Contents {
     }
 
     fn keep_track(&self, ix: FileIx, tracked: Tracked) {
-        self.tracks.insert(ix, tracked.weighed(&self.files.get(ix)));
+        self.tracks.insert(ix, tracked.weighed(&self.files.get(ix), self.most_track_bytes()));
     }
 
     pub(super) fn reweigh(&self, ix: FileIx, cached: &Cached, loaded: &Loaded) {

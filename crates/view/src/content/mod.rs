@@ -34,7 +34,7 @@ const QUICK_REWIND_BYTES: u64 = 256 << 10;
 const TRACKS_SHARE: u64 = 4;
 /// A lighter track is quickly read at any cut.
 const HEAVY_TRACK: usize = 64 << 10;
-/// Each kind of one file's earlier versions may take this part of its shard of the cache.
+/// Each kind of one file's earlier versions may take this part of what its track leaves of its shard of the cache.
 const VERSIONS_SHARE: u64 = 4;
 const LEAST_IMAGE_SHARDS: usize = 8;
 /// A cache has a lock for each so many bytes. One file must fit in them, with its track's earlier versions.
@@ -150,8 +150,14 @@ impl Contents {
         [(self.images.len(), self.images.weight()), (self.tracks.len(), self.tracks.weight())]
     }
 
-    fn room_for_versions(&self) -> usize {
-        (self.tracks.shard_capacity() / VERSIONS_SHARE) as usize
+    /// The cache drops a value that all but fills its shard.
+    fn most_track_bytes(&self) -> u64 {
+        self.tracks.shard_capacity() / 8 * 7
+    }
+
+    fn room_for_versions(&self, tracked: &Tracked) -> usize {
+        (self.most_track_bytes().saturating_sub(tracked.current.track.weight() as u64) / VERSIONS_SHARE)
+            as usize
     }
 
     pub fn is_loaded(&self, ix: FileIx) -> bool {

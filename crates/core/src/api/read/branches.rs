@@ -31,6 +31,8 @@ pub struct BranchFacts {
     pub last_work: Option<OpId>,
     /// The edits that the state settles, although a merge has applied them. Ascending.
     pub applied: Vec<EditId>,
+    /// Only with `all_merges`: an attempt to merge some of its work is pending, and may have passed the gate.
+    pub is_merging: bool,
 }
 
 /// A branch that has work, without its edits.

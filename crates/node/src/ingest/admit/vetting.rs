@@ -104,7 +104,9 @@ impl Admission {
         if !context.is_import {
             Box::pin(check_files(&self.query, signed, context)).await?;
         }
-        if !bounds.are_none() {
+        if !bounds.are_none() && signed.op.work().is_some_and(|it| !it.edits.is_empty()) {
+            Box::pin(bounds.check_work(signed, &self.claims.gate.clients, context)).await?;
+        } else if !bounds.are_none() {
             let moves = bounds.check(signed, &self.query, context).await?;
             batch.rests_on.lock().join(&moves);
         }

@@ -36,7 +36,7 @@ pub struct Claims {
     keys: Arc<Keys>,
     query: Arc<Query>,
     feeds: Arc<Feeds>,
-    gate: Gate,
+    pub gate: Gate,
     /// The attempts that this process has signed, and answers for.
     own: Mutex<BTreeMap<OpId, Stage>>,
     /// Those that it has given up before it asked any witness, each with when. It may still void them.

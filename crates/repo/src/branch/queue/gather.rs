@@ -130,7 +130,7 @@ impl Queue {
         let brings = |rule: &Protect, writer| laid.brings(at.branch(), base, rule, writer);
         let mut needs = open.needs(asked, &changed, |_, name| name == self.test, brings);
         needs.extend(open.rights_needed(&laid.paths_by_author(at.branch(), base)));
-        needs.extend(met.iter().find_map(|rule| rule.move_refused(&laid.moves(base))));
+        needs.extend(laid.move_refused(base, met.iter().copied()));
         if let Some(why) =
             needs.first().map(Need::to_string).or(changed.is_empty().then(|| "it changes nothing".into()))
         {

@@ -79,6 +79,9 @@ fn parse() -> Result<Cli, clap::Error> {
 }
 
 fn main() -> ExitCode {
+    if std::env::args_os().next().is_some_and(|name| name == tester::keeper::NAME) {
+        return tester::keeper::run().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
+    }
     let huge_pages = allocator::refuse_huge_pages();
     let Cli { command, context } = match parse() {
         Ok(cli) => cli,

@@ -32,6 +32,10 @@ impl DiskTime {
         Ok(Self(Stamp::of(&stat).changed))
     }
 
+    pub fn second(self) -> i64 {
+        self.0.div_euclid(1_000_000_000)
+    }
+
     /// When a file was made, on a disk that records that. Moving or changing it does not alter this.
     pub fn of_birth(file: &Path) -> Option<Self> {
         let born = file.symlink_metadata().ok()?.created().ok()?;

@@ -39,7 +39,8 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let (client, mut tester, mut tests) = (cx.connect_latest().await?, Tester::new(&args.run, 1)?, 0);
+    let (client, mut tester, mut tests) =
+        (cx.connect_latest().await?, Tester::new(&args.run, 1, Vec::new())?, 0);
     args.on.require("bisect", cx)?;
     tester.echoes = true;
     let passes = async |tree: &Snapshot| {

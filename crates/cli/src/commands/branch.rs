@@ -134,8 +134,11 @@ fn write(out: &mut Out, report: &BranchReport) -> Result<()> {
             palette.paint(style::BAD, conflict)
         )?;
     }
-    let why =
-        |message: &str| if message.is_empty() { String::new() } else { format!(": {}", subject(message)) };
+    // Later lines are indented, so that none can pass for a review.
+    let why = |message: &str| match message.trim_end() {
+        "" => String::new(),
+        all => format!(": {}", Safe::lines(all)).replace('\n', "\n    "),
+    };
     writeln!(out, "{}", if report.files.is_empty() { "  It changes nothing\n" } else { "" })?;
     for review in &report.reviews {
         let verb = if review.approves { "Approved" } else { "Rejected" };

@@ -95,6 +95,9 @@ fn it_merges_all_but_the_branches_that_fail_alone_or_together() {
 #[test]
 fn a_test_that_hangs_is_killed_or_cannot_start_fails_and_stops_nothing_else() {
     let scene = Scene::new();
+    // An empty main fails the test by itself.
+    scene.offer("base", "true");
+    scene.run(&[]);
     scene.offer("hangs", "sleep 1000 & sleep 1000");
     assert_eq!(scene.run(&["--time-limit", "0.2"])["failed"][0]["message"], "it was killed after 200ms");
     scene.offer("killed", "kill -KILL 0");

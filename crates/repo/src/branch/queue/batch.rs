@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ogv_core::api::{Content, OpenBranch};
-use ogv_core::{Hash, Mode, PublicKey, RepoPath, Result};
+use ogv_core::{Hash, Mode, OpId, PublicKey, RepoPath, Result};
 use tokio::time::Instant;
 
 use crate::Snapshot;
@@ -26,6 +26,8 @@ pub(super) struct Aside {
     pub until: Instant,
     /// `None` if it is not for this queue.
     pub why: Option<String>,
+    /// The test that it has failed while main failed too.
+    pub failed_with_main: Option<OpId>,
 }
 
 pub(super) struct Batch {
@@ -69,11 +71,11 @@ impl Consent {
 
 impl Aside {
     pub fn new(version: Version, why: Option<String>) -> Self {
-        Self { version, until: Instant::now() + ASIDE, why }
+        Self { version, until: Instant::now() + ASIDE, why, failed_with_main: None }
     }
 
     pub fn refused(version: Version, why: String) -> Self {
-        Self { version, until: Instant::now() + REFUSED, why: Some(why) }
+        Self { version, until: Instant::now() + REFUSED, why: Some(why), failed_with_main: None }
     }
 }
 

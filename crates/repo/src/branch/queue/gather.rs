@@ -10,6 +10,7 @@ use ogv_edit::branch::{Base, Laid, Needs};
 use tokio::time::Instant;
 
 use super::batch::{ASIDE, Aside, Batch, Consent, Member, READ_AT_ONCE, Version};
+use super::blame::MAIN_FAILS;
 use super::{BATCH, MISSES, Queue};
 use crate::Snapshot;
 use crate::branch::BranchAt;
@@ -69,6 +70,8 @@ impl Queue {
     fn names_to_try(&mut self, listed: &mut [OpenBranch], rules: &[Protect]) -> Vec<String> {
         let states = BTreeSet::from_iter(listed.iter().map(|open| open.state));
         self.missed.retain(|state, _| states.contains(state));
+        let tests = BTreeSet::from_iter(listed.iter().flat_map(|open| &open.tests).map(|test| test.op));
+        self.forgiven.retain(|test| tests.contains(test));
         listed.sort_by_key(|open| {
             (self.missed.get(&open.state).map_or(0, |count| count / MISSES), open.changed)
         });
@@ -76,7 +79,7 @@ impl Queue {
         for open in listed {
             let earlier =
                 before.remove(&open.name).filter(|it| it.version == version_of(open) && now < it.until);
-            match earlier.or_else(|| Some(Aside::new(version_of(open), Some(self.failure(open, rules)?)))) {
+            match earlier.or_else(|| self.failure(open, rules)) {
                 Some(aside) => _ = self.aside.insert(open.name.clone(), aside),
                 None if self.suspects.is_empty() || self.suspects.contains(&open.state) => {
                     names.push(open.name.clone())
@@ -87,15 +90,18 @@ impl Queue {
         names
     }
 
-    /// Says so if the last word on its test is a failure, and nobody has approved it since.
-    fn failure(&self, open: &OpenBranch, rules: &[Protect]) -> Option<String> {
+    /// Sets it aside if the last word on its test is a failure that is not forgiven, and nobody has approved it since.
+    fn failure(&self, open: &OpenBranch, rules: &[Protect]) -> Option<Aside> {
         let own = self.client.signer().key.public();
         let mut tests = open.tests.iter().filter(|it| it.what.name == self.test);
         let last =
             tests.rfind(|it| it.by.key == own || rules.iter().any(|rule| rule.takes_tests_of(&it.by)))?;
         let is_retried = open.verdicts().any(|it| it.what.approves && it.number > last.number);
-        (!last.what.passed && !is_retried)
-            .then(|| Need::FailedTest { name: self.test.clone(), why: last.message.clone() }.to_string())
+        let why = Need::FailedTest { name: self.test.clone(), why: last.message.clone() };
+        (!last.what.passed && !is_retried && !self.forgiven.contains(&last.op)).then(|| Aside {
+            failed_with_main: last.message.starts_with(MAIN_FAILS).then_some(last.op),
+            ..Aside::new(version_of(open), Some(why.to_string()))
+        })
     }
 
     /// Adds a branch to the batch and to `base`, unless it must be passed over.

@@ -4,13 +4,14 @@
 //! merging anything twice.
 
 mod batch;
+mod blame;
 mod gather;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use ogv_core::branch::{Act, Branch, Protect, Test};
-use ogv_core::{Basis, Body, Code, Hash, OpId, RepoPath, Result};
+use ogv_core::{Basis, Body, Code, Hash, OpId, RepoPath, Result, Token};
 use ogv_edit::Outgoing;
 
 pub use self::batch::TreeToTest;
@@ -51,6 +52,10 @@ pub struct Queue {
     aside: BTreeMap<String, Aside>,
     /// The rules under which those were set aside.
     rules: Vec<Protect>,
+    /// Where main has failed by itself, unless it has passed since.
+    main_failed: Option<Token>,
+    /// The failed tests that no longer hold their branches back.
+    forgiven: BTreeSet<OpId>,
 }
 
 impl Queue {
@@ -68,6 +73,8 @@ impl Queue {
             missed,
             aside,
             rules,
+            main_failed: None,
+            forgiven: BTreeSet::new(),
         }
     }
 
@@ -85,9 +92,18 @@ impl Queue {
     {
         let mut batch = Box::pin(self.gather()).await?;
         let (is_idle, is_suspect) = (batch.members.is_empty() && !batch.is_suspect, batch.is_suspect);
+        if is_idle && self.awaits_main() && Box::pin(self.main_passes(&batch.main, &test)).await? {
+            return Ok(QueueRound::default());
+        }
         let ends = ends(batch.members.len(), self.jobs.max(1), is_suspect);
         let tests = Vec::from_iter(ends.iter().enumerate().map(|(job, &end)| test(job, batch.tree(end))));
         let mut outcomes = Vec::from_iter(ends.into_iter().zip(try_join_all(tests).await?));
+        if outcomes.iter().all(|(_, why)| why.is_some())
+            && let Some((1, Some(why))) = outcomes.first_mut()
+            && !Box::pin(self.main_passes(&batch.main, &test)).await?
+        {
+            why.insert_str(0, blame::MAIN_FAILS);
+        }
         if !outcomes.is_empty() {
             let now = Snapshot::at(&self.client, self.client.latest().await?);
             Box::pin(batch.look_again(&now)).await?;
@@ -105,6 +121,7 @@ impl Queue {
             let Some(op) = Box::pin(self.merge(&batch, passed)).await? else { return Ok(round) };
             round.merged = Some((op, members[..passed].iter().map(|it| it.name().into()).collect()));
             self.suspects = suspects;
+            self.forgive();
         }
         if let Some((end, Some(why))) = failure.filter(|(end, _)| *end == passed + 1) {
             // If this is not saved, the branch is only tested again.

@@ -1,0 +1,253 @@
+//! Runs a test's command on a tree, for `ogv test`, `ogv queue` and `ogv bisect`.
+
+mod hiding;
+pub mod keeper;
+
+use std::collections::VecDeque;
+use std::ffi::{OsStr, OsString};
+use std::io::{self, PipeWriter, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::{Path, PathBuf};
+use std::process::{ChildStdin, ExitStatus, Stdio};
+use std::time::Duration;
+
+use ogv_client::TreeToTest;
+use ogv_core::{Code, Result, fail};
+use ogv_workdir::Scratch;
+use rustix::process::{self, DumpableBehavior, Pid, Resource, Rlimit, Signal};
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
+use tokio::net::unix::pipe;
+use tokio::process::{Child, Command};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use self::hiding::{KeyFiles, Means};
+use self::keeper::{Order, Report};
+use crate::context::Context;
+use crate::output;
+
+/// So much of the end of a failed test's output is recorded.
+const TAIL_BYTES: usize = 2000;
+/// How long output is still read once the command has ended. Something that could not be killed may hold the pipe open.
+const DRAINING: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct TestArgs {
+    /// The name by which rules ask for this test
+    #[arg(long = "as", value_name = "TEST")]
+    pub test: String,
+    #[command(flatten)]
+    run: RunArgs,
+}
+
+impl TestArgs {
+    /// What it finds will be signed, so its tests can read none of the keys that this command knows of.
+    pub fn tester(&self, jobs: usize, cx: &Context) -> Result<Tester<'_>> {
+        if self.test.is_empty() || self.test.contains(char::is_control) {
+            fail!(Malformed, "{:?} cannot be the name of a test", self.test; "give one such as `--as unit`");
+        }
+        let copy = cx.home().ok().flatten().and_then(|home| home.settings.key.clone());
+        let (own, inherited) = (ogv_client::Home::locate()?.key_path(), std::env::var_os("OGV_KEY"));
+        let keys = [cx.key.clone(), copy, inherited.map(Into::into), Some(own)];
+        Tester::new(&self.run, jobs, keys.into_iter().flatten().collect())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct RunArgs {
+    /// A test that takes longer is killed, and fails
+    #[arg(long, value_name = "SECONDS", default_value = "1800", value_parser = crate::context::seconds)]
+    time_limit: Duration,
+    /// The program and its arguments. It runs at the root of a copy of the tree, and passes by exiting with 0.
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+}
+
+pub struct Failure {
+    pub why: String,
+    /// If the command has exited.
+    pub status: Option<i32>,
+}
+
+pub struct Tester<'a> {
+    args: &'a RunArgs,
+    /// The command's output goes to standard error as it comes.
+    pub echoes: bool,
+    scratches: Vec<Mutex<Scratch>>,
+    directory: TempDir,
+    keys: KeyFiles,
+    /// The limit that this process was started with.
+    open_files: Option<u64>,
+    /// The directory is removed once this is closed here, and in every keeper.
+    sweeper: ChildStdin,
+}
+
+/// It leaves alone what is mounted there, and the modes of files, which may have other names.
+const SWEEP: &str = r#"grep -qF "/${1##*/}/" /proc/self/mountinfo && exit
+find "$1" -type d ! -perm -700 -exec chmod u+rwx {} ';'; rm -rf "$1""#;
+
+/// Runs `script` once the result is closed, as it is however this process ends.
+fn at_our_end(script: &str, argument: impl AsRef<OsStr>) -> io::Result<ChildStdin> {
+    let mut shell = std::process::Command::new("/bin/sh");
+    shell.args(["-c", &format!("trap '' TERM; read _; {script}"), "sh"]).arg(argument).env_clear();
+    shell.process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+    Ok(shell.spawn()?.stdin.expect("it is a pipe"))
+}
+
+/// One of them may be a key file.
+fn pass_on_no_open_files() -> io::Result<()> {
+    for entry in std::fs::read_dir("/proc/self/fd")? {
+        if let Ok(number @ 3..) = entry?.file_name().to_string_lossy().parse() {
+            // SAFETY: if it has been closed meanwhile, this fails, or sets a flag that every file opened here has.
+            #[allow(unsafe_code)]
+            let file = unsafe { BorrowedFd::borrow_raw(number) };
+            rustix::io::fcntl_setfd(file, rustix::io::FdFlags::CLOEXEC).ok();
+        }
+    }
+    Ok(())
+}
+
+/// Gives a keeper its order, and waits for its last word.
+async fn direct(keeper: u32, mut socket: UnixStream, order: &Order) -> io::Result<Option<Report>> {
+    let (reports, mut orders) = socket.split();
+    let mut reports = BufReader::new(reports).lines();
+    orders.write_all((serde_json::to_string(order)? + "\n").as_bytes()).await?;
+    while let Some(line) = reports.next_line().await? {
+        match serde_json::from_str(&line)? {
+            Report::HasNamespace => hiding::map_users(keeper),
+            report => return Ok(Some(report)),
+        }
+        orders.write_all(b"\n").await?;
+    }
+    Ok(None)
+}
+
+impl Drop for Tester<'_> {
+    /// As [`SWEEP`], it empties nothing that a test has left mounted.
+    fn drop(&mut self) {
+        let name = self.directory.path().file_name().unwrap_or_default().display();
+        let (part, mounts) = (format!("/{name}/"), std::fs::read("/proc/self/mountinfo").unwrap_or_default());
+        self.directory.disable_cleanup(String::from_utf8_lossy(&mounts).contains(&part));
+    }
+}
+
+impl<'a> Tester<'a> {
+    /// Its tests cannot read the files `keys`.
+    pub fn new(args: &'a RunArgs, jobs: usize, keys: Vec<PathBuf>) -> Result<Self> {
+        pass_on_no_open_files()?;
+        // A test runs as the same user, who could otherwise read the key from this process's memory or open files.
+        process::set_dumpable_behavior(DumpableBehavior::NotDumpable).map_err(io::Error::from)?;
+        let Rlimit { current: open_files, maximum } = process::getrlimit(Resource::Nofile);
+        process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+        let directory = TempDir::with_prefix("ogv-test-")?;
+        let scratches =
+            (0..jobs).map(|job| Scratch::new(directory.path().join(job.to_string())).into()).collect();
+        let (keys, sweeper) = (KeyFiles::new(keys), at_our_end(SWEEP, directory.path())?);
+        Ok(Self { args, echoes: false, scratches, directory, keys, open_files, sweeper })
+    }
+
+    /// Why the tree fails, if it does.
+    pub async fn test(&self, job: usize, mut tree: TreeToTest) -> Result<Option<Failure>> {
+        let mut scratch = self.scratches[job].lock().await;
+        match scratch.fill(&tree).await {
+            // If main can be written, a branch has a file that this disk cannot hold.
+            Err(error) if error.code == Code::Io && !tree.changes.is_empty() => {
+                tree.changes.clear();
+                scratch.fill(&tree).await.map(|_| Some(Failure { why: error.message, status: None }))
+            }
+            Err(error) => Err(error),
+            Ok(left_out) => {
+                if !left_out.is_empty() && tree.base.branch_name().is_some() {
+                    let at = tree.base.branch_at().await?;
+                    let changed = at.laid().await.map(|(base, laid)| laid.paths(base))?;
+                    if let Some((path, why)) = left_out.iter().find(|(path, _)| changed.contains(path)) {
+                        return Ok(Some(Failure {
+                            why: format!("cannot write {path:?}: {why}"),
+                            status: None,
+                        }));
+                    }
+                }
+                for (path, why) in left_out {
+                    output::warn(&format!("the test runs without {path:?}: {why}"));
+                }
+                self.run(job, scratch.root()).await
+            }
+        }
+    }
+
+    async fn run(&self, job: usize, root: &Path) -> Result<Option<Failure>> {
+        let (RunArgs { command, time_limit }, secrets) = (self.args, self.keys.locate());
+        let mut order =
+            Order { command: command.clone(), secrets, means: Means::Mounts, open_files: self.open_files };
+        let mut tail = VecDeque::new();
+        let (why, status) = loop {
+            let (output, input) = io::pipe()?;
+            let output = pipe::Receiver::from_owned_fd(output.into())?;
+            let (mut keeper, socket) = self.start_keeper(job, root, input)?;
+            let id = keeper.id().expect("it has not been waited for");
+            let mut reading = std::pin::pin!(futures::future::maybe_done(self.read(output, &mut tail)));
+            let ended = {
+                let mut waiting = std::pin::pin!(timeout(*time_limit, direct(id, socket, &order)));
+                tokio::select! {
+                    ended = &mut waiting => ended,
+                    () = &mut reading => waiting.await,
+                }
+            };
+            // Its socket is closed, so it leaves nothing of the test to disturb the next. The test may have stopped it.
+            Pid::from_raw(id as i32).map(|pid| process::kill_process(pid, Signal::CONT));
+            let end = keeper.wait().await?;
+            timeout(DRAINING, reading).await.ok();
+            let Ok(report) = ended else { break (format!("it was killed after {time_limit:?}"), None) };
+            match (report?, order.means) {
+                (Some(Report::Ended(0)), _) => return Ok(None),
+                (Some(Report::Ended(status)), _) => {
+                    let status = ExitStatus::from_raw(status);
+                    break (status.to_string(), status.code());
+                }
+                (Some(Report::NotStarted(cause)), _) => {
+                    break (format!("{:?} could not be started: {cause}", command[0]), None);
+                }
+                (Some(Report::NotHidden(_)), Means::Mounts) => order.means = Means::Landlock,
+                (Some(Report::NotHidden(cause)), Means::Landlock) => fail!(
+                    Forbidden, "no test is run, as neither a user namespace nor Landlock can hide the key file {:?} from it: {cause}",
+                    order.secrets[0].path;
+                    "run this as a user who has no key file, and hand the key over through a pipe, with `--key /dev/stdin`"
+                ),
+                (Some(Report::Broken(cause)), _) => fail!(Io, "cannot run the test: {cause}"),
+                (None | Some(Report::HasNamespace), _) => {
+                    break (format!("the process that watched it was stopped ({end})"), None);
+                }
+            }
+        };
+        let why = format!("{why}\n\n{}", String::from_utf8_lossy(tail.make_contiguous())).trim_end().into();
+        Ok(Some(Failure { why, status }))
+    }
+
+    fn start_keeper(&self, job: usize, root: &Path, output: PipeWriter) -> io::Result<(Child, UnixStream)> {
+        let (mut keeper, (own, other)) =
+            (Command::new("/proc/self/exe"), std::os::unix::net::UnixStream::pair()?);
+        for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"OGV_"))
+        {
+            keeper.env_remove(name);
+        }
+        keeper.env("OGV_HOME", self.directory.path().join("home")).env("OGV_JOB", job.to_string());
+        keeper.arg0(keeper::NAME).current_dir(root).env("PWD", root);
+        keeper.stdin(OwnedFd::from(other)).stdout(self.sweeper.as_fd().try_clone_to_owned()?).stderr(output);
+        own.set_nonblocking(true)?;
+        Ok((keeper.spawn()?, UnixStream::from_std(own)?))
+    }
+
+    async fn read(&self, mut output: pipe::Receiver, tail: &mut VecDeque<u8>) {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok(count @ 1..) = output.read(&mut buffer).await {
+            if self.echoes {
+                io::stderr().write_all(&buffer[..count]).ok();
+            }
+            tail.extend(&buffer[..count]);
+            tail.drain(..tail.len().saturating_sub(TAIL_BYTES));
+        }
+    }
+}

@@ -7,7 +7,9 @@ use std::ops::Range;
 use ogv_core::{Contender, EditId, Error, FileView, Proposal, Result, Side, error, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::contest::{copied_lines, ends, is_decision, lines_by, only_held_again, require_sides, sides};
+use crate::contest::{
+    copied_lines, ends, is_decision, lines_by, only_held_again, require_sides, sides, written_at,
+};
 use crate::hunks::require_whole;
 use crate::line::{
     BYTE_ORDER_MARK, Line, LineId, id_set, ids, is_opaque, is_same_text, lines_of, own_lines, unmarked,
@@ -236,7 +238,8 @@ impl<'a> Blend<'a> {
         grain: Option<Grain>,
         draft: &Draft,
     ) -> Result<()> {
-        let (view, ends) = (self.view, ends(edits));
+        let (view, mut ends) = (self.view, ends(edits));
+        ends.sort_by_cached_key(|each| written_at(view, each));
         let mut theirs = FxHashSet::default();
         if edits.iter().any(|edit| copied_lines(view, edit).next().is_some()) {
             // A line that it brings back may stand anywhere by now.
@@ -256,10 +259,7 @@ impl<'a> Blend<'a> {
         let (mut versions, mut spared) =
             (versions_to_merge(view, &ends)?, draft.kept_meanwhile(view, &ends, rivals));
         spared.extend(only_held_again(view, edits));
-        for Version { base, lines, .. } in versions.iter_mut().filter(|_| !spared.is_empty()) {
-            let has = id_set(lines);
-            base.retain(|line| line.id().is_none_or(|id| has.contains(&id) || !spared.contains(&id)));
-        }
+        versions.iter_mut().for_each(|version| version.spare(&spared));
         let is_open = |id: LineId| self.settled.contains(&id.0) || theirs.contains(&id);
         draft.use_twins(&mut versions, &self.rewrite.standing, is_open);
         let doubts = [rivals, edits].map(|edits| Doubts::of(view, if grain.is_some() { edits } else { &[] }));

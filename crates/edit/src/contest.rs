@@ -88,6 +88,15 @@ pub(crate) fn ends<'a>(edits: &[&'a Contender]) -> Vec<&'a Contender> {
     edits.iter().copied().filter(|each| !under.contains(&each.source)).collect()
 }
 
+/// When a held edit's lines were written. An undo's copy of it has the undo's stamp, and only its lines tell.
+pub(crate) fn written_at(view: &FileView, edit: &Contender) -> u64 {
+    let stamp = view.source(edit.source).stamp;
+    if !edit.settles.is_empty() || writes(view, edit) {
+        return stamp;
+    }
+    lines_by(view, edit).filter_map(|line| Some(line.origin?.0.stamp)).max().unwrap_or(stamp)
+}
+
 pub(crate) fn is_change(conflict: &Conflict) -> bool {
     matches!(conflict.kind, ConflictKind::HeldChange | ConflictKind::PendingChange)
 }

@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use crate::blend::Blend;
 use crate::contest::{
     Contest, chosen_by, contenders, copied_lines, ends, find_conflict, has_hunks, in_tree, is_decision,
-    lines_by, sides, with_sides,
+    lines_by, sides, with_sides, written_at,
 };
 use crate::decision::{Decision, Treatment};
 use crate::draft::has_lines;
@@ -23,7 +23,7 @@ use crate::line::{ids, join, lines_of};
 use crate::line_set::LineSet;
 use crate::replacement::Replacement;
 use crate::rewrite::Rewrite;
-use crate::standing::Present;
+use crate::standing::{Present, Standing};
 use crate::version::{Version, families, versions_to_merge};
 use crate::{Case, Draft, Left, is_written_merge};
 
@@ -64,34 +64,63 @@ impl Versions {
 /// A tool goes by text, and a lost decision has lines that the winner has placed too. So a line that the tree has been
 /// given already, or that an earlier group has offered, is in the base as well, and the tool takes it for no change.
 pub fn versions(view: &FileView, groups: &[Vec<EditId>]) -> Result<Vec<Versions>> {
-    require_whole(view)?;
-    let mut given = Given::new(view);
-    groups.iter().map(|group| versions_with(view, group, &mut given)).collect()
+    Draft::new().versions(view, &[], groups)
 }
 
-fn versions_with(view: &FileView, group: &[EditId], given: &mut Given) -> Result<Versions> {
+impl Draft {
+    /// As [`versions`], with what the draft knows of lost undos and twins. `rivals` are the contenders in the tree.
+    pub fn versions(
+        &self,
+        view: &FileView,
+        rivals: &[&Contender],
+        groups: &[Vec<EditId>],
+    ) -> Result<Vec<Versions>> {
+        require_whole(view)?;
+        let groups = groups.iter().map(|group| mergeable(view, group)).collect::<Result<Vec<_>>>()?;
+        let (mut all, mut places) = (Vec::new(), Vec::new());
+        for ends in &groups {
+            let own = versions_to_merge(view, ends)?;
+            places.push(all.len()..all.len() + own.len());
+            all.extend(own);
+        }
+        if all.iter().any(|version| version.is_torn) {
+            fail!(Ambiguous, "two edits that are built on one held edit change the same lines of it"; "keep one, keep all, or give the merged file");
+        }
+        let spared = self.kept_meanwhile(view, &groups.concat(), rivals);
+        all.iter_mut().for_each(|version| version.spare(&spared));
+        self.use_twins(&mut all, &Standing::of(view), |_| true);
+        let mut given = Given::new(view);
+        let whole = groups.iter().zip(places).map(|(ends, own)| {
+            let stretches = &mut all[own];
+            given.offer(stretches, ends.iter().any(|end| !end.builds_on.is_empty()));
+            spelled_out(view, stretches)
+        });
+        Ok(whole.collect())
+    }
+}
+
+fn mergeable<'a>(view: &'a FileView, group: &[EditId]) -> Result<Vec<&'a Contender>> {
     let known = || contenders(view).filter(|each| each.track == TrackKind::Content);
     let ends = group.iter().map(|&edit| find_contender(view, known(), edit)).collect::<Result<Vec<_>>>()?;
     let is_blob = |side: &Side| side.base.blob.is_some() || side.lines.blob.is_some();
     if view.lines.blob.is_some() || ends.iter().flat_map(|end| sides(end)).any(is_blob) {
         fail!(Invalid, "the file is too large to merge"; "keep one contender");
     }
-    let mut stretches = versions_to_merge(view, &ends)?;
-    if stretches.iter().any(|version| version.is_torn) {
-        fail!(Ambiguous, "two edits that are built on one held edit change the same lines of it"; "keep one, keep all, or give the merged file");
-    }
-    given.offer(&mut stretches, ends.iter().any(|end| !end.builds_on.is_empty()));
+    Ok(ends)
+}
+
+fn spelled_out(view: &FileView, stretches: &[Version]) -> Versions {
     let now = Vec::from_iter(split_lines(&view.lines.text));
     let [base, theirs] = [false, true].map(|is_changed| {
         let (mut text, mut done) = (Vec::new(), 0);
-        for Version { at, base, lines, .. } in &stretches {
+        for Version { at, base, lines, .. } in stretches {
             text.extend(now[done..at.start as usize].concat());
             text.extend(join(if is_changed { lines } else { base }));
             done = at.end as usize;
         }
         Bytes::from([text, now[done..].concat()].concat())
     });
-    Ok(Versions { base, ours: view.lines.text.clone(), theirs })
+    Versions { base, ours: view.lines.text.clone(), theirs }
 }
 
 /// The held edits for a merge tool to bring in, one group after another, before [`Decision::File`]. Between them
@@ -103,7 +132,7 @@ pub fn edits_to_merge(view: &FileView, conflict: ConflictId) -> Result<Vec<Vec<E
     let subjects =
         BTreeSet::from_iter(edits.iter().flat_map(|each| &each.settles).map(|(subject, _)| *subject));
     edits.retain(|each| !subjects.contains(&each.source));
-    edits.sort_by_key(|each| view.source(each.source).stamp);
+    edits.sort_by_cached_key(|each| written_at(view, each));
     let ids = |family: Vec<&Contender>| family.iter().map(|each| view.source(each.source).edit).collect();
     Ok(families(view, &ends(&edits)).into_iter().map(ids).collect())
 }

@@ -245,6 +245,17 @@ impl Draft {
         self.set_entry(view, Some(entry))
     }
 
+    /// The least stamp that it may have. Stamps order notes, so a directory's move follows the one that brought its files.
+    pub fn least_stamp(&self) -> u64 {
+        let names = self.changed.values().filter_map(|file| file.leaves_after).map(|it| it.saturating_add(1));
+        if self.notes().next().is_some() { names.fold(self.not_before, u64::max) } else { self.not_before }
+    }
+
+    /// The path that it gives a file.
+    pub fn path_given(&self, file: FileId) -> Option<&RepoPath> {
+        Some(&self.changed.get(&file)?.entry()?.as_ref()?.path)
+    }
+
     pub fn chmod(&mut self, view: &FileView, mode: Mode) -> Result<()> {
         check_mode(mode)?;
         let entry = Entry { mode, ..self.entry(view)? };

@@ -37,6 +37,8 @@ pub(crate) struct FileDraft {
     pub is_occupant: bool,
     /// If its new name leaves it at its path in the tree, the stamp of the name that it has.
     pub stays_since: Option<u64>,
+    /// The same, if it leaves that path.
+    pub leaves_after: Option<u64>,
     /// Another file waits for that path, and would have it if the new name had a later stamp.
     pub is_awaited: bool,
     pub surroundings: Surroundings,
@@ -240,6 +242,7 @@ impl FileDraft {
         self.is_retyped = entry.as_ref().is_some_and(|entry| is_link(entry) != is_link(&view.last_entry));
         let stays = view.in_tree && entry.as_ref().is_some_and(|entry| entry.path == view.last_entry.path);
         self.stays_since = stays.then(|| view.source(view.named_by).stamp);
+        self.leaves_after = (view.in_tree && !stays).then(|| view.source(view.named_by).stamp);
         let mut seen = BTreeSet::new();
         match &entry {
             Some(entry) => entry.path.check()?,

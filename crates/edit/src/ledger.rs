@@ -73,6 +73,8 @@ pub(crate) struct Ledger<'a> {
     pub originals: BTreeMap<SourceIx, OpId>,
     /// The undos among the held edits that decisions took.
     pub undos: BTreeSet<OpId>,
+    /// The undos of decisions. What one of their hunks puts back is not in place of what it takes out.
+    pub reopeners: BTreeSet<OpId>,
     /// For each line that is gone, the edit that took it out and the gap where it would stand.
     ghosts: FxHashMap<LineId, Vec<(SourceIx, u32)>>,
 }
@@ -171,6 +173,7 @@ impl<'a> Ledger<'a> {
             copiers,
             originals: BTreeMap::new(),
             undos: BTreeSet::new(),
+            reopeners: BTreeSet::new(),
             ghosts,
         }
     }
@@ -282,7 +285,8 @@ impl<'a> Ledger<'a> {
                 // Format 1 cannot credit a line, so an undo that gives one a newline writes it anew.
                 let own = step.new_lines().filter(|id| id.0 == step.id);
                 own.for_each(|&id| tally.cast(id, true, Some(step.edit.source), step.at));
-                step.hunks.iter().for_each(|hunk| tally.pass_on(hunk));
+                let replacing = step.hunks.iter().filter(|_| !self.reopeners.contains(&step.id.op));
+                replacing.for_each(|hunk| tally.pass_on(hunk));
             } else {
                 self.count_step(&mut tally, step, voids);
             }
@@ -352,6 +356,7 @@ impl<'a> Ledger<'a> {
             FxHashSet::from_iter(removals.iter().flat_map(|id| gaps(id))),
             removals.iter().any(|id| !self.ghosts.contains_key(id)),
         );
+        let contested = std::cell::LazyCell::new(|| self.contested(step));
         let movers = if void_edits.is_empty() { BTreeSet::new() } else { self.movers(step) };
         for hunk in &step.hunks {
             let lines = || hunk.old.iter().chain(&hunk.new);
@@ -366,6 +371,9 @@ impl<'a> Ledger<'a> {
             if !stays
                 && (lines().any(|id| done_for.contains_key(id)) || is_for_nobody && is_rivals || ends_a_move)
             {
+                for id in hunk.old.iter().filter(|id| contested.as_ref().is_some_and(|it| !it.contains(id))) {
+                    tally.cast(*id, false, Some(step.edit.source), step.at);
+                }
                 void(tally, step, hunk, step);
                 continue;
             }
@@ -414,6 +422,25 @@ impl<'a> Ledger<'a> {
                 tally.cast(id, true, Some(each.edit.source), step.at);
             }
         }
+    }
+
+    /// The lines that a decision may have removed for its held edits: those that they remove, and those that their rivals
+    /// or later edits put in. Any other was the decider's own choice. `None` if the trace lacks one of those edits.
+    fn contested(&self, step: &Step) -> Option<FxHashSet<LineId>> {
+        let mut first = step.at;
+        for settled in &step.edit.settles {
+            step.taken.iter().find(|it| it.edit.source == settled.source)?;
+            let rival =
+                self.steps.iter().find(|it| Some(it.edit.source) == settled.rival && it.at < step.at)?;
+            first = first.min(rival.at);
+        }
+        // The trace names only one rival of each held edit. The others have replaced lines that it removes, or those
+        // beside them.
+        let is_rival = |it: &&Step| it.at >= first || it.id != self.view.file.0 && it.old().next().is_some();
+        let hunks =
+            self.steps.iter().take_while(|it| it.at < step.at).filter(is_rival).flat_map(|it| &it.hunks);
+        let placed = hunks.flat_map(|it| it.new.iter().chain(it.kept.iter().map(|(id, _)| id)));
+        Some(placed.chain(step.taken.iter().flat_map(Step::old)).copied().collect())
     }
 
     /// The earlier edits that had taken out a line which a decision has put back, or which its held edits take out too.

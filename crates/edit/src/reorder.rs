@@ -5,7 +5,7 @@
 
 use std::cell::LazyCell;
 
-use ogv_core::{Contender, Result, split_lines};
+use ogv_core::{Conflict, Contender, FileView, Result, fail, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::changed_texts::{Texts, changed, changed_texts, signs_of};
@@ -92,4 +92,23 @@ pub(crate) fn outliving(texts: [&[u8]; 4]) -> FxHashSet<Vec<u8>> {
         matches!([&ours, &theirs, &merged].map(|it| it.count(text)), [1, 0, 1] | [0, 1, 1] | [1, 1, 2])
     };
     old.telling(&old).filter(outlives).map(Vec::from).collect()
+}
+
+/// Refuses a tool's merge of a whole file if it doubles a line that a contender has moved. A tool sees no moves.
+pub fn check_moves(view: &FileView, conflict: &Conflict, merged: &[u8]) -> Result<()> {
+    let lines = [&view.lines.text, merged].map(|text| Vec::from_iter(split_lines(text).map(Line::new)));
+    let [now, merged] = lines.each_ref().map(Texts::of);
+    let versions = |each| Vec::from_iter(sides(each).iter().map(|side| Version::of(view, side)));
+    let all = Vec::from_iter(conflict.contenders.iter().map(versions));
+    for [added, removed] in all.iter().map(changed_texts) {
+        if let Some(text) =
+            added.telling(&removed).find(|it| now.count(it) == 1 && merged.count(it) > added.count(it))
+        {
+            fail!(
+                Invalid, "the merge command's result has the moved line {:?} twice", String::from_utf8_lossy(text);
+                "merge the file by hand, or keep a side"
+            );
+        }
+    }
+    Ok(())
 }

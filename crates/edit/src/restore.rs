@@ -8,6 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::anchors::anchors;
 use crate::ledger::{Ledger, Net, Request, Tally, Void, gap_makers};
 use crate::line::{Line, LineId, ending, finished, ids, is_same_text, join, run_of};
+use crate::move_signs::is_worded;
 use crate::order::{Order, Place};
 use crate::rewrite::Rewrite;
 use crate::struck::with_struck;
@@ -76,6 +77,9 @@ pub(crate) fn restore(request: Request) -> Restored {
     ledger.undos.extend(
         request.operations.values().filter(|it| it.op.labels.contains_key(UNDO_KIND.0)).map(|it| it.id),
     );
+    let decisions = BTreeSet::from_iter(ledger.steps.iter().filter(|it| it.is_decision()).map(|it| it.id.op));
+    let reopeners = request.earlier.iter().filter(|it| it.targets.is_subset(&decisions));
+    ledger.reopeners.extend(reopeners.flat_map(|it| &it.ops));
     let [voids_before, voids] = ledger.voids(request.earlier, request.targets);
     let (before, after) = (ledger.count(&voids_before), ledger.count(&voids));
     let were_void = FxHashSet::from_iter(before.void.iter().map(|it| std::ptr::from_ref::<Net>(it.hunk)));
@@ -98,7 +102,7 @@ pub(crate) fn restore(request: Request) -> Restored {
     // A line that this undo has no bearing on is left as it is, whatever the count says of it.
     let was_typed_back = work.typed_back(&due.keys().copied().collect());
     let is_new = |(at, id): &(&usize, &LineId)| {
-        is_concerned(id) || wanted_before(id) != Some(true) || was_typed_back.contains(at)
+        is_concerned(id) || wanted_before(id) != Some(true) || was_typed_back.contains_key(at)
     };
     // The count may meet a displaced undo, or its copy, out of its order.
     let whenever = Voids::of_all(request.earlier, request.targets);
@@ -116,12 +120,13 @@ pub(crate) fn restore(request: Request) -> Restored {
         }
     }
     let typed_back = work.typed_back(&work.coming);
-    work.coming = &work.coming - &typed_back;
+    work.coming = &work.coming - &typed_back.keys().copied().collect();
     work.keep_binaries_whole();
     work.move_back(&fresh, &places);
 
-    let is_back =
-        FxHashSet::from_iter(work.coming.iter().chain(&typed_back).filter_map(|&at| work.ghosts[at].0.id()));
+    let is_back = FxHashSet::from_iter(
+        work.coming.iter().chain(typed_back.keys()).filter_map(|&at| work.ghosts[at].0.id()),
+    );
     let is_there =
         |id: &LineId| is_back.contains(id) || ledger.standing.get(id).is_some_and(|&at| work.stays[at]);
     let (mut spared, mut counted_on, mut notes) =
@@ -191,7 +196,8 @@ pub(crate) fn restore(request: Request) -> Restored {
         work.left.insert((Some(at as u32), reason, None));
     }
 
-    let placed = work.in_order();
+    let mut placed = work.in_order();
+    work.put_around(&mut placed, &typed_back);
     let usual = if trace.gone.iter().any(|gone| gone.is_crlf) { &b"\r\n"[..] } else { b"\n" };
     let are_void = FxHashSet::from_iter(after.void.iter().map(|it| std::ptr::from_ref::<Net>(it.hunk)));
     let lifted = before.void.iter().filter(|it| !are_void.contains(&std::ptr::from_ref(it.hunk)));
@@ -399,9 +405,22 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
         Some(texts)
     }
 
-    /// The ghosts whose whole stretch of text someone has since put in their place again.
-    fn typed_back(&self, ghosts: &BTreeSet<usize>) -> BTreeSet<usize> {
-        let (ghosts, mut found) = (Vec::from_iter(ghosts.iter().copied()), BTreeSet::new());
+    /// Where some lines of a stretch were typed back, the others come back in their order with those.
+    fn put_around(&self, placed: &mut [(usize, u32)], typed_back: &BTreeMap<usize, usize>) {
+        let removal = |at: usize| (self.ghosts[at].1.at, self.ghosts[at].1.by);
+        for (ghost, gap) in placed.iter_mut() {
+            let is_beside = |it: &(&usize, &usize)| removal(*it.0) == removal(*ghost);
+            let below = typed_back.range(*ghost..).next().filter(is_beside).map(|it| *it.1);
+            let above = typed_back.range(..*ghost).next_back().filter(is_beside).map(|it| *it.1 + 1);
+            *gap = below.or(above).map_or(*gap, |it| it as u32);
+        }
+        placed.sort_by_key(|(_, gap)| *gap);
+    }
+
+    /// The ghosts whose text someone has since put in their place again, each with that standing line. That is so if
+    /// all of their stretch is there, or nothing else is. Any new text may share a line with it.
+    fn typed_back(&self, ghosts: &BTreeSet<usize>) -> BTreeMap<usize, usize> {
+        let (ghosts, mut found) = (Vec::from_iter(ghosts.iter().copied()), BTreeMap::new());
         let removal = |at: &usize| (self.ghosts[*at].1.at, self.ghosts[*at].1.by);
         let disturbed = disturbed(self.request.view, |op| self.request.targets.contains(&op));
         let disturbed = BTreeSet::from_iter(disturbed.iter().map(|gone| (gone.at, gone.by)));
@@ -409,27 +428,26 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
             ghosts.chunk_by(|a, b| removal(a) == removal(b)).filter(|it| disturbed.contains(&removal(&it[0])))
         {
             let (gap, by) = removal(&stretch[0]);
-            let is_newer = |line: &&Line| match line.id().and_then(|id| self.entered.get(&id)) {
+            let is_newer = |(_, line): &(usize, &Line)| match line.id().and_then(|id| self.entered.get(&id)) {
                 Some(entered) => self.moments.get(&by).is_some_and(|removed| entered > removed),
                 None => {
                     line.origin.is_some_and(|(writer, _)| writer.stamp > self.request.view.source(by).stamp)
                 }
             };
-            let staying = |at: usize| self.stays[at].then(|| &self.standing[at]);
+            let staying = |at: usize| self.stays[at].then(|| (at, &self.standing[at]));
             let mut newer = Vec::from_iter((0..gap as usize).rev().filter_map(staying).take_while(is_newer));
             newer.reverse();
             newer.extend((gap as usize..self.standing.len()).filter_map(staying).take_while(is_newer));
-            let Some(texts) = (newer.len() >= stretch.len()).then(|| self.texts(stretch)).flatten() else {
-                continue;
-            };
-            let is_equal = |lines: &[&Line]| {
-                lines
-                    .iter()
-                    .zip(&texts)
-                    .all(|(line, text)| !text.is_empty() && is_same_text(&line.text, text))
-            };
-            if newer.windows(texts.len()).any(is_equal) {
-                found.extend(stretch);
+            let Some(texts) = (!newer.is_empty()).then(|| self.texts(stretch)).flatten() else { continue };
+            let is_same = |line: &Line, text: &[u8]| !text.is_empty() && is_same_text(&line.text, text);
+            let mut runs = newer.windows(texts.len());
+            if let Some(run) = runs.find(|run| run.iter().zip(&texts).all(|(it, text)| is_same(it.1, text))) {
+                found.extend(stretch.iter().zip(run).map(|(ghost, it)| (*ghost, it.0)));
+            } else if newer.iter().any(|it| is_worded(&it.1.text)) {
+                let mut old = stretch.iter().zip(&texts);
+                let pairs =
+                    newer.iter().map(|(at, line)| Some((*old.find(|it| is_same(line, it.1))?.0, *at)));
+                found.extend(pairs.collect::<Option<Vec<_>>>().unwrap_or_default());
             }
         }
         found

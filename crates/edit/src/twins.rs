@@ -30,6 +30,11 @@ pub fn list_replaced(edits: BTreeSet<EditId>) -> String {
     list.trim_end().into()
 }
 
+/// The short ids of the operations in the value of a label.
+pub fn replaced_ops(list: &str) -> impl Iterator<Item = &str> {
+    list.split(' ').filter_map(|run| Some(run.split_once(':')?.0))
+}
+
 fn is_listed(edit: EditId, list: &str) -> bool {
     let op = edit.op.short();
     let indexes = |run: &str| {

@@ -15,7 +15,7 @@ use crate::hunks::require_whole;
 use crate::ledger::Request;
 use crate::reopen::{self, first_original, is_copy, reopened};
 use crate::restore::{Restored, restore};
-use crate::unsettled::{restorers, undone_anew};
+use crate::unsettled::{restorers, settled_anew, undone_anew};
 use crate::voids::{Undone, Voids, with_finished};
 use crate::witnesses::disturbed;
 use crate::{Draft, Earlier, Left, UNDO_LABEL};
@@ -278,10 +278,12 @@ impl Draft {
         let held = Vec::from_iter(held.filter(|each| {
             is_whole || !is_of_an_undo(&view.source(each.source).edit.op) || is_replaced(each.source)
         }));
-        let copies = contest
-            .all()
-            .map(|(each, _)| each)
-            .filter(|each| !each.claimed && undo.is_held_again(each.source));
+        let redone = settled_anew(view, earlier, chosen);
+        let is_redone =
+            |source| undo.signed(source).and_then(first_original).is_some_and(|it| redone.contains(it));
+        let copies = contest.all().map(|(each, _)| each).filter(|each| {
+            !each.claimed && (undo.is_held_again(each.source) || is_whole && is_redone(each.source))
+        });
         let held = held.into_iter().filter(|each| !self.spared.contains(&view.source(each.source).edit));
         let held = Vec::from_iter(held.chain(copies));
         // It may have been in the tree when the file was deleted, and then the deleter never saw the lines it removed.

@@ -50,6 +50,18 @@ pub fn outlived(
     ops.filter(|&op| open().any(|(copy, _)| is_of(copy.op, op))).collect()
 }
 
+/// The edits that a decision took which stands undone, and counts again once `chosen` are taken back.
+pub fn settled_anew(view: &FileView, earlier: &[Earlier], chosen: &Undone) -> BTreeSet<EditId> {
+    let redone = &left_undone(view, earlier, &Undone::new()) - &left_undone(view, earlier, chosen);
+    let edits = view
+        .trace
+        .iter()
+        .flat_map(|trace| &trace.edits)
+        .filter(|it| it.taken_by.is_none() && !it.hunks.is_empty());
+    let decisions = edits.filter(|it| redone.contains(&view.source(it.source).edit.op));
+    decisions.flat_map(|it| &it.settles).map(|it| view.source(it.source).edit).collect()
+}
+
 /// Edits that only their copies can keep from being lost.
 pub struct Unsettled {
     view: FileView,

@@ -9,7 +9,7 @@ use std::ops::Range;
 use ogv_core::{Contender, EditId, FileView, Result, Side, SourceIx};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::contest::{contenders, copied_lines, ends, is_decision, require_sides, sides};
+use crate::contest::{contenders, copied_lines, ends, is_decision, lines_by, require_sides, sides};
 use crate::line::{Line, LineId, ids, ids_within, line_ids, lines_of, own_lines};
 use crate::line_set::LineSet;
 
@@ -34,6 +34,14 @@ impl<'a> Version<'a> {
     /// The version that takes this one back.
     pub fn reversed(self) -> Self {
         Self { base: self.lines, lines: self.base, ..self }
+    }
+
+    /// Makes it remove none of these lines.
+    pub fn spare(&mut self, spared: &FxHashSet<LineId>) {
+        if !spared.is_empty() {
+            let has = LineSet::from_iter(ids(&self.lines));
+            self.base.retain(|line| line.id().is_none_or(|id| has.contains(&id) || !spared.contains(&id)));
+        }
     }
 
     /// Whether their stretches overlap or meet.
@@ -172,7 +180,13 @@ fn versions_over<'a>(
             let mut own = Vec::from_iter(own.map(|side| Version { removes, ..Version::of(view, side) }));
             for (source, lines) in under.iter().filter_map(|source| shared.get_key_value(source)) {
                 let had = FxHashSet::from_iter(own.iter().flat_map(|it| ids(&it.lines).chain(ids(&it.base))));
-                let gone = lines - &had;
+                let mut gone = lines - &had;
+                // It only moves such a line back to where the base has it. Nothing would put it in there.
+                let old = FxHashSet::from_iter(own.iter().flat_map(|it| ids(&it.base)));
+                let back = lines_by(view, end).filter(|line| line.id().is_some_and(|id| old.contains(&id)));
+                let back = FxHashSet::from_iter(back.map(|line| line.bare().to_vec()));
+                let moved = lines_by(view, known[source]).filter(|line| back.contains(line.bare()));
+                moved.filter_map(|line| line.id()).for_each(|id| _ = gone.remove(&id));
                 for side in sides(known[source]).iter().filter(|_| !gone.is_empty()) {
                     let has_it = |it: &&mut Version| it.at.start <= side.at.start && side.at.end <= it.at.end;
                     if let Some(Version { base, .. }) = own.iter_mut().find(has_it) {

@@ -11,9 +11,7 @@ use ogv_core::{
     Side, Signed, Source, Wanted, WantedConflicts, fail,
 };
 use ogv_edit::predict::items;
-use ogv_edit::{
-    Case, Decision, Draft, Grain, Implied, UNDO_LABEL, Versions, Why, edits_to_merge, held_name, versions,
-};
+use ogv_edit::{Case, Decision, Draft, Grain, Implied, UNDO_LABEL, Versions, Why, edits_to_merge, held_name};
 
 use crate::landed::lacks_its_path;
 use crate::plan::{Deciding, Since};
@@ -190,7 +188,7 @@ impl Client {
         Ok(())
     }
 
-    /// The held changes, besides `own`, that would bring lines of these settled edits: an undo's copy, or a lost decision.
+    /// The held changes, besides `own`, that would do what these settled edits did: an undo's copy, or a lost decision.
     async fn holding_again(
         &self,
         file: FileId,
@@ -207,12 +205,23 @@ impl Client {
         };
         let brings = |each: &&ogv_core::Contender| {
             let is_more = |side: &Side| theirs(&side.lines) > theirs(&side.base);
-            each.claimed
-                && !each.in_tree
-                && matches!(&each.proposal, Proposal::Hunks(sides) if sides.iter().any(is_more))
+            matches!(&each.proposal, Proposal::Hunks(sides) if sides.iter().any(is_more))
         };
         let others = view.conflicts.iter().filter(|it| it.id != own).flat_map(|it| &it.contenders);
-        Ok(others.filter(brings).map(|each| view.source(each.source).edit.op).collect())
+        let others = Vec::from_iter(others.filter(|each| each.claimed && !each.in_tree));
+        let undos =
+            self.undos_among(others.iter().map(|each| view.source(each.source).edit.op).collect()).await?;
+        let original =
+            |id: &EditId| ogv_edit::held_again(undos.get(&id.op)?.op.edits().get(id.index as usize)?);
+        let is_copy = |each: &ogv_core::Contender| {
+            std::iter::successors(Some(view.source(each.source).edit), original)
+                .any(|it| settled.contains(&it))
+        };
+        Ok(others
+            .iter()
+            .filter(|it| brings(it) || is_copy(it))
+            .map(|each| view.source(each.source).edit.op)
+            .collect())
     }
 
     /// A deleted file's lines may live on in another, as when two at one path were joined. It cannot then come back.
@@ -328,11 +337,14 @@ impl Client {
                 Decision::Amend(file, rewritten(tree, &tree.lines.text, &[wish])?.unwrap_or_default())
             }
             Choice::Tool(tool) => {
-                let (case, mut merged) = (reading.case(), BTreeMap::new());
+                let (case, mut merged, mut known) = (reading.case(), BTreeMap::new(), Draft::new());
+                Box::pin(self.inform(&mut known, reading, &Decision::All)).await?;
                 let is_change = open(&reading.view, reading.id)?.change.is_some();
                 for (view, conflict) in case.files().filter(|(view, _)| !is_change || case.is_contested(view))
                 {
-                    let Some(file) = merge_with(&tool, view, sides_to_merge(view, conflict)?).await? else {
+                    let Some(file) =
+                        merge_with(&tool, view, conflict, sides_to_merge(&known, view, conflict)?).await?
+                    else {
                         fail!(Invalid, "the merge tool failed, so nothing was decided"; "run it again, or keep a side");
                     };
                     merged.insert(view.last_entry.path.clone(), file);
@@ -657,7 +669,12 @@ fn revert_type(draft: &mut Draft, reading: &Reading, decision: &Decision) -> Res
 }
 
 /// The file once the tool has merged in the held edits, or `None` if it fails.
-pub(crate) async fn merge_with(tool: &Tool, view: &FileView, sides: Vec<Versions>) -> Result<Option<Bytes>> {
+pub(crate) async fn merge_with(
+    tool: &Tool,
+    view: &FileView,
+    conflict: &Conflict,
+    sides: Vec<Versions>,
+) -> Result<Option<Bytes>> {
     let mut ours = view.lines.text.clone();
     for side in sides {
         let versions = Versions { ours, ..side };
@@ -667,16 +684,17 @@ pub(crate) async fn merge_with(tool: &Tool, view: &FileView, sides: Vec<Versions
         versions.check_merge(&merged)?;
         ours = merged;
     }
+    ogv_edit::check_moves(view, conflict, &ours)?;
     Ok(Some(ours))
 }
 
-pub(crate) fn sides_to_merge(view: &FileView, conflict: &Conflict) -> Result<Vec<Versions>> {
+pub(crate) fn sides_to_merge(known: &Draft, view: &FileView, conflict: &Conflict) -> Result<Vec<Versions>> {
     let on_lines = conflict.kind.track().is_some() || conflict.change.is_some() && !view.gaps.is_empty();
     let held = if on_lines { edits_to_merge(view, conflict.id)? } else { Vec::new() };
     if held.is_empty() {
         fail!(Invalid, "this conflict has no lines for a tool to merge"; "keep a side, or give the file");
     }
-    versions(view, &held)
+    known.versions(view, &Vec::from_iter(conflict.contenders.iter().filter(|it| it.in_tree)), &held)
 }
 
 /// The contenders, and whatever else stands in their way.

@@ -140,7 +140,7 @@ impl Client {
             ..
         } = plan;
         let mut about = self.about(if message.is_empty() { &summary } else { message });
-        about.stamp = about.stamp.max(draft.not_before);
+        about.stamp = about.stamp.max(draft.least_stamp());
         about.nonce = Some(self.cluster().nonce());
         // A move that this session has signed may land before this does.
         if draft.paths().next().is_some() {

@@ -8,7 +8,7 @@ use std::iter::successors;
 use std::mem::discriminant;
 
 use ogv_core::{Edit, EditId, Fate, FileId, Manner, OpId, Result, Signed};
-use ogv_edit::{Draft, UNDO_LABEL, Undone, Unsettled, adopter, left_undone};
+use ogv_edit::{Draft, UNDO_LABEL, Undone, Unsettled, adopter, left_undone, settled_anew};
 
 use crate::Client;
 use crate::undos::{Undos, copied_by};
@@ -62,6 +62,12 @@ impl Client {
         let (mut safe, mut spared) = (BTreeSet::from_iter(draft.held_again().map(first)), BTreeMap::new());
         for (view, earlier) in &files {
             let void = left_undone(view, earlier, chosen);
+            safe.extend(
+                settled_anew(view, earlier, chosen)
+                    .into_iter()
+                    .map(first)
+                    .filter(|_| draft.account.left.is_empty()),
+            );
             for &(copy, fate) in view.fates.iter().filter(|(edit, _)| copies.contains_key(edit)) {
                 let settler = match fate {
                     Fate::Withdrawn => continue,

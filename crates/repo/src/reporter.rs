@@ -278,7 +278,8 @@ impl Reporter<'_> {
             _ => None,
         });
         let now = holder.or(view.entry.is_none().then_some(view))?;
-        let edited = sides_to_merge(view, conflict).ok().and_then(|mut versions| versions.pop());
+        let edited =
+            sides_to_merge(&Default::default(), view, conflict).ok().and_then(|mut versions| versions.pop());
         let edited = edited.map(|it| Lines { text: it.theirs, ..Lines::default() });
         Some(whole(entry.path.clone(), now, &Lines::default(), edited.as_ref().unwrap_or(&view.lines)))
     }

@@ -190,8 +190,8 @@ impl Client {
                         && conflict.kind == ConflictKind::Contended(TrackKind::Content)
                         && !conflict.contenders.iter().any(|each| is_written_merge(&view, each)) =>
                 {
-                    if let Ok(sides) = sides_to_merge(&view, conflict)
-                        && let Some(merged) = merge_with(tool, &view, sides).await?
+                    if let Ok(sides) = sides_to_merge(&draft, &view, conflict)
+                        && let Some(merged) = merge_with(tool, &view, conflict, sides).await?
                     {
                         _ = draft.decide(&view, &[], conflict.id, &Decision::File(merged));
                     }

@@ -41,6 +41,11 @@ impl Rules {
             let rule = match line.rsplit_once('=').map(|(glob, remedy)| (glob.trim(), remedy.trim())) {
                 _ if line.contains('\0') => Err("it is not in UTF-8".into()),
                 _ if line.is_empty() || line.starts_with('#') => continue,
+                Some((glob, "all"))
+                    if ['"', '\''].iter().any(|&it| glob.starts_with(it) && glob.ends_with(it)) =>
+                {
+                    Err("a glob takes no quotes; write `\\` before one that is in the path".into())
+                }
                 Some((glob, "all")) if glob.ends_with('/') => {
                     Err(format!("no file's path ends in `/`; write `{glob}**=all`"))
                 }

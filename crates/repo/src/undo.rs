@@ -333,6 +333,8 @@ impl Client {
         let mut copies = BTreeMap::<FileId, ogv_edit::Undone>::new();
         // The edit that had named each file before the chosen operations, with its stamp.
         let (mut namings, mut over_paths) = (BTreeMap::new(), PathDecisions::default());
+        // The same, or a later edit if the file gets that one's path back.
+        let mut returns = BTreeMap::new();
         let (mut planned, mut unmet) = (BTreeMap::new(), paths.to_vec());
         // For each file, what is dropped there, and the operations whose new files it may have been made of.
         let (mut dropped_in, mut made_of) = (BTreeMap::new(), BTreeMap::new());
@@ -399,6 +401,12 @@ impl Client {
                 let named =
                     view.trace.iter().flat_map(|trace| trace.names.first()).map(|it| view.source(it.source));
                 namings.extend(named.map(|source| (view.file, (source.stamp, source.edit))));
+                let names = || view.trace.iter().flat_map(|trace| &trace.names);
+                let giver =
+                    names().find(|it| Some(&it.entry.path) == draft.path_given(view.file)).or(names().next());
+                returns.extend(
+                    giver.map(|it| view.source(it.source)).map(|it| (view.file, (it.stamp, it.edit))),
+                );
                 over_paths.note(view, &chosen.ops, &chosen.deleters);
                 in_place.extend(view.entry.is_some().then_some(view.file));
             }
@@ -556,7 +564,7 @@ impl Client {
             }
         }
         draft.account.dropped.extend(dropped_in.into_values().flatten());
-        client.move_back(&mut draft, &namings).await?;
+        client.move_back(&mut draft, &returns).await?;
         removed.retain(|&file, _| draft.changes(file));
         draft.account.removed = removed.into_values().flatten().collect();
         if draft.is_empty() {

@@ -17,6 +17,7 @@ const LISTED: usize = 10;
 impl Snapshot {
     /// For an interface that remembers what it showed: the conflict as it is now, if it has the contenders
     /// that it had in `last`. One that was never shown passes if it has only two, or if all are to be kept.
+    /// It takes no merged file, as nothing says what that was made from.
     pub async fn unchanged(
         &self,
         file: FileId,
@@ -49,6 +50,7 @@ impl Snapshot {
                 "has changed since you saw it"
             }
             (None, Choice::All) => return Ok(now),
+            (None, Choice::File(_) | Choice::Files(_)) => "was not shown to you here",
             (None, _) if self.report(&reading, now.clone(), false).await?.total <= 2 => return Ok(now),
             (None, _) => "has more than two contenders, and was not shown to you here",
         };

@@ -2,8 +2,6 @@
 Both conflicts are decided with `--tool`, by `git merge-file --union --diff3`.
 Wrong: `x` is in the file twice, and nothing is said. Right: it is there once (conflicts.md, rule 3). CONTROL=1 gives `--all`."""
 
-# Known issue: If two held lands from one working copy add the same line, deciding both with a union merge tool silently duplicates it. [wrong answer]
-
 from story import *
 
 B, D, Y = start("BDY")
@@ -17,7 +15,11 @@ for n, (theirs, own) in enumerate([("a", "x"), ("a a2", "a x y")]):
     lab.cli("land", "-m", "Try", cwd=copy)
 D.undo(next(it for it in admin().log(author="Y") if it.message.startswith("Withdraw")).op)
 scene(held().count("x") == 2)
-how = ["--all"] if CONTROL else ["--tool", 'git merge-file -p --union --diff3 "$OURS" "$BASE" "$THEIRS" >"$MERGED"']
+how = (
+    ["--all"]
+    if CONTROL
+    else ["--tool", 'git merge-file -p --union --diff3 "$OURS" "$BASE" "$THEIRS" >"$MERGED"']
+)
 for _ in range(4):
     conflicts() and D.run("decide", conflicts()[0].id, *how, "--at", admin().latest())
 verdict(text("f").split().count("x") == 1)

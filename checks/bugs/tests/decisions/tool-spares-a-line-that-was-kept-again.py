@@ -2,8 +2,6 @@
 What is left of the undo is then decided with `--tool`, by `git merge-file --union --diff3`.
 Wrong: B's line is in neither the tree nor a conflict. Right: it is in one of them. CONTROL=1 gives `--all` in place of the tool."""
 
-# Known issue: Deciding a held undo with a union merge tool can lose a line that someone had already kept again. [lost work, race]
-
 from story import *
 
 A, B, D, E = start("ABDE")
@@ -17,7 +15,11 @@ has_b = lambda each: not each.in_tree and any("b" in (side.text or "") for side 
 for conflict in conflicts():
     any(map(has_b, conflict.contenders)) and D.decide("--all", conflict=conflict)
 scene(text("f") == "1 a b 2 3")
-how = ["--all"] if CONTROL else ["--tool", 'git merge-file -p --union --diff3 "$OURS" "$BASE" "$THEIRS" >"$MERGED"']
+how = (
+    ["--all"]
+    if CONTROL
+    else ["--tool", 'git merge-file -p --union --diff3 "$OURS" "$BASE" "$THEIRS" >"$MERGED"']
+)
 for conflict in conflicts():
     D.run("decide", conflict.id, *how, "--at", admin().latest())
 verdict("b" in text("f").split() + held())

@@ -31,6 +31,22 @@ struct Stretch {
     own: Vec<Range<u32>>,
 }
 
+impl Stretch {
+    fn leave_out(&mut self, gone: &BTreeSet<(Ref, u32)>) {
+        let each = |it: &Span<Ref>| core::iter::repeat(it.edit).zip(it.start..it.start + it.count);
+        let places = self.lines.iter().flat_map(each).zip(0..).filter(|(line, _)| gone.contains(line));
+        let places: Vec<u32> = places.map(|(_, at)| at).collect();
+        let shifted = |at: u32| at - places.partition_point(|&it| it < at) as u32;
+        self.own.iter_mut().for_each(|own| *own = shifted(own.start)..shifted(own.end));
+        for spans in [&mut self.base, &mut self.lines] {
+            let left = Vec::from_iter(spans.iter().flat_map(each).filter(|line| !gone.contains(line)));
+            let runs = left.chunk_by(|a, b| (a.0, a.1 + 1) == *b);
+            *spans =
+                runs.map(|run| Span { edit: run[0].0, start: run[0].1, count: run.len() as u32 }).collect();
+        }
+    }
+}
+
 impl Reader<'_> {
     /// The sides of an edit that has hunks, if there is room for them.
     pub fn proposal(&mut self, edit: Ref, budget: &mut Budget, sources: &mut Sources) -> Result<Proposal> {
@@ -43,8 +59,16 @@ impl Reader<'_> {
                 (shape.hunks.iter().map(|hunk| 0..hunk.lines).collect(), shape.origins(0..NONE).collect());
             vec![Stretch { at: 0..total as u32, base: Vec::new(), lines, own }]
         } else {
-            match self.carry_out(edit, hunks, budget)? {
-                Some([base, side]) => divide(&base, &side, edit, shape),
+            let edits = Set::from_iter(hunks.iter().map(|&(edit, _)| edit));
+            match self.carry_out(edit, hunks, &edits, budget)? {
+                Some([base, side]) => {
+                    let mut stretches = divide(&base, &side, edit, shape);
+                    if self.track.is_woven() {
+                        let gone = self.withdrawn_entries(&base, &edits, budget)?;
+                        stretches.iter_mut().filter(|_| !gone.is_empty()).for_each(|it| it.leave_out(&gone));
+                    }
+                    stretches
+                }
                 None if budget.spend(0, 0) => return Ok(Proposal::Malformed),
                 None => return Ok(Proposal::Omitted),
             }
@@ -118,9 +142,10 @@ impl Reader<'_> {
         &mut self,
         edit: Ref,
         hunks: Vec<HunkRef>,
+        edits: &Set<Ref>,
         budget: &mut Budget,
     ) -> Result<Option<[Runs; 2]>> {
-        let (mut roots, edits) = (Vec::new(), Set::from_iter(hunks.iter().map(|&(edit, _)| edit)));
+        let mut roots = Vec::new();
         for &(each, index) in &hunks {
             let shape = &self.record(each)?.shape;
             for &span in shape.spends_of(&shape.hunks[index as usize]) {

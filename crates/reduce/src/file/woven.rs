@@ -12,6 +12,7 @@ use super::base::NO_FILE;
 use super::budget::Budget;
 use super::gone::may_be_old;
 use super::reader::Reader;
+use crate::Set;
 use crate::track::Lookup;
 use crate::track::record::{CREATE, Ending, Record, Ref};
 use crate::track::runs::{NONE, Run, Runs};
@@ -21,6 +22,10 @@ use crate::track::weave::{Weave, Woven};
 const STEPS_FOR_A_HUNK: usize = 16;
 /// Passing over this many runs costs one step.
 const RUNS_FOR_A_STEP: usize = 16;
+
+fn covers(span: Span<Ref>, (edit, number): (Ref, u32)) -> bool {
+    span.edit == edit && number.wrapping_sub(span.start) < span.count
+}
 
 struct Version<'a, 'r> {
     reader: &'a mut Reader<'r>,
@@ -178,9 +183,7 @@ impl Reader<'_> {
                 copies.extend(record.shape.pieces.iter().map(|(_, it)| *it).filter(|it| it.edit != edit));
             }
         }
-        let has = |spans: &[Span<Ref>], edit, number: u32| {
-            spans.iter().any(|it| it.edit == edit && number.wrapping_sub(it.start) < it.count)
-        };
+        let has = |spans: &[Span<Ref>], edit, number: u32| spans.iter().any(|&it| covers(it, (edit, number)));
         let is_copied = |run: &&Run| run.at == NONE && copies.iter().any(|it| it.edit == run.origin);
         for run in base.iter().take_while(|_| !copies.is_empty()).filter(is_copied) {
             if !budget.spend(run.count as usize * (copies.len() + roots.len()) / RUNS_FOR_A_STEP, 0) {
@@ -200,6 +203,60 @@ impl Reader<'_> {
                         placer.shape.hunk_of(placer.shape.gap_before(line.number)) as u32,
                     ));
                 }
+            }
+        }
+        Ok(found)
+    }
+
+    /// The lines of entries that `base` has only since it lacks their removal, which is no part of the contest: a hunk
+    /// that did nothing else, and none of whose lines the `edits` touch.
+    pub(super) fn withdrawn_entries(
+        &mut self,
+        base: &Runs,
+        edits: &Set<Ref>,
+        budget: &mut Budget,
+    ) -> Result<BTreeSet<(Ref, u32)>> {
+        let mut todo = Vec::new();
+        for run in base.iter().filter(|run| run.at == NONE && run.origin != NONE) {
+            todo.extend(self.record(run.origin)?.shape.is_entry().then_some(run.gaps()));
+        }
+        let mut removers = BTreeSet::new();
+        while let Some(gaps) = todo.pop().filter(|_| budget.spend(1, 0)) {
+            let maker = self.record(gaps.edit)?;
+            for spent in maker.spent_among(gaps) {
+                let shape = &self.record(spent.by)?.shape;
+                let hunk = &shape.hunks[spent.hunk as usize];
+                removers.insert((spent.by, spent.hunk));
+                // The line after the last gap that it spends stays, behind the last that it makes.
+                let last = shape.spends_of(hunk).last().map(|it| (it.edit, it.start + it.count - 1));
+                if last.is_some_and(|it| covers(gaps, it)) {
+                    todo.push(Span { edit: spent.by, start: hunk.last_gap(), count: 1 });
+                }
+            }
+        }
+        let mut found = BTreeSet::new();
+        for (edit, index) in removers.into_iter().filter(|(edit, _)| !edits.contains(edit)) {
+            let record = self.record(edit)?;
+            let hunk = &record.shape.hunks[index as usize];
+            let lines = BTreeSet::from_iter(self.removed_by(&record, hunk)?.iter().map(|it| it.origin));
+            let has_one = |it: Span<Ref>| {
+                lines.range((it.edit, it.start)..).next().is_some_and(|&line| covers(it, line))
+            };
+            let mut is_apart = hunk.lines == 0;
+            for writer in BTreeSet::from_iter(lines.iter().map(|it| it.0)) {
+                is_apart &= self.record(writer)?.shape.is_entry();
+            }
+            for &each in edits {
+                let own = self.record(each)?;
+                is_apart &= !own.shape.pieces.iter().any(|(_, it)| has_one(*it));
+                for hunk in &own.shape.hunks {
+                    is_apart = is_apart
+                        && budget.spend(1, 0)
+                        && !self.removed_by(&own, hunk)?.iter().any(|it| lines.contains(&it.origin));
+                }
+            }
+            if is_apart && !self.track.runs.iter().any(|run| has_one(run.lines())) {
+                found.extend(lines);
             }
         }
         Ok(found)

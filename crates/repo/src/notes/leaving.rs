@@ -195,24 +195,38 @@ impl Client {
     }
 
     /// Where an undo empties a directory by moving files back along a note, that goes, and another leads the other way.
-    /// `namings` has the edit that named each file before the operations that are undone.
+    /// `namings` has the edit whose path each file gets back.
     pub(crate) async fn move_back(
         &self,
         draft: &mut Draft,
         namings: &BTreeMap<FileId, (u64, EditId)>,
     ) -> Result<()> {
         let (notes, renames) = (self.notes_over(draft.paths()).await?, renames(draft));
+        let count = draft.paths().count();
         for note in Vec::from_iter(notes.iter()) {
             if !renames.values().flatten().any(|back| back.is_within(&note.from)) {
                 continue;
             }
             let end = notes.end_of(note);
             let (mut listed, mut goes_back) = (self.list(end.clone(), true), false);
-            let mut is_emptied = !note.from.is_within(&end);
+            let (mut is_emptied, mut has_strays) = (!note.from.is_within(&end), false);
             while is_emptied && let Some(Listed { path, file }) = listed.try_next().await? {
                 let back = file.and_then(|(file, _)| renames.get(&file));
                 goes_back |= back == Some(&Some(path.moved(&end, &note.from)));
-                is_emptied = back.is_some();
+                has_strays |= back.is_none();
+                is_emptied = back.is_some() || renames.get(&note.file) == Some(&None);
+            }
+            // The move is undone. If it had made that directory, the files that have been added since go back with it.
+            if is_emptied && goes_back && has_strays {
+                let strays = self.left_in(draft, &end).await?;
+                is_emptied = strays.iter().all(|view| view.source(0).stamp > note.stamp);
+                let back = |view: FileView| {
+                    let path = view.last_entry.path.moved(&end, &note.from);
+                    (view, path)
+                };
+                if is_emptied {
+                    self.take_along(draft, strays.into_iter().map(back).collect()).await?;
+                }
             }
             if is_emptied && goes_back {
                 if !renames.contains_key(&note.file) {
@@ -224,6 +238,7 @@ impl Client {
                 }
             }
         }
+        let notes = if draft.paths().count() > count { self.notes_over(draft.paths()).await? } else { notes };
         self.heed_later_moves(draft, &notes, namings).await
     }
 

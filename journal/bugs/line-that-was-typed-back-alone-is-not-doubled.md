@@ -1,0 +1,15 @@
+# Line that was typed back alone is not doubled
+
+Area: Undo
+
+**Found by** a tester of lines. Three imports were deleted, one was typed back, and the undo doubled it.
+
+**Cause.** Only a whole stretch counted as typed back.
+
+**Fix.** So does a part, if nothing else was written there. The other lines come back around it.
+
+**Wrong guess.** To match any equal line. A new function in that place would then take `return x` out of the one that comes back.
+
+**Test.** `checks/bugs/tests/undo/line-that-was-typed-back-alone-is-not-doubled.py`.
+
+**Cost.** None.

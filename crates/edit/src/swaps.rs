@@ -25,7 +25,7 @@ pub(crate) fn moved_records(old: &[u8], new: &[u8], changes: &[Change]) -> Vec<R
     moved_among(&old, &new, changes)
 }
 
-fn moved_among(old: &[&[u8]], new: &[&[u8]], changes: &[Change]) -> Vec<Range<usize>> {
+pub(crate) fn moved_among(old: &[&[u8]], new: &[&[u8]], changes: &[Change]) -> Vec<Range<usize>> {
     if changes.len() < 2 {
         return Vec::new();
     }
@@ -63,8 +63,15 @@ fn moved_among(old: &[&[u8]], new: &[&[u8]], changes: &[Change]) -> Vec<Range<us
 /// What each side has changed in the base, which comes first. If one has moved records where the other has changed
 /// one of them, all of that move is one change, so that the two clash.
 pub fn changes_to_merge(texts: [&[u8]; 3]) -> [Vec<Change>; 2] {
-    let [base, sides @ ..] = &texts.map(|text| Vec::from_iter(split_lines(text)));
-    let changes = sides.each_ref().map(|side| diff(base.iter(), side.iter()));
+    let all = texts.map(|text| Vec::from_iter(split_lines(text)));
+    with_moves_joined(&all, &[1, 2].map(|side| diff(all[0].iter(), all[side].iter())))
+}
+
+/// The same, given what each side has changed.
+pub(crate) fn with_moves_joined(
+    [base, sides @ ..]: &[Vec<&[u8]>; 3],
+    changes: &[Vec<Change>; 2],
+) -> [Vec<Change>; 2] {
     [(0, 1), (1, 0)].map(|(own, other)| {
         let (new, made) = (&sides[own], &changes[own]);
         let has = |side: usize, it: &Change, lines: &[&[u8]]| {
@@ -120,7 +127,7 @@ pub(crate) fn joined<'r>(changes: &[Change], runs: impl Iterator<Item = &'r Rang
     [earlier, &[whole], later].concat()
 }
 
-fn counts<'a>(lines: &[&'a [u8]]) -> FxHashMap<&'a [u8], u32> {
+pub(crate) fn counts<'a>(lines: &[&'a [u8]]) -> FxHashMap<&'a [u8], u32> {
     let mut counts = FxHashMap::default();
     lines.iter().for_each(|line| *counts.entry(*line).or_default() += 1);
     counts

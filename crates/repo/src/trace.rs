@@ -97,6 +97,7 @@ impl<'a> Tracer<'a> {
     /// The same for an edit on a branch, whose rows name the lines that it removes.
     pub(crate) async fn anchored_hunks(&mut self, edit: &Edit, anchor: &Anchor) -> Result<Vec<TracedHunk>> {
         let mut hunks = self.hunks(edit).await?;
+        hunks.truncate(hunks.len().saturating_sub(anchor.rows_and_marks(edit).1.len()));
         for (hunk, row) in hunks.iter_mut().zip(&anchor.rows) {
             for line in Vec::from_iter(row.removes.iter().flat_map(slots).take(LONGEST)) {
                 hunk.removed.push(match self.text(Line::Copy(line)).await {

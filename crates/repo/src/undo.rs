@@ -222,8 +222,7 @@ impl Client {
         let exact = self.snapshot().await?;
         let merged = Box::pin(exact.merged_work(&filter)).await?;
         // A merge is the work of its branches' authors, and not of whoever has submitted them.
-        let with_merges = filter.author.is_none();
-        let mut chosen = self.choose_logged(exact.passing_log(filter).await?, with_merges).await?;
+        let mut chosen = self.choose_logged(exact.passing_log(filter).await?, false).await?;
         merged.parts.iter().for_each(|(part, merge)| chosen.add(part, *merge));
         if let (true, Some(left)) = (chosen.files.is_empty(), merged.left.first()) {
             fail!(Ambiguous, "nothing was undone: {}", left.reason; "or undo its works one at a time");

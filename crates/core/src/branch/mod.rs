@@ -2,6 +2,7 @@
 
 mod checks;
 mod needs;
+mod settling;
 
 use std::collections::BTreeSet;
 
@@ -9,6 +10,7 @@ use bytes::Bytes;
 pub use checks::check_name;
 pub use needs::*;
 use serde::{Deserialize, Serialize};
+pub use settling::Settling;
 
 use crate::edit::{Form, each};
 use crate::{
@@ -144,6 +146,25 @@ pub fn hash_of_origins(origins: impl IntoIterator<Item = Origin>) -> Hash {
         hasher.update(&edit.op.0).update(&edit.index.to_le_bytes()).update(&number.to_le_bytes());
     }
     Hash(hasher.finalize().into())
+}
+
+impl Row {
+    /// Whether it has one line on both sides, and so is no place. With an empty hunk, it only asks that this line still
+    /// stands, or else the gap that `removes` names.
+    pub fn is_mark(&self) -> bool {
+        self.above.is_some()
+            && self.above == self.below
+            && matches!(self.removes[..], [Span { count: 1, .. }])
+    }
+}
+
+impl Anchor {
+    /// The rows of the edit's changes, and the marks that follow them.
+    pub fn rows_and_marks(&self, edit: &Edit) -> (&[Row], &[Row]) {
+        let all = self.rows.iter().zip(edit.hunks()).skip(1).rev();
+        let marks = all.take_while(|(row, hunk)| row.is_mark() && hunk.lines.is_empty()).count();
+        self.rows.split_at(self.rows.len() - marks)
+    }
 }
 
 impl Protect {

@@ -170,7 +170,11 @@ impl<'e> Fitting<'e> {
         {
             return false;
         }
-        let Some(places) = self.sheet.places(&each.anchor.rows, is_entry) else { return false };
+        let (rows, marks) = each.anchor.rows_and_marks(each.edit);
+        let Some(places) = self.sheet.places(rows, is_entry) else { return false };
+        if !self.sheet.has_marks(&self.view, marks) {
+            return false;
+        }
         let hunks = places.into_iter().zip(each.edit.hunks().iter().map(|hunk| &hunk.lines[..])).collect();
         let (carried, own) = (self.view.carried.len(), self.add_source(each));
         if !self.sheet.write(&mut self.view, own, each.edit, hunks) {

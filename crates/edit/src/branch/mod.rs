@@ -9,17 +9,21 @@
 //! | `lay` | All files, with the moves of directories and the paths that clash |
 //! | `work` | Signing a draft as work |
 //! | `effect` | What a merge's edits do to each file, however they are cut into parts |
+//! | `marks` | What keeps an edit in its record when like records change places |
 //! | `net` | A laid branch as edits of main, and the check that they are just that |
+//! | `undo` | Which edits an undo of some works gives up |
 //! | `sides` | Three-way merges: deciding stuck edits, and taking a change from elsewhere |
 
 mod base;
 mod effect;
 mod fit;
 mod lay;
+mod marks;
 mod net;
 mod sheet;
 mod sides;
 mod state;
+mod undo;
 mod work;
 
 pub use base::{Base, Needs};
@@ -28,4 +32,5 @@ pub use lay::{Laid, conflict_id};
 pub use net::{Netted, is_outdated};
 pub use sides::{OnClash, Sides};
 pub use state::{Branch, WorkEdit};
+pub use undo::Undoing;
 pub use work::Onto;

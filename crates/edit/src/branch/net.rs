@@ -16,6 +16,7 @@ use crate::line::{Line, join, lines_of};
 use crate::predict::{created_by, items};
 use crate::replacement::Replacement;
 use crate::split::Size;
+use crate::swaps::{moved_among, spending};
 use crate::{About, Change, Draft, Sealed, Signer, apply_signed, diff};
 
 /// One branch's share of a merge.
@@ -246,13 +247,19 @@ pub(super) fn differences(view: &FileView, draft: &mut FileDraft, new: &[Line]) 
     let last = new.last().and_then(Line::id);
     old.iter_mut().filter(|it| it.copy.is_none() && it.id() == last).for_each(|it| it.origin = None);
     let same = old.iter().zip(new).take_while(|(a, b)| a == b).count();
-    let (old, new) = (&old[same..], &new[same..]);
-    let tail = old.iter().rev().zip(new.iter().rev()).take_while(|(a, b)| a == b).count();
+    let tail = old[same..].iter().rev().zip(new[same..].iter().rev()).take_while(|(a, b)| a == b).count();
+    let mut changes = diff(old[same..old.len() - tail].iter(), new[same..new.len() - tail].iter());
+    for at in changes.iter_mut().flat_map(|it| [&mut it.before, &mut it.after]) {
+        *at = same + at.start..same + at.end;
+    }
+    let [was, is] = [&old, new].map(|lines| Vec::from_iter(lines.iter().map(|line| &line.text[..])));
+    let moved = moved_among(&was, &is, &changes);
     let written = |Change { before, after }| {
         let lines = Vec::from_iter(new[after].iter().cloned().map(Line::carried));
-        replacement(view, draft, (same + before.start) as u32..(same + before.end) as u32, &lines)
+        replacement(view, draft, before.start as u32..before.end as u32, &lines)
     };
-    diff(old[..old.len() - tail].iter(), new[..new.len() - tail].iter()).into_iter().map(written).collect()
+    let replacements = changes.into_iter().map(written).collect();
+    spending(view, draft, replacements, &moved)
 }
 
 impl Draft {

@@ -156,6 +156,21 @@ impl Sheet {
         rows.iter().map(place).collect()
     }
 
+    /// Whether it has the line of each mark, or else its gap.
+    pub fn has_marks(&self, view: &FileView, marks: &[Row]) -> bool {
+        if marks.is_empty() {
+            return true;
+        }
+        let found = self.find(marks.iter().flat_map(|mark| mark.above).map(|line| self.key(line)).collect());
+        let has_gap = |gap: &Span| {
+            let mut runs =
+                self.gaps.iter().filter(|run| (run.start..run.start + run.count).contains(&gap.start));
+            runs.any(|run| view.source(run.edit).edit == gap.edit)
+        };
+        let stands = |line| spots(&found, self.key(line)).next().is_some();
+        marks.iter().all(|mark| mark.above.is_some_and(stands) || mark.removes.iter().all(has_gap))
+    }
+
     /// Whether the lines from there on are those that the row removes, and then the one below them.
     fn goes_on(&self, from: Spot, row: &Row) -> bool {
         let mut offset = from.offset;

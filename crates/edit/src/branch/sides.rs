@@ -11,7 +11,8 @@ use super::lay::have_same_lines;
 use super::net::differences;
 use super::{Base, Branch, Needs, WorkEdit};
 use crate::line::{Line, LineId, ending, finished, ids, is_opaque, is_same_text, lines_of};
-use crate::merge::{Equal, merge_by, merge_identified};
+use crate::merge::{Equal, merge_changes, merge_identified};
+use crate::swaps::with_moves_joined;
 use crate::{Change, Draft, Grain, diff, is_binary, is_blob};
 
 /// A change to one file, as two whole versions of it. `None` is a file that was never created.
@@ -167,12 +168,15 @@ impl Draft {
             }
             (Some(name), _) => name,
             (None, OnClash::Ours) => own_name(),
+            (None, OnClash::Both) if entry(ours).and(entry(now)).is_none() => {
+                entry(now).cloned().or_else(own_name)
+            }
             _ if entry(ours).and(entry(now)).is_some() => {
                 return Err(clash("the two sides give it different names or modes"));
             }
             _ => return Err(clash("one side changes it, and the other does not have it")),
         };
-        let Some(name) = name else {
+        let Some(mut name) = name else {
             now.inspect(|now| self.account_for(now, base, &[]));
             return now.map_or(Ok(()), |now| self.delete(now));
         };
@@ -207,9 +211,17 @@ impl Draft {
                 .and_then(|all| merged(all.map(lines), on_clash))
                 .ok_or_else(|| clash("the two sides change the same lines"))?,
         };
-        if name.mode == Mode::Symlink
-            && !matches!(&merged[..], [only] if only.is_unfinished() && only.blob.is_none())
+        let is_path = matches!(&merged[..], [only] if only.is_unfinished() && only.blob.is_none());
+        // Whether it is a link goes with the lines that win.
+        let is_link = |view: &FileView| view.last_entry.mode == Mode::Symlink;
+        if let Some((ours, now)) = ours.zip(now).filter(|(ours, now)| is_link(ours) != is_link(now))
+            && !matches!(on_clash, OnClash::Refuse(_))
+            && sides.changes_lines()
         {
+            let winner = [ours, now].into_iter().find(|it| lines(Some(it)) == merged);
+            name.mode = winner.unwrap_or(if is_link(ours) { now } else { ours }).last_entry.mode;
+        }
+        if name.mode == Mode::Symlink && !is_path {
             return Err(clash("one side makes it a link, and the other changes its lines"));
         }
         let Some(now) = now else {
@@ -254,10 +266,16 @@ fn merged<'a>([base, ours, theirs]: [Vec<Line<'a>>; 3], on_clash: &OnClash) -> O
         let both = theirs.iter().chain(ours).filter(|line| !line.id().is_some_and(is_removed));
         Some(if *on_clash == OnClash::Both { both.cloned().collect() } else { ours.to_vec() })
     };
+    let changes = [&ours, &theirs].map(|side| diff(base.iter(), side.iter()));
+    let texts = [&base, &ours, &theirs].map(|lines| Vec::from_iter(lines.iter().map(|line| &line.text[..])));
+    let joined = with_moves_joined(&texts, &changes);
     let mut merged = match on_clash {
+        // One side has moved records, so the other's change might end up in the wrong one.
+        OnClash::Refuse(_) | OnClash::Both if joined != changes => return None,
         OnClash::Refuse(grain) => merge_identified(&base, &ours, &theirs, *grain)?,
-        _ => merge_by(
+        _ => merge_changes(
             [&base[..], &ours, &theirs],
+            joined,
             |line| line,
             |line| &line.text,
             (false, Equal::Once),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::api::Merged;
-use ogv_core::branch::Anchor;
+use ogv_core::branch::{Anchor, Settling};
 use ogv_core::{Edit, EditId, FileId, OpId, Signed, Source};
 
 use crate::predict::source_of;
@@ -16,7 +16,8 @@ pub struct Branch {
     made: BTreeMap<FileId, FileId>,
     /// The edits that it settles, although a merge has applied them.
     applied: BTreeSet<EditId>,
-    settled: BTreeSet<EditId>,
+    /// Each edit that is given up, with the one that does so.
+    settled: BTreeMap<EditId, EditId>,
     /// Each file's edits in order: the place of the work, and the edit's index there.
     by_file: BTreeMap<FileId, Vec<(u32, u32)>>,
 }
@@ -51,6 +52,11 @@ impl<'a> WorkEdit<'a> {
         matches!(self.edit, Edit::Create { .. } | Edit::Name { change: Some(_), .. })
     }
 
+    /// Whether it does more than give up others.
+    pub fn changes(&self) -> bool {
+        self.names() || !self.edit.hunks().is_empty()
+    }
+
     pub(super) fn order(&self) -> (u64, EditId) {
         (order(self.work).0, self.id)
     }
@@ -67,7 +73,8 @@ impl Branch {
         works.sort_by_key(|work| order(work));
         works.dedup_by_key(|work| work.id);
         let mut branch = Self { made: self.made.clone(), applied: self.applied.clone(), ..Self::default() };
-        works.into_iter().for_each(|work| branch.add(work));
+        works.into_iter().for_each(|work| branch.push(work));
+        branch.settled = Settling::outcome(branch.settlings());
         branch
     }
 
@@ -77,9 +84,27 @@ impl Branch {
             *self = self.with_only(self.works.iter().cloned().chain([work]).collect());
             return;
         }
+        let settles = Settling::of(&work).next().is_some();
+        self.push(work);
+        if settles {
+            self.settled = Settling::outcome(self.settlings());
+        }
+    }
+
+    fn settlings(&self) -> impl Iterator<Item = Settling> {
+        self.works.iter().flat_map(|work| Settling::of(work))
+    }
+
+    /// The branch as it would be if one more work gave up these edits, and revoked those that say so.
+    pub(super) fn giving_up(&self, edits: impl Iterator<Item = (EditId, bool)>) -> Self {
+        let last =
+            edits.map(|(edit, revokes)| Settling { number: u64::MAX, by: EditId::default(), edit, revokes });
+        Self { settled: Settling::outcome(self.settlings().chain(last)), ..self.clone() }
+    }
+
+    fn push(&mut self, work: Arc<Signed>) {
         for WorkEdit { id, edit, .. } in (0..).map_while(|index| WorkEdit::of(&work, index)) {
             let file = self.on_main(edit.file(id));
-            self.settled.extend(edit.settles());
             self.by_file.entry(file).or_default().push((self.works.len() as u32, id.index));
         }
         self.works.push(work);
@@ -123,13 +148,21 @@ impl Branch {
 
     /// A file's edits that none settles, in order.
     pub fn edits(&self, file: FileId) -> impl Iterator<Item = WorkEdit<'_>> {
+        self.all_edits(file).filter(|it| !self.is_settled(it.id))
+    }
+
+    pub(super) fn all_edits(&self, file: FileId) -> impl Iterator<Item = WorkEdit<'_>> {
         let places = self.by_file.get(&file).into_iter().flatten();
-        let all = places.filter_map(|&(work, index)| WorkEdit::of(&self.works[work as usize], index));
-        all.filter(|it| !self.is_settled(it.id))
+        places.filter_map(|&(work, index)| WorkEdit::of(&self.works[work as usize], index))
     }
 
     pub fn is_settled(&self, edit: EditId) -> bool {
-        self.settled.contains(&edit)
+        self.settled.contains_key(&edit)
+    }
+
+    /// The edit that gives one up.
+    pub fn settler(&self, edit: EditId) -> Option<EditId> {
+        self.settled.get(&edit).copied()
     }
 
     /// Whether it gives up an edit that a merge has put in main already.

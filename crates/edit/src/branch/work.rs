@@ -11,6 +11,7 @@ use ogv_core::{
 };
 use rustc_hash::FxHashMap;
 
+use super::marks::marks_of;
 use super::sheet::Sheet;
 use crate::draft::blob_of;
 use crate::hunks::{FileDraft, replacement, require_whole};
@@ -40,7 +41,9 @@ impl Draft {
 
     /// Whether it does nothing to a file but give edits up, which needs no view of that.
     pub fn only_settles(&self, file: FileId) -> bool {
-        self.changed.get(&file).is_some_and(|it| it.is_idle() && !it.settled_work().is_empty())
+        self.changed
+            .get(&file)
+            .is_some_and(|it| it.is_idle() && it.edits.iter().any(|edit| !edit.settles().is_empty()))
     }
 
     /// Gives up some edits on a branch. Whatever else the draft does to their file takes their place.
@@ -121,6 +124,10 @@ impl Draft {
     }
 }
 
+fn revokes(edit: &Edit) -> bool {
+    matches!(edit, Edit::Name { change: None, keeps, .. } if keeps.is_empty())
+}
+
 type Anchored = Vec<(Edit, Anchor)>;
 
 fn size_of(edit: &Edit, anchor: Option<&Anchor>) -> Size {
@@ -196,7 +203,7 @@ impl FileDraft {
 
     /// A drop that keeps something is of a quiet copy, which is main's affair.
     fn settled_work(&self) -> Vec<EditId> {
-        let drops = self.edits.iter().filter(|edit| edit.keeps().is_empty());
+        let drops = self.edits.iter().filter(|edit| edit.keeps().is_empty() && !revokes(edit));
         Vec::from_iter(BTreeSet::from_iter(drops.flat_map(Edit::settles).copied()))
     }
 
@@ -206,7 +213,11 @@ impl FileDraft {
         let anchor = Anchor { seen: seen.clone(), ..Anchor::default() };
         if self.is_idle() {
             let (hunks, keeps, terms) = Default::default();
-            return Ok(vec![(Edit::Content { file, hunks, settles, keeps, terms }, anchor)]);
+            let mut edits = Vec::from_iter(self.edits.iter().filter(|edit| revokes(edit)).cloned());
+            if edits.is_empty() || !settles.is_empty() {
+                edits.push(Edit::Content { file, hunks, settles, keeps, terms });
+            }
+            return Ok(edits.into_iter().map(|edit| (edit, anchor.clone())).collect());
         }
         let view = view.filter(|view| self.has_seen(view));
         let Some((view, replacements)) = view.and_then(|view| Some((view, self.replacements(view)?))) else {
@@ -225,7 +236,11 @@ impl FileDraft {
                 written = vec![as_one(view, written)];
                 rows = rows_of(view, &written);
             }
-            let (hunks, credits) = hunks_of(written);
+            if !is_entry && require_whole(view).is_ok() {
+                rows.extend(marks_of(view, &written));
+            }
+            let (mut hunks, credits) = hunks_of(written);
+            hunks.resize(rows.len(), Hunk { spends: Vec::new(), lines: Vec::new() });
             let manner = if is_entry && is_clear { Manner::Entry } else { Manner::Plain };
             let (terms, settles) = (Terms { manner, credits, ..terms.clone() }, std::mem::take(&mut settles));
             let edit = Edit::Content { file, hunks, settles, keeps: Vec::new(), terms };

@@ -111,18 +111,12 @@ impl Snapshot {
         let all = Vec::from_iter(all.filter(|(_, ((_, edit), _))| edit.leads_to().is_none()));
         let some = &all[telling.edits.start.min(all.len())..telling.edits.end.min(all.len())];
         let files: Vec<FileId> = some.iter().map(|(_, ((file, _), _))| *file).collect();
-        let mut settled = BTreeMap::new();
-        for (later, _) in now.state.works.signed.values() {
-            for (index, edit) in (0..).zip(later.op.body.written()) {
-                settled.extend(edit.settles().iter().map(|&it| (it, EditId { op: later.id, index })));
-            }
-        }
         let (mut tracer, mut told) = (Tracer::new(self), Vec::new());
         for (&(index, ((file, edit), anchor)), laid) in some.iter().zip(at.files(&files).await?) {
             let id = EditId { op: signed.id, index };
-            let fate = match settled.get(&id) {
+            let fate = match now.branch().settler(id) {
                 _ if is_dropped => Fate::Withdrawn,
-                Some(&by) if is_open => Fate::Settled(by),
+                Some(by) if is_open => Fate::Settled(by),
                 _ if is_open && (laid.is_pathless || laid.stuck.contains(&id)) => {
                     Fate::Open(conflict_id(&branch.name, file))
                 }

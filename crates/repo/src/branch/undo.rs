@@ -1,19 +1,19 @@
 //! Taking work back, on its branch or once it is merged, and taking a change of main back on a branch.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
 use ogv_core::api::{BranchReading, By, Filter, LogFilter, Merged, Summary};
 use ogv_core::{Code, Error, FileId, OpId, RepoPath, Result, Signed, fail};
-use ogv_edit::branch::Base;
-use ogv_edit::{Draft, Grain};
+use ogv_edit::branch::{Base, Branch, Laid, Sides, Undoing, WorkEdit};
+use ogv_edit::Grain;
 
-use super::BranchAt;
 use super::at::if_found;
 use super::conflicts::is_idle;
 use super::pick::{Changes, paths_of};
 use crate::whole::Whole;
-use crate::{Client, Left, Plan, Snapshot};
+use crate::{Client, Left, Plan, Snapshot, wrong_reply};
 
 impl Whole {
     /// If this is a merge and `op` is a part of it, only that branch's parts.
@@ -41,6 +41,23 @@ fn has_edits(work: &Signed) -> bool {
 
 fn is_named(paths: &[RepoPath], path: &RepoPath) -> bool {
     paths.is_empty() || paths.iter().any(|scope| path.is_within(scope))
+}
+
+fn is_note(sides: &Sides) -> bool {
+    sides.base.iter().chain(&sides.ours).any(|view| view.last_entry.is_note())
+}
+
+/// Whether nothing has given up an edit of these works.
+fn stand_as_made(branch: &Branch, works: &[Arc<Signed>]) -> bool {
+    let mut edits = works.iter().flat_map(|work| (0..).map_while(|index| WorkEdit::of(work, index)));
+    edits.all(|it| !branch.is_settled(it.id))
+}
+
+fn built_upon(what: &str, path: &RepoPath) -> Error {
+    ogv_core::error!(
+        Ambiguous, "{what} cannot be taken back here, as later work builds on it in {path:?}";
+        "undo that first, or name other paths"
+    )
 }
 
 fn nothing_left() -> Error {
@@ -79,6 +96,46 @@ impl Snapshot {
     async fn has_other_work(&self, merged: &Merged, works: &BTreeSet<OpId>) -> Result<bool> {
         let others = merged.merge.works.iter().copied().filter(|it| !works.contains(it));
         Ok(self.by_id(others.collect()).await?.values().any(has_edits))
+    }
+
+    /// What the works of one change have brought to main in a merge, after all that was decided on their branch.
+    async fn merged_changes(
+        &self,
+        merged: &Merged,
+        works: &[Arc<Signed>],
+        paths: &[RepoPath],
+    ) -> Result<Changes> {
+        let (name, work) = (&merged.merge.name, works.last().ok_or_else(wrong_reply)?);
+        let cut = self.operation(merged.change).await?.op.claim().and_then(|it| it.read.clone());
+        let then = self
+            .as_left(name, &cut.ok_or_else(wrong_reply)?.cut, merged.merge.works.iter().copied().collect())
+            .await?;
+        let branch = then.branch.only(&merged.merge.works).ok_or_else(wrong_reply)?;
+        let trial = then.base.try_undo(&branch, &works.iter().map(|it| it.id).collect(), paths).await?;
+        Ok(match trial.obstacle(&branch) {
+            None => {
+                let made = self.files_made_by(name).await?;
+                trial.changes().map(|(file, sides)| (*made.get(&file).unwrap_or(&file), sides)).collect()
+            }
+            Some(_) if stand_as_made(&branch, works) => self.changes_of(work.id).await?,
+            Some(path) => return Err(built_upon(&work.id.short(), &path)),
+        })
+    }
+
+    /// Lays a branch over this snapshot, which is exact, with some works and without them.
+    async fn try_undo(&self, branch: &Branch, works: &BTreeSet<OpId>, paths: &[RepoPath]) -> Result<Trial> {
+        let mut base = Base::default();
+        let before = self.lay(branch, &mut base).await?;
+        let mut undoing = branch.undoing(works, |_| true);
+        let mut after = self.lay(&undoing.branch, &mut base).await?;
+        if !paths.is_empty() {
+            undoing = branch.undoing(works, |file| {
+                let mut views = [before.view(file), after.view(file), base.file(file)].into_iter().flatten();
+                views.any(|view| is_named(paths, &view.last_entry.path))
+            });
+            after = self.lay(&undoing.branch, &mut base).await?;
+        }
+        Ok(Trial { undoing, base, before, after })
     }
 
     /// The reverse of some changes, within `paths`. This is exact.
@@ -172,11 +229,18 @@ impl Client {
         else {
             fail!(Invalid, "{id} is work on the branch {name}, and has not been merged"; "undo it there, with `--branch {name}`");
         };
-        let works = exact.works_of_change(work).await?.iter().map(|it| it.id).collect();
-        match merged.merge.parts.first() {
-            Some(&part) if has_edits(work) && !exact.has_other_work(&merged, &works).await? => Ok(Ok(part)),
-            _ => exact.plan_reverse(exact.changes_of(work.id).await?, paths, &id).await.map(Err),
+        let works = exact.works_of_change(work).await?;
+        let ids = BTreeSet::from_iter(works.iter().map(|it| it.id));
+        if let Some(&part) = merged.merge.parts.first()
+            && has_edits(work)
+            && !exact.has_other_work(&merged, &ids).await?
+        {
+            return Ok(Ok(part));
         }
+        let changes = exact.merged_changes(&merged, &works, paths).await?;
+        let mut plan = exact.plan_reverse(changes, paths, &id).await?;
+        exact.move_back(&mut plan.draft, &BTreeMap::new()).await?;
+        Ok(Err(plan))
     }
 
     /// On a branch: one of its works, or any change that it has from its base.
@@ -184,22 +248,38 @@ impl Client {
         let (at, what) = (self.branch_at().await?, op.short());
         let exact = self.at(at.token().clone());
         let Some((work, _)) = at.state.works.signed.get(&op) else {
-            return exact.plan_reverse(exact.changes_of(op).await?, paths, &what).await;
+            let (main, signed) = (at.main(), exact.operation(op).await?);
+            let merges = match signed.op.branch() {
+                Some(of) => main.merges_of(&of.name).await?,
+                None => Vec::new(),
+            };
+            let changes = match merges.iter().find(|it| it.merge.works.contains(&op)) {
+                // A release line may have it from a pick.
+                Some(merged) if at.base.counts(&[merged.change]).await?[0] => {
+                    main.merged_changes(merged, &main.works_of_change(&signed).await?, paths).await?
+                }
+                _ => exact.changes_of(op).await?,
+            };
+            return exact.plan_reverse(changes, paths, &what).await;
         };
         let works = self.works_of_change(work).await?;
-        let ids = BTreeSet::from_iter(works.iter().map(|it| it.id));
-        let settles =
-            works.iter().any(|it| it.op.body.written().iter().any(|edit| !edit.settles().is_empty()));
-        // What an undo or a decision has given up stays so, and must be written again.
-        if !settles && let Some(draft) = at.giving_up(&ids, paths).await? {
-            return Ok(Plan { summary: format!("Undo {what}"), ..draft.into() });
+        let trial = at.base.try_undo(at.branch(), &works.iter().map(|it| it.id).collect(), paths).await?;
+        let Some(path) = trial.obstacle(at.branch()) else { return trial.plan(at.branch(), &what) };
+        if !stand_as_made(at.branch(), &works) {
+            return Err(built_upon(&what, &path));
         }
+        // Later work rests on it, but may not clash with its reverse.
         let mut changes = Changes::new();
         for work in &works {
-            let own = at.base.changes_by(at.branch(), work).await?;
-            changes.extend(own.into_iter().map(|(file, (sides, _))| (file, sides)));
+            for (file, (sides, _)) in at.base.changes_by(at.branch(), work).await? {
+                let is_lost = !sides.changes_lines() && !sides.changes_name();
+                if is_lost && trial.undoing.files().any(|it| it == file) {
+                    return Err(built_upon(&what, &path));
+                }
+                changes.insert(file, sides);
+            }
         }
-        changes.retain(|_, it| it.base.iter().chain(&it.ours).all(|view| !view.last_entry.is_note()));
+        changes.retain(|_, it| !is_note(it));
         exact.plan_reverse(changes, paths, &what).await
     }
 
@@ -217,49 +297,73 @@ impl Client {
                 && filter.stamps.as_ref().is_none_or(|stamps| stamps.contains(&op.stamp))
         };
         let works = BTreeSet::from_iter(
-            at.branch().works().iter().filter(|it| has_edits(it) && passes(it)).map(|it| it.id),
+            at.branch()
+                .works()
+                .iter()
+                .filter(|it| !it.op.body.written().is_empty() && passes(it))
+                .map(|it| it.id),
         );
         if works.is_empty() {
             fail!(NotFound, "no work on the branch {} was chosen", at.name(); "its log lists them, and `--branch main` looks on main");
         }
-        match at.giving_up(&works, paths).await? {
-            Some(draft) => Ok(Plan { summary: format!("Undo {what}"), ..draft.into() }),
-            None => {
+        let trial = at.base.try_undo(at.branch(), &works, paths).await?;
+        match trial.obstacle(at.branch()) {
+            None => trial.plan(at.branch(), what),
+            Some(_) => {
                 fail!(Ambiguous, "other work on the branch builds on {what}"; "undo them one at a time, newest first")
             }
         }
     }
 }
 
-impl BranchAt {
-    /// A draft that gives up the edits of some works within `paths`, unless another edit would then fit otherwise.
-    async fn giving_up(&self, works: &BTreeSet<OpId>, paths: &[RepoPath]) -> Result<Option<Draft>> {
-        let ((base, laid), branch) = (self.laid().await?, self.branch());
-        let (mut draft, mut given_up) = (Draft::new(), BTreeSet::new());
-        for file in branch.files() {
-            let mut views = laid.view(file).into_iter().chain(base.file(file));
-            if paths.is_empty() || views.any(|view| is_named(paths, &view.last_entry.path)) {
-                let own = branch.edits(file).filter(|it| works.contains(&it.id.op) && !is_idle(it.edit));
-                let own = Vec::from_iter(own.map(|it| it.id));
-                draft.settle_work(file, own.clone());
-                given_up.extend(own);
-            }
-        }
+/// A branch before an undo and after it.
+struct Trial {
+    undoing: Undoing,
+    base: Base,
+    before: Laid,
+    after: Laid,
+}
+
+impl Trial {
+    fn path_of(&self, file: FileId) -> RepoPath {
+        let view = self.before.view(file).or(self.after.view(file));
+        view.map(|it| it.last_entry.path.clone()).unwrap_or_default()
+    }
+
+    /// A file in which other work needs what is undone.
+    fn obstacle(&self, branch: &Branch) -> Option<RepoPath> {
+        let entangled = self.undoing.entangled.first().copied();
+        entangled.or(self.undoing.disturbed(branch, &self.before, &self.after)).map(|it| self.path_of(it))
+    }
+
+    /// From each file without the works to that with them. Their moves may have taken other files along.
+    fn changes(&self) -> impl Iterator<Item = (FileId, Sides)> {
+        let sides = |&file| {
+            let [base, ours] = [&self.after, &self.before].map(|laid| {
+                laid.files.get(&file).map_or(self.base.file(file), |it| it.view.as_ref()).cloned()
+            });
+            (file, Sides { base, ours })
+        };
+        let all = BTreeSet::from_iter(self.before.files.keys().chain(self.after.files.keys()))
+            .into_iter()
+            .map(sides);
+        all.filter(|(_, it)| (it.changes_lines() || it.changes_name()) && !is_note(it))
+    }
+
+    /// The undo as work on the branch.
+    fn plan(&self, branch: &Branch, what: &str) -> Result<Plan> {
+        let mut draft = self.undoing.draft();
         if draft.is_empty() {
             return Err(nothing_left());
         }
-        let mut base = Base::clone(base);
-        let without = loop {
-            match branch.lay_without(&base, |_| true, &given_up) {
-                Ok(laid) => break laid,
-                Err(needs) => self.base.supply(needs, &mut base).await?,
+        for (id, file) in self.after.conflicts() {
+            if file.stuck.iter().any(|edit| branch.is_settled(*edit))
+                || self.before.files.get(&id).is_none_or(|it| it.is_clean())
+            {
+                let reason = "what comes back does not fit, and waits in a conflict".into();
+                draft.account.left.push((Left { path: self.path_of(id), line: None, reason }, None));
             }
-        };
-        let is_as_before = without.files.iter().all(|(id, file)| {
-            let old = laid.files.get(id);
-            let stuck = old.into_iter().flat_map(|it| &it.stuck).filter(|it| !given_up.contains(it));
-            stuck.eq(&file.stuck) && (!file.is_pathless || old.is_some_and(|it| it.is_pathless))
-        });
-        Ok(is_as_before.then_some(draft))
+        }
+        Ok(Plan { summary: format!("Undo {what}"), ..draft.into() })
     }
 }

@@ -165,10 +165,8 @@ impl BranchAt {
     #[doc(hidden)]
     pub async fn has_taken(&self, file: FileId, edits: &[EditId]) -> Result<bool> {
         let stuck = self.file(file).await?.stuck;
-        let all = self.branch().works().iter().flat_map(|work| work.op.body.written());
         let is_dropped = |edit: &EditId| {
-            let mut settlers = all.clone().filter(|it| it.settles().contains(edit)).peekable();
-            settlers.peek().is_some() && settlers.all(super::conflicts::is_idle)
+            self.branch().settler(*edit).and_then(|by| self.edit(by)).is_some_and(|by| !by.changes())
         };
         Ok(edits.iter().any(|edit| !stuck.contains(edit) && !is_dropped(edit)))
     }

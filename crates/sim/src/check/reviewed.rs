@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use ogv_core::api::Content;
-use ogv_core::branch::{Act, Merge, Review};
+use ogv_core::branch::{Act, Merge, Review, Settling};
 use ogv_core::{Body, Cut, Edit, EditId, OpId, Piece, Signed, Step, split_lines};
 
 use super::Truth;
@@ -120,8 +120,8 @@ fn check_whole(merge: &Merge, ops: &BTreeMap<OpId, &Signed>) -> Result<()> {
     let works = Vec::from_iter(merge.works.iter().filter_map(|&op| Some((op, ops[&op].op.work()?))));
     let edits =
         || works.iter().flat_map(|&(op, work)| (0..).map(move |index| EditId { op, index }).zip(&work.edits));
-    let runs =
-        works.iter().flat_map(|(_, work)| &work.anchors).flat_map(|it| &it.rows).flat_map(|row| &row.removes);
+    let anchored = works.iter().flat_map(|(_, work)| work.anchors.iter().zip(&work.edits));
+    let runs = anchored.flat_map(|(it, edit)| it.rows_and_marks(edit).0).flat_map(|row| &row.removes);
     let removed = BTreeSet::from_iter(runs.flat_map(|run| {
         let writer = &ops[&run.edit.op].op.body.written()[run.edit.index as usize];
         lines_of(writer).skip(run.start as usize).take(run.count as usize)
@@ -131,9 +131,9 @@ fn check_whole(merge: &Merge, ops: &BTreeMap<OpId, &Signed>) -> Result<()> {
     let deletes =
         edits().filter(|(_, edit)| matches!(edit, Edit::Name { change: Some(it), .. } if it.entry.is_none()));
     let deleted = BTreeSet::from_iter(deletes.map(|(id, edit)| file_of(id, edit)));
-    let settled = BTreeSet::from_iter(edits().flat_map(|(_, edit)| edit.settles()));
+    let settled = Settling::outcome(works.iter().flat_map(|(op, _)| Settling::of(ops[op])));
     for (id, edit) in
-        edits().filter(|(id, edit)| !deleted.contains(&file_of(*id, edit)) && !settled.contains(id))
+        edits().filter(|(id, edit)| !deleted.contains(&file_of(*id, edit)) && !settled.contains_key(id))
     {
         let left_out = lines_of(edit).find(|line| !written.contains(line) && !removed.contains(line));
         ensure!(

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use ogv_core::api::{Merged, SAID_BYTES};
-use ogv_core::branch::{Act, Review, Test};
+use ogv_core::branch::{Act, Review, Settling, Test};
 use ogv_core::{Age, EditId, Hash, OpId, Result, Shard, ShardSet, Signed};
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,7 @@ enum Gist {
         tag: Option<OpId>,
         files: BTreeSet<OpId>,
         credited: BTreeSet<OpId>,
-        settles: Vec<EditId>,
+        settles: Vec<Settling>,
     },
     Close(Vec<OpId>),
     Review(Review),
@@ -65,7 +65,7 @@ type ActRow = (Outline, Vec<ShortPosition>);
 struct WorkRow {
     /// While it is open, and if it is small.
     bytes: Option<Bytes>,
-    settles: Vec<EditId>,
+    settles: Vec<Settling>,
     /// The packs that take it off its branch, each with the change if that is by a merge.
     ends: Vec<(ShortPosition, Option<OpId>)>,
     /// The attempts to merge it.
@@ -101,7 +101,7 @@ impl Deed {
                         .flat_map(|it| &it.terms().credits)
                         .map(|it| it.author)
                         .collect(),
-                    settles: work.edits.iter().flat_map(|edit| edit.settles()).copied().collect(),
+                    settles: Settling::of(signed).collect(),
                 }
             }
             Act::Close(works) => Gist::Close(works.clone()),

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use ogv_core::api::{BranchFacts, BranchFilter, BranchReading, Merged, OpenBranch, Page, Said};
-use ogv_core::branch::hash_of_state;
+use ogv_core::branch::{Settling, hash_of_state};
 use ogv_core::{Age, EditId, OpId, Position, Result, Shard, ShardSet, codec, fail, limits};
 
 use super::abridge::abridge;
@@ -126,12 +126,11 @@ impl Branches {
         for works in merges.iter().map(|it| &it.merge.works) {
             let mut own =
                 BTreeSet::from_iter(edits.iter().copied().filter(|it| works.binary_search(&it.op).is_ok()));
+            let mut all = Vec::new();
             for &op in if own.is_empty() { &[][..] } else { works } {
-                self.work(branch, op)?
-                    .iter()
-                    .flat_map(|work| &work.settles)
-                    .for_each(|it| _ = own.remove(it));
+                all.extend(self.work(branch, op)?.into_iter().flat_map(|work| work.settles));
             }
+            Settling::outcome(all).keys().for_each(|it| _ = own.remove(it));
             applied.extend(own);
         }
         Ok(applied.into_iter().collect())
@@ -163,8 +162,8 @@ impl View {
         let (mut named, mut settled) = (BTreeSet::new(), BTreeSet::new());
         for (Outline { gist, .. }, ..) in &acts.open {
             if let Gist::Work { files, settles, .. } = gist {
-                named.extend(files.iter().copied().chain(settles.iter().map(|it| it.op)));
-                settled.extend(settles.iter().copied());
+                named.extend(files.iter().copied().chain(settles.iter().map(|it| it.edit.op)));
+                settled.extend(settles.iter().map(|it| it.edit));
             }
         }
         let passed = if *all_merges { acts.merged_by.clone() } else { BTreeSet::new() };

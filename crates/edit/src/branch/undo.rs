@@ -1,0 +1,105 @@
+//! Taking works back. Their edits count as never made, so what those had given up comes back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{Edit, EditId, FileId, OpId};
+
+use super::{Branch, Laid, WorkEdit};
+use crate::Draft;
+
+/// What an undo of some works does to their branch.
+pub struct Undoing {
+    /// The branch afterwards.
+    pub branch: Branch,
+    /// The files in which a decision has joined one of their edits with another's.
+    pub entangled: BTreeSet<FileId>,
+    /// The edits that it gives up, each with whether it revokes that.
+    edits: BTreeMap<FileId, BTreeMap<EditId, bool>>,
+}
+
+impl WorkEdit<'_> {
+    /// Whether this edit of a decision has something of one that the decision gives up.
+    fn keeps(&self, held: &WorkEdit) -> bool {
+        let credits =
+            |it: &WorkEdit| BTreeSet::from_iter(it.edit.terms().credits.iter().map(|it| it.lines.edit));
+        if held.edit.pieces().next().is_some() {
+            return credits(self).contains(&held.id) || !credits(self).is_disjoint(&credits(held));
+        }
+        // One that writes no line leaves no credit.
+        match held.names() {
+            true => self.names() && self.edit.entry().is_some() == held.edit.entry().is_some(),
+            false => !self.edit.hunks().is_empty(),
+        }
+    }
+}
+
+impl Branch {
+    /// Takes back what these works do to some files, and what decisions have kept of that.
+    pub fn undoing(&self, works: &BTreeSet<OpId>, is_named: impl Fn(FileId) -> bool) -> Undoing {
+        let (mut edits, mut entangled) = (BTreeMap::new(), BTreeSet::new());
+        for file in self.files().filter(|file| is_named(*file)) {
+            let all = Vec::from_iter(self.all_edits(file));
+            let chosen = all.iter().filter(|it| works.contains(&it.id.op));
+            let mut own = BTreeMap::from_iter(chosen.map(|it| (it.id, !it.edit.settles().is_empty())));
+            let keepers = |held: &WorkEdit| {
+                let by = self.settler(held.id)?.op;
+                let decision = Vec::from_iter(all.iter().filter(|it| it.id.op == by && it.changes()));
+                decision.iter().any(|it| it.keeps(held)).then_some(decision)
+            };
+            // A decision comes after what it keeps. It is not revoked, so what it has dropped stays dropped.
+            for held in &all {
+                for keeper in own.contains_key(&held.id).then(|| keepers(held)).flatten().unwrap_or_default()
+                {
+                    own.entry(keeper.id).or_insert(false);
+                }
+            }
+            let mut of_others =
+                all.iter().filter(|it| !own.contains_key(&it.id)).filter_map(keepers).flatten();
+            if !own.is_empty() {
+                let is_lost = |it: &WorkEdit| own.contains_key(&it.id) && !works.contains(&it.id.op);
+                entangled.extend(of_others.any(is_lost).then_some(file));
+                edits.insert(file, own);
+            }
+        }
+        let branch = self.giving_up(edits.values().flatten().map(|(edit, revokes)| (*edit, *revokes)));
+        edits.retain(|&file, _| {
+            let [old, new] = [self, &branch].map(|it| it.edits(file).map(|edit| edit.id));
+            !old.eq(new)
+        });
+        Undoing { branch, entangled, edits }
+    }
+}
+
+impl Undoing {
+    /// The files that have other edits afterwards.
+    pub fn files(&self) -> impl Iterator<Item = FileId> {
+        self.edits.keys().copied()
+    }
+
+    /// A file in which an edit that stays no longer fits, or that loses its path. `before` is laid from `old`.
+    pub fn disturbed(&self, old: &Branch, before: &Laid, after: &Laid) -> Option<FileId> {
+        let found = after.conflicts().find(|(id, file)| {
+            let was = before.files.get(id);
+            let had_fitted = |edit| !old.is_settled(edit) && was.is_none_or(|it| !it.stuck.contains(&edit));
+            let comes_back = || self.branch.edits(*id).any(|it| it.names() && old.is_settled(it.id));
+            file.stuck.iter().copied().any(had_fitted)
+                || file.is_pathless && !was.is_some_and(|it| it.is_pathless) && !comes_back()
+        });
+        found.map(|(id, _)| id)
+    }
+
+    /// The work that does it.
+    pub fn draft(&self) -> Draft {
+        let mut draft = Draft::new();
+        for (&file, edits) in &self.edits {
+            let those = |revokes| edits.iter().filter(move |it| *it.1 == revokes).map(|it| *it.0);
+            draft.settle_work(file, those(false));
+            let (settles, (keeps, terms)) = (Vec::from_iter(those(true)), Default::default());
+            if !settles.is_empty() {
+                let edit = Edit::Name { file: file.0, change: None, settles, keeps, terms };
+                draft.changed.entry(file).or_default().edits.push(edit);
+            }
+        }
+        draft
+    }
+}

@@ -1,0 +1,13 @@
+# An undo by label spares a branch that its run only submitted
+
+Area: Branches
+
+**Found by** a tester of branches. `undo --label` took another author's branch out of main.
+
+**Cause.** A merge has its submitter's labels, and merges were left out only for `--author`.
+
+**Fix.** They are left out for labels too. Merged work is still found by its own labels.
+
+**Test.** `checks/bugs/tests/branches/undo-by-label-spares-a-branch-that-it-only-submitted.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # An edit is kept against a link or a delete on a branch
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of branches. An edit of a file that main had made a link could only be dropped, and `--all` against a delete was refused.
 

@@ -1,6 +1,6 @@
 # An edit stays in its record when a branch meets a swap
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of branches. One author set `admin = true` in `[alpha]` while another swapped `[alpha]` and `[beta]`. With a branch or a pick, the line ended up in `[beta]`.
 

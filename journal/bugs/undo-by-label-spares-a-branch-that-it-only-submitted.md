@@ -1,6 +1,6 @@
 # An undo by label spares a branch that its run only submitted
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of branches. `undo --label` took another author's branch out of main.
 

@@ -1,6 +1,6 @@
 # An undo of work on a branch knows what was decided there
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of branches. An undo left the half of a change that a decision had kept, a redo lost an edit that no longer fitted, and the undo of merged work restored lines that main had replaced. An undone decision left its edit in no tree and no conflict.
 

@@ -39,6 +39,9 @@ impl Tree {
         let Some(directory) = nearest else { return Access::default() };
         let passes_on = |stat: &Stat| fs::Mode::from_raw_mode(stat.st_mode).contains(fs::Mode::SGID);
         let group = fs::fstat(&directory).ok().filter(passes_on).map(|stat| Gid::from_raw(stat.st_gid));
+        // Otherwise it would keep the group that the top passes on to `.ogv`.
+        let top = || fs::fstat(self.directory(&RepoPath::default(), false).ok()??).ok().filter(passes_on);
+        let group = group.or_else(|| top().map(|_| rustix::process::getegid()));
         Access { group, list: list(&directory, DEFAULT_LIST), ..Access::default() }
     }
 }
@@ -83,6 +86,11 @@ impl Access {
         }
         Ok(self.bits.is_none() || bits & 0o040 == wanted & 0o040)
     }
+}
+
+/// A staged file then has no list but the one that it is given, and the umask applies to it.
+pub fn pass_on_no_list(staging: &OwnedFd) {
+    fs::fremovexattr(staging, DEFAULT_LIST).ok();
 }
 
 fn list(file: impl AsFd, name: &str) -> Option<Vec<u8>> {

@@ -74,7 +74,16 @@ impl WorkingCopy {
         self.bring_along()?;
         let client = &how.branch.map_or_else(|| self.aim(client), |name| client.following(name))?;
         if let Some(name) = how.branch.filter(|_| self.switches(client)) {
+            if let Some(earlier) = resent.as_ref().filter(|it| it.saved) {
+                let (op, own) = (earlier.op.short(), self.branch().unwrap_or(ogv_client::MAIN));
+                fail!(
+                    Invalid, "nothing has landed on {name}: the earlier land {op} had been signed for {own}, so it is saved there";
+                    "`ogv undo {op}` takes it back; land again for any other changes"
+                );
+            }
             self.require_same_on(client, name).await?;
+        } else {
+            self.refuse_namesake(client).await?;
         }
         how.if_unchanged.map_or(Ok(()), |_| client.require_main("a change with a condition"))?;
         // On a branch, each file fits or is stuck alone in any case.
@@ -186,7 +195,7 @@ impl WorkingCopy {
             return self.foresee(client, how, land, landing).await.map(Ok);
         }
 
-        self.refuse_returned(&landing.changes)?;
+        self.refuse_returned(&landing.changes).await?;
         let is_last = replaces_recalled && left_out.is_empty();
         let replaced = self.replaced_by(&outcomes, is_last);
         let parcel = client.sign_succession(&mut land, &replaced, how.message).await?;

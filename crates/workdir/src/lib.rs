@@ -165,6 +165,7 @@ impl WorkingCopy {
             Some(handle) => {
                 // It holds local edits of files that may be private. Not every disk has permissions.
                 rustix::fs::fchmod(&handle, rustix::fs::Mode::RWXU | rustix::fs::Mode::SGID).ok();
+                access::pass_on_no_list(&handle);
                 Ok(handle)
             }
             None => Err(sealed::damaged("`staged` is not a directory")),

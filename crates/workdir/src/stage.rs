@@ -41,6 +41,8 @@ pub struct Candidate {
     pub here: Option<(Tracked, RepoPath)>,
     pub moved_from: Option<RepoPath>,
     pub discard: bool,
+    /// A switch without a merge brings it. Going back would lose a local change that the other tree has too.
+    pub is_visited: bool,
     /// If held edits that the local changes say again have been decided: the lines of theirs that it has at the new cut.
     pub decided: Option<BTreeSet<usize>>,
     pub trouble: Option<Trouble>,
@@ -116,6 +118,9 @@ impl WorkingCopy {
             if to.cut.is_some() && candidate.here.is_some() {
                 return Ok(Verdict::Unfit(ALREADY_THERE.into()));
             }
+            if candidate.is_visited && candidate.here.is_some() {
+                return Ok(Verdict::Leave(EQUAL.into()));
+            }
             return Ok(Verdict::Record { tracked: None, moved_from: None });
         };
         if old.edited || candidate.moved_from.is_some() {
@@ -156,11 +161,13 @@ impl WorkingCopy {
             if candidate.here.as_ref().is_none_or(|here| here.0.hash != hash) {
                 self.bases.keep(&hash, content.clone());
             }
-            let (verdict, source) =
-                match to.cut.as_ref().map_or(Ok(None), |_| self.judge_detour(&candidate, hash))? {
-                    Some(verdict) => (verdict, None),
-                    None => self.judge(&mut candidate, hash, &to.merging)?,
-                };
+            let is_detour = to.cut.is_some() || candidate.is_visited;
+            let (verdict, source) = match if is_detour { self.judge_detour(&candidate, hash)? } else { None }
+            {
+                Some(_) if candidate.is_visited => (Verdict::Leave(EQUAL.into()), None),
+                Some(verdict) => (verdict, None),
+                None => self.judge(&mut candidate, hash, &to.merging)?,
+            };
             Ok(Judged { candidate, content, verdict, source })
         };
         let mut judged: Vec<Judged> = batch.into_par_iter().map(judge).collect::<Result<_>>()?;

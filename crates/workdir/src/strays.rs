@@ -121,7 +121,7 @@ impl WorkingCopy {
         let mut new = self.choose(survey)?.files;
         new.retain(|it| it.was.is_none());
         let notes = exact.notes_over(new.iter().map(Change::path)).await?;
-        let missed = self.unsynced(exact, &notes).await?;
+        let missed = self.unsynced(&self.aim(exact)?, &notes).await?;
         let stray = |from: &RepoPath| {
             let to = notes.follow(from, |note| missed.contains(note)).filter(|to| to != from)?;
             let about = moving.iter().filter(|(other, _)| other.clashes_with(&split(from).0));

@@ -46,6 +46,41 @@ impl WorkingCopy {
         Ok(())
     }
 
+    /// A closed branch has no conflicts, so what was merged for one is an ordinary local change.
+    pub(crate) async fn forget_closed_merge(&mut self, client: &Client) -> Result<()> {
+        if self.state.branching.settles.is_empty() {
+            return Ok(());
+        }
+        let own = self.aim(client)?.live();
+        let at = own.branch_at().await?;
+        if at.facts().open.is_some() && !self.is_namesake(&own).await? || at.merged_as().await?.is_some() {
+            return Ok(());
+        }
+        let mut state = self.state.clone();
+        state.branching.settles.clear();
+        self.commit(&Updates::new(), state)
+    }
+
+    /// The copy's branch may have ended, and others may have started another of that name. Only a switch joins that.
+    pub(crate) async fn refuse_namesake(&self, client: &Client) -> Result<()> {
+        match client.branch_name() {
+            Some(name) if self.is_namesake(client).await? => fail!(
+                Invalid, "the branch {name} that this copy was on has ended, and others have started a new one of that name";
+                "leave it with `ogv switch main`, or join theirs with `ogv switch {name}`"
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    async fn is_namesake(&self, client: &Client) -> Result<bool> {
+        let (at, key) = (client.branch_at().await?, client.signer().key.public());
+        let is_others = at.facts().open.iter().flat_map(|it| &it.authors).all(|it| it.key != key);
+        match at.branch().works().first().filter(|it| is_others && it.op.body.written().is_empty()) {
+            Some(start) => Ok(!client.at(self.state.frontier.clone()).counts(&[start.id]).await?[0]),
+            None => Ok(false),
+        }
+    }
+
     /// A switch brings all files or none.
     pub(crate) fn refuse_half_a_switch(&self, verdicts: &[(Candidate, Verdict)], to: &SyncTo) -> Result<()> {
         let left = verdicts.iter().filter_map(|(it, verdict)| match verdict {
@@ -162,7 +197,11 @@ impl WorkingCopy {
         if self.switches(client) {
             let mut state = self.state.clone();
             (state.branching.name, state.frontier) = (client.branch_name().map(Into::into), client.token());
-            (state.missed, state.dropped) = Default::default();
+            state.dropped.clear();
+            // What it knows of main holds for a branch that has no files of its own.
+            if self.branch().is_some() || client.branch_at().await?.branch().files().next().is_some() {
+                state.missed = Default::default();
+            }
             self.commit(&Updates::new(), state)?;
         }
         Ok(())

@@ -42,12 +42,16 @@ impl WorkingCopy {
         let exact = client.at(to.cut.clone().unwrap_or_else(|| client.token()));
         let switches = self.switches(&exact);
         if switches {
+            self.forget_closed_merge(&exact).await?;
             self.require_free_to_switch()?;
         }
         match exact.branch_name().filter(|_| to.cut.is_none()) {
             Some(_) if switches => drop(exact.branch_at().await?.open().await?),
             Some(_) => self.refuse_closed(&exact).await?,
             None => {}
+        }
+        if !to.switches && to.cut.is_none() {
+            self.refuse_namesake(&exact).await?;
         }
         if to.cut.is_none() && !switches && !matches!(to.merging, Merging::Never) {
             self.recall(&exact, &Recall::All).await?;
@@ -110,9 +114,9 @@ impl WorkingCopy {
         if is_of_main {
             self.adopt_kept(exact).await?;
         }
-        let asks = is_of_main && self.has_landed() && to.cut.is_none() && exact.token() != self.state.token;
+        let asks = self.has_landed() && to.cut.is_none() && exact.token() != self.state.token;
         let removed = async {
-            if asks { exact.setbacks_since(self.state.token.clone()).await } else { Ok(Vec::new()) }
+            if asks { exact.on_main().setbacks_since(self.state.token.clone()).await } else { Ok(Vec::new()) }
         };
         let outside = self.state.outer_ignores.keys().filter(|path| !self.state.covers(path));
         let ruled = Vec::from_iter(self.state.scopes.iter().chain(outside).cloned());
@@ -131,7 +135,7 @@ impl WorkingCopy {
         let moves = self.state.moves();
         let waiting = Self::waiting(exact, &candidates).await?;
         let late = match to.cut {
-            None if !switches => {
+            None => {
                 self.find_strays(exact, &candidates).await?;
                 self.late_arrivals(&candidates)?
             }
@@ -151,6 +155,7 @@ impl WorkingCopy {
             self.find_returned(exact, &mut candidates).await?;
         }
         self.find_stuck(exact, to, &mut candidates).await?;
+        candidates.values_mut().for_each(|it| it.is_visited = switches && leaves_clashes && to.cut.is_none());
         let mut verdicts = self.judge_all(exact, candidates, to, progress).await?;
         let mut obstacles = self.obstacles(&mut verdicts)?;
         if !leaves_clashes {

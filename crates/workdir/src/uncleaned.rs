@@ -1,10 +1,11 @@
 //! Keeps `git clean -x` from deleting `.ogv`, in a working copy that has a Git repository of its own.
 //!
-//! Git cleans all that it ignores, except for another repository. So `.ogv` gets the least that Git takes for one. Git then
-//! no longer reads the `.gitignore` in there, and needs a rule of its own for it.
+//! Git cleans all that it ignores, except for another repository. So `.ogv` gets a link to `.git`. `git clean` takes that for another
+//! repository, and `git add` sees that it is none. Older releases of Git do not, and need a rule for it.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::symlink;
 
 use crate::home::Home;
 
@@ -15,7 +16,8 @@ impl Home {
         let (git, mark) = (self.root.join(".git"), self.file(".git"));
         if !git.join("HEAD").exists() {
             // A repository around this directory would try to add it.
-            return if mark.exists() { fs::remove_dir_all(mark) } else { Ok(()) };
+            return fs::remove_file(&mark)
+                .or_else(|_| if mark.exists() { fs::remove_dir_all(&mark) } else { Ok(()) });
         }
         let rules = git.join("info/exclude");
         if !fs::read(&rules).is_ok_and(|text| text.split(|&byte| byte == b'\n').any(|line| line == RULE)) {
@@ -26,9 +28,12 @@ impl Home {
                 .open(rules)?
                 .write_all(&[b"\n", RULE, b"\n"].concat())?;
         }
-        if !mark.join("HEAD").exists() {
-            ["objects", "refs"].iter().try_for_each(|name| fs::create_dir_all(mark.join(name)))?;
-            fs::write(mark.join("HEAD"), "ref: refs/heads/none\n")?;
+        // Earlier releases made a repository of its own there.
+        if mark.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+            fs::remove_dir_all(&mark)?;
+        }
+        if mark.symlink_metadata().is_err() {
+            symlink("../.git", &mark).or_else(|_| fs::write(&mark, "gitdir: ../.git\n"))?;
         }
         Ok(())
     }

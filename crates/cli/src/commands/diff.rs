@@ -44,9 +44,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let files = match &args.from {
         Some(from) => {
             let client = on.aim(cx.connect_latest().await?, cx)?;
-            let to =
-                if let Some(to) = &args.to { client.at_named(to).await? } else { client.at(client.token()) };
-            between(&*client.at_named(from).await?, &to, scopes).await?
+            let to = if let Some(to) = &args.to {
+                crate::options::at_cut(&client, to).await?
+            } else {
+                client.at(client.token())
+            };
+            between(&*crate::options::at_cut(&client, from).await?, &to, scopes).await?
         }
         None if on.branch.is_some() => {
             let client = on.aim(cx.connect_latest().await?, cx)?;

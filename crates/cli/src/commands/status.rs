@@ -131,7 +131,9 @@ pub async fn within<T>(patience: Duration, work: impl Future<Output = Result<T>>
 async fn fates(client: Client, synced: Token, scopes: &[RepoPath]) -> Result<Fates> {
     let is_wanted = |path: &RepoPath| scopes.is_empty() || scopes.iter().any(|scope| path.is_within(scope));
     if client.branch_name().is_some() {
-        return fates_on_branch(client, is_wanted).await;
+        let mut removed = client.on_main().setbacks_since(synced).await?;
+        removed.retain(|notice| is_wanted(&notice.path));
+        return Ok(Fates { removed, ..fates_on_branch(client, is_wanted).await? });
     }
     let me = client.signer().author;
     let listing = client.list_conflicts(Listing { author: Some(me), ..Listing::default() });

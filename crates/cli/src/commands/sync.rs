@@ -116,7 +116,7 @@ async fn reach(cx: &Context) -> Result<Result<Client, ogv_core::Error>> {
 async fn cut(client: &Client, name: Option<&str>) -> Result<Option<Client>> {
     let Some(name) = name else { return Ok(None) };
     client.latest().await?;
-    Ok(Some(client.at_named(name).await?))
+    Ok(Some(crate::options::at_cut(client, name).await?))
 }
 
 pub fn merging(merge: bool, tool: Option<String>) -> Merging {

@@ -37,8 +37,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scope = cx.scope(args.path.as_deref())?;
     let client = cx.connect_latest().await?;
     args.main.require("watch", cx)?;
-    let mut since =
-        if let Some(after) = &args.after { client.at_named(after).await?.token() } else { client.token() };
+    let mut since = if let Some(after) = &args.after {
+        crate::options::at_cut(&client, after).await?.token()
+    } else {
+        client.token()
+    };
     hint(format!("watching from {since}"));
     let watching = Watching { scope, author: args.mine.then_some(client.signer().author) };
     let (mut out, began, timeout) = (cx.out(), Instant::now(), cx.timeout.unwrap_or(Duration::MAX));

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use futures::{TryStreamExt, stream};
 use ogv_core::api::{BranchReading, By, Filter, LogFilter, Merged, Summary};
 use ogv_core::{Code, Error, FileId, OpId, RepoPath, Result, Signed, fail};
-use ogv_edit::branch::{Base, Branch, Laid, Sides, Undoing, WorkEdit};
 use ogv_edit::Grain;
+use ogv_edit::branch::{Base, Branch, Laid, Sides, Undoing, WorkEdit};
 
 use super::at::if_found;
 use super::conflicts::is_idle;

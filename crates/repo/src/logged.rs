@@ -149,7 +149,7 @@ impl Snapshot {
     }
 
     pub(crate) async fn log_after(&self, filter: LogFilter, after: Option<OpId>) -> Result<Stream<Summary>> {
-        let log = self.indexed_by_ancestry(filter.clone()).await?;
+        let log = self.with_merged_work(self.indexed_by_ancestry(filter.clone()).await?, &filter);
         match after {
             Some(op) => going_on(log, op, &filter.up_to).await,
             None => Ok(log),

@@ -1,8 +1,6 @@
 """The only author lands `a` on main, and then from the same copy lands `b` with `--branch`.
 Wrong: that says that others have changed `a`. Right: it names nothing. `CONTROL=1` syncs between the two.
 A land looks for such files for only 300 ms, so on a busy machine this may pass."""
-# Known issue: `land --branch` can name your own earlier land under "others have changed", and in `others_changed`. No file is harmed. Run `ogv sync` first. [wrong answer, race]
-
 from clusterlab import *
 
 url, work = Cluster(*ONE).as_default().url(), ROOT / "work"

@@ -2,6 +2,7 @@
 
 mod checks;
 mod needs;
+mod series;
 mod settling;
 
 use std::collections::BTreeSet;
@@ -10,6 +11,7 @@ use bytes::Bytes;
 pub use checks::check_name;
 pub use needs::*;
 use serde::{Deserialize, Serialize};
+pub use series::{incomplete, series_nonce};
 pub use settling::Settling;
 
 use crate::edit::{Form, each};

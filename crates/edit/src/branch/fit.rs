@@ -60,9 +60,23 @@ impl Moves<'_> {
             own.zip(until).is_none_or(|(own, until)| own.order() < until.order())
         };
         let mut next = self.notes.above(&route[0]).filter(counts).filter(is_missed).min();
+        // The branch's own move comes after all of main's, whatever its stamp.
+        let is_own = |note: &Note| {
+            !self.base.notes.contains(note)
+                && self.branch.edits(note.file).any(|it| it.work.op.series().is_some())
+        };
+        let mut taken = Vec::new();
         while let Some(note) = next {
             let path = route[route.len() - 1].moved(&note.from, &note.to);
-            next = self.notes.above(&path).filter(counts).filter(|later| later.stamp > note.stamp).min();
+            taken.push(note);
+            let is_later = |it: &&Note| it.stamp > note.stamp || self.base.notes.contains(note) && is_own(it);
+            next = self
+                .notes
+                .above(&path)
+                .filter(counts)
+                .filter(is_later)
+                .filter(|it| !taken.contains(it))
+                .min();
             route.push(path);
         }
         route
@@ -81,7 +95,9 @@ impl Moves<'_> {
             // A link holds a path and other files do not, so neither half of such a change is right alone.
             let before = together.iter().any(retypes).then(|| (file.clone(), stuck.len()));
             for &each in together {
-                let fits = !self.branch.comes_too_late(each.edit) && self.apply(&mut file, each);
+                let fits = !self.branch.comes_too_late(each.edit)
+                    && !self.branch.is_incomplete(each.id.op)
+                    && self.apply(&mut file, each);
                 stuck.extend((!fits).then_some(each.id));
             }
             if let Some((earlier, count)) = before.filter(|(_, count)| *count < stuck.len()) {
@@ -169,6 +185,13 @@ impl<'e> Fitting<'e> {
             || is_entry && (self.view.last_entry.mode == Mode::Symlink || self.sheet.is_opaque())
         {
             return false;
+        }
+        // A pick may have brought it to main already, and it would fit again.
+        if is_entry
+            && each.work.op.series().is_some()
+            && let standing @ 1.. = self.sheet.lines_by(each.id)
+        {
+            return standing == each.edit.pieces().map(Piece::line_count).sum::<u32>();
         }
         let (rows, marks) = each.anchor.rows_and_marks(each.edit);
         let Some(places) = self.sheet.places(rows, is_entry) else { return false };

@@ -156,6 +156,12 @@ impl Sheet {
         rows.iter().map(place).collect()
     }
 
+    /// How many of its lines an edit has first written.
+    pub fn lines_by(&self, edit: EditId) -> u32 {
+        let Some(writer) = self.writers.get(&edit) else { return 0 };
+        self.runs.iter().filter(|run| run.writer == *writer).map(|run| run.count()).sum()
+    }
+
     /// Whether it has the line of each mark, or else its gap.
     pub fn has_marks(&self, view: &FileView, marks: &[Row]) -> bool {
         if marks.is_empty() {

@@ -234,6 +234,36 @@ impl Draft {
         self.replace(now, replacements, &[])
     }
 
+    /// Makes a change again that only adds lines to a list, wherever its neighbours are. Says whether it is one.
+    pub fn take_entries(&mut self, sides: &Sides, now: &FileView) -> Result<bool> {
+        let all = [sides.base.as_ref(), sides.ours.as_ref(), Some(now)];
+        let is_text =
+            |it: &FileView| it.in_tree && !is_opaque(&it.lines) && it.last_entry.mode != Mode::Symlink;
+        let [base, ours, mut merged] = all.map(lines);
+        let changes = diff(base.iter().map(Line::id), ours.iter().map(Line::id));
+        if sides.changes_name()
+            || !all.iter().all(|it| it.is_some_and(is_text))
+            || changes.iter().any(|it| !it.before.is_empty())
+        {
+            return Ok(false);
+        }
+        let places = FxHashMap::from_iter(merged.iter().map(Line::id).zip(0..));
+        let place = |line: &Line| places.get(&line.id()).copied();
+        let mut entries = Vec::from_iter(changes.into_iter().map(|Change { before, after }| {
+            let (above, below) = base.split_at(before.start);
+            let beside = above.last().map_or(Some(0), |it| place(it).map(|at| at + 1));
+            let beside = beside.or(below.first().map_or(Some(merged.len()), place));
+            (beside.unwrap_or_else(|| above.iter().rev().find_map(place).map_or(0, |at| at + 1)), after)
+        }));
+        entries.sort_by_key(|(at, _)| *at);
+        for (at, added) in entries.into_iter().rev() {
+            merged.splice(at..at, ours[added].iter().filter(|it| place(it).is_none()).cloned());
+        }
+        finish_all_but_the_last(&mut merged);
+        let replacements = differences(now, self.file(now), &merged);
+        self.replace(now, replacements, &[]).map(|()| true)
+    }
+
     /// Deletes a file whose path another takes, and names its lines.
     pub fn evict(&mut self, view: &FileView) -> Result<()> {
         self.account_for(view, None, &[]);
@@ -293,11 +323,15 @@ fn merged<'a>([base, ours, theirs]: [Vec<Line<'a>>; 3], on_clash: &OnClash) -> O
     if merged.len() < count && matches!(on_clash, OnClash::Refuse(_)) {
         return None;
     }
+    finish_all_but_the_last(&mut merged);
+    Some(merged)
+}
+
+fn finish_all_but_the_last(merged: &mut [Line]) {
     let usual = merged.iter().find_map(|line| ending(&line.text)).unwrap_or(b"\n");
     for line in merged.iter_mut().rev().skip(1).filter(|line| line.is_unfinished()) {
         *line = line.with_text(finished(&line.text, usual));
     }
-    Some(merged)
 }
 
 /// The lines of a text that somebody has merged. One that is as any side has it keeps its writer.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::api::Merged;
-use ogv_core::branch::{Anchor, Settling};
+use ogv_core::branch::{Anchor, Settling, incomplete};
 use ogv_core::{Edit, EditId, FileId, OpId, Signed, Source};
 
 use crate::predict::source_of;
@@ -16,6 +16,8 @@ pub struct Branch {
     made: BTreeMap<FileId, FileId>,
     /// The edits that it settles, although a merge has applied them.
     applied: BTreeSet<EditId>,
+    /// The works of a change whose others have not arrived.
+    incomplete: BTreeSet<OpId>,
     /// Each edit that is given up, with the one that does so.
     settled: BTreeMap<EditId, EditId>,
     /// Each file's edits in order: the place of the work, and the edit's index there.
@@ -66,13 +68,20 @@ impl Branch {
     /// `works` may come in any order. The others are as in [`BranchFacts`](ogv_core::api::BranchFacts).
     pub fn new(works: Vec<Arc<Signed>>, merges: &[Merged], applied: &[EditId]) -> Self {
         let made = merges.iter().flat_map(|it| it.merge.made.iter().copied()).collect();
-        Self { made, applied: applied.iter().copied().collect(), ..Self::default() }.with_only(works)
+        let incomplete = incomplete(works.iter().map(|it| &**it));
+        Self { made, incomplete, applied: applied.iter().copied().collect(), ..Self::default() }
+            .with_only(works)
     }
 
     fn with_only(&self, mut works: Vec<Arc<Signed>>) -> Self {
         works.sort_by_key(|work| order(work));
         works.dedup_by_key(|work| work.id);
-        let mut branch = Self { made: self.made.clone(), applied: self.applied.clone(), ..Self::default() };
+        let mut branch = Self {
+            made: self.made.clone(),
+            applied: self.applied.clone(),
+            incomplete: self.incomplete.clone(),
+            ..Self::default()
+        };
         works.into_iter().for_each(|work| branch.push(work));
         branch.settled = Settling::outcome(branch.settlings());
         branch
@@ -163,6 +172,11 @@ impl Branch {
     /// The edit that gives one up.
     pub fn settler(&self, edit: EditId) -> Option<EditId> {
         self.settled.get(&edit).copied()
+    }
+
+    /// Whether the work waits for the rest of its change.
+    pub(super) fn is_incomplete(&self, work: OpId) -> bool {
+        self.incomplete.contains(&work)
     }
 
     /// Whether it gives up an edit that a merge has put in main already.

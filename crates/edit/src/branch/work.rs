@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use ogv_core::api::Ack;
-use ogv_core::branch::{self, Act, Anchor, Row, Work, hash_of_origins};
+use ogv_core::branch::{self, Act, Anchor, Row, Work, hash_of_origins, series_nonce};
 use ogv_core::{
     Body, Credit, Cut, Edit, EditId, FileId, FileView, Hunk, Manner, OpId, Piece, Rename, Result, Span,
     Terms, error, fail, limits,
@@ -90,13 +90,16 @@ impl Draft {
         signer: &Signer,
         about: &About,
     ) -> Result<Sealed> {
-        // Only the parts of a claim can hold more text than one operation.
-        for edit in self.created.iter_mut().filter(|it| !size_of(it, None).fits(0)) {
-            if let Edit::Create { content: Some(piece), terms, .. } = edit
+        let mut tails = Vec::new();
+        for edit in &mut self.created {
+            let tail = cut_tail(edit);
+            // One of its lines is too long for any work.
+            if let (None, Edit::Create { content: Some(piece), terms, .. }) = (&tail, edit)
                 && let (Piece::Text(text), []) = (&*piece, &terms.credits[..])
             {
                 *piece = blob_of(&mut self.unchunked, text.clone())?;
             }
+            tails.push(tail.unwrap_or_default());
         }
         let chunks = self.cut_chunks(signer)?;
         let mut stages = Vec::from_iter((!chunks.is_empty()).then_some(chunks));
@@ -110,15 +113,38 @@ impl Draft {
             edit.terms_mut().manner = Manner::Plain;
             files.push(vec![(edit, Anchor { seen: seen.clone(), ..Anchor::default() })]);
         }
-        let (mut after, mut op) = (about.after.clone(), OpId::default());
-        for (number, edits) in (onto.number..).zip(packed(files)?) {
+        let works = packed(files)?;
+        let count = works.len() + tails.iter().map(Vec::len).sum::<usize>();
+        let about = &About { nonce: about.nonce.as_ref().map(|it| series_nonce(count, it)), ..about.clone() };
+        let (mut after, mut op, mut number) = (about.after.clone(), OpId::default(), onto.number);
+        let mut sign = |edits: Anchored| {
             let (edits, anchors) = edits.into_iter().unzip();
             let act = Act::Work(Work { tag: onto.tag, edits, anchors });
             let body = Body::Branch(branch::Branch { name: onto.name.clone(), number, act }.into());
             let work = signer.sign_with(body, about, &after, &self.receipts)?;
-            op = work.signed.id;
+            (op, number) = (work.signed.id, number.saturating_add(1));
             after.push(Ack { op, receipt: Default::default() });
             stages.push(vec![work]);
+            Result::<_>::Ok(op)
+        };
+        let mut created = Vec::new();
+        for edits in works {
+            let own = (0..).zip(&edits).filter(|(_, it)| matches!(it.0, Edit::Create { .. }));
+            let (own, op) = (Vec::from_iter(own.map(|(index, it)| (index, last_line(&it.0)))), sign(edits)?);
+            created.extend(own.into_iter().map(|(index, last)| (EditId { op, index }, last)));
+        }
+        for ((file, mut last), tail) in created.into_iter().zip(tails) {
+            let mut before = file;
+            for Replacement { pieces: lines, credits, .. } in tail {
+                let row = Row { above: Some((last.0.unwrap_or(before), last.1)), ..Row::default() };
+                let terms = Terms { after: vec![before], credits, ..Terms::default() };
+                let (hunks, (settles, keeps)) =
+                    (vec![Hunk { spends: Vec::new(), lines }], Default::default());
+                let edit = Edit::Content { file, hunks, settles, keeps, terms };
+                last = last_line(&edit);
+                let anchor = Anchor { rows: vec![row], seen: seen.clone(), ..Anchor::default() };
+                before = EditId { op: sign(vec![(edit, anchor)])?, index: 0 };
+            }
         }
         Ok(Sealed { op, stages })
     }
@@ -134,6 +160,38 @@ fn size_of(edit: &Edit, anchor: Option<&Anchor>) -> Size {
     let mut size = Size::of(edit, &|_| 0);
     size.bytes += 40 * (1 + edit.terms().after.len()) + anchor.map_or(0, ogv_core::codec::size);
     size
+}
+
+/// Leaves a new file as many lines as one work can hold, and gives the others, in runs that later works append.
+fn cut_tail(edit: &mut Edit) -> Option<Vec<Replacement>> {
+    let fits = |edit: &Edit| size_of(edit, None).fits(0);
+    if fits(edit) {
+        return Some(Vec::new());
+    }
+    let Edit::Create { entry, content: Some(piece @ Piece::Text(text)), terms } = &*edit else { return None };
+    let (all, half) = (piece.line_count(), piece.line_count() / 2);
+    let at = memchr::memchr_iter(b'\n', text).nth(half.checked_sub(1)? as usize)? + 1;
+    let [mut head, mut rest] =
+        [(text.slice(..at), 0..half), (text.slice(at..), half..all)].map(|(text, lines)| {
+            let terms = Terms { credits: credits_within(edit, lines), ..terms.clone() };
+            Edit::Create { entry: entry.clone(), content: Some(Piece::Text(text)), terms }
+        });
+    let (first, last) = (cut_tail(&mut head)?, cut_tail(&mut rest)?);
+    let middle = Replacement {
+        at: 0..0,
+        pieces: rest.pieces().cloned().collect(),
+        credits: rest.terms().credits.clone(),
+    };
+    *edit = head;
+    Some(first.into_iter().chain([middle]).chain(last).collect())
+}
+
+/// The origin of the last line that an edit writes. It has no writer if that is the edit itself.
+fn last_line(edit: &Edit) -> (Option<EditId>, u32) {
+    let last = edit.pieces().map(Piece::line_count).sum::<u32>().saturating_sub(1);
+    credits_within(edit, last..last + 1)
+        .first()
+        .map_or((None, last), |it| (Some(it.lines.edit), it.lines.start))
 }
 
 /// The edits of each work. Those of one file stay together.

@@ -24,7 +24,9 @@ impl Snapshot {
             Some(_) => {
                 let mut changes = Changes::new();
                 for work in self.works_of_change(&signed).await? {
-                    changes.extend(self.changes_of_work(&work).await?);
+                    for (file, sides) in self.changes_of_work(&work).await? {
+                        add_later(&mut changes, file, sides);
+                    }
                 }
                 changes
             }
@@ -81,7 +83,7 @@ impl Snapshot {
     }
 
     /// The cuts just before the pack from which a change counts, and just after.
-    async fn cuts_around(&self, change: OpId) -> Result<[Snapshot; 2]> {
+    pub(super) async fn cuts_around(&self, change: OpId) -> Result<[Snapshot; 2]> {
         let packs = self.listed_at(change).await?;
         let at = |packs| self.at(Token { cluster: self.token().cluster, packs });
         for &pack in &packs {
@@ -149,10 +151,14 @@ impl Snapshot {
                 }
             }
             let mut own = Draft::new();
-            match (
-                own.take_change(sides, now.as_ref(), &OnClash::Refuse(grain)),
-                tool.zip(paths_of(sides).next()),
-            ) {
+            let mut taken = own.take_change(sides, now.as_ref(), &OnClash::Refuse(grain));
+            if let Some(now) = now.as_ref().filter(|_| taken.is_err())
+                && self.rules().await?.keeps_all(&now.last_entry.path)
+                && own.take_entries(sides, now)?
+            {
+                taken = Ok(());
+            }
+            match (taken, tool.zip(paths_of(sides).next())) {
                 (Err(clash), Some((tool, path))) if clash.code == Code::Ambiguous => {
                     own.take_change(sides, now.as_ref(), &by_tool(tool, sides, now.as_ref(), path).await?)?
                 }
@@ -176,6 +182,11 @@ impl Snapshot {
         }
         Ok(plan)
     }
+}
+
+/// Adds what a later work of the same change does to a file.
+pub(super) fn add_later(changes: &mut Changes, file: FileId, Sides { base, ours }: Sides) {
+    changes.entry(file).or_insert(Sides { base, ours: None }).ours = ours;
 }
 
 /// The path that a file had before a change, and the one that it has after.
@@ -223,8 +234,10 @@ impl Client {
             fail!(Invalid, "a change can only be picked onto a branch"; "name one, and submit that to bring the change to main");
         };
         let (exact, op) = (self.snapshot().await?, self.find(op).await?);
-        let plan = exact.plan_changes(exact.changes_of(op).await?, Grain::Apart, tool.as_ref()).await;
-        let plan = plan.map_err(|error| match (error.code, &error.hint) {
+        let mut changes = exact.changes_of(op).await?;
+        let unplaced = Box::pin(exact.place_beside(op, &mut changes)).await?;
+        let plan = exact.plan_changes(changes, Grain::Apart, tool.as_ref()).await;
+        let mut plan = plan.map_err(|error| match (error.code, &error.hint) {
             (Code::Ambiguous, None) => {
                 error.with_hint("first pick the changes that it builds on, or merge it with a tool")
             }
@@ -233,6 +246,7 @@ impl Client {
         if plan.is_empty() {
             fail!(Invalid, "the branch {name} has the change {} already", op.short(); "there is nothing to pick");
         }
+        plan.draft.account.left.extend(unplaced.into_iter().map(|it| (it, None)));
         let own = self.operation(op).await?.op.message;
         let message =
             if own.is_empty() { self.operation(self.whole_of(op).await?).await?.op.message } else { own };

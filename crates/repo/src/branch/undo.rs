@@ -11,7 +11,7 @@ use ogv_edit::branch::{Base, Branch, Laid, Sides, Undoing, WorkEdit};
 
 use super::at::if_found;
 use super::conflicts::is_idle;
-use super::pick::{Changes, paths_of};
+use super::pick::{Changes, add_later, paths_of};
 use crate::whole::Whole;
 use crate::{Client, Left, Plan, Snapshot, wrong_reply};
 
@@ -66,7 +66,7 @@ fn nothing_left() -> Error {
 
 impl Snapshot {
     /// Every merge of a name.
-    async fn merges_of(&self, name: &str) -> Result<Vec<Merged>> {
+    pub(super) async fn merges_of(&self, name: &str) -> Result<Vec<Merged>> {
         let reading = BranchReading { name: name.into(), all_merges: true, ..BranchReading::default() };
         Ok(self.on_main().facts_of(reading).await?.merges)
     }
@@ -238,7 +238,11 @@ impl Client {
             return Ok(Ok(part));
         }
         let changes = exact.merged_changes(&merged, &works, paths).await?;
+        let is_taken = |it: &Sides| it.changes_lines() && paths_of(it).any(|path| is_named(paths, path));
+        let files = Vec::from_iter(changes.iter().filter(|it| is_taken(it.1)).map(|it| *it.0));
         let mut plan = exact.plan_reverse(changes, paths, &id).await?;
+        // So that no later undo of a removal brings the work's lines back.
+        plan.draft.targets.extend(files.into_iter().map(|file| (file, (ids.clone(), true))));
         exact.move_back(&mut plan.draft, &BTreeMap::new()).await?;
         Ok(Err(plan))
     }
@@ -276,7 +280,7 @@ impl Client {
                 if is_lost && trial.undoing.files().any(|it| it == file) {
                     return Err(built_upon(&what, &path));
                 }
-                changes.insert(file, sides);
+                add_later(&mut changes, file, sides);
             }
         }
         changes.retain(|_, it| !is_note(it));

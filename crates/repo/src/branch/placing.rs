@@ -71,7 +71,7 @@ impl Snapshot {
             let (entry, rest) = (if_found(view)?.and_then(|it| it.entry), &path.0[directory.0.len()..]);
             let home =
                 entry.as_ref().filter(|_| !rest.is_empty()).and_then(|it| it.path.0.strip_suffix(rest));
-            homes.extend(home.map(|it| RepoPath::new(it.to_vec())));
+            homes.extend(home.map(RepoPath::new));
         }
         Ok(if homes.contains(directory) { vec![directory.clone()] } else { Vec::from_iter(homes) })
     }

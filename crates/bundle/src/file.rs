@@ -1,7 +1,7 @@
 //! The bundle file: the genesis, whole packs in causal order, and the cut that they make.
 
 use std::fs::File;
-use std::io::{BufReader, BufWriter, ErrorKind, Read, Write};
+use std::io::{BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -108,6 +108,26 @@ impl Reader {
             Ok(Self { genesis, input, path: path.into(), cut: Cut::default(), ended: false })
         };
         start().map_err(|cause| explain(path, cause))
+    }
+
+    /// Where the next pack starts.
+    pub(crate) fn offset(&mut self) -> Result<u64> {
+        Ok(self.input.stream_position()?)
+    }
+
+    /// Reads a pack again.
+    pub(crate) fn pack_at(&mut self, offset: u64) -> Result<Pack> {
+        // Past the buffer, which each jump would fill anew.
+        let mut file = self.input.get_ref();
+        let mut read = || {
+            file.seek(SeekFrom::Start(offset))?;
+            match read_record(&mut file)? {
+                Record::Pack(pack) => Ok(pack),
+                Record::Untimed(position, rests_on, ops) => Ok(Pack { position, rests_on, ops, time: None }),
+                _ => fail!(Corrupt, "it has changed while it was read"),
+            }
+        };
+        read().map_err(|cause| explain(&self.path, cause))
     }
 
     fn next_pack(&mut self) -> Result<Option<Pack>> {

@@ -1,7 +1,9 @@
 //! A repository's operations outside any cluster: as a file, and replayed in full.
 
 mod file;
+mod order;
 mod replay;
 
 pub use file::{BUNDLE_FORMAT, Reader, Writer};
+pub use order::in_log_order;
 pub use replay::{Part, replay};

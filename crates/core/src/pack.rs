@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cut, Position};
+use crate::{Cut, Position, Signed};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pack {
@@ -15,4 +15,12 @@ pub struct Pack {
     pub ops: Vec<Bytes>,
     /// When it was sealed, by the cluster's clock. Before release 0.4 packs did not say.
     pub time: Option<u64>,
+}
+
+impl Pack {
+    /// For a pack that has no time. It is bounded, or one wrong clock would set the time of every later pack.
+    pub fn time_by_stamps(pack: &[Signed]) -> u64 {
+        const START_OF_2027: u64 = 1_798_761_600_000;
+        pack.iter().map(|signed| signed.op.stamp).max().unwrap_or(0).min(START_OF_2027)
+    }
 }

@@ -59,15 +59,14 @@ impl Client {
     fn outbox_in(&self, directory: &Path, ending: &str) -> Arc<Path> {
         let [own, former] =
             [self.owner(), self.named_for(self.signer().author)].map(|name| directory.join(name + ending));
-        for entry in fs::read_dir(former).into_iter().flatten().flatten() {
-            fs::DirBuilder::new()
-                .recursive(true)
-                .mode(0o700)
-                .create(&own)
-                .and_then(|()| fs::rename(entry.path(), own.join(entry.file_name())))
-                .ok();
-        }
+        move_changes(&former, &own).ok();
         own.into()
+    }
+
+    /// Takes over what this key has kept in its outbox for the cluster that this one was restored from.
+    pub fn inherit_outbox(&self, former: ogv_core::ClusterId) -> Result<()> {
+        let name = name_in(former, self.signer().key.public());
+        self.outbox.iter().try_for_each(|own| move_changes(&own.with_file_name(&name), own))
     }
 
     /// A client for `request` alone, which never sends what was kept for another. Use it if an unconfirmed change
@@ -84,7 +83,7 @@ impl Client {
     }
 
     fn named_for(&self, holder: impl std::fmt::Display) -> String {
-        format!("{:016x}-{holder}", self.cluster().layout().layout.cluster.0)
+        name_in(self.cluster().layout().layout.cluster, holder)
     }
 
     /// Lands what `plan` gives. If the same `request` was sent before and never confirmed, it sends that
@@ -237,6 +236,21 @@ impl Client {
     fn file_of(&self, op: OpId) -> Option<PathBuf> {
         Some(self.outbox.as_ref()?.join(op.to_string()))
     }
+}
+
+fn name_in(cluster: ogv_core::ClusterId, holder: impl std::fmt::Display) -> String {
+    format!("{:016x}-{holder}", cluster.0)
+}
+
+fn move_changes(from: &Path, to: &Path) -> Result<()> {
+    for entry in fs::read_dir(from).into_iter().flatten().flatten() {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(to)?;
+        match fs::rename(entry.path(), to.join(entry.file_name())) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => {}
+            moved => moved?,
+        }
+    }
+    Ok(())
 }
 
 fn name_of(request: &impl Serialize) -> Hash {

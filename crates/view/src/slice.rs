@@ -210,16 +210,10 @@ impl Slice {
         Slice { position, time, rests_on, pieces }
     }
 
-    /// For a pack that has no time. It is bounded, or one wrong clock would set the time of every later pack.
-    pub fn time_by_stamps(pack: &[Signed]) -> u64 {
-        const START_OF_2027: u64 = 1_798_761_600_000;
-        pack.iter().map(|signed| signed.op.stamp).max().unwrap_or(0).min(START_OF_2027)
-    }
-
     pub fn new(position: Position, rests_on: Cut, pack: &[Signed], shards: ShardSet) -> Slice {
         let mut wanted = Vec::new();
         pieces(position, pack.to_vec(), shards, |_, piece| wanted.push(piece));
-        Slice::of(position, Self::time_by_stamps(pack), rests_on, wanted)
+        Slice::of(position, ogv_core::Pack::time_by_stamps(pack), rests_on, wanted)
     }
 
     /// Roughly the memory that it takes.

@@ -55,8 +55,9 @@ impl Outcome {
         self.was.as_ref().map(|was| was.1).or(self.now.as_ref().map(|now| now.1.file)).unwrap_or_default()
     }
 
-    fn path(&self) -> Option<&RepoPath> {
-        self.now.as_ref().map(|now| &now.0).or(self.was.as_ref().map(|was| &was.0))
+    /// The new one first.
+    fn paths(&self) -> impl Iterator<Item = &RepoPath> {
+        self.now.iter().map(|now| &now.0).chain(self.was.iter().map(|was| &was.0))
     }
 
     pub fn version(&self) -> Option<(Entry, Hash)> {
@@ -170,6 +171,8 @@ impl WorkingCopy {
         parcel: Option<Parcel>,
     ) -> Result<Option<Landed>> {
         if pending.op.is_some() {
+            let paths = pending.outcomes.iter().flat_map(Outcome::paths);
+            self.tree.flush(BTreeSet::from_iter(paths).into_iter(), true)?;
             pending.keep(&self.home)?;
         }
         let is_conditional =
@@ -288,7 +291,7 @@ impl WorkingCopy {
             let place = outcome.now.as_ref().map(|now| now.0.clone());
             place.iter().for_each(|path| state.cover(path));
             updates.extend(outcome.now.clone().map(|(path, tracked)| (path, Some(tracked))));
-            match outcome.path() {
+            match outcome.paths().next() {
                 Some(path) if in_tree => drop(state.missed.paths.remove(path)),
                 path => state.missed.paths.extend(path.cloned()),
             }

@@ -27,6 +27,7 @@ impl WorkingCopy {
             }
             token.cluster = now.cluster;
         }
+        client.inherit_outbox(self.state.token.cluster)?;
         // A receipt is sealed with the old cluster's secret.
         state.previous.iter_mut().for_each(|ack| ack.receipt = Default::default());
         if let Some(pending) = &mut pending {

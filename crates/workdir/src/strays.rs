@@ -153,7 +153,7 @@ impl WorkingCopy {
             );
             Some(Skipped { path: view.last_entry.path, reason })
         };
-        Ok(exact.read_each(reads).await?.into_iter().flatten().filter_map(tell).collect())
+        Ok(exact.on_main().read_each(reads).await?.into_iter().flatten().filter_map(tell).collect())
     }
 
     /// The files that a sync is about to put in directories which the user has moved, and has not landed.

@@ -2,7 +2,6 @@
 Wrong: the index has outlived the cut and the file's bytes have not, so the second land empties the file on main.
 Right: main keeps the landed text. `CONTROL=1` flushes the disk before the cut. The cut is a copy of an ext4 image with default options."""
 
-# Known issue: `land` does not flush the files that it records. After a power cut they can be empty, and the next land empties them on main. Check `ogv diff` first, and restore them with `sync --discard`. [lost work]
 # Needs root: it mounts a loop device
 
 from desk import *

@@ -25,13 +25,19 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 
 /// The genesis that the bundles share, and the packs of one after another.
 pub fn open(files: &[PathBuf]) -> Result<(Signed, impl Iterator<Item = ogv_core::Result<Pack>> + use<>)> {
+    let readers = readers(files)?;
+    Ok((readers[0].genesis.clone(), readers.into_iter().flatten()))
+}
+
+/// Opens bundles that must be of one repository.
+pub fn readers(files: &[PathBuf]) -> Result<Vec<Reader>> {
     let readers = files.iter().map(|file| Reader::open(file)).collect::<Result<Vec<_>, _>>()?;
     let genesis = readers[0].genesis.clone();
     if let Some(other) = readers.iter().position(|reader| reader.genesis.id != genesis.id) {
         let (first, other) = (files[0].display(), files[other].display());
         fail!(WrongRepository, "{first} and {other} are of different repositories; give them one at a time");
     }
-    Ok((genesis, readers.into_iter().flatten()))
+    Ok(readers)
 }
 
 pub async fn sums(

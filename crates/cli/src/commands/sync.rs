@@ -54,7 +54,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = match &args.restored {
         Some(url) => {
             let client = cx.connect_to(url).await?;
-            copy.move_to(&client, url).await?;
+            copy.move_to(&client.with_outbox(&ogv_client::Home::locate()?.0), url).await?;
             cx.follow_token(&client)?;
             Ok(client)
         }

@@ -27,7 +27,7 @@ impl Parcel {
     /// The same, given its operations.
     pub fn of(pack: &Pack, ops: Vec<Signed>, shards: ShardSet) -> Parcel {
         let mut encoded =
-            codec::encode(&(pack.time.unwrap_or_else(|| Slice::time_by_stamps(&ops)), &pack.rests_on));
+            codec::encode(&(pack.time.unwrap_or_else(|| Pack::time_by_stamps(&ops)), &pack.rests_on));
         let mut entries =
             Vec::with_capacity(encoded.len() + super::bytes_of(pack) + ROOM_PER_OPERATION * ops.len());
         let mut put = |audience: Option<Shard>, encoded: &[u8]| {

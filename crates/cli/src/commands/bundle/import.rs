@@ -29,17 +29,59 @@ pub async fn run(client: &Client, files: &[PathBuf], overrides_rules: bool, cx: 
     if genesis.id != client.cluster().repository() {
         fail!(WrongRepository, "the bundle is of another repository; make a new one of it with --restore");
     }
-    let rules = client.protections().await?;
-    // The rules that a bundle brings were kept where it was made.
-    let mut sender = Sender::new(client, overrides_rules || rules.is_empty()).await?;
     let own_nodes = node_keys(client).await?;
     let (present, _) = client.cut().await?;
+    let survey = survey(packs, &present)?;
+    let sent = send(client, files, overrides_rules, &present, &survey).await;
+    let may_go_on =
+        sent.as_ref().is_err_and(|cause| cause.downcast_ref().is_some_and(ogv_core::Error::retryable));
+    if may_go_on || sent.is_err() && !client.welcome().await?.caller.grant.admin {
+        return sent.map(drop);
+    }
+    // One that has stopped may never get further.
+    revoke_foreign_nodes(client, &own_nodes, &survey).await?;
+    let held = client.hold_what_an_import_splits(None, |ops| among(ops, files)).await?;
+    let sent = sent.inspect_err(|_| held.iter().for_each(|claim| output::warn(&is_held(claim))))?;
+    let token = client.token().to_string();
+    for Found { tag, .. } in &survey.tags {
+        match client.at_named(&tag.name).await {
+            Err(cause) if matches!(cause.code, Code::NotFound | Code::Ambiguous) => {
+                output::hint(cause.message)
+            }
+            _ => {}
+        }
+    }
+    cx.print(&json!({"sent": sent, "held": held, "token": token}), |out| {
+        writeln!(out, "Sent {sent} operations.")?;
+        tell_of_held(&held, out)
+    })
+}
+
+/// Gives how many operations it has sent.
+async fn send(
+    client: &Client,
+    files: &[PathBuf],
+    overrides_rules: bool,
+    present: &Cut,
+    survey: &Survey,
+) -> Result<u64> {
+    let (Survey { cut, tags, grants, revoked, brought_rules, .. }, mut raises) =
+        (survey, survey.raises.clone());
+    let packs = ogv_bundle::in_log_order(replay::readers(files)?)?;
     let is_new =
         |pack: &ogv_core::Result<Pack>| !pack.as_ref().is_ok_and(|pack| present.contains(pack.position));
-    let Survey { tags, mut raises, grants, revoked } = survey(replay::open(files)?.1, &present)?;
-    let (barred, own) = (barred(client.keys(Whose::All).await?, grants, &revoked), once_saved(client).await);
+    // The rules that a bundle brings were kept where it was made, also those that an earlier run has brought.
+    let mut rules = Vec::new();
+    for rule in client.protections().await? {
+        if !(brought_rules.contains(&rule.op) && is_imported(client, rule.op).await?) {
+            rules.push(rule);
+        }
+    }
+    let mut sender = Sender::new(client, overrides_rules || rules.is_empty()).await?;
+    let (barred, own) =
+        (barred(client.keys(Whose::All).await?, grants.clone(), revoked), once_saved(client).await);
     let mut level = client.level();
-    let (mut stops, mut packs) = (stops(&tags), packs.filter(is_new));
+    let (mut stops, mut packs) = (stops(tags, cut), packs.filter(is_new));
     let bar = output::progress("Sending operations");
     let (mut sent, mut waiting, mut later, mut held) = (present.clone(), VecDeque::new(), VecDeque::new(), 0);
     loop {
@@ -53,12 +95,7 @@ pub async fn run(client: &Client, files: &[PathBuf], overrides_rules: bool, cx: 
             (waiting, held) = (std::mem::take(&mut later), 0);
         }
         let Some(pack) = waiting.pop_front().map(Ok).or_else(|| packs.next()).transpose()? else {
-            // What is still missing is in none of the bundles.
-            if stops.is_empty() {
-                break;
-            }
-            held = usize::MAX;
-            continue;
+            break;
         };
         if stops.front().is_some_and(|stop| !stop.cut.contains(pack.position)) {
             held += pack.ops.iter().map(|op| op.len()).sum::<usize>();
@@ -109,8 +146,6 @@ pub async fn run(client: &Client, files: &[PathBuf], overrides_rules: bool, cx: 
         sender.end_pack();
     }
     sender.flush().await?;
-    revoke_foreign_nodes(client, &own_nodes).await?;
-    let held = client.hold_what_an_import_splits(None, |ops| among(ops, files)).await?;
     if !sender.orphans.is_empty() {
         fail!(
             Invalid,
@@ -118,32 +153,19 @@ pub async fn run(client: &Client, files: &[PathBuf], overrides_rules: bool, cx: 
             "to have those too, restore the bundle into a new cluster"
         );
     }
-    let (sent, token) = (bar.position(), client.token().to_string());
-    drop(bar);
-    for Found { tag, .. } in &tags {
-        match client.at_named(&tag.name).await {
-            Err(cause) if matches!(cause.code, Code::NotFound | Code::Ambiguous) => {
-                output::hint(cause.message)
-            }
-            _ => {}
-        }
-    }
-    cx.print(&json!({"sent": sent, "held": held, "token": token}), |out| {
-        writeln!(out, "Sent {sent} operations.")?;
-        tell_of_held(&held, out)
-    })
+    Ok(bar.position())
 }
 
 /// Names the changes that history has brought, and that are held so that none is split.
 pub fn tell_of_held(held: &[OpId], out: &mut impl Write) -> Result<()> {
     for claim in held {
-        writeln!(
-            out,
-            "Change {} clashes with other work, and is held whole: see `ogv conflicts`.",
-            claim.short()
-        )?;
+        writeln!(out, "{}", is_held(claim))?;
     }
     Ok(())
+}
+
+fn is_held(claim: &OpId) -> String {
+    format!("Change {} clashes with other work, and is held whole: see `ogv conflicts`.", claim.short())
 }
 
 /// Those of `ops` that the bundles have.
@@ -172,15 +194,29 @@ async fn once_saved(client: &Client) -> Cut {
     own.iter().filter(|last| !is_adopted(last)).collect()
 }
 
+/// Whether an import has saved an operation here. An empty pack then comes before its own.
+async fn is_imported(client: &Client, op: OpId) -> Result<bool> {
+    let Position { stream, number } = client.operations(&[op]).await?[0].1.position;
+    if number <= 1 {
+        return Ok(false);
+    }
+    let reply = client.call(Call::Packs { stream, packs: number - 1..number }).await?.reply;
+    Ok(matches!(reply, Reply::Packs(packs) if packs.first().is_some_and(|it| it.ops.is_empty())))
+}
+
 /// Those that are in force.
 async fn node_keys(client: &Client) -> Result<BTreeSet<PublicKey>> {
     let nodes = client.all_called("cluster").await?.into_iter();
     Ok(nodes.filter(|it| it.grant.kind == Kind::Node && !it.revoked).map(|it| it.grant.key).collect())
 }
 
-/// A bundle may bring the grant of the nodes that it came from. `own` are those that were in force before it.
-async fn revoke_foreign_nodes(client: &Client, own: &BTreeSet<PublicKey>) -> Result<()> {
-    for &key in node_keys(client).await?.difference(own).filter(|_| !own.is_empty()) {
+/// A bundle may bring the grant of the nodes that it came from. `own` are those that were in force before this run.
+/// If they are several, an earlier run may have brought some. The nodes refuse to revoke their own.
+async fn revoke_foreign_nodes(client: &Client, own: &BTreeSet<PublicKey>, survey: &Survey) -> Result<()> {
+    let is_brought = |key: &PublicKey| {
+        !own.contains(key) || own.len() > 1 && survey.grants.iter().any(|(_, grant, _)| grant.key == *key)
+    };
+    for key in node_keys(client).await?.into_iter().filter(|key| !own.is_empty() && is_brought(key)) {
         match client.revoke(key).await {
             Err(refusal) if matches!(refusal.code, Code::Invalid | Code::Forbidden) => {}
             revoked => drop(revoked?),
@@ -197,6 +233,8 @@ struct Found {
 
 #[derive(Default)]
 struct Survey {
+    /// The bundles' packs, and the present ones.
+    cut: Cut,
     /// Those beyond the present cut, smallest first.
     tags: Vec<Found>,
     raises: VecDeque<(Level, Signed)>,
@@ -204,18 +242,22 @@ struct Survey {
     grants: Vec<(OpId, Grant, OpId)>,
     /// The keys that any pack revokes.
     revoked: HashSet<PublicKey>,
+    brought_rules: HashSet<OpId>,
 }
 
 fn survey(packs: impl Iterator<Item = ogv_core::Result<Pack>>, present: &Cut) -> Result<Survey> {
-    let Survey { mut tags, mut raises, mut grants, mut revoked } = Survey::default();
+    let Survey { mut tags, mut raises, mut grants, mut revoked, mut brought_rules, .. } = Survey::default();
+    let mut cut = present.clone();
     for pack in packs {
         let Pack { position, ops, .. } = pack?;
+        cut.add(position);
         for signed in ops.into_iter().map(Signed::decode) {
             let signed = signed?;
             match &signed.op.body {
                 Body::Revoke(key) => _ = revoked.insert(*key),
                 _ if present.contains(position) => {}
                 Body::Tag(tag) => tags.push(Found { tag: tag.clone(), signed, position }),
+                Body::Protect(_) => _ = brought_rules.insert(signed.id),
                 Body::Level(raise) => raises.push_back((raise.level, signed)),
                 Body::Grant(grant) | Body::LimitedGrant(grant, _) => {
                     grants.push((signed.id, grant.clone(), signed.op.author))
@@ -225,7 +267,7 @@ fn survey(packs: impl Iterator<Item = ogv_core::Result<Pack>>, present: &Cut) ->
         }
     }
     tags.sort_by_cached_key(|found| found.tag.cut.iter().map(|last| u128::from(last.number)).sum::<u128>());
-    Ok(Survey { tags, raises, grants, revoked })
+    Ok(Survey { cut, tags, raises, grants, revoked, brought_rules })
 }
 
 /// The grants that this cluster has stopped and the bundles have not, with their names. The key of the bundles' nodes
@@ -265,10 +307,11 @@ struct Stop<'a> {
     tags: Vec<&'a Signed>,
 }
 
-/// Each holds the one before, and its tags. A tag that would break that is left to its turn.
-fn stops(tags: &[Found]) -> VecDeque<Stop<'_>> {
+/// Each holds the one before, and its tags. A tag that would break that is left to its turn. So is one whose packs are
+/// not in `cut`: the bundle's cluster has imported it, so its turn is just after its operations.
+fn stops<'a>(tags: &'a [Found], cut: &Cut) -> VecDeque<Stop<'a>> {
     let mut stops = VecDeque::<Stop>::new();
-    for Found { tag, signed, position } in tags.iter().rev() {
+    for Found { tag, signed, position } in tags.iter().rev().filter(|it| cut.covers(&it.tag.cut)) {
         match stops.front_mut() {
             Some(next) if *next.cut == tag.cut => next.tags.push(signed),
             Some(next) if !(next.cut.covers(&tag.cut) && next.cut.contains(*position)) => {}

@@ -255,7 +255,7 @@ impl Stranded {
         Self { streams: held.beyond(cut).iter().map(rest).collect(), unreadable: Vec::new() }
     }
 
-    /// Each comes after those that it rests on.
+    /// Each comes after those that it rests on, and otherwise by its time, as in the log.
     async fn next(&mut self, client: &Client) -> Result<Option<Pack>> {
         for (&stream, (read, rest)) in
             self.streams.iter_mut().filter(|(_, (read, rest))| read.is_empty() && !rest.is_empty())
@@ -272,11 +272,9 @@ impl Stranded {
         let head = |stream: StreamId| self.streams.get(&stream)?.0.front();
         let is_given =
             |last: Position| head(last.stream).is_none_or(|next| last.number < next.position.number);
-        let ready = self
-            .streams
-            .keys()
-            .copied()
-            .find(|&it| head(it).is_some_and(|pack| pack.rests_on.iter().all(is_given)));
-        Ok(ready.and_then(|stream| self.streams.get_mut(&stream)?.0.pop_front()))
+        let ready =
+            self.streams.keys().filter_map(|&it| head(it)).filter(|it| it.rests_on.iter().all(is_given));
+        let earliest = ready.min_by_key(|pack| pack.time).map(|pack| pack.position.stream);
+        Ok(earliest.and_then(|stream| self.streams.get_mut(&stream)?.0.pop_front()))
     }
 }

@@ -44,6 +44,11 @@ impl Draft {
         Ok(())
     }
 
+    /// Has the lines that it inserts in a list go below all that stand above them, however old its stamp is.
+    pub fn keep_below(&mut self, file: FileId) {
+        self.changed.get_mut(&file).into_iter().for_each(|file| file.keep_below());
+    }
+
     /// Where it repeats what `first` inserts in a file, those are the same lines. So a decision cannot keep both.
     pub fn credit_repeat(&mut self, file: FileId, first: &Signed) {
         let is_it = |it: &Edit| matches!(it, Edit::Content { file: of, .. } if *of == file.0);
@@ -91,17 +96,25 @@ impl FileDraft {
         self.surroundings.ends_text || self.is_retyped && is_link
     }
 
-    fn enter_list(&mut self, may_end_line: bool) {
+    fn keep_below(&mut self) {
         let above =
             Vec::from_iter(std::mem::take(&mut self.surroundings.above).iter().map(|it| self.note(it)));
+        if let Some(Edit::Content { terms, .. }) = self.edits.iter_mut().rfind(|it| !it.hunks().is_empty()) {
+            let deepest = terms.after.clone();
+            terms.after.extend(above.into_iter().filter(|maker| !deepest.contains(maker)));
+        }
+    }
+
+    fn enter_list(&mut self, may_end_line: bool) {
+        let Some(index) = self.own_edit() else { return };
+        let deepest = self.edits[index].terms().after.clone();
+        self.keep_below();
         let Surroundings { only_inserts, ends_last_line, newline, .. } = self.surroundings;
-        let Some(edit) = self.own_edit().map(|index| &mut self.edits[index]) else { return };
+        let edit = &mut self.edits[index];
         // The parts of a larger edit build on each other.
         let fits = Size::of(edit, &|_| Default::default()).fits(self.receipts.len() + 1);
         let is_entry = only_inserts && fits && !edit.is_entry() && (may_end_line || !ends_last_line);
         let Edit::Content { file, hunks, keeps, terms, .. } = edit else { return };
-        let deepest = terms.after.clone();
-        terms.after.extend(above.into_iter().filter(|maker| !deepest.contains(maker)));
         if let Some((Piece::Text(text), newline)) =
             hunks.last_mut().and_then(|it| it.lines.last_mut()).zip(newline)
             && !text.ends_with(b"\n")

@@ -166,6 +166,14 @@ impl Git {
         Ok(branches.flatten().filter_map(|branch| Some(branch.try_id()?.detach())).collect())
     }
 
+    /// Of all tags, wherever they lead.
+    pub(crate) fn tag_names(&self) -> Result<std::collections::BTreeSet<String>> {
+        let failed = || "cannot list Git's tags; run `git fsck`".to_owned();
+        let all = self.repo.references().explain(failed)?;
+        let readable = all.tags().explain(failed)?.flatten().map(|tag| tag.name().shorten().to_string());
+        Ok(readable.chain(self.tags()?.into_iter().map(|(name, _)| name)).collect())
+    }
+
     /// Each tag that leads to a commit, and each that is broken.
     pub(crate) fn tags(&self) -> Result<Vec<(String, Result<ObjectId>)>> {
         let (failed, broken) =

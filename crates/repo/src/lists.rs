@@ -73,7 +73,7 @@ impl Snapshot {
         Ok(&before - &unlisted(plan))
     }
 
-    async fn read_rules(&self) -> Result<(Rules, Vec<Left>)> {
+    pub async fn read_rules(&self) -> Result<(Rules, Vec<Left>)> {
         let start = Wanted { lines: Some(0..RULES_BYTES as u32 + 1), ..Wanted::default() };
         match self.read(Target::Path(RULES_PATH.into()), start).await {
             Ok(view) => Ok(Rules::parse(&view.lines.text)),

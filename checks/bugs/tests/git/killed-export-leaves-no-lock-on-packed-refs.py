@@ -1,21 +1,21 @@
 """An export to a repository with packed references is killed as it flushes its branch.
-Wrong: `packed-refs.lock` stays, and stops every later export. Right: the next one clears it, but not one that is newer."""
+Wrong: `packed-refs.lock` stays, and stops every later export. Right: the next one goes on, and leaves no lock but someone else's."""
 
 from clusterlab import *
 
 ada = Cluster(*ONE).as_default().client("ada")
-export, packed = ("git", "export", "m.git"), ROOT / "m.git/packed-refs.lock"
-killer = "strace", "-f", "-P", ROOT / "m.git/refs/heads/ogv.lock", "-e", "inject=fsync:signal=KILL"
+export, packed, lock = ("git", "export", "m.git"), ROOT / "m.git/packed-refs.lock", ROOT / "m.git/refs/heads/ogv.lock"
+killer = "strace", "-f", "-P", lock, "-e", "inject=fsync:signal=KILL"
 
 
 def kill_an_export(path):
     git("m.git", "pack-refs", "--all"), ada.land(ogv.create(path, "line\n"), message="Add")
     execute(*export, prefix=killer)
-    packed.exists() or unset("the export left no lock")
+    lock.exists() or unset("the export left no lock")
 
 
 cli(*export), kill_an_export("a")
 status, said = run(*export)
-status == 0 or verdict(False, said)
-kill_an_export("b"), os.utime(packed, (time.time() + 1,) * 2)
-verdict(run(*export)[0] != 0 and packed.exists(), "a newer lock must stay")
+(status == 0 and not packed.exists() and not lock.exists()) or verdict(False, said)
+kill_an_export("b"), packed.touch(), run(*export)
+verdict(packed.exists(), "someone else's lock must stay")

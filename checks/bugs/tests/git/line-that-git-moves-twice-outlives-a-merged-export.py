@@ -1,29 +1,36 @@
-# Known issue: A line of a list that Git moves twice is lost once Git merges an export. [lost work]
-"""Git moves `b` of a list to the top, and then to the end. Ada adds an entry, which is exported. An import holds the second move.
-Git merges the export, and takes its order. Git is imported again.
-Wrong: `b` is gone, with no conflict, though every version has it. Right: it is there once. `CONTROL=1` leaves the import between out."""
+"""Git moves a line of a list twice. Ada adds an entry, which is exported. An import brings the moves, or holds one. Git merges the
+export, takes its order, and is imported again. There is a list for each line, each two places of it, and each place of the entry.
+Wrong: a line is gone or doubled, though every version has it once. Right: each is there once. `CONTROL=1` moves nothing."""
+
+from itertools import product
 
 from single import *
 
 serve()
 G = ROOT / "g"
 git(ROOT, "init", "-q", "-b", "main", G)
+lists = {"".join(map(str, it)) + ".txt": it for it in product(range(4), range(4), range(4), range(5))}
 
 
 def commit(files):
-    write(G, files), git(G, "add", "-A"), git(G, "commit", "-qm", "Commit")
+    write(G, files), git(G, "add", "-A"), git(G, "commit", "--allow-empty", "-qm", "Commit")
 
 
-commit({".ogvrules": "NEWS=all\n", "NEWS": "a\nb\nc\nd\n"}), cli("git", "import", G)
-commit({"NEWS": "b\na\nc\nd\n"})
+def moved(line, to):
+    lines = ["a\n", "b\n", "c\n", "d\n"]
+    CONTROL or lines.insert(to, lines.pop(line))
+    return "".join(lines)
+
+
+commit({".ogvrules": "*.txt=all\n"} | dict.fromkeys(lists, moved(0, 0))), cli("git", "import", G)
+commit({path: moved(it[0], it[1]) for path, it in lists.items()})
 ada = ogv.connect(key=key("ada"))
-ada.land(ada.read("NEWS").splice(2, 2, "ada\n"), message="Entry")
+ada.land(*(ada.read(path).splice(it[3], it[3], "ada\n") for path, it in lists.items()), message="Entry")
+exported = {path: ada.read(path).text for path in lists}
 cli("git", "export", G)
-commit({"NEWS": "a\nc\nd\nb\n"})
-CONTROL or cli("git", "import", G)
-ada.latest()
-print("between:", ada.read("NEWS").text.split(), f"{len(ada.conflicts())} conflicts")
-git(G, "merge", "-s", "ours", "--no-commit", "ogv"), commit({"NEWS": "a\nb\nada\nc\nd\n"})
+commit({path: moved(it[0], it[2]) for path, it in lists.items()}), cli("git", "import", G)
+git(G, "merge", "-s", "ours", "--no-ff", "--no-commit", "ogv"), commit(exported)
 cli("git", "import", G), ada.latest()
-lines = ada.read("NEWS").text.split()
-verdict(sorted(lines) == ["a", "ada", "b", "c", "d"], lines, f"{len(ada.conflicts())} conflicts")
+now = {path: ada.read(path).text.split() for path in lists}
+wrong = {path: lines for path, lines in now.items() if sorted(lines) != ["a", "ada", "b", "c", "d"]}
+verdict(not wrong, len(wrong), wrong)

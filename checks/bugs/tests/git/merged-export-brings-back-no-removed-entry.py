@@ -1,4 +1,3 @@
-# Known issue: An imported line that people removed from a list comes back when Git merges an older export. [wrong answer]
 """Ada removes a list's first line, which is exported. Git adds `gil` above that line, which is imported, and merges the export.
 Ada removes `gil`. Git is imported again.
 Wrong: `gil` is back, with no conflict. Right: it stays out. `CONTROL=1` leaves the merge out."""

@@ -1,6 +1,5 @@
 """Two mirrors start at once into one branch of one Git repository. There are five tries.
 Wrong: one exits in its first round, as it "cannot write" there. Right: both end that round. `CONTROL=1` starts them in turn."""
-# Known issue: Of two Git mirrors that start at once into the same branch, one can exit with `cannot write to`. The other goes on. Start them in turn. [broken promise, race]
 
 from clusterlab import *
 

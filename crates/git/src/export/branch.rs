@@ -1,7 +1,7 @@
 //! Opens and moves the branch that an export goes to, without harm to anyone who uses its repository.
 
 use std::fs::File;
-use std::io::{Read, Seek, Write};
+use std::io::{Read, Write};
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,10 +10,11 @@ use gix::actor::SignatureRef;
 use gix::bstr::{BStr, ByteSlice};
 use gix::lock::acquire::Fail;
 use gix::refs::FullName;
-use gix::refs::transaction::{PreviousValue, RefEdit};
+use gix::refs::store::WriteReflog;
 use ogv_core::{Result, fail};
 
 use super::objects::flush;
+use super::sharing::Sharing;
 use crate::source::{Explain, Git};
 
 /// How long to wait for a lock of Git's.
@@ -60,7 +61,8 @@ impl Branch {
         self.set(&self.name, self.tip, commit, who)
     }
 
-    /// Sets any reference of its repository. `gix` syncs nothing, and a loss of power must not leave one empty.
+    /// Sets any reference of its repository. A transaction of `gix` syncs nothing, so a loss of power could leave one empty.
+    /// It also locks `packed-refs`, which Git's own update does not, and nobody could tell whose that lock is after a kill.
     pub fn set(
         &self,
         name: &FullName,
@@ -72,29 +74,52 @@ impl Branch {
         let unsaved = || format!("cannot write to {}", repo.path().display());
         let unmoved =
             || format!("the {kind} {:?} is locked, or has moved meanwhile; export again", name.shorten());
-        let expected =
-            old.map_or(PreviousValue::MustNotExist, |old| PreviousValue::MustExistAndMatch(old.into()));
-        let edit = RefEdit::update(name.clone(), new, expected, "ogv git export");
+        let (path, sharing) = (repo.common_dir().join(name.to_string()), Sharing::of(repo));
         let turn = self.take_turn(name, new).explain(unsaved)?;
-        let lock = repo.common_dir().join(format!("{name}.lock"));
-        let moved = repo.refs.transaction().prepare([edit], PATIENCE, PATIENCE).explain(unmoved).and_then(
-            |prepared| {
-                flush(&lock).explain(unsaved)?;
-                prepared.commit(who).explain(unmoved)
-            },
-        );
+        let replace = || {
+            sharing.directory(path.parent().expect("it is in refs")).explain(unsaved)?;
+            let mut lock = gix::lock::File::acquire_to_update_resource(&path, PATIENCE, None, sharing.0)
+                .explain(unmoved)?;
+            let found = repo.try_find_reference(name.as_ref()).explain(unmoved)?;
+            match found.map(|it| it.try_id().map(gix::Id::detach)) {
+                Some(Some(now)) if now == new => return Ok(()),
+                now if now != old.map(Some) => fail!(Io, "{}", unmoved()),
+                _ => {}
+            }
+            writeln!(lock, "{new}").explain(unsaved)?;
+            sharing.apply(lock.lock_path()).and_then(|()| flush(lock.lock_path())).explain(unsaved)?;
+            self.log(name, [old.unwrap_or(new.kind().null()), new], who).explain(unsaved)?;
+            lock.commit().map(drop).map_err(|it| it.error).explain(unsaved)
+        };
+        let moved = replace();
         turn.set_len(0).explain(unsaved)?;
         moved?;
-        let mut directories = lock.ancestors().skip(1).take_while(|above| *above != repo.common_dir());
+        let mut directories = path.ancestors().skip(1).take_while(|above| *above != repo.common_dir());
         directories.try_for_each(flush).explain(unsaved)
+    }
+
+    /// Adds to the branch's reflog, if Git would.
+    fn log(&self, name: &FullName, [old, new]: [ObjectId; 2], who: SignatureRef<'_>) -> std::io::Result<()> {
+        let repo = &self.git.repo;
+        let path = repo.common_dir().join(format!("logs/{name}"));
+        let is_kept = match repo.refs.write_reflog {
+            WriteReflog::Always => true,
+            WriteReflog::Normal => *name == self.name,
+            WriteReflog::Disable => false,
+        };
+        if is_kept || path.try_exists()? {
+            let mut line = format!("{old} {new} ").into_bytes();
+            who.write_to(&mut line).and_then(|()| writeln!(line, "\togv git export"))?;
+            Sharing::of(repo).open(&path)?.write_all(&line)?;
+        }
+        Ok(())
     }
 
     /// Git's lock on a branch is a file, which stays if its process is killed. So this removes the one of an export
     /// that never ended its turn, unless it holds what no export would have put there.
     fn take_turn(&self, name: &FullName, commit: ObjectId) -> std::io::Result<File> {
         let directory = self.git.repo.common_dir();
-        let mut turn =
-            File::options().read(true).write(true).create(true).truncate(false).open(directory.join(TURN))?;
+        let mut turn = Sharing::of(&self.git.repo).open(&directory.join(TURN))?;
         let mut unfinished = String::new();
         turn.lock().and_then(|()| turn.read_to_string(&mut unfinished))?;
         if let Some((commit, Ok(name))) =
@@ -102,16 +127,10 @@ impl Branch {
         {
             let lock = directory.join(format!("{name}.lock"));
             if std::fs::read(&lock).is_ok_and(|held| commit.as_bytes().starts_with(held.trim())) {
-                // `gix` takes this lock before the other, and keeps it for as long. A newer one is someone else's.
-                let packed = directory.join("packed-refs.lock");
-                let made = |file: &Path| file.metadata().and_then(|it| it.modified()).ok();
-                if made(&packed).is_some_and(|time| Some(time) <= made(&lock)) {
-                    std::fs::remove_file(packed)?;
-                }
                 std::fs::remove_file(lock)?;
             }
         }
-        turn.rewind().and_then(|()| turn.set_len(0))?;
+        turn.set_len(0)?;
         write!(turn, "{commit} {name}").and_then(|()| turn.sync_data()).map(|()| turn)
     }
 }

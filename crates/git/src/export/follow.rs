@@ -11,12 +11,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Authors, CheckedOut, Client};
 use ogv_core::api::{Changed, Content, OpKind, Summary, Target};
 use ogv_core::{Code, FileId, Result, Token, Wanted};
-use ogv_edit::diff_lines;
+use ogv_edit::{UNDO_KIND, diff_lines};
 
 use super::branch::Branch;
 use super::parents::Imports;
-use super::steps::{Backlog, Kind, Step, backlog};
-use super::trailers::{OP, OWN_EMAIL, trailers};
+use super::steps::{Backlog, Kind, Step, backlog, is_imported};
+use super::trailers::{OP, OWN_EMAIL, exported_cut, trailers};
 use super::trees::{arrivals, changes_attributes};
 use super::{Export, Exported, Writer, signature};
 use crate::record;
@@ -63,9 +63,32 @@ impl<'a> Mirror<'a> {
 
     /// Adds commits for all that the client's cut has beyond the branch. A new branch gets the whole history.
     pub async fn catch_up(&mut self, client: &Client) -> Result<Exported> {
-        let exact = &client.snapshot().await?;
-        let branch = Branch::open(self.to.repository, self.to.branch)?;
-        let mut writer = Writer::begin(exact, &branch, self.to.message).await?;
+        let (exact, to) = (&client.snapshot().await?, self.to);
+        let open = || Branch::open(to.repository, to.branch);
+        loop {
+            let branch = open()?;
+            match self.add_to(&branch, exact).await {
+                // Another export has moved the branch first.
+                Err(_) if open()?.tip != branch.tip => self.imports = None,
+                done => return done,
+            }
+        }
+    }
+
+    async fn add_to(&mut self, branch: &Branch, exact: &Client) -> Result<Exported> {
+        // A mirror never takes the branch back, as it would if another one were ahead of it.
+        let mut token = exact.token();
+        if let Some(tip) = branch.tip
+            && let Some(reached) = exported_cut(&branch.git, exact.signer().repository, tip)?
+            && reached.cluster == token.cluster
+            && !exact.cut().await?.0.covers(&reached.packs)
+            && let now = exact.live().snapshot().await?
+            && now.cut().await?.0.covers(&reached.packs)
+        {
+            token = now.token();
+        }
+        let exact = &exact.at(token);
+        let mut writer = Writer::begin(exact, branch, self.to.message).await?;
         let empty = Token { cluster: exact.token().cluster, ..Token::default() };
         writer.cut = writer.cut.take().or(branch.tip.is_none().then_some(empty));
         let mut imports = self.imports.take().filter(|known| known.held.is_none());
@@ -93,11 +116,7 @@ impl<'a> Mirror<'a> {
                 _ => {}
             }
             let rest = steps.iter().rev().take_while(|step| writer.cut.as_ref() != Some(&step.cut));
-            credits = co_authors(
-                &authors,
-                rest.filter(|step| step.kind != Kind::Import).flat_map(|step| &step.ops),
-                "",
-            );
+            credits = co_authors(&authors, rest.flat_map(Step::credited), "");
         }
         if writer.cut != Some(exact.token())
             || writer.tip.is_none()
@@ -124,7 +143,7 @@ impl Writer<'_> {
         let starts = [&since].into_iter().chain(steps.iter().map(|step| &step.cut));
         let fetch = async |(step, start): (&Step, &Token)| {
             let exact = client.at(step.cut.clone());
-            if step.kind != Kind::Changes {
+            if step.kind == Kind::Rush || step.kind == Kind::Import && step.credited().next().is_none() {
                 return Ok((Vec::new(), None));
             }
             let changed = remote::changed(&exact, start).await?;
@@ -137,18 +156,35 @@ impl Writer<'_> {
         for step in steps {
             let (changed, files) = fetched.try_next().await?.expect("each step is fetched");
             let exact = &client.at(step.cut.clone());
+            if step.kind == Kind::Import && files.is_some() && self.tip.is_some() {
+                // What people did beside the import gets its own commits first.
+                let mut beside = groups(&step.ops, changed.clone(), true);
+                beside.retain(|group| !group.ops.iter().any(|op| is_imported(op)));
+                self.commit_step(exact, authors, imports, (beside, false), files.clone()).await?;
+            }
             // A rush may have the oldest operations, of which only some were kept.
             if step.kind == Kind::Import
                 || step.kind == Kind::Rush && step.ops.iter().any(|op| op.vouched.is_some())
+                || imports.last.is_some() && step.ops.iter().any(may_hold_or_release)
             {
                 *imports = Imports::find(exact, self.git()).await?;
+                // It stops here, if the branch has a commit that is held now.
+                if imports.held.is_some() {
+                    imports.parents(self.branch, exact.signer().repository, self.tip)?;
+                }
             }
             if step.kind != Kind::Changes || step.ops.is_empty() && !changed.is_empty() {
-                let credits = co_authors(authors, step.ops.iter().filter(|_| step.kind == Kind::Rush), "");
+                let credits = co_authors(authors, step.credited(), "");
                 self.commit_whole(exact, imports, &credits, |_, _| ()).await?;
             } else if !changed.is_empty() {
-                self.commit_step(exact, authors, imports, groups(&step.ops, changed, files.is_some()), files)
-                    .await?;
+                self.commit_step(
+                    exact,
+                    authors,
+                    imports,
+                    (groups(&step.ops, changed, files.is_some()), true),
+                    files,
+                )
+                .await?;
             }
             self.cut = Some(step.cut.clone());
         }
@@ -160,11 +196,15 @@ impl Writer<'_> {
         exact: &Client,
         authors: &Authors,
         imports: &Imports,
-        groups: Vec<Group<'_>>,
+        (groups, are_all): (Vec<Group<'_>>, bool),
         files: Option<Vec<CheckedOut>>,
     ) -> Result<()> {
         let (mut tree, mut made) = (self.git().tree(self.tip)?, Vec::new());
+        let mut shares = Vec::new();
         for group in groups {
+            shares.extend(self.by_writer(exact, authors, group, files.is_some()).await?);
+        }
+        for (author, group) in shares {
             let next = match &files {
                 Some(files) => {
                     let own = BTreeSet::from_iter(group.changed.iter().map(|it| it.file));
@@ -178,7 +218,7 @@ impl Writer<'_> {
                 }
             };
             if next != tree {
-                made.push((self.describe(exact, authors, &group).await?, next));
+                made.push((self.describe(authors, &author, &group), next));
             }
             tree = next;
         }
@@ -191,38 +231,64 @@ impl Writer<'_> {
                 }
                 _ => Vec::from_iter(self.tip),
             };
-            self.commit(&author, &(message + &trailers(exact, tree, number == last)), tree, parents)?;
+            self.commit(
+                &author,
+                &(message + &trailers(exact, tree, are_all && number == last, &self.trees.stale)),
+                tree,
+                parents,
+            )?;
         }
         Ok(())
     }
 
     /// The author, and the message up to its last trailers.
-    async fn describe(
+    fn describe(
         &self,
-        exact: &Client,
         authors: &Authors,
+        author: &str,
         group: &Group<'_>,
-    ) -> Result<(gix::actor::Signature, String)> {
+    ) -> (gix::actor::Signature, String) {
         let last = *group.ops.last().expect("a group has an operation");
-        let writer = if last.kind == OpKind::Decision { self.main_writer(exact, group).await? } else { None };
-        let author = writer.unwrap_or_else(|| name(authors, last));
         let mut messages =
             Vec::from_iter(group.ops.iter().rev().map(|op| op.message.trim()).filter(|it| !it.is_empty()));
         messages.dedup();
         let mut message =
             if messages.is_empty() { self.message.trim_end().into() } else { messages.join("\n\n") } + "\n\n";
-        message += &co_authors(authors, group.ops.iter().copied(), &author);
+        message += &co_authors(authors, group.ops.iter().copied(), author);
         message.extend(
             authors.get(last.author).sponsor.iter().map(|sponsor| format!("Ogv-Sponsor: {sponsor}\n")),
         );
         message.extend(group.ops.iter().map(|op| format!("{OP}{}\n", op.id)));
-        Ok((signature(&author, record::email_of(last), record::date_of(last)), message))
+        (signature(author, record::email_of(last), record::date_of(last)), message)
     }
 
-    /// Who wrote most of the lines that a decision brings in. Git's blame will give all of them to one author.
-    async fn main_writer(&self, exact: &Client, group: &Group<'_>) -> Result<Option<String>> {
+    /// Git's blame gives all the lines of a commit to its author. A decision or a merge brings in those of others, so each
+    /// of its files goes to whoever wrote most of what is new in it.
+    async fn by_writer<'s>(
+        &self,
+        exact: &Client,
+        authors: &Authors,
+        group: Group<'s>,
+        may_split: bool,
+    ) -> Result<BTreeMap<String, Group<'s>>> {
+        let last = *group.ops.last().expect("a group has an operation");
+        if last.kind != OpKind::Decision {
+            return Ok([(name(authors, last), group)].into());
+        }
+        let together = if may_split && traders(&group.changed).is_empty() { 1 } else { usize::MAX };
+        let mut shares = BTreeMap::<String, Group>::new();
+        for changed in group.changed.chunks(together) {
+            let writer = self.main_writer(exact, changed).await?.unwrap_or_else(|| name(authors, last));
+            let share =
+                shares.entry(writer).or_insert_with(|| Group { ops: group.ops.clone(), changed: Vec::new() });
+            share.changed.extend_from_slice(changed);
+        }
+        Ok(shares)
+    }
+
+    async fn main_writer(&self, exact: &Client, changed: &[Changed]) -> Result<Option<String>> {
         let mut lines = BTreeMap::<_, usize>::new();
-        for changed in group.changed.iter().filter(|it| it.after.is_some()) {
+        for changed in changed.iter().filter(|it| it.after.is_some()) {
             let view = exact.read(Target::File(changed.file), Wanted::default()).await?;
             let old = match self.cut.clone().filter(|_| changed.before.is_some()) {
                 Some(before) => exact.at(before).contents(&[changed.file]).await?.pop(),
@@ -239,6 +305,10 @@ impl Writer<'_> {
             other => other.and_then(|((_, vouched), _)| vouched),
         })
     }
+}
+
+fn may_hold_or_release(op: &Summary) -> bool {
+    op.kind == OpKind::Decision || op.labels.get(UNDO_KIND.0).is_some_and(|kind| kind == UNDO_KIND.1)
 }
 
 fn name(authors: &Authors, op: &Summary) -> String {

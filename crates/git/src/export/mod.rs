@@ -7,6 +7,7 @@ mod fsck;
 mod objects;
 mod pack;
 mod parents;
+mod sharing;
 mod steps;
 mod tags;
 pub(crate) mod trailers;
@@ -27,7 +28,7 @@ use self::branch::Branch;
 pub use self::follow::Mirror;
 use self::parents::Imports;
 pub use self::tags::{Tagging, Tags};
-use self::trailers::{LAST_OP, OWN_EMAIL, exported_cut, trailers};
+use self::trailers::{LAST_OP, OWN_EMAIL, exported_cut, stale_in, trailers};
 use self::trees::Trees;
 use crate::source::Git;
 
@@ -60,6 +61,9 @@ pub async fn export(client: &Client, to: &Export<'_>, progress: impl FnMut(u64, 
     let branch = Branch::open(to.repository, to.branch)?;
     let imports = Imports::find(client, &branch.git).await?;
     let mut writer = Writer::begin(client, &branch, to.message).await?;
+    if writer.cut.is_none() {
+        imports.refuse_if_behind(client, &branch).await?;
+    }
     writer.commit_whole(client, &imports, "", progress).await?;
     // Unlike a mirror, which everyone depends on, this has someone at hand to put the file right.
     match writer.trees.rejected.pop_first() {
@@ -94,15 +98,9 @@ impl<'a> Writer<'a> {
         {
             cut = None;
         }
-        Ok(Self {
-            branch,
-            message,
-            exporter,
-            tip: branch.tip,
-            cut,
-            trees: Trees::new(&branch.git, branch.tip)?,
-            commits: 0,
-        })
+        let mut trees = Trees::new(&branch.git, branch.tip)?;
+        trees.stale = stale_in(&branch.git, client.signer().repository, branch.tip)?;
+        Ok(Self { branch, message, exporter, tip: branch.tip, cut, trees, commits: 0 })
     }
 
     fn git(&self) -> &'a Git {
@@ -146,8 +144,11 @@ impl<'a> Writer<'a> {
     ) -> Result<()> {
         let last = client.log(Filter::default()).try_next().await?;
         let last = String::from_iter(last.map(|op| format!("{LAST_OP}{}\n", op.id)));
-        let message =
-            format!("{}\n\n{credits}{last}{}", self.message.trim_end(), trailers(client, tree, true));
+        let message = format!(
+            "{}\n\n{credits}{last}{}",
+            self.message.trim_end(),
+            trailers(client, tree, true, &self.trees.stale)
+        );
         self.commit(&self.exporter.clone(), &message, tree, parents)
     }
 

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 
-use super::pack::{self, Pack, scratch_in};
+use super::pack::{self, Pack};
+use super::sharing::Sharing;
 use super::upkeep;
 use crate::source::{self, Explain};
 
@@ -25,6 +26,7 @@ pub struct Objects {
     packs: PathBuf,
     lfs: PathBuf,
     hash: gix::hash::Kind,
+    sharing: Sharing,
     /// The directory of packs. Exports that are writing share a lock on it.
     lock: File,
     written: Mutex<Written>,
@@ -49,11 +51,12 @@ impl Objects {
     pub fn of(repo: &gix::Repository) -> Result<Self> {
         let directory = PathBuf::from(repo.objects.store_ref().path());
         let (packs, lfs) = (directory.join("pack"), repo.common_dir().join("lfs/objects"));
-        let lock = fs::create_dir_all(&packs).and_then(|()| File::open(&packs));
+        let sharing = Sharing::of(repo);
+        let lock = sharing.directory(&packs).and_then(|()| File::open(&packs));
         let lock = lock.explain(|| format!("cannot write to {}", packs.display()))?;
         // On a disk that cannot lock a directory, nobody tidies it either.
         lock.lock_shared().ok();
-        Ok(Self { directory, packs, lfs, hash: repo.object_hash(), lock, written: Mutex::default() })
+        Ok(Self { directory, packs, lfs, hash: repo.object_hash(), sharing, lock, written: Mutex::default() })
     }
 
     fn failed(&self) -> impl FnOnce() -> String {
@@ -77,7 +80,7 @@ impl Objects {
     fn add(&self, id: ObjectId, entry: impl BufRead) -> io::Result<()> {
         match &mut self.written.lock().open {
             Some(pack) => pack.add(id, entry),
-            none => none.insert(Pack::begin(&self.packs)?).add(id, entry),
+            none => none.insert(Pack::begin(&self.packs, self.sharing)?).add(id, entry),
         }
     }
 
@@ -158,8 +161,8 @@ impl Objects {
     /// Puts content where Git LFS keeps it, and gives the pointer that stands for it in a tree.
     pub fn write_to_lfs(&self, mut content: impl Read) -> Result<String> {
         let mut write = || {
-            fs::create_dir_all(&self.lfs)?;
-            let (mut file, mut hasher, mut size) = (scratch_in(&self.lfs)?, Sha256::new(), 0);
+            self.sharing.directory(&self.lfs)?;
+            let (mut file, mut hasher, mut size) = (self.sharing.scratch_in(&self.lfs)?, Sha256::new(), 0);
             let mut buffer = vec![0; 1 << 16];
             while let length @ 1.. = content.read(&mut buffer)? {
                 io::Write::write_all(&mut file, &buffer[..length])?;
@@ -168,7 +171,7 @@ impl Objects {
             }
             let hex = hex::encode(hasher.finalize());
             let directory = self.lfs.join(&hex[..2]).join(&hex[2..4]);
-            fs::create_dir_all(&directory)?;
+            self.sharing.directory(&directory)?;
             file.persist(directory.join(&hex))?;
             self.written.lock().lfs_files.push(directory.join(&hex));
             io::Result::Ok(crate::lfs::pointer(&hex, size))
@@ -187,7 +190,7 @@ impl Objects {
         // The rest may fail beside `git gc`, and the next export makes up for it.
         keeps.iter().for_each(|keep| _ = fs::remove_file(keep));
         if self.lock.unlock().is_ok() && self.lock.try_lock().is_ok() {
-            upkeep::tidy(&self.packs, self.hash).ok();
+            upkeep::tidy(&self.packs, self.hash, self.sharing).ok();
         }
         referred
     }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Seek, Write};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use gix::ObjectId;
@@ -15,14 +15,16 @@ use gix::odb::pack::data::{Version, header};
 use gix::zlib::{Compression, stream::deflate};
 use tempfile::NamedTempFile;
 
-/// How the names of our packs begin, and of our unfinished files. `git gc` removes those too, once they are old.
-pub const FINISHED: &str = "ogv-";
-pub const UNFINISHED: &str = "tmp_ogv_";
+use super::sharing::Sharing;
+
+/// From the directory of packs. It has an empty file for each pack that an export wrote, as their names do not tell.
+pub const OWN: &str = "../info/ogv-packs";
 /// An index has the offsets from this on in a table of their own.
 const FAR: u64 = 1 << 31;
 
 pub struct Pack {
     file: BufWriter<NamedTempFile>,
+    sharing: Sharing,
     bytes: u64,
     /// The offset and the checksum of each object.
     entries: BTreeMap<ObjectId, (u64, u32)>,
@@ -45,20 +47,14 @@ pub fn encode(kind: Kind, size: u64, mut content: impl Read, mut out: impl Write
     io::copy(&mut content, &mut out).and_then(|_| out.flush())
 }
 
-/// As readable as the user's other files.
-pub fn scratch_in(directory: &Path) -> io::Result<NamedTempFile> {
-    tempfile::Builder::new()
-        .prefix(UNFINISHED)
-        .permissions(PermissionsExt::from_mode(0o666))
-        .tempfile_in(directory)
-}
-
 impl Pack {
-    pub fn begin(directory: &Path) -> io::Result<Self> {
-        let (mut file, start) =
-            (BufWriter::with_capacity(1 << 20, scratch_in(directory)?), header::encode(Version::V2, 0));
+    pub fn begin(directory: &Path, sharing: Sharing) -> io::Result<Self> {
+        let (mut file, start) = (
+            BufWriter::with_capacity(1 << 20, sharing.scratch_in(directory)?),
+            header::encode(Version::V2, 0),
+        );
         file.write_all(&start)?;
-        Ok(Self { file, bytes: start.len() as u64, entries: BTreeMap::new() })
+        Ok(Self { file, sharing, bytes: start.len() as u64, entries: BTreeMap::new() })
     }
 
     /// `entry` is what [`encode`] wrote.
@@ -84,11 +80,12 @@ impl Pack {
         let mut pack = self.file.into_inner()?;
         pack.as_file().write_all_at(&header::encode(Version::V2, self.entries.len() as u32), 0)?;
         let id = end_with_hash(pack.as_file_mut(), hash)?;
-        let mut index = scratch_in(directory)?;
+        let mut index = self.sharing.scratch_in(directory)?;
         index.write_all(&index_of(&self.entries, id))?;
         end_with_hash(index.as_file_mut(), hash)?;
-        let keep = directory.join(format!("{FINISHED}{id}.keep"));
-        File::create(&keep)?;
+        let keep = directory.join(format!("pack-{id}.keep"));
+        self.sharing.open(&directory.join(OWN).join(format!("pack-{id}")))?;
+        self.sharing.open(&keep)?;
         pack.persist(keep.with_extension("pack"))?;
         index.persist(keep.with_extension("idx"))?;
         File::open(directory)?.sync_all().map(|()| keep)

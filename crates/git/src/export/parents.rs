@@ -10,7 +10,7 @@ use ogv_client::{Client, Listing};
 use ogv_core::{OpId, RepoPath, Result, fail};
 
 use super::branch::Branch;
-use super::trailers::exported_cut;
+use super::trailers::{cut_of_export, exported_cut};
 use crate::source::Git;
 use crate::{held, record};
 
@@ -18,7 +18,7 @@ use crate::{held, record};
 #[derive(Default)]
 pub struct Imports {
     /// The last of them.
-    last: Option<ObjectId>,
+    pub last: Option<ObjectId>,
     /// The last that the tree holds whole, with all before it.
     pub base: Option<ObjectId>,
     /// The first with a held edit, and that edit's file.
@@ -37,6 +37,22 @@ impl Imports {
         };
         let base = record::last_before(exact, number).await?.map(|record| record.commit);
         Ok(Self { last, base: base.filter(|&id| git.has(id)), held: Some((commit, path)), followed_by: None })
+    }
+
+    /// On top of a later import, the export of an older cut would take that import's changes back.
+    pub async fn refuse_if_behind(&self, exact: &Client, branch: &Branch) -> Result<()> {
+        let (git, Some(tip)) = (&branch.git, branch.tip) else { return Ok(()) };
+        if let Some(newest) =
+            record::last_before(&exact.live(), u64::MAX).await?.filter(|it| git.has(it.commit))
+            && let Some(shared) = git.merge_base(tip, newest.commit)?
+            && !self.last.map_or(Ok(false), |last| git.is_ancestor(shared, last))?
+        {
+            fail!(
+                Invalid, "the branch {:?} has the commit {shared}, which was imported after this cut", branch.name();
+                "export to another `--branch`, or this export would undo that commit in Git"
+            );
+        }
+        Ok(())
     }
 
     /// For a commit that is to follow `tip`.
@@ -60,7 +76,8 @@ impl Imports {
         if descends(self.base, Some(tip))? {
             return Ok(Vec::from_iter(self.base));
         }
-        if exported_cut(git, repository, tip)?.is_none() && !descends(self.last, Some(tip))? {
+        let is_own = cut_of_export(&git.commit(tip)?, repository, || Ok(false))?.is_some();
+        if !is_own && exported_cut(git, repository, tip)?.is_none() && !descends(self.last, Some(tip))? {
             fail!(
                 Invalid, "the branch {:?} ends in {tip}, which ogv neither exported nor imported", branch.name();
                 "bring it in with `ogv git import`, or export to another `--branch`"

@@ -33,6 +33,17 @@ pub struct Step {
     pub kind: Kind,
 }
 
+impl Step {
+    /// Its operations, but for those that Git's own commits stand for.
+    pub fn credited(&self) -> impl Iterator<Item = &Summary> {
+        self.ops.iter().filter(|op| self.kind != Kind::Import || !is_imported(op))
+    }
+}
+
+pub fn is_imported(op: &Summary) -> bool {
+    op.vouched.is_some() || Record::of(op.clone()).is_some()
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
     /// Each gets a commit, as far as they can be told apart.
@@ -173,7 +184,8 @@ async fn put_claims_at_their_steps(exact: &Client, ops: &mut Vec<Summary>) -> Re
             let Some(body) = op.claim() else { continue };
             let files = if body.lists.is_empty() { op.files(id) } else { exact.extent_of(id).await?.1 };
             let decides = body.first.is_none() && op.edits().iter().any(|edit| !edit.settles().is_empty());
-            step.kind = if decides { OpKind::Decision } else { OpKind::Publish };
+            // Like a decision, a merge brings in what others wrote.
+            step.kind = if decides || op.merging().is_some() { OpKind::Decision } else { OpKind::Publish };
             (step.id, step.author, step.vouched) = (id, op.author, op.vouched.clone());
             (step.message, step.labels) = (op.message.clone(), op.labels.clone());
             step.files = files.into_iter().map(|file| (file, RepoPath::default())).collect();

@@ -11,8 +11,10 @@ use ogv_core::{Code, OpId, Result, Token};
 
 use super::branch::Branch;
 use super::parents::Imports;
-use super::trailers::cut_of_export;
+use super::trailers::{cut_of_export, stale_in};
 use super::{Export, Writer, signature};
+
+const LONGEST_FILE_NAME: usize = 255;
 
 #[derive(Default)]
 pub struct Tags {
@@ -40,7 +42,7 @@ impl Tags {
         let mut tags = exact.live().tags().await?;
         tags.retain(|it| !self.done.contains(&it.tag.name));
         let (branch, reached) = (Branch::open(to.repository, to.branch)?, exact.cut().await?.0);
-        let mut taken = BTreeSet::from_iter(branch.git.tags()?.into_iter().map(|(name, _)| name));
+        let mut taken = branch.git.tag_names()?;
         let mut writer = Writer::begin(exact, &branch, to.message).await?;
         let mut line = Line { read: Vec::new(), next: branch.tip, repository: exact.signer().repository };
         let (mut tagging, mut written) = (Tagging::default(), Vec::new());
@@ -49,7 +51,7 @@ impl Tags {
             if taken.contains(&name) {
                 continue;
             }
-            let (reference, at) = match meaning(exact, &name, &taken).await? {
+            let (reference, at) = match meaning(exact, &name, to.branch, &taken).await? {
                 Ok((_, cut)) if !reached.covers(&cut.packs) => continue,
                 Ok((reference, cut)) => (reference, exact.at(cut)),
                 Err(reason) => {
@@ -75,8 +77,15 @@ impl Tags {
             taken.insert(name.clone());
             tagging.made.push(name);
         }
-        let set = |(name, tag): &(_, _)| {
-            branch.set(name, None, *tag, writer.exporter.to_ref(&mut Default::default()))
+        let set = |(name, tag): &(FullName, _)| {
+            // Whoever has made that tag meanwhile keeps it.
+            match branch.set(name, None, *tag, writer.exporter.to_ref(&mut Default::default())) {
+                Err(_) if branch.git.repo.find_reference(name.as_ref()).is_ok() => {
+                    tagging.made.retain(|made| made.as_str() != name.shorten());
+                    Ok(())
+                }
+                done => done,
+            }
         };
         writer.trees.objects.publish(&branch.git.repo, || written.iter().try_for_each(set))?;
         self.done.extend(taken.into_iter().chain(tagging.refused.keys().cloned()));
@@ -88,6 +97,7 @@ impl Tags {
 async fn meaning(
     client: &Client,
     name: &str,
+    branch: &str,
     taken: &BTreeSet<String>,
 ) -> Result<Result<(FullName, Token), String>> {
     let (Ok(reference), false) =
@@ -95,6 +105,11 @@ async fn meaning(
     else {
         return Ok(Err("Git allows no such name".into()));
     };
+    if format!("{name}.lock").split('/').any(|part| part.len() > LONGEST_FILE_NAME) {
+        return Ok(Err("Git keeps a tag in a file, and no file can have so long a name".into()));
+    } else if name == branch {
+        return Ok(Err("in Git it would hide the exported branch, which has that name".into()));
+    }
     let (above, directory) =
         (name.match_indices('/').filter_map(|(at, _)| taken.get(&name[..at])), format!("{name}/"));
     let beneath = taken.range(directory.clone()..).next().filter(|other| other.starts_with(&directory));
@@ -127,9 +142,9 @@ impl Writer<'_> {
             line.next = commit.parents.first().copied();
         }
         let within = within.map(|place| &line.read[place]);
-        let start = within
-            .or(line.read.last())
-            .map(|(id, token)| self.start(Some(*id), &imports).map(|tree| (tree, token)));
+        let earlier = within.or(line.read.last());
+        self.trees.stale = stale_in(git, line.repository, earlier.map(|(id, _)| *id))?;
+        let start = earlier.map(|(id, token)| self.start(Some(*id), &imports).map(|tree| (tree, token)));
         let tree = self.trees.write_cut(at, start.transpose()?, imports.base, |_, _| ()).await?;
         // Git takes a commit to hold all of its ancestors, so those must be within the cut.
         let parents = match imports.parents(self.branch, line.repository, within.map(|(id, _)| *id)) {

@@ -1,10 +1,10 @@
 //! The last lines of an export's message, by which it is known again.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use gix::ObjectId;
 use ogv_client::Client;
-use ogv_core::{OpId, Result, Token};
+use ogv_core::{FileId, OpId, Result, Token};
 
 use crate::import::order;
 use crate::source::{Commit, Git};
@@ -15,6 +15,8 @@ pub const OWN_EMAIL: &str = "ogv@invalid";
 const TOKEN: &str = "Ogv-Token: ";
 /// Names a cut that has the commit's changes, and those of the next few commits.
 const WITHIN: &str = "Ogv-Within: ";
+/// Names a file that is not as the cut has it, because Git would reject that.
+const STALE: &str = "Ogv-Stale: ";
 /// Names an operation whose change a commit of a mirror has.
 pub const OP: &str = "Ogv-Op: ";
 /// Names the newest operation of a cut that is exported as one commit.
@@ -25,13 +27,17 @@ fn seal(repository: OpId, tree: ObjectId) -> String {
     format!("Ogv-Repository: {repository}\nOgv-Tree: {tree}\n")
 }
 
-pub fn trailers(exact: &Client, tree: ObjectId, is_whole: bool) -> String {
-    format!(
-        "{}{}{}\n",
-        seal(exact.signer().repository, tree),
-        if is_whole { TOKEN } else { WITHIN },
-        exact.token()
-    )
+pub fn trailers(exact: &Client, tree: ObjectId, is_whole: bool, stale: &BTreeSet<FileId>) -> String {
+    let stale = String::from_iter(stale.iter().map(|file| format!("{STALE}{}\n", file.0)));
+    let name = if is_whole { TOKEN } else { WITHIN };
+    format!("{}{name}{}\n{stale}", seal(exact.signer().repository, tree), exact.token())
+}
+
+/// The files that whoever goes on from this export must read again.
+pub fn stale_in(git: &Git, repository: OpId, export: Option<ObjectId>) -> Result<BTreeSet<FileId>> {
+    let Some(commit) = export.map(|id| git.commit(id)).transpose()? else { return Ok(BTreeSet::new()) };
+    let (_, own) = commit.message.rsplit_once(&seal(repository, commit.tree)).unwrap_or_default();
+    Ok(own.lines().filter_map(|line| line.strip_prefix(STALE)?.parse().ok().map(FileId)).collect())
 }
 
 /// The cut that a commit's trailers name, if they fit its tree, and whether it has all of that cut.

@@ -10,8 +10,8 @@ use gix::bstr::ByteSlice;
 use gix::objs::Kind;
 use gix::objs::tree::{Editor, EntryKind};
 use ogv_client::{CheckedOut, Client};
-use ogv_core::api::{Changed, Content};
-use ogv_core::{Blob, Code, Entry, Error, FileId, Mode, RepoPath, Result, Token, fail};
+use ogv_core::api::{Changed, Content, Target};
+use ogv_core::{Blob, Code, Entry, Error, FileId, Mode, RepoPath, Result, Token, Wanted, fail};
 use rayon::prelude::*;
 
 use super::attributes::{self, Attributes, Rule};
@@ -38,6 +38,8 @@ pub struct Trees<'a> {
     pub false_blobs: BTreeSet<RepoPath>,
     /// The files that Git would reject, and why. Each stays as the last tree has it.
     pub rejected: BTreeMap<RepoPath, Error>,
+    /// The files that are so in the tree that it goes on from, or has written since.
+    pub stale: BTreeSet<FileId>,
     /// What differs between two cuts, if that was asked ahead.
     pub foreseen: Option<([Token; 2], Vec<Changed>)>,
     /// The last tree that it has written.
@@ -53,6 +55,8 @@ struct Making {
     /// Those that `start` lacks.
     attribute_files: BTreeMap<RepoPath, Bytes>,
     removed: Vec<RepoPath>,
+    /// Where the files that it moves came from, by their new paths.
+    origins: BTreeMap<RepoPath, RepoPath>,
     written: Vec<(Entry, ObjectId)>,
 }
 
@@ -63,6 +67,13 @@ fn is_attributes(entry: &Entry) -> bool {
 /// Whether these changes may alter how files that they do not touch are stored.
 pub fn changes_attributes(changed: &[Changed]) -> bool {
     changed.iter().flat_map(|it| it.before.iter().chain(&it.after)).any(is_attributes)
+}
+
+fn origins(changed: &[Changed]) -> BTreeMap<RepoPath, RepoPath> {
+    let both = changed.iter().filter_map(|it| it.after.as_ref().zip(it.before.as_ref()));
+    both.filter(|(new, old)| new.path != old.path)
+        .map(|(new, old)| (new.path.clone(), old.path.clone()))
+        .collect()
 }
 
 pub fn arrivals(changed: &[Changed]) -> Vec<(FileId, Entry)> {
@@ -80,6 +91,7 @@ impl<'a> Trees<'a> {
             files: 0,
             false_blobs: BTreeSet::new(),
             rejected: BTreeMap::new(),
+            stale: BTreeSet::new(),
             foreseen: None,
             last: None,
         })
@@ -103,11 +115,23 @@ impl<'a> Trees<'a> {
             Some((tree, cut)) => Some((tree, remote::changed(exact, cut).await?)),
             None => None,
         };
-        let (mut making, files) = match changed.filter(|(_, changed)| !changes_attributes(changed)) {
-            Some((tree, changed)) => (self.making(tree, imported, &changed)?, arrivals(&changed)),
+        let (mut making, files) = match changed.as_ref().filter(|(_, changed)| !changes_attributes(changed)) {
+            Some((tree, changed)) => {
+                let (making, mut files) = (self.making(*tree, imported, changed)?, arrivals(changed));
+                for file in std::mem::take(&mut self.stale) {
+                    let wanted = Wanted { lines: Some(0..0), ..Wanted::default() };
+                    match exact.read(Target::File(file), wanted).await {
+                        Err(error) if error.code == Code::NotFound => {}
+                        view => files.extend(view?.entry.map(|entry| (file, entry))),
+                    }
+                }
+                (making, files)
+            }
             None => {
+                self.stale.clear();
                 let (mut making, files) =
                     (self.making(self.git.tree(None)?, imported, &[])?, remote::tree(exact).await?);
+                making.origins.extend(changed.iter().flat_map(|(_, changed)| origins(changed)));
                 let wanted = files.iter().filter(|(_, entry)| is_attributes(entry)).cloned().collect();
                 for CheckedOut { entry, content, .. } in exact.fetch(wanted).try_concat().await? {
                     making.attribute_files.extend(if let Content::Text(text) = content {
@@ -142,7 +166,8 @@ impl<'a> Trees<'a> {
         self.finish(making, frees_a_path)
     }
 
-    fn making(&self, start: ObjectId, imported: Option<ObjectId>, changed: &[Changed]) -> Result<Making> {
+    fn making(&mut self, start: ObjectId, imported: Option<ObjectId>, changed: &[Changed]) -> Result<Making> {
+        changed.iter().for_each(|it| _ = self.stale.remove(&it.file));
         let leaves =
             |it: &&Changed| it.before.as_ref().map(|old| &old.path) != it.after.as_ref().map(|new| &new.path);
         let removed = changed.iter().filter(leaves).filter_map(|it| Some(it.before.clone()?.path)).collect();
@@ -153,6 +178,7 @@ impl<'a> Trees<'a> {
             attributes,
             attribute_files: BTreeMap::new(),
             removed,
+            origins: origins(changed),
             written: Vec::new(),
         })
     }
@@ -283,9 +309,15 @@ impl<'a> Trees<'a> {
             match blob {
                 Err(cause) if cause.code == Code::Invalid => {
                     let last = self.last.map_or_else(|| self.git.tree(self.tip), Ok)?;
-                    making.written.extend(
-                        source::find(&self.git.repo, last, &entry.path)?.map(|old| (old.entry, old.blob)),
-                    );
+                    let old = source::find(
+                        &self.git.repo,
+                        last,
+                        making.origins.get(&entry.path).unwrap_or(&entry.path),
+                    )?;
+                    making
+                        .written
+                        .extend(old.map(|old| (Entry { path: entry.path.clone(), ..old.entry }, old.blob)));
+                    self.stale.extend(files.iter().find(|it| it.entry == *entry).map(|it| it.file));
                     self.rejected.insert(entry.path.clone(), cause);
                 }
                 blob => making.written.push((entry.clone(), blob?)),

@@ -1,10 +1,16 @@
 //! Keeps exports from littering the directory of packs. A mirror adds several packs a second, and Git opens them all.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use super::pack::{FINISHED, Pack, UNFINISHED};
+use gix::odb::pack::multi_index;
+use rustix::process::{Pid, test_kill_process};
+
+use super::pack::{OWN, Pack};
+use super::sharing::{Sharing, UNFINISHED};
 
 /// So many packs of one class become one.
 const TOGETHER: usize = 16;
@@ -12,33 +18,62 @@ const TOGETHER: usize = 16;
 const CLASSES: [u64; 3] = [64 << 10, 1 << 20, 16 << 20];
 
 /// Removes what killed exports have left, and joins small packs. No other export may be writing.
-pub fn tidy(directory: &Path, hash: gix::hash::Kind) -> io::Result<()> {
-    // `git gc` lists the packs as it starts, and fails if one has gone by its end.
-    let (mut classes, mut is_listed) = (CLASSES.map(|_| Vec::new()), directory.join("../../gc.pid").exists());
-    for entry in fs::read_dir(directory)? {
-        let (path, name) = entry.map(|it| (it.path(), it.file_name().to_string_lossy().into_owned()))?;
-        // Git's index of all packs must not name one that is gone.
-        is_listed |= name.starts_with("multi-pack-index");
-        let is = |ending| name.starts_with(FINISHED) && name.ends_with(ending);
-        if name.starts_with(UNFINISHED)
-            || is(".keep")
-            || is(".pack") && !path.with_extension("idx").try_exists()?
-        {
+pub fn tidy(directory: &Path, hash: gix::hash::Kind, sharing: Sharing) -> io::Result<()> {
+    let mut indexed = BTreeSet::new();
+    for (path, name) in list(directory)?.into_iter().chain(list(&directory.join("multi-pack-index.d"))?) {
+        if name.starts_with(UNFINISHED) {
             fs::remove_file(path)?;
-        } else if is(".pack") {
-            let size = path.metadata()?.len();
-            classes
-                .get_mut(CLASSES.partition_point(|&end| end <= size))
-                .into_iter()
-                .for_each(|it| it.push(path.clone()));
+        } else if name == "multi-pack-index" || name.ends_with(".midx") {
+            indexed.extend(multi_index::File::at(path).map_err(io::Error::other)?.index_names().to_vec());
         }
     }
-    let mut full = classes.iter().filter(|packs| packs.len() >= TOGETHER && !is_listed);
-    full.try_for_each(|packs| join(directory, packs, hash))
+    let mut classes = CLASSES.map(|_| Vec::new());
+    for (mark, name) in list(&directory.join(OWN))? {
+        let (pack, index) =
+            (directory.join(&name).with_extension("pack"), Path::new(&name).with_extension("idx"));
+        unless_absent(fs::remove_file(pack.with_extension("keep")))?;
+        if !directory.join(&index).try_exists()? {
+            unless_absent(fs::remove_file(pack)).and_then(|()| fs::remove_file(mark))?;
+        } else if !indexed.contains(&index) {
+            // Git's index of many packs must not name one that is gone.
+            let size = pack.metadata()?.len();
+            if let Some(class) = classes.get_mut(CLASSES.partition_point(|&end| end <= size)) {
+                class.push(pack);
+            }
+        }
+    }
+    let mut full = classes.iter().filter(|packs| packs.len() >= TOGETHER && !is_git_at_work(directory));
+    full.try_for_each(|packs| join(directory, packs, hash, sharing))
 }
 
-fn join(directory: &Path, packs: &[PathBuf], hash: gix::hash::Kind) -> io::Result<()> {
-    let mut joined = Pack::begin(directory)?;
+/// `git gc` lists the packs as it starts, and fails if one has gone by its end. Its file is judged as Git judges it.
+fn is_git_at_work(directory: &Path) -> bool {
+    let is_recent = |file: &Path| {
+        let age = file.metadata().and_then(|it| it.modified()).map(|time| time.elapsed().unwrap_or_default());
+        age.is_ok_and(|age| age < Duration::from_secs(12 * 3600))
+    };
+    let file = directory.join("../../gc.pid");
+    let has_ended =
+        fs::read_to_string(&file).unwrap_or_default().split_once(' ').is_some_and(|(pid, host)| {
+            let process = pid.parse::<u32>().ok().and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
+            host.trim().as_bytes() == rustix::system::uname().nodename().to_bytes()
+                && process.is_some_and(|it| test_kill_process(it) == Err(rustix::io::Errno::SRCH))
+        });
+    is_recent(&file) && !has_ended || is_recent(&directory.join("multi-pack-index.lock"))
+}
+
+fn list(directory: &Path) -> io::Result<Vec<(PathBuf, String)>> {
+    let named = |it: fs::DirEntry| (it.path(), it.file_name().to_string_lossy().into_owned());
+    unless_absent(fs::read_dir(directory).and_then(|all| all.map(|entry| entry.map(named)).collect()))
+}
+
+fn unless_absent<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    result
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
+}
+
+fn join(directory: &Path, packs: &[PathBuf], hash: gix::hash::Kind, sharing: Sharing) -> io::Result<()> {
+    let mut joined = Pack::begin(directory, sharing)?;
     for path in packs {
         let index =
             gix::odb::pack::index::File::at(path.with_extension("idx"), hash).map_err(io::Error::other)?;

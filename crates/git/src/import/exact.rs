@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use ogv_core::{Edit, Entry, FileId, OpId, RepoPath, Result, TrackKind};
+use ogv_core::{Edit, Entry, FileId, Mode, OpId, RepoPath, Result, TrackKind};
 use ogv_edit::{About, Draft, Sealed};
 use sha2::{Digest, Sha256};
 
@@ -228,6 +228,18 @@ impl Importer<'_> {
                 None => new.extend(after),
             }
         }
+        // An entry that is still on its way would spoil a link or a binary. So those are new files, and it meets a delete.
+        for (id, fate) in &mut fates {
+            let Touched { start: Known { view, .. }, is_diverged, .. } = &files[id];
+            if let Some(after) =
+                fate.as_ref().filter(|it| !is_diverged && self.rules.keeps_all(&it.entry.path))
+                && has_text(view)
+                && view.last_entry.mode != Mode::Symlink
+                && (after.entry.mode == Mode::Symlink || !is_text(&self.git.blob(after.blob)?))
+            {
+                new.extend(fate.take());
+            }
+        }
         Ok((fates, new))
     }
 
@@ -248,7 +260,7 @@ impl Importer<'_> {
     }
 
     fn versions(&self, id: FileId, after: Option<&Version>, only_name: bool) -> Result<[Snapshot; 2]> {
-        let mut versions = [self.stretch.files[&id].shared(self.git)?, self.git.snapshot(after)?];
+        let mut versions = [self.stretch.files[&id].shared(self.git, after)?, self.git.snapshot(after)?];
         if let ([Some((_, old)), Some((_, new))], true) = (&mut versions, only_name) {
             old.clone_from(new);
         }
@@ -311,7 +323,11 @@ impl Importer<'_> {
             }
         };
         let size = text.bytes.len();
-        self.write(draft, id, text, after).map(|()| size)
+        self.write(draft, id, text, after)?;
+        if after.is_some_and(|it| self.rules.keeps_all(&it.entry.path)) {
+            draft.keep_below(id);
+        }
+        Ok(size)
     }
 
     /// Looks in the file's history for the writers of lines that had left the tree before this import.

@@ -17,7 +17,7 @@ use super::owners::{has_had, holder_by, last_holder};
 use super::resume;
 use super::touched::{Exported, Touched, path_of};
 use crate::export::trailers::{cut_of_export, exports_in, operations_of};
-use crate::source::{Change, Commit, Git};
+use crate::source::{Change, Commit, Git, Version};
 use crate::{record, remote};
 
 impl Importer<'_> {
@@ -85,6 +85,7 @@ impl Importer<'_> {
             Some(cut) => record::progress(&self.client.at(cut.clone())).await?,
             None => record::Progress::default(),
         };
+        let is_older = cut.is_some() && progress.last.as_ref().map(|it| it.commit) == base;
         // While a commit is held, an export has later imports without descending from them. Those are Git's own work.
         if let Some(imported) = progress.last
             && Some(imported.commit) != base
@@ -159,6 +160,7 @@ impl Importer<'_> {
                 base: Some(old),
                 version: None,
                 is_left_over: false,
+                is_older,
             });
         }
         for (id, new) in arrived {
@@ -170,7 +172,13 @@ impl Importer<'_> {
             let is_reused = has_stayed && self.git.find(self.tree, &new.entry.path)?.is_some();
             let place = file.before.as_ref().filter(|_| is_reused).unwrap_or(&new);
             (file.path, file.is_diverged) = (Some(path_of(place)), true);
-            file.exported.push(Exported { commit: export, base, version: Some(new), is_left_over: false });
+            file.exported.push(Exported {
+                commit: export,
+                base,
+                version: Some(new),
+                is_left_over: false,
+                is_older,
+            });
         }
         Ok(paths)
     }
@@ -182,33 +190,52 @@ impl Touched {
     }
 
     /// The last version that both Git and ogv have had: the last exact commit's, with what exports have brought.
-    pub fn shared(&self, git: &Git) -> Result<Snapshot> {
+    /// `next` is the version that Git has made of them.
+    pub fn shared(&self, git: &Git, next: Option<&Version>) -> Result<Snapshot> {
+        let next =
+            git.snapshot(next.filter(|_| !self.exported.is_empty()))?.map(|it| it.1).unwrap_or_default();
         let (imported, standing) = (git.snapshot(self.before.as_ref())?, &self.start.view.lines.text);
-        self.exported.iter().try_fold(imported, |shared, it| it.merged_with(git, shared, standing))
+        self.exported.iter().try_fold(imported, |shared, it| it.merged_with(git, shared, [standing, &next]))
     }
 }
 
 impl Exported {
-    pub fn merged_with(&self, git: &Git, imported: Snapshot, standing: &[u8]) -> Result<Snapshot> {
+    pub fn merged_with(
+        &self,
+        git: &Git,
+        imported: Snapshot,
+        [standing, next]: [&[u8]; 2],
+    ) -> Result<Snapshot> {
         let (old, exported) = (git.snapshot(self.base.as_ref())?, git.snapshot(self.version.as_ref())?);
         let (Some(old), Some(imported), Some((entry, bytes))) = (old, imported, &exported) else {
             return Ok(exported);
         };
         let path = pick(&old.0.path, &imported.0.path, &entry.path).unwrap_or(&entry.path).clone();
         let mode = *pick(&old.0.mode, &imported.0.mode, &entry.mode).unwrap_or(&entry.mode);
-        let merged = merge(&old.1, &imported.1, bytes, Grain::Apart)
-            .unwrap_or_else(|| despite_clashes(&old.1, &imported.1, bytes, standing));
+        let merged = merge(&old.1, &imported.1, bytes, Grain::Apart).unwrap_or_else(|| {
+            despite_clashes(
+                &old.1,
+                &imported.1,
+                bytes,
+                [standing].into_iter().chain(self.is_older.then_some(next)),
+            )
+        });
         Ok(Some((ogv_core::Entry { path, mode }, merged.into())))
     }
 }
 
 /// The export with the imported changes that do not clash with it. Where they do, it has the export's lines, and those
-/// imported ones that a decision has put beside them in the `standing` file.
-fn despite_clashes(base: &[u8], imported: &[u8], exported: &[u8], standing: &[u8]) -> Vec<u8> {
+/// imported ones that stand beside them in one of the `later` versions.
+fn despite_clashes<'a>(
+    base: &[u8],
+    imported: &[u8],
+    exported: &[u8],
+    later: impl Iterator<Item = &'a [u8]>,
+) -> Vec<u8> {
     if [base, imported, exported].into_iter().any(is_binary) {
         return exported.to_vec();
     }
-    let [gits, own, now] = [imported, exported, standing].map(|text| Vec::from_iter(split_lines(text)));
+    let [gits, own] = [imported, exported].map(|text| Vec::from_iter(split_lines(text)));
     let (changes, mut splices, mut clashes) = (diff_lines(base, exported), Vec::new(), Vec::new());
     for ogv_edit::Change { before, after } in diff_lines(base, imported) {
         let earlier = changes.partition_point(|it| it.before.end < before.start);
@@ -220,11 +247,17 @@ fn despite_clashes(base: &[u8], imported: &[u8], exported: &[u8], standing: &[u8
             met => clashes.push((met[0].after.start..=met[met.len() - 1].after.end, &gits[after])),
         }
     }
-    for added in diff_lines(exported, standing).into_iter().filter(|it| it.before.is_empty()) {
-        let beside = clashes.iter().filter(|(stretch, _)| stretch.contains(&added.before.start));
-        let kept = BTreeSet::from_iter(beside.flat_map(|(_, lines)| *lines));
-        let lines = Vec::from_iter(now[added.after].iter().filter(|line| kept.contains(line)).copied());
-        splices.extend((!lines.is_empty()).then_some((added.before, lines)));
+    let mut found = BTreeSet::new();
+    for version in later {
+        let (now, first) = (Vec::from_iter(split_lines(version)), splices.len());
+        for added in diff_lines(exported, version).into_iter().filter(|it| it.before.is_empty()) {
+            let beside = clashes.iter().filter(|(stretch, _)| stretch.contains(&added.before.start));
+            let kept =
+                BTreeSet::from_iter(beside.flat_map(|(_, lines)| *lines).filter(|it| !found.contains(*it)));
+            let lines = Vec::from_iter(now[added.after].iter().filter(|line| kept.contains(line)).copied());
+            splices.extend((!lines.is_empty()).then_some((added.before, lines)));
+        }
+        found.extend(splices[first..].iter().flat_map(|(_, lines)| lines).copied());
     }
     splices.sort_by_key(|(at, _)| at.start);
     let (mut lines, mut done) = (Vec::new(), 0);

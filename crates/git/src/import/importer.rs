@@ -23,6 +23,8 @@ pub(super) struct Importer<'a> {
     /// All that the repository held at the start.
     pub cut: Cut,
     pub tip: ObjectId,
+    /// As they were when the import began.
+    pub rules: ogv_client::Rules,
     /// The exports among its ancestors, once they have been needed.
     pub exports: Option<BTreeSet<ObjectId>>,
     pub doubts: Doubts,

@@ -56,6 +56,7 @@ impl Importer<'_> {
         }
         let mut from = held.as_mut().map_or(Ok(old.clone()), |held| held.base_of(self.git, old.clone()))?;
         if from != old {
+            from = self.undoubled(id, from, &new)?;
             let [base, old_here] = converted_like(&standing.bytes, [&from, &old]);
             if !is_text(&base) {
                 return Ok(None);
@@ -135,18 +136,20 @@ impl Importer<'_> {
         if !is_worked_on || view.gaps.is_empty() || !has_text(view) {
             return Ok(None);
         }
-        let Some((was, old)) = file.shared(self.git)? else { return Ok(None) };
+        let Some((was, old)) = file.shared(self.git, Some(after))? else { return Ok(None) };
         let has_a_link = [&was, &view.last_entry, &after.entry].iter().any(|it| it.mode == Mode::Symlink);
         let new = self.git.blob(after.blob)?;
         if has_a_link || !is_text(&old) || !is_text(&new) {
             return Ok(None);
         }
-        Ok(Some(match file.before.as_ref().filter(|_| !file.exported.is_empty()) {
-            Some(last) => {
-                [without_doubles(&old, [&self.git.blob(last.blob)?, &view.lines.text, &new]).into(), new]
-            }
-            None => [old, new],
-        }))
+        Ok(Some([self.undoubled(id, old, &new)?, new]))
+    }
+
+    /// See [`without_doubles`].
+    fn undoubled(&self, id: FileId, base: Bytes, theirs: &[u8]) -> Result<Bytes> {
+        let file = &self.stretch.files[&id];
+        let Some(last) = file.before.as_ref().filter(|_| !file.exported.is_empty()) else { return Ok(base) };
+        Ok(without_doubles(&base, [&self.git.blob(last.blob)?, &file.start.view.lines.text, theirs]).into())
     }
 
     /// Equal lines that both sides have added are two lines, unless the one in the tree is Git's. Gives those that it

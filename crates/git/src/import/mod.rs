@@ -158,6 +158,7 @@ impl<'a> Importer<'a> {
             client,
             cut: client.cut().await?.0,
             tip,
+            rules: client.read_rules().await?.0,
             exports: None,
             doubts: Doubts::of(resumed.as_ref().map(|last| (last.commit, last.token(client)))),
             since: last,

@@ -143,7 +143,16 @@ impl Importer<'_> {
                     None => None,
                 };
                 if let Some(file) = owner.or_else(|| by_path.get(&after.as_ref()?.entry.path).copied()) {
-                    found.insert(file, Exported { commit, base: before, version: after, is_left_over: true });
+                    found.insert(
+                        file,
+                        Exported {
+                            commit,
+                            base: before,
+                            version: after,
+                            is_left_over: true,
+                            is_older: false,
+                        },
+                    );
                 }
             }
             self.touch(found.keys().copied().collect()).await?;

@@ -71,8 +71,8 @@ impl Unmerged {
             if old == version {
                 continue;
             }
-            let exported = Exported { commit, base: old, version, is_left_over: false };
-            let shared = exported.merged_with(git, before.clone(), &[])?;
+            let exported = Exported { commit, base: old, version, is_left_over: false, is_older: false };
+            let shared = exported.merged_with(git, before.clone(), [&[], &[]])?;
             if shared != before && is_on_the_way(&before, &shared, &after) {
                 let is_repeat = was_taken_before(git, (base, parent), change.path(), &exported)?;
                 return Ok(Some((place, is_repeat)));

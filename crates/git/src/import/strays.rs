@@ -219,7 +219,16 @@ impl Importer<'_> {
                 }
             }
             let [(to, moved)] = &Vec::from_iter(places)[..] else { continue };
-            if 2 * moved.len() <= removed.iter().filter(|path| path.is_within(&from)).count()
+            // Those that a later commit has deleted there went along too.
+            let was_here = |it: &&Changed| it.before.as_ref().is_some_and(|old| old.path.is_within(&from));
+            let deleted = changed.iter().filter(|it| it.after.is_none()).filter(was_here);
+            let reads =
+                deleted.map(|it| (Target::File(it.file), Wanted { lines: Some(0..0), ..Wanted::default() }));
+            let mut count = moved.len();
+            for view in self.client.read_each(reads.collect()).await? {
+                count += usize::from(view?.last_entry.path.is_within(to));
+            }
+            if 2 * count <= removed.iter().filter(|path| path.is_within(&from)).count()
                 || self.git.has_path(start, to)?
                 || self
                     .outline(moved[0])

@@ -77,4 +77,6 @@ pub(super) struct Exported {
     pub version: Option<Version>,
     /// It is no export, but a side commit that an interrupted import has brought, and that people have built on.
     pub is_left_over: bool,
+    /// It was made before any commit after its base was imported, so it says nothing against those.
+    pub is_older: bool,
 }

@@ -59,7 +59,8 @@ async fn only_a_rush_becomes_one_commit() {
 async fn many_rounds_leave_few_packs_and_nothing_else() {
     let world = World::new().await;
     let (mut mirror, packs) = (Mirror::new(to(&world)), world.repo.path().join("objects/pack"));
-    for of_a_killed_export in ["tmp_ogv_1", "ogv-1.pack", "ogv-1.keep"] {
+    std::fs::create_dir_all(packs.join("../info/ogv-packs")).unwrap();
+    for of_a_killed_export in ["tmp_ogv_1", "../info/ogv-packs/pack-1", "pack-1.pack", "pack-1.keep"] {
         std::fs::write(packs.join(of_a_killed_export), "").unwrap();
     }
     for round in 0..40 {

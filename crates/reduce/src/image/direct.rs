@@ -409,22 +409,26 @@ impl Image {
     pub(crate) fn simply_takes(&self, claim: OpId) -> Option<bool> {
         let listed = || self.pending.iter().filter(|pending| pending.age.is_some());
         let mut own = listed().filter(|pending| pending.is_listed_by(claim));
-        let own = match (own.next(), own.next()) {
+        match (own.next(), own.next()) {
             _ if self.deepest.is_none()
                 || self.contest.as_ref().is_some_and(|contest| contest.has_claims) =>
             {
                 return None;
             }
             (None, _) => return Some(false),
-            (Some(own), None) => own,
+            (Some(_), None) => {}
             _ => return None,
+        }
+        // A claim whose own edits meet is a rival of every other.
+        let are_apart = |one: &Pending, other: &Pending| {
+            let meets = |span: &Span| one.spends().any(|own| overlaps(own, span));
+            let is_few = one.spends().count() * other.spends().count() <= MOST_SEARCHING;
+            is_few && !other.spends().any(meets)
         };
-        let is_apart = |other: &Pending| {
-            let meets = |span: &Span| own.spends().any(|own| overlaps(own, span));
-            let is_few = own.spends().count() * other.spends().count() <= MOST_SEARCHING;
-            other.id() == own.id() || is_few && !other.spends().any(meets)
+        let is_simple = |(at, it)| {
+            listed().take(at).all(|other| are_apart(it, other)) && self.places_of_pending(it).is_some()
         };
-        listed().all(|it| is_apart(it) && self.places_of_pending(it).is_some()).then_some(true)
+        listed().enumerate().all(is_simple).then_some(true)
     }
 
     pub fn has_claims(&self) -> bool {

@@ -241,11 +241,10 @@ fn an_image_equals_the_definition_after_every_batch_and_in_the_past() {
     for_worlds(400, check_orders);
 }
 
-/// A known issue: an image can name fewer rivals of a claim than its track does.
 #[test]
-#[should_panic(expected = "trial, seed")]
 fn an_image_names_the_rivals_that_its_track_does() {
     check_orders(4_294_990_411);
+    check_orders(3468);
 }
 
 fn check_orders(seed: u64) {

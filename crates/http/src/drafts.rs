@@ -104,8 +104,7 @@ struct Undoing {
     /// With `author` or `labels`: only those from then on. An age such as `10m`, or a time with its zone.
     since: Option<String>,
     /// Only these files or directories.
-    #[serde(default)]
-    paths: Vec<Text>,
+    paths: Option<Vec<Text>>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -293,7 +292,10 @@ impl Wish {
             if create.len() + change.len() + move_directories.len() > 0 {
                 fail!(Malformed, "an undo stands alone"; "make the other changes in a draft of their own");
             }
-            let paths = typed(paths)?;
+            if paths.as_ref().is_some_and(Vec::is_empty) {
+                fail!(Invalid, "`paths` is empty"; "leave it out to take back every path");
+            }
+            let paths = typed(paths.unwrap_or_default())?;
             return Box::pin(client.plan_undo(&Undo { op, author, labels, since, paths })).await;
         }
         let (decisions, edits): (Vec<_>, Vec<_>) =

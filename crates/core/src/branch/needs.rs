@@ -182,6 +182,13 @@ impl Signatory {
         self.goes_back_to(other.key, &other.name, other.person())
     }
 
+    /// Whether `other` has ended, and this has its name and its sponsors' names.
+    fn succeeds(&self, other: &Signatory) -> bool {
+        let has_its_sponsors =
+            || self.sponsors.iter().map(|it| &it.1).eq(other.sponsors.iter().map(|it| &it.1));
+        !other.is_in_force && self.name == other.name && has_its_sponsors()
+    }
+
     /// Its own name, or that of the person whose agent it is.
     fn person(&self) -> &str {
         self.sponsors.last().map_or(&self.name, |(_, name)| name)
@@ -203,6 +210,13 @@ impl Protect {
     /// The first of its paths that one of these changed paths meets. With `None`, it asks nothing of that change.
     pub fn met_by<'a>(&self, changed: impl IntoIterator<Item = &'a RepoPath>) -> Option<&RepoPath> {
         changed.into_iter().find_map(|path| self.paths.iter().find(|protected| protected.clashes_with(path)))
+    }
+
+    /// Whether it only says again what `wider` does, for some of its paths.
+    pub fn repeats_a_part_of(&self, wider: &Protect) -> bool {
+        *self == Protect { paths: self.paths.clone(), replaces: Vec::new(), ..wider.clone() }
+            && self.paths.len() < wider.paths.len()
+            && self.paths.iter().all(|it| wider.paths.contains(it))
     }
 
     pub fn takes_tests_of(&self, tester: &Signatory) -> bool {
@@ -251,6 +265,9 @@ impl OpenBranch {
         let (mut reviews, mut last) = (Vec::from_iter(&self.reviews), BTreeMap::new());
         reviews.sort_by_key(|it| (it.number, !it.what.approves));
         for review in reviews {
+            if review.what.state == self.state {
+                last.retain(|_, it: &mut &Said<Review>| it.what.approves || !review.by.succeeds(&it.by));
+            }
             if review.what.state == self.state || !review.what.approves && last.contains_key(&review.by.key) {
                 last.insert(review.by.key, review);
             }

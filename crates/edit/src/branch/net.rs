@@ -67,7 +67,7 @@ impl Base {
         };
         let creates = sealed.edits().filter(|(_, edit)| matches!(edit, Edit::Create { .. }));
         let made = Vec::from_iter(created.into_iter().zip(creates.map(|(id, _)| FileId(id))));
-        self.put_parts(laid, &Vec::from_iter(sealed.operations()), &made, |_| false)?;
+        self.put_parts(laid, &Vec::from_iter(sealed.operations()), &made, |_| 0)?;
         Ok(Netted { parts: sealed.operations().map(|part| part.id).collect(), sealed, made })
     }
 
@@ -113,13 +113,13 @@ impl Base {
 
     /// Works out the net change itself, and refuses parts that are not just that. Otherwise it puts them in.
     ///
-    /// Only at a path that is not guarded may an entry race another for its place in a list.
+    /// An entry must stay below those that a reviewer or a test may have seen: at each path, those stamped before `seen_until`.
     pub fn check_part(
         &mut self,
         laid: &Laid,
         parts: &[&Signed],
         made: &[(FileId, FileId)],
-        is_guarded: impl Fn(&RepoPath) -> bool,
+        seen_until: impl Fn(&RepoPath) -> u64,
     ) -> Result<()> {
         laid.require_clean()?;
         let (net, mut created) = (self.net(laid)?.0, made.iter().map(|(_, file)| file.0));
@@ -134,7 +134,7 @@ impl Base {
                 return Err(differs(self.file(file)));
             }
         }
-        self.put_parts(laid, parts, made, is_guarded)
+        self.put_parts(laid, parts, made, seen_until)
     }
 
     /// Fails unless they give exactly the laid branch's lines, writers and names.
@@ -143,14 +143,14 @@ impl Base {
         laid: &Laid,
         parts: &[&Signed],
         made: &[(FileId, FileId)],
-        is_guarded: impl Fn(&RepoPath) -> bool,
+        seen_until: impl Fn(&RepoPath) -> u64,
     ) -> Result<()> {
         let mut after = BTreeMap::<FileId, FileView>::new();
         for part in parts {
             for (index, edit) in (0..).zip(part.op.edits()) {
                 let file = edit.file(EditId { op: part.id, index });
                 let view = after.remove(&file).or_else(|| self.file(file).cloned());
-                if view.as_ref().is_some_and(|it| is_guarded(&it.last_entry.path) && may_rise(it, edit)) {
+                if view.as_ref().is_some_and(|it| may_rise(it, edit, seen_until(&it.last_entry.path))) {
                     return Err(differs(view.as_ref()));
                 }
                 after.insert(file, applied(view, part, index).ok_or_else(|| differs(self.file(file)))?);
@@ -191,14 +191,13 @@ impl Base {
 }
 
 /// Whether it is an entry that does not name the maker of the gap above it, and so goes wherever its stamp puts it.
-fn may_rise(view: &FileView, edit: &Edit) -> bool {
+fn may_rise(view: &FileView, edit: &Edit, seen_until: u64) -> bool {
     let spent = edit.hunks().iter().flat_map(|hunk| &hunk.spends);
     let gaps = BTreeSet::from_iter(spent.map(|run| (run.edit, run.start)));
-    let all = || items(&view.gaps).map(|(maker, number)| (view.source(maker).edit, number));
+    let all = || items(&view.gaps).map(|(maker, number)| (view.source(maker), number));
+    let mut above = all().zip(all().skip(1)).filter(|(_, gap)| gaps.contains(&(gap.0.edit, gap.1)));
     edit.is_entry()
-        && all()
-            .zip(all().skip(1))
-            .any(|(above, gap)| gaps.contains(&gap) && !edit.terms().after.contains(&above.0))
+        && above.any(|((it, _), _)| it.stamp < seen_until && !edit.terms().after.contains(&it.edit))
 }
 
 const DIFFERS: &str = "the merge differs from its branch";

@@ -68,6 +68,10 @@ impl Admission {
     async fn bind(&self, live: &LiveView, saved: &Body, at: ogv_core::Position) -> Result<()> {
         match saved {
             Body::Protect(rule) if !rule.paths.is_empty() => {
+                let rules = live.view.now().map(|now| live.view.catalog().rules(&now)).unwrap_or_default();
+                if rules.iter().any(|it| rule.repeats_a_part_of(&it.rule)) {
+                    return Ok(());
+                }
                 await_binding(&self.peers, Cut::from_iter([at])).await
             }
             Body::Branch(it)

@@ -106,9 +106,11 @@ impl Passage<'_> {
                 (Vec::from_iter(merge.parts.iter().filter_map(|op| parts.remove(op))), merge.made.clone());
             let size = laid.views().map(|view| BYTES_PER_EDIT + view.lines.text.len()).sum();
             let met = Vec::from_iter(met.into_iter().map(|it| it.rule.clone()));
+            let reviewed = open.verdicts().map(|it| it.stamp.saturating_add(1)).max().unwrap_or(0);
             let check = move || {
-                let is_guarded = |path: &_| met.iter().any(|rule| rule.guards(path));
-                base.check_part(&laid, &Vec::from_iter(&own), &made, is_guarded).map(|()| base)
+                let seen = |rule: &Protect| if rule.tests.is_empty() { reviewed } else { u64::MAX };
+                let until = |path: &_| met.iter().filter(|it| it.guards(path)).map(seen).max().unwrap_or(0);
+                base.check_part(&laid, &Vec::from_iter(&own), &made, until).map(|()| base)
             };
             base = sized(size, check).await?;
             tokio::task::yield_now().await;

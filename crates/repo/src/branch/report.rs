@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{BranchFilter, Call, ConflictFilter, OpenBranch, Protection, Query};
+use ogv_core::api::{BranchFilter, BranchReading, Call, ConflictFilter, OpenBranch, Protection, Query};
 use ogv_core::branch::{Need, Protect};
 use ogv_core::{
     Body, ConflictId, ConflictKind, Entry, Error, FileId, FileView, Hash, OpId, RepoPath, Result, Token,
@@ -13,12 +13,14 @@ use ogv_edit::branch::conflict_id;
 use ogv_transport::answer;
 use serde::{Serialize, Serializer};
 use serde_json::json;
+use tokio::time::{Duration, Instant, sleep};
 
 use super::tree::place_of;
 use super::{BranchAt, MAIN};
 use crate::{Snapshot, Stream, wrong_reply};
 
 const PAGE: u32 = 1000;
+const MERGING_PAUSE: Duration = Duration::from_millis(50);
 
 /// An open branch, in a list.
 #[derive(Clone, Debug, Serialize)]
@@ -380,7 +382,25 @@ impl BranchAt {
 impl Snapshot {
     /// One branch: its files, reviews and tests, and what it needs in order to be submitted.
     pub async fn branch(&self, name: &str) -> Result<BranchReport> {
-        Box::pin(self.branch_named(name).await?.report()).await
+        let reading = BranchReading { name: name.into(), known: Vec::new(), all_merges: true };
+        let began = Instant::now();
+        loop {
+            let at = self.branch_named(name).await?;
+            let report = Box::pin(at.report()).await?;
+            // A merge that had passed the gate before the close may still land.
+            if self.is_exact()
+                || report.status != BranchStatus::Closed
+                || !at.main().facts_of(reading.clone()).await?.is_merging
+            {
+                return Ok(report);
+            }
+            if began.elapsed() > self.timeout() {
+                return Err(
+                    error!(Unavailable, "the branch {name} was closed during a merge, which has not ended"; "ask again"),
+                );
+            }
+            sleep(MERGING_PAUSE).await;
+        }
     }
 
     /// The open branches that pass `filter`, by name, from after `after` on.

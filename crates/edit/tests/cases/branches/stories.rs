@@ -229,8 +229,12 @@ fn a_part_that_is_not_just_its_branch_is_refused() {
         more.iter().map(|it| vec![&right, it]).chain([vec![], vec![&uncredited], vec![&right, &right]])
     {
         assert!(
-            base.clone().check_part(&laid, &parts, &[], |_| true).unwrap_err().message.contains("differs")
+            base.clone()
+                .check_part(&laid, &parts, &[], |_| u64::MAX)
+                .unwrap_err()
+                .message
+                .contains("differs")
         );
     }
-    base.check_part(&laid, &[&right], &[], |_| true).unwrap();
+    base.check_part(&laid, &[&right], &[], |_| u64::MAX).unwrap();
 }

@@ -1,10 +1,12 @@
 //! Which branches a round of the queue takes: those that lack only its test, and that fit main in turn.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::{Content, OpenBranch};
-use ogv_core::{Hash, Mode, OpId, PublicKey, RepoPath, Result};
+use ogv_core::branch::Protect;
+use ogv_core::{Hash, Mode, OpId, RepoPath, Result};
 use tokio::time::Instant;
 
 use crate::Snapshot;
@@ -42,7 +44,9 @@ pub(super) struct Batch {
 pub(super) struct Member {
     pub state: Hash,
     pub version: Version,
-    pub consent: Consent,
+    pub asked: Vec<Asked>,
+    /// The old and new path of each file that it changes.
+    pub paths: BTreeSet<RepoPath>,
     /// For the next act.
     pub number: u64,
     pub share: Share,
@@ -50,23 +54,11 @@ pub(super) struct Member {
     pub changes: Vec<(RepoPath, Option<(Mode, Content)>)>,
 }
 
-/// What reviewers had said of a branch when it was taken.
-pub(super) struct Consent {
-    approvers: BTreeSet<PublicKey>,
-    rejections: usize,
-}
-
-impl Consent {
-    pub fn of(open: &OpenBranch) -> Self {
-        let approvals = open.verdicts().filter(|it| it.what.approves && it.by.is_in_force);
-        let rejections = open.reviews.iter().filter(|it| !it.what.approves).count();
-        Self { approvers: approvals.map(|it| it.by.key).collect(), rejections }
-    }
-
-    fn stands_in(&self, open: &OpenBranch) -> bool {
-        let now = Self::of(open);
-        now.rejections == self.rejections && now.approvers.is_superset(&self.approvers)
-    }
+/// A rule that a branch was judged by.
+pub(super) struct Asked {
+    pub rule: Arc<Protect>,
+    /// The credited grants whose lines the branch brings into its paths.
+    pub brought: BTreeSet<OpId>,
 }
 
 impl Aside {
@@ -83,6 +75,13 @@ impl Member {
     pub fn name(&self) -> &str {
         &self.share.merge.name
     }
+
+    fn is_still_ready(&self, now: &OpenBranch) -> bool {
+        let is_met = |Asked { rule, brought }: &Asked| {
+            now.needs([&**rule], &self.paths, |_, _| true, |_, grant| brought.contains(&grant)).is_empty()
+        };
+        now.state == self.state && self.asked.iter().all(is_met)
+    }
 }
 
 impl Batch {
@@ -92,8 +91,7 @@ impl Batch {
         let mut count = 0;
         for (member, at) in self.members.iter().zip(now.branches_at(&names).await?) {
             let facts = at.facts();
-            if !facts.open.as_ref().is_some_and(|it| it.state == member.state && member.consent.stands_in(it))
-            {
+            if !facts.open.as_ref().is_some_and(|it| member.is_still_ready(it)) {
                 break;
             }
             count += 1;

@@ -1,6 +1,7 @@
 //! Chooses the branches of the next batch.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures::TryStreamExt;
 use ogv_core::api::{BranchFilter, Content, OpenBranch};
@@ -9,7 +10,7 @@ use ogv_core::{FileView, Mode, RepoPath, Result, fail};
 use ogv_edit::branch::{Base, Laid, Needs};
 use tokio::time::Instant;
 
-use super::batch::{ASIDE, Aside, Batch, Consent, Member, READ_AT_ONCE, Version};
+use super::batch::{ASIDE, Aside, Asked, Batch, Member, READ_AT_ONCE, Version};
 use super::blame::MAIN_FAILS;
 use super::{BATCH, MISSES, Queue};
 use crate::Snapshot;
@@ -29,6 +30,7 @@ impl Queue {
         }
         let (is_suspect, tested) = (!self.suspects.is_empty(), self.paths_tested(&rules).await?);
         let names = self.names_to_try(&mut listed, &rules);
+        let rules = Vec::from_iter(rules.into_iter().map(Arc::new));
 
         let (mut batch, mut base) =
             (Batch { main, members: Vec::new(), is_suspect, tested }, Base::default());
@@ -108,7 +110,7 @@ impl Queue {
     async fn take(
         &self,
         at: &BranchAt,
-        rules: &[Protect],
+        rules: &[Arc<Protect>],
         batch: &mut Batch,
         base: &mut Base,
     ) -> Result<Result<(), Aside>> {
@@ -120,7 +122,7 @@ impl Queue {
         let laid = batch.main.lay(at.branch(), base).await?;
         let changed = laid.paths(base);
         // Where no rule asks for an approval, it still takes one to put a branch in the queue.
-        let own = Protect { paths: self.scopes.clone(), approvals: 1, ..Protect::default() };
+        let own = Arc::new(Protect { paths: self.scopes.clone(), approvals: 1, ..Protect::default() });
         // One that cannot be merged is reported by the queues whose files it has touched.
         let touched = laid.views().filter(|_| !laid.is_clean() || changed.is_empty());
         if own.met_by(changed.iter().chain(touched.map(|view| &view.last_entry.path))).is_none() {
@@ -134,9 +136,14 @@ impl Queue {
         let met = Vec::from_iter(rules.iter().filter(|rule| rule.met_by(&changed).is_some()));
         let asked = met.iter().copied().chain(met.iter().all(|rule| rule.approvals == 0).then_some(&own));
         let brings = |rule: &Protect, writer| laid.brings(at.branch(), base, rule, writer);
-        let mut needs = open.needs(asked, &changed, |_, name| name == self.test, brings);
+        let asked = Vec::from_iter(asked.map(|rule| Asked {
+            rule: rule.clone(),
+            brought: open.credited.iter().map(|it| it.grant).filter(|&grant| brings(rule, grant)).collect(),
+        }));
+        let mut needs =
+            open.needs(asked.iter().map(|it| &*it.rule), &changed, |_, name| name == self.test, brings);
         needs.extend(open.rights_needed(&laid.paths_by_author(at.branch(), base)));
-        needs.extend(laid.move_refused(base, met.iter().copied()));
+        needs.extend(laid.move_refused(base, met.iter().map(|rule| rule.as_ref())));
         if let Some(why) =
             needs.first().map(Need::to_string).or(changed.is_empty().then(|| "it changes nothing".into()))
         {
@@ -152,7 +159,8 @@ impl Queue {
         batch.members.push(Member {
             state: open.state,
             version: version_of(open),
-            consent: Consent::of(open),
+            asked,
+            paths: changed,
             number: at.facts().next_number,
             share,
             changes,

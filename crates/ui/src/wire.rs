@@ -68,8 +68,12 @@ pub fn text(bytes: &[u8]) -> String {
 
 /// Without its `\n`. What is left out of a long one is said in its place.
 pub fn line(bytes: &[u8]) -> String {
+    line_within(bytes, LINE_BYTES)
+}
+
+pub fn line_within(bytes: &[u8], most: usize) -> String {
     let bytes = bytes.strip_suffix(b"\n").unwrap_or(bytes);
-    let (shown, rest) = bytes.split_at(bytes.len().min(LINE_BYTES));
+    let (shown, rest) = bytes.split_at(bytes.len().min(most));
     match (text(shown), rest.len()) {
         (text, 0) => text,
         (text, more) => format!("{text}… ({more} more bytes)"),

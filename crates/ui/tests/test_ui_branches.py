@@ -80,3 +80,62 @@ def test_a_branchs_conflict_is_decided_on_the_branch(page, cluster, copy, work, 
     expect(page.locator(".changed .added code")).to_have_text(["mode=on"])
     expect(page.get_by_role("button", name="Submit")).to_be_enabled()
     assert cluster.run("cat", f"{scope}/f") == b"top\nmode=low\nend\n"
+
+
+def open_a_conflict(page, copy, scope):
+    low = copy("low")
+    low.land({"f": b"top\nmode=low\nend\n"})
+    page.goto(f"#/branches/{scope}")
+    page.locator(".changed").get_by_role("link", name="conflict", exact=True).click()
+    expect(page.locator(".authorship")).to_contain_text("makes you an author")
+    return low
+
+
+def test_mains_side_is_not_kept_once_it_has_been_rewritten(page, copy, work, scope):
+    open_a_conflict(page, copy, scope).land({"f": b"top\nmode=other\nend\n"})
+    page.locator(".contender", has_text="mode=low").get_by_role("button", name="Keep this").click()
+    press(page, "Look again")
+    expect(page.locator("main")).to_contain_text("mode=other")
+    work.latest()
+    assert len(work.conflicts(scope)) == 1
+
+
+def test_the_reminder_of_a_merge_leads_to_its_branch(page, copy, work, scope):
+    open_a_conflict(page, copy, scope)
+    press(page, "Merge by hand")
+    page.get_by_label("The merged file").fill("typed")
+    page.goto("#/conflicts?path=elsewhere")
+    page.locator("a.draft").click()
+    expect(page.get_by_label("The merged file")).to_have_value("typed")
+
+
+def test_a_remark_outlasts_a_look_at_a_file(page, work, scope):
+    page.goto(f"#/branches/{scope}")
+    page.get_by_label("Why").fill("Not yet")
+    page.locator(".changed .path").click()
+    expect(page.locator(".line code").nth(1)).to_have_text("mode=on")
+    page.go_back()
+    expect(page.get_by_label("Why")).to_have_value("Not yet")
+
+
+def test_all_that_an_approval_covers_can_be_read_also_after_a_failure(page, work, scope):
+    work.land(ogv.create(f"{scope}/long", "x" * 5000 + "sly\n" + "line\n" * 3000 + "last\n"), message="More")
+    page.goto(f"#/branches/{scope}")
+    expect(page.locator(".diff .notice")).to_contain_text("1 line cut short")
+    failure = {"status": 503, "json": {"code": "unavailable", "message": "No node answers"}}
+    page.route("**/api/branch", lambda route: route.fulfill(**failure), times=1)
+    press(page, "Show all")
+    expect(page.locator("main").get_by_role("alert")).to_contain_text("No node answers")
+    press(page, "Show all")
+    added = page.locator(".changed").last.locator(".added code")
+    expect(added.last).to_have_text("last")
+    expect(added.first).to_have_text("x" * 5000 + "sly")
+
+
+def test_a_failed_test_shows_its_end_in_plain_text(page, cluster, work, scope):
+    admin = ogv.connect(cluster.url)
+    admin.record_test(admin.branch(scope), "unit", passed=False, message="ok\n" * 200 + "\x1b[31mBroken\x1b[0m")
+    page.goto(f"#/branches/{scope}")
+    expect(page.locator(".output pre")).to_have_text("ok\n" * 200 + "Broken")
+    frame, text = (page.locator(it).bounding_box() for it in (".output", ".output pre"))
+    assert text["y"] < frame["y"] and abs(text["y"] + text["height"] - frame["y"] - frame["height"]) < 2

@@ -30,13 +30,13 @@ async function list(main, prefix, signal) {
   fill(main, h(".cluster", panel("Open branches", filter, h(".tags", h("table", body)), body.rows.length ? foot.firstChild && foot : h("p.dim.pad", "No name starts so."))));
 }
 
-function file(name, { path, change, from, mode, conflict, who, diff: lines }) {
+function file(name, { path, change, from, mode, conflict, who, diff: lines }, loadWhole) {
   const [link, there] = [pathLink(path), `?${new URLSearchParams({ branch: name })}`];
   if (change !== "deleted") link.href = `#/files/${path}${there}`;
   return h(".card.changed",
     h(".head", link, h("span.tag", change), from && h("span.dim", `from ${readable(from)}`), mode && h("span.tag.warn", mode), h(".grow"), who.map(author),
       conflict && h("a.tag.bad", { href: `#/conflicts/${conflict}${there}` }, "conflict")),
-    diff(lines));
+    diff(lines, loadWhole));
 }
 
 const said = ({ op, author, stamp, message }, tag) => h(".said", h("p.facts", tag, h("strong", author), opLink(op), age(stamp)), message && h("p.message", message));
@@ -46,7 +46,12 @@ const review = (each) => {
   return said(each, each.current ? h(`span.tag${tone}`, word) : h("span.tag", `${word}, outdated`));
 };
 
-const test = (each) => said(each, h(`span.tag.${each.passed ? "good" : "bad"}`, `${each.name} ${each.passed ? "passed" : "failed"}`));
+const COLOURS = /\x1b\[[\d;]*[mK]/g;
+
+const test = ({ message, ...each }) => [
+  said(each, h(`span.tag.${each.passed ? "good" : "bad"}`, `${each.name} ${each.passed ? "passed" : "failed"}`)),
+  message && h(".output", h("pre", message.replace(COLOURS, ""))),
+];
 
 async function one(main, name, signal, news) {
   const seen = await callNow("branch", { name }, signal);
@@ -54,12 +59,14 @@ async function one(main, name, signal, news) {
   const bar = h(".bar", h("h1", name), seen.state && [h("span.dim", seen.base === "main" ? "follows main" : `starts from ${seen.base}`), h(".grow"), h("span.id.dim", `state ${seen.state.slice(0, 12)}`)]);
   if (seen.status !== "open") return fill(main, h(".pane", bar, result, seen.merged_as ? empty("Merged", "It is in main, as ", opLink(seen.merged_as), ".") : empty("Closed")));
 
-  const [choices, message] = [h("fieldset.actions"), h("input.why", { placeholder: "Why", "aria-label": "Why" })];
+  const [choices, remark] = [h("fieldset.actions"), `remark/${name}`];
+  const message = h("input.why", { placeholder: "Why", "aria-label": "Why", value: sessionStorage[remark], oninput: () => (sessionStorage[remark] = message.value) });
   const again = (news) => one(main, name, signal, news).catch((error) => fill(result, problem(error)));
   async function send(call, request, news) {
     choices.disabled = true;
     try {
       await callNow(call, { name, state: seen.state, ...request });
+      delete sessionStorage[remark];
       await again(news);
     } catch (error) {
       choices.disabled = false;
@@ -76,7 +83,8 @@ async function one(main, name, signal, news) {
   const files = (page, skip) => {
     const next = skip + page.files.length;
     const load = async () => files(await callNow("branch", { name, token: seen.token, skip: next }, signal), next);
-    return [page.files.map((each) => file(name, each)), next < seen.total && more(count(seen.total - next, "more file"), load)];
+    const whole = (index) => async () => (await callNow("branch", { name, token: seen.token, skip: skip + index, whole: true }, signal)).files[0].diff;
+    return [page.files.map((each, index) => file(name, each, whole(index))), next < seen.total && more(count(seen.total - next, "more file"), load)];
   };
   const needs = seen.needs.map(({ message, hint }) => h(".notice.warn.need", h("p.words", `${message}.`), h("p.words.dim", `${hint.replaceAll("`", "")}.`)));
   fill(main, h(".pane.review", bar, result, h(".body",

@@ -5,7 +5,7 @@ import { diff } from "./diff.js";
 import { empty, fill, h, more, problem } from "./dom.js";
 import { earlierMerges, merger, recorded, reminders, sending } from "./merge.js";
 import { follow, refreshConflicts } from "./pulse.js";
-import { age, author, count, labels, opLink, pathLink, role, to } from "./words.js";
+import { age, author, count, labels, opLink, param, pathLink, role, to } from "./words.js";
 
 const LOSSES = 12;
 
@@ -65,7 +65,7 @@ async function sides(pane, id, signal, decided) {
     const words = await callHere("pending", { id }).catch(() => null);
     choices.disabled = !!words || error?.code === "not_found";
     const resend = h("button", { onclick: () => send("resend", { id }) }, "Send it again");
-    fill(result, error && problem(error), words && h(".notice.warn.pending", `Your decision is not confirmed yet, and may still land: ${words}. `, resend));
+    fill(result, error && problem(error), error && !choices.disabled && h(".pad", again()), words && h(".notice.warn.pending", `Your decision is not confirmed yet, and may still land: ${words}. `, resend));
     return words;
   }
 
@@ -103,10 +103,11 @@ async function sides(pane, id, signal, decided) {
   const all = h(seen.suggested === "all" ? "button.primary" : "button", { disabled: !!seen.cannot_keep_all, title, onclick: () => decide("all", "keep all") }, "Keep all");
   const drop = h("button", { title: "Leaves the tree as it is", onclick: () => decide("tree", "drop what is held") }, "Drop what is held");
   const whole = seen.files > 1 && h("p.dim.whole", `The change is held whole. Keeping it brings in all its ${seen.files} files.`);
+  const authorship = param("branch") && h("p.dim.authorship", "A decision makes you an author of this branch, so someone else must approve it.");
   const merge = !seen.cannot_merge && merger(seen, decide);
   const byHand = merge || seen.cannot_merge ? h("button", { disabled: !merge, title: seen.cannot_merge, onclick: () => merge.open() }, "Merge by hand")
     : h("span.dim", "To merge by hand: ", h("code", `ogv decide ${id.slice(0, 12)} --tool CMD`));
-  fill(body, earlierMerges(id, merge && seen), fill(choices, h(".actions", message, all, drop, byHand), whole, merge?.card, seen.rewrites.map(rewrite), contenders(seen, decide, signal)));
+  fill(body, earlierMerges(id, merge && seen), fill(choices, h(".actions", message, all, drop, byHand), authorship, whole, merge?.card, seen.rewrites.map(rewrite), contenders(seen, decide, signal)));
   const others = seen.paths.length > 1 && h("span.dim", `and ${count(seen.paths.length - 1, "more file")}:`);
   fill(pane, h(".bar", h("h1", pathLink(seen.path)), others, h("span.dim", `${count(seen.total, "edit")} ${seen.over}`), h(".grow"), h("span.id.dim", id.slice(0, 12))), result, body);
 }

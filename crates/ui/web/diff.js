@@ -1,6 +1,6 @@
 // Changed lines, with the changed part of each marked.
 
-import { h } from "./dom.js";
+import { h, more } from "./dom.js";
 import { count } from "./words.js";
 
 const CLASSES = { "+": "added", "-": "removed", " ": "same", "@": "gap", "#": "file", "!": "remark" };
@@ -30,10 +30,14 @@ function pairs(rows) {
   return found;
 }
 
-export function diff({ rows, hidden }) {
+/** `loadWhole` gives the same with nothing left out. */
+export function diff({ rows, hidden, shortened }, loadWhole) {
   const counterpart = pairs(rows);
   const row = ([sign, number, text], index) =>
     h(`.change.${CLASSES[sign]}`, h("span.sign", number ?? ("+-".includes(sign) && sign)), h("code", marked(text, rows[counterpart.get(index)]?.[2])));
-  const rest = hidden > 0 && h(".notice", `${count(hidden, "more line")} not shown; the command line shows them all.`);
-  return rows.length > 0 && h(".diff", rows.map(row), rest);
+  const lacking = [hidden > 0 && `${count(hidden, "more line")} not shown`, shortened > 0 && `${count(shortened, "line")} cut short`].filter(Boolean).join(", and ");
+  const showAll = async () => element.replaceWith(diff(await loadWhole()));
+  const rest = lacking && h(".notice", lacking, loadWhole ? [". ", more("Show all", showAll)] : "; the command line shows them all.");
+  const element = h(".diff", rows.map(row), rest);
+  return rows.length > 0 && element;
 }

@@ -8,7 +8,8 @@ const visible = (text) => text.replace(HIDDEN, (c) => `‹U+${c.charCodeAt(0).to
 /** Replaces an element's children. Arrays are flattened, and `null` and `false` are left out. */
 export function fill(element, ...children) {
   const kept = children.flat(Infinity).filter((child) => child != null && child !== false);
-  element.replaceChildren(...kept.map((child) => (child instanceof Node ? child : visible(String(child)))));
+  element.replaceChildren();
+  for (const child of kept) element.append(child instanceof Node ? child : visible(String(child)));
   return element;
 }
 
@@ -43,12 +44,19 @@ export const problem = (error) => (error.name === "AbortError" ? null : h(".noti
 
 export const panel = (title, extra, ...body) => h("section.panel", h("h2", title, h("span.extra", extra)), body);
 
-/** A button that puts what `load` gives in its own place. */
+/** A button that puts what `load` gives in its own place. If that fails, it can be pressed again. */
 export function more(label, load) {
+  let failure;
   const button = h("button.more", {
     async onclick() {
       button.disabled = true;
-      button.replaceWith(...fill(h(""), await load().catch(problem)).childNodes);
+      failure?.remove();
+      try {
+        button.replaceWith(...fill(h(""), await load()).childNodes);
+      } catch (error) {
+        button.disabled = false;
+        if ((failure = problem(error))) button.before(failure);
+      }
     },
   }, label);
   return button;

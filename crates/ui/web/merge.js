@@ -1,7 +1,7 @@
 // A merge by hand. What is typed stays in this tab until it is recorded or discarded.
 
 import { fill, h } from "./dom.js";
-import { readable, to } from "./words.js";
+import { param, readable } from "./words.js";
 
 const LINE = 20;
 
@@ -41,7 +41,8 @@ export function sending(seen, isMerge) {
 export function reminders(signal) {
   const list = h(".contested.reminders");
   const draw = () => {
-    const links = [...new Map(Object.values(drafts).map(({ id, path }) => [id, path]))].map(([id, path]) => h("a.draft", { href: to(`conflicts/${id}`) }, readable(path)));
+    const place = ({ id, branch }) => `#/conflicts/${id}${branch ? `?${new URLSearchParams({ branch })}` : ""}`;
+    const links = [...new Map(Object.values(drafts).map((draft) => [place(draft), draft.path]))].map(([href, path]) => h("a.draft", { href }, readable(path)));
     fill(list, links.length > 0 && h("p.dim", "Merges that are not recorded"), links);
   };
   changes.addEventListener("change", draw, { signal });
@@ -69,7 +70,7 @@ export function merger(seen, decide) {
   const key = keyOf(seen);
   function oninput() {
     if (area.value === start) return forget(key);
-    drafts[key] = { id, path, text: area.value };
+    drafts[key] = { id, path, branch: param("branch"), text: area.value };
     store();
     changes.dispatchEvent(new Event("change"));
   }

@@ -42,9 +42,12 @@ pub struct One {
     token: Option<String>,
     #[serde(default)]
     skip: usize,
+    /// Only one file, with all its changed lines in full.
+    #[serde(default)]
+    whole: bool,
 }
 
-pub async fn branch(session: Shared, Json(One { name, token, skip }): Json<One>) -> Answer {
+pub async fn branch(session: Shared, Json(One { name, token, skip, whole }): Json<One>) -> Answer {
     let client = session.client.at(match token {
         Some(token) => token.parse()?,
         None => session.client.latest().await?,
@@ -53,8 +56,8 @@ pub async fn branch(session: Shared, Json(One { name, token, skip }): Json<One>)
     let mut report = at.report().await?;
     let files = std::mem::take(&mut report.files);
     let mut shown = Vec::new();
-    for file in files.iter().skip(skip).take(FILES) {
-        shown.push(describe(&client, &at, file).await?);
+    for file in files.iter().skip(skip).take(if whole { 1 } else { FILES }) {
+        shown.push(describe(&client, &at, file, Diff::new(whole)).await?);
     }
     report.needs.truncate(LISTED);
     report.reviews.drain(..report.reviews.len().saturating_sub(LISTED));
@@ -66,11 +69,11 @@ pub async fn branch(session: Shared, Json(One { name, token, skip }): Json<One>)
 }
 
 /// A file's changed lines, and who wrote those that it adds.
-async fn describe(client: &Client, at: &BranchAt, file: &BranchFile) -> Result<Value> {
+async fn describe(client: &Client, at: &BranchAt, file: &BranchFile, mut diff: Diff) -> Result<Value> {
     let (base, laid) = at.laid().await?;
     let old = base.file(file.file).filter(|_| file.before.is_some());
     let new = laid.view(file.file).filter(|view| view.entry.is_some());
-    let (mut diff, mut added) = (Diff::default(), Vec::new());
+    let mut added = Vec::new();
     let [before, after] = [old, new].map(as_shown);
     let lines = [&before, &after].map(|text| Vec::from_iter(split_lines(text)));
     for (sign, [was, is]) in ogv_client::in_context(&before, &after) {

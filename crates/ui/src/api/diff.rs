@@ -15,17 +15,27 @@ pub struct Diff {
     rows: Vec<(char, Option<usize>, String)>,
     /// Rows that did not fit.
     hidden: usize,
+    /// Rows that lack their ends.
+    shortened: usize,
     #[serde(skip)]
     bytes: usize,
+    #[serde(skip)]
+    is_whole: bool,
 }
 
 impl Diff {
+    pub fn new(is_whole: bool) -> Self {
+        Self { is_whole, ..Self::default() }
+    }
+
     pub fn push(&mut self, sign: char, number: Option<usize>, text: &[u8]) {
-        if self.rows.len() >= ROWS || self.bytes >= BYTES {
+        if !self.is_whole && (self.rows.len() >= ROWS || self.bytes >= BYTES) {
             self.hidden += 1;
         } else if sign != '@' || !self.rows.is_empty() {
-            self.bytes += text.len().min(wire::LINE_BYTES);
-            self.rows.push((sign, number, wire::line(text)));
+            let most = if self.is_whole { usize::MAX } else { wire::LINE_BYTES };
+            self.bytes += text.len().min(most);
+            self.shortened += usize::from(text.strip_suffix(b"\n").unwrap_or(text).len() > most);
+            self.rows.push((sign, number, wire::line_within(text, most)));
         }
     }
 

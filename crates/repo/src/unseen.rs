@@ -69,10 +69,7 @@ impl Snapshot {
             let Some(side) = KeptSide::of(then, conflict, kept.op) else { continue };
             let now = self.live().read(Target::File(then.file), Wanted::default()).await?;
             if !side.stands_in(&now) {
-                fail!(
-                    Invalid, "nothing was decided: the side that you keep has changed in {:?} since you saw it", now.last_entry.path;
-                    "look at it, then decide again"
-                );
+                return Err(kept_side_has_changed(&now.last_entry.path));
             }
         }
         Ok(())
@@ -141,4 +138,11 @@ impl Snapshot {
             "look at it, then decide again"
         )
     }
+}
+
+pub(crate) fn kept_side_has_changed(path: &ogv_core::RepoPath) -> ogv_core::Error {
+    ogv_core::error!(
+        Invalid, "nothing was decided: the side that you keep has changed in {path:?} since you saw it";
+        "look at it, then decide again"
+    )
 }

@@ -11,6 +11,20 @@ use super::conflicts::{Contest, opaque};
 use super::{BranchAt, Stuck};
 use crate::{Choice, Client, Left, Plan, Seen, Sight, Snapshot, Tool, Wish, rewritten};
 
+impl Contest {
+    /// Whether another version of its file has the same in the contested places.
+    fn looks_alike_in(&self, other: &Option<FileView>) -> bool {
+        let shown = |view: &Option<FileView>| {
+            let sides = self.stuck.iter().flat_map(|it| &it.sides);
+            let lines = Vec::from_iter(view.iter().flat_map(|it| ogv_core::split_lines(&it.lines.text)));
+            let stretches = sides.flat_map(|it| it.stretches(view.as_ref()));
+            let texts = stretches.map(|[.., at]| lines.get(at).map(<[_]>::concat));
+            (Vec::from_iter(texts), view.as_ref().map(|it| (it.entry.clone(), it.lines.blob.clone())))
+        };
+        shown(other) == shown(&self.file.view)
+    }
+}
+
 impl Snapshot {
     /// Adds a draft that was made on these whole files of `at`. Its paths pass all the notes that stand there.
     pub(super) async fn add_to_plan<'a>(
@@ -44,15 +58,7 @@ impl Snapshot {
             (_, Choice::Tool(_)) => return Ok(now.with_sight(Sight::File)),
             (Some(last), _) => {
                 let then = self.at(last.token.clone()).branch_at().await?.file(contest.id).await?;
-                let shown = |view: &Option<FileView>| {
-                    let sides = contest.stuck.iter().flat_map(|it| &it.sides);
-                    let lines =
-                        Vec::from_iter(view.iter().flat_map(|it| ogv_core::split_lines(&it.lines.text)));
-                    let stretches = sides.flat_map(|it| it.stretches(view.as_ref()));
-                    let texts = stretches.map(|[.., at]| lines.get(at).map(<[_]>::concat));
-                    (Vec::from_iter(texts), view.as_ref().map(|it| (it.entry.clone(), it.lines.blob.clone())))
-                };
-                if then.stuck == contest.file.stuck && shown(&then.view) == shown(&contest.file.view) {
+                if then.stuck == contest.file.stuck && contest.looks_alike_in(&then.view) {
                     return Ok(if matches!(choice, Choice::File(_) | Choice::Files(_)) { last } else { now });
                 }
                 "has changed since you saw it"
@@ -99,7 +105,11 @@ impl Client {
             Choice::Keep(name) => self.held_named(&contest, name).await?,
             _ => None,
         };
-        let choice = if matches!(choice, Choice::Keep(_)) && kept.is_none() { Choice::Drop } else { choice };
+        let keeps_the_tree = matches!(choice, Choice::Keep(_)) && kept.is_none();
+        if keeps_the_tree && !contest.looks_alike_in(&now.view) {
+            return Err(crate::unseen::kept_side_has_changed(&contest.path()));
+        }
+        let choice = if keeps_the_tree { Choice::Drop } else { choice };
         match contest.stuck.is_empty() {
             true => decide_path(&contest, choice, &mut draft).await,
             false => decide_stuck(&contest, choice, kept, &mut draft).await,

@@ -9,7 +9,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::error::Answer;
 use crate::json::{Credit, Page, Place, Text, word};
-use crate::query::{Caller, Paging, Params, Scope, When, Which};
+use crate::query::{Caller, Paging, Params, Scope, When, Which, next_on};
 
 #[derive(Serialize, ToSchema)]
 pub struct Conflict {
@@ -124,7 +124,7 @@ pub async fn conflicts(
     let after = paging.cursor(|cursor| Some(cursor.to_owned()))?;
     let page = client.conflict_page(&listing, after.as_deref(), paging.limit()).await?;
     let items = page.conflicts.iter().map(Conflict::from).collect();
-    Ok(Json(Page { items, next: page.next, token: page.token.to_string() }))
+    Ok(Json(Page { items, next: next_on(&client, page.next), token: page.token.to_string() }))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -266,7 +266,7 @@ impl Wish {
         let mut plan = self.plan(&client, given).await?;
         if let Some(Unchanged { since, paths }) = condition {
             let since = Box::pin(client.at_named(&since)).await?.token();
-            client.require_unchanged(&mut plan, &since, typed(paths)?)?;
+            client.require_unchanged(&mut plan, &since, client.without_patterns(typed(paths)?).await?)?;
         }
         let (foreseen, plan) = if dry_run || takes_away || !plan.draft.account.left.is_empty() {
             let (foreseen, plan) = Box::pin(client.foresee(plan)).await?;
@@ -292,10 +292,7 @@ impl Wish {
             if create.len() + change.len() + move_directories.len() > 0 {
                 fail!(Malformed, "an undo stands alone"; "make the other changes in a draft of their own");
             }
-            if paths.as_ref().is_some_and(Vec::is_empty) {
-                fail!(Invalid, "`paths` is empty"; "leave it out to take back every path");
-            }
-            let paths = typed(paths.unwrap_or_default())?;
+            let paths = Undo::only(paths.map(typed).transpose()?)?;
             return Box::pin(client.plan_undo(&Undo { op, author, labels, since, paths })).await;
         }
         let (decisions, edits): (Vec<_>, Vec<_>) =

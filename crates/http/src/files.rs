@@ -12,7 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::error::{Answer, Failure};
 use crate::json::{Credit, Page, Place, Text, word};
-use crate::query::{Caller, Paging, Params, Scope, When, Which};
+use crate::query::{Caller, Paging, Params, Scope, When, Which, next_on};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -158,7 +158,7 @@ pub async fn list(
         file: listed.file.map(|(file, _)| file.to_string()),
     });
     let next = page.items.last().filter(|_| page.more).map(|last| hex::encode(&last.path.0));
-    Ok(Json(Page { items: items.collect(), next, token: response.token.to_string() }))
+    Ok(Json(Page { items: items.collect(), next: next_on(&client, next), token: response.token.to_string() }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -208,5 +208,5 @@ pub async fn changes(
     let page = reply!(response.reply, Changed);
     let items = page.items.iter().map(ChangedFile::from);
     let next = page.items.last().filter(|_| page.more).map(|last| last.file.to_string());
-    Ok(Json(Page { items: items.collect(), next, token: response.token.to_string() }))
+    Ok(Json(Page { items: items.collect(), next: next_on(&client, next), token: response.token.to_string() }))
 }

@@ -12,7 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::error::{Answer, malformed};
 use crate::json::{Page, Text, strings, to_base64};
-use crate::query::{Caller, Paging, Params, Scope, When};
+use crate::query::{Caller, Paging, Params, Scope, When, next_on};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -116,7 +116,7 @@ pub async fn log(
         exact.search_log(search).take(limit + 1).map_ok(logged).try_collect().await?;
     let next = (items.len() > limit).then(|| items[limit - 1].summary.op.clone());
     items.truncate(limit);
-    Ok(Json(Page { items, next, token: exact.token().to_string() }))
+    Ok(Json(Page { items, next: next_on(&client, next), token: exact.token().to_string() }))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -1,10 +1,12 @@
 //! Saves signed operations.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::body::Bytes;
 use axum::response::{IntoResponse, Response};
 use ogv_core::api::{self, Saving, Submission};
-use ogv_core::{Result, Signed, codec};
+use ogv_core::{Body, OpId, Result, Signed, codec};
 use ogv_edit::Outgoing;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -90,6 +92,7 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
     let ops: Vec<_> = batch.operations.iter().map(Envelope::submission).collect::<Result<_>>()?;
     let last = ops.last().filter(|_| batch.outcome);
     let last = last.map(|last| last.op.clone());
+    let sent = Vec::from_iter(ops.iter().map(|it| it.op.clone()));
     let saving = Saving { driving: Some(api::Driving::default()), ..ops.into() };
     // With `branch`, a change to main is refused, unless it is the merge that a `submit` has drafted.
     let is_merge =
@@ -101,9 +104,11 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
     };
     let saved = client.live().save(saving).await;
     // A change whose condition has failed is not saved, and its outcome says so.
-    let changed = saved
-        .iter()
-        .find_map(|it| if let Ok(api::Saved::Stale(files)) = it { Some(files.clone()) } else { None });
+    let is_stale = saved.iter().any(|it| matches!(it, Ok(api::Saved::Stale(_))));
+    let own = if is_stale { of_last_change(&sent) } else { vec![None; sent.len()] };
+    let changed = saved.iter().zip(&own).find_map(|it| {
+        if let (Ok(api::Saved::Stale(files)), Some(_)) = it { Some(files.clone()) } else { None }
+    });
     let has_outcome = saved.iter().all(|it| it.as_ref().is_ok_and(|it| *it != api::Saved::NoHome));
     let outcome = match last.filter(|_| has_outcome) {
         Some(last) => {
@@ -119,11 +124,11 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
         None => None,
     };
     // With no outcome to say that it has not landed, it is refused.
-    let id = |(saved, sent): (Result<api::Saved>, &Envelope)| match saved?.acked() {
-        Err(_) if outcome.is_some() => Ok(Signed::decode(sent.submission()?.op)?.id),
+    let id = |(saved, own): (Result<api::Saved>, Option<OpId>)| match saved?.acked() {
+        Err(refusal) if outcome.is_some() => own.ok_or(refusal),
         acked => Ok(acked?.op),
     };
-    let results: Vec<Result<_>> = saved.into_iter().zip(&batch.operations).map(id).collect();
+    let results: Vec<Result<_>> = saved.into_iter().zip(own).map(id).collect();
     let error = results.iter().find_map(|result| result.as_ref().err()).cloned();
     let verdicts = results.into_iter().map(|result| match result {
         Ok(op) => Verdict::Op(op.to_string()),
@@ -139,4 +144,18 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
         Some(error) => refusal(error.code, saved),
         None => Json(saved).into_response(),
     })
+}
+
+/// For each operation, its id if it belongs to the change that they end with.
+fn of_last_change(sent: &[Bytes]) -> Vec<Option<OpId>> {
+    let (mut own, mut parents) = (vec![None; sent.len()], BTreeSet::new());
+    for (place, bytes) in sent.iter().enumerate().rev() {
+        let Ok(Signed { id, op, .. }) = Signed::decode(bytes.clone()) else { continue };
+        let is_change = matches!(op.body, Body::Edits(_) | Body::Claim(_) | Body::Publish(_));
+        if place + 1 == sent.len() || parents.contains(&id) && !is_change {
+            own[place] = Some(id);
+            parents.extend(op.parents);
+        }
+    }
+    own
 }

@@ -23,25 +23,33 @@ const LARGEST_PAGE: u32 = 10_000;
 /// Work on a larger body leaves the threads that answer requests.
 pub const QUICK_BYTES: usize = 64 << 10;
 
-/// The names that any call takes.
-pub fn parameters(api: &OpenApi) -> BTreeSet<String> {
-    let calls = api.paths.paths.values().flat_map(|path| path.get.iter().chain(&path.post));
-    let parameters = calls.flat_map(|call| call.parameters.iter().flatten());
-    parameters
-        .filter_map(|it| if let RefOr::T(known) = it { Some(known.name.clone()) } else { None })
-        .collect()
+/// The names that each call takes, by its path.
+pub fn parameters(api: &OpenApi) -> BTreeSet<(String, String)> {
+    let mut all = BTreeSet::new();
+    for (path, calls) in &api.paths.paths {
+        for parameter in calls.get.iter().chain(&calls.post).flat_map(|call| call.parameters.iter().flatten())
+        {
+            if let RefOr::T(known) = parameter {
+                all.insert((path.clone(), known.name.clone()));
+            }
+        }
+    }
+    all
 }
 
-/// Refuses a parameter that no call has. Ignoring a misspelt `at` would answer from another cut.
+/// Refuses a parameter that the call does not have. Ignoring one would answer another question.
 pub async fn refuse_unknown(
-    State(known): State<Arc<BTreeSet<String>>>,
+    State(known): State<Arc<BTreeSet<(String, String)>>>,
     request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
     let (mut parts, body) = request.into_parts();
     let Params(given) = Params::<Vec<(String, String)>>::from_request_parts(&mut parts, &()).await?;
-    if let Some((name, _)) = given.iter().find(|(name, _)| !known.contains(name)) {
-        return Err(malformed(format!("there is no parameter {name:?}; see /v1/openapi.json")).into());
+    let call = parts.uri.path();
+    if let Some((name, _)) = given.iter().find(|(name, _)| !known.contains(&(call.into(), name.clone()))) {
+        return Err(
+            malformed(format!("there is no parameter {name:?} of {call}; see /v1/openapi.json")).into()
+        );
     }
     Ok(next.run(Request::from_parts(parts, body)).await)
 }
@@ -67,6 +75,19 @@ pub struct When {
     at: Option<String>,
     /// An open branch, in place of main.
     branch: Option<String>,
+    #[param(ignore)]
+    cursor: Option<String>,
+}
+
+/// A page's `next`. It names the branch, since a tag may have led there, and the page's token does not.
+pub fn next_on(client: &Client, next: Option<String>) -> Option<String> {
+    let branch = String::from_iter(client.branch_name().map(|name| format!("~{}~", hex::encode(name))));
+    next.map(|next| branch + &next)
+}
+
+fn branch_and_place(cursor: &str) -> Option<(String, &str)> {
+    let (branch, place) = cursor.strip_prefix('~')?.split_once('~')?;
+    Some((String::from_utf8(hex::decode(branch).ok()?).ok()?, place))
 }
 
 /// The request's client, aimed by [`When`].
@@ -76,8 +97,12 @@ impl<S: Sync> FromRequestParts<S> for Caller {
     type Rejection = Failure;
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
         let client: Client = parts.extensions.remove().expect("every call is behind the guard");
-        let Params(When { after, at, branch }) = Params::from_request_parts(parts, state).await?;
-        let client = if let Some(name) = branch { client.on_branch(&name)? } else { client };
+        let Params(When { after, at, branch, cursor }) = Params::from_request_parts(parts, state).await?;
+        let client = match (branch, cursor.as_deref().and_then(branch_and_place)) {
+            (Some(name), _) => client.on_branch(&name)?,
+            (None, Some((name, _))) => client.following(&name)?,
+            (None, None) => client,
+        };
         if let Some(after) = after {
             client.observe(&after.parse()?)?;
         }
@@ -108,7 +133,8 @@ impl Paging {
     pub fn cursor<T>(&self, parse: impl Fn(&str) -> Option<T>) -> Result<Option<T>> {
         let parse = |cursor| parse(cursor).filter(|_| self.at.is_some());
         let refusal = || malformed("pass the last page's `next` as `cursor`, and its `token` as `at`");
-        self.cursor.as_deref().map(|cursor| parse(cursor).ok_or_else(refusal)).transpose()
+        let place = self.cursor.as_deref().map(|it| branch_and_place(it).map_or(it, |(_, place)| place));
+        place.map(|cursor| parse(cursor).ok_or_else(refusal)).transpose()
     }
 
     pub fn file_cursor(&self) -> Result<Option<FileId>> {

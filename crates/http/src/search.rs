@@ -11,7 +11,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::error::{Answer, malformed};
 use crate::json::{Credit, Text, word};
-use crate::query::{Caller, Paging, Params, Scope, When};
+use crate::query::{Caller, Paging, Params, Scope, When, next_on};
 
 /// After this long it answers with what it has.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -115,5 +115,10 @@ pub async fn search(
     let skipped =
         found.skipped.iter().map(|(path, why)| Skipped { path: Text::of(&path.0), reason: word(why) });
     let (next, token) = (found.next.as_ref().map(ToString::to_string), found.token.to_string());
-    Ok(Json(Found { items: items.collect(), skipped: skipped.collect(), next, token }))
+    Ok(Json(Found {
+        items: items.collect(),
+        skipped: skipped.collect(),
+        next: next_on(&client, next),
+        token,
+    }))
 }

@@ -303,8 +303,7 @@ signing! {
         /// Of those, only the ones within this age, such as 10m.
         pub since: Option<String>,
         /// Take back only these files or directories.
-        #[serde(default)]
-        pub paths: Vec<String>,
+        pub paths: Option<Vec<String>>,
         /// Say what would happen, and save nothing.
         #[serde(default)]
         pub dry_run: bool,

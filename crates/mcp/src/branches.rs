@@ -1,31 +1,46 @@
 //! Going to a branch, reading what it changes, and reviewing, submitting and closing it.
 
 use futures::TryStreamExt;
-use ogv_client::{BranchReport, Difference, MAIN};
+use ogv_client::{BranchReport, Client, Difference, MAIN};
 use ogv_core::api::{BranchFilter, Content};
 use ogv_core::{Result, fail, split_lines};
+use tokio::sync::MappedMutexGuard;
 
-use crate::Agent;
 use crate::args::{self, Why};
+use crate::calls::{Call, News, unless_cancelled, unless_cancelled_unsent};
 use crate::page::{self, LIST_BYTES, Page, TEXT_BYTES, one_line, subject, word};
+use crate::{Agent, Memory};
 
 impl Agent {
-    pub async fn switch_to(&self, asked: args::Switch) -> Result<String> {
+    /// Nothing is done to a branch while a change is unconfirmed, since that may belong to it.
+    async fn settled(&self, call: &Call) -> Result<(MappedMutexGuard<'_, Memory>, Client)> {
+        let (memory, client) = self.begin(call).await?;
+        if memory.sent.find(|it| it.news == News::Unconfirmed).is_some() {
+            fail!(Invalid, "this call did nothing, as a change of yours is unconfirmed"; "call `land` with `changes: []` first");
+        }
+        Ok((memory, client))
+    }
+
+    pub async fn switch_to(&self, call: &Call, asked: args::Switch) -> Result<String> {
         let args::Switch { name, create, from, message } = asked;
-        let (mut memory, client) = (self.memory().await, self.latest().await?);
+        let (mut memory, client) = self.settled(call).await?;
+        unless_cancelled(call, client.latest()).await?;
         if create {
-            self.signing(&client, &mut memory, None)
-                .start_branch(&name, from.as_deref(), &message.unwrap_or_default())
-                .await?;
+            let client = self.signing(&client, &mut memory, None).apart_for(&("start", &name, &from));
+            let start = client.start_branch(&name, from.as_deref(), message.as_deref().unwrap_or_default());
+            unless_cancelled_unsent(call, &client, start).await??;
         } else if from.is_some() {
             fail!(Invalid, "`from` goes with `create`");
         }
         let there = client.on_branch(&name)?;
         if name != MAIN {
             let hint = "give create=true to start it, or list the open ones with `branch`";
-            there.branch_at().await.map_err(|it| if it.retryable() { it } else { it.with_hint(hint) })?;
+            unless_cancelled(call, there.branch_at())
+                .await
+                .map_err(|it| if it.retryable() { it } else { it.with_hint(hint) })?;
         }
         self.go_to(there, &mut memory);
+        memory.switched = Some((call.id.clone(), false));
         Ok(match &name[..] {
             MAIN => "You are on main. Read files again before you change them.".into(),
             _ => format!(
@@ -80,17 +95,21 @@ impl Agent {
         Ok(format!("branch {name} from {base}, state {}\n{text}{more}", state.short()))
     }
 
-    pub async fn review_branch(&self, asked: args::Review) -> Result<String> {
+    pub async fn review_branch(&self, call: &Call, asked: args::Review) -> Result<String> {
         let (Why { message, model }, args::Review { name, state, approve, .. }) = (asked.why(), asked);
-        let client = self.signing(&self.client().await?, &mut *self.memory().await, model);
-        client.review(&name, approve, Some(&state), &message).await?;
+        let (mut memory, client) = self.begin(call).await?;
+        let client = self.signing(&client, &mut memory, model);
+        unless_cancelled_unsent(call, &client, client.review(&name, approve, Some(&state), &message))
+            .await??;
         Ok(format!("{} the branch {name}.", if approve { "Approved" } else { "Rejected" }))
     }
 
-    pub async fn submit_branch(&self, asked: args::Ending) -> Result<String> {
-        let (Why { message, model }, name, mut memory) = (asked.why(), asked.name, self.memory().await);
-        let client = self.signing(&self.client().await?, &mut memory, model);
-        let landed = client.submit_branch(&name, None, &message).await?;
+    pub async fn submit_branch(&self, call: &Call, asked: args::Ending) -> Result<String> {
+        let (Why { message, model }, name) = (asked.why(), asked.name);
+        let (mut memory, client) = self.settled(call).await?;
+        let client = self.signing(&client, &mut memory, model);
+        let landed =
+            unless_cancelled_unsent(call, &client, client.submit_branch(&name, None, &message)).await??;
         let op = landed.op.short();
         if let Some(left) = landed.left.first() {
             return Ok(format!("Merged as {op}, but {}.", one_line(&left.reason)));
@@ -98,14 +117,16 @@ impl Agent {
         Ok(format!("Merged the branch {name} as {op}.{}", self.leave(&name, &mut memory).await?))
     }
 
-    pub async fn close_branch(&self, asked: args::Ending) -> Result<String> {
-        let (Why { message, model }, name, mut memory) = (asked.why(), asked.name, self.memory().await);
-        self.signing(&self.client().await?, &mut memory, model).close_branch(&name, None, &message).await?;
+    pub async fn close_branch(&self, call: &Call, asked: args::Ending) -> Result<String> {
+        let (Why { message, model }, name) = (asked.why(), asked.name);
+        let (mut memory, client) = self.settled(call).await?;
+        let client = self.signing(&client, &mut memory, model).apart_for(&("close", &name));
+        unless_cancelled_unsent(call, &client, client.close_branch(&name, None, &message)).await??;
         Ok(format!("Closed the branch {name}.{}", self.leave(&name, &mut memory).await?))
     }
 
     /// It stays on a branch that has ended, so that its next change cannot reach main unless it means that.
-    async fn leave(&self, name: &str, memory: &mut crate::Memory) -> Result<&'static str> {
+    async fn leave(&self, name: &str, memory: &mut Memory) -> Result<&'static str> {
         let client = self.client().await?;
         if client.branch_name() != Some(name) {
             return Ok("");

@@ -9,7 +9,7 @@ use ogv_core::{Result, fail};
 
 use crate::Agent;
 use crate::args::{self, path};
-use crate::page::{self, LIST_BYTES, Page, one_line, word};
+use crate::page::{self, Page, one_line, word};
 use crate::reading::none;
 use crate::sides::rows;
 
@@ -73,6 +73,12 @@ impl Agent {
             Some(token) => client.at_named(token).await?.token(),
             None => self.memory().await.heard.get_or_insert_with(|| client.token()).clone(),
         };
+        if let mut memory = self.memory().await
+            && memory.heard.as_ref() == Some(&since)
+            && !memory.untold.is_empty()
+        {
+            return Ok(page_of_news(&mut memory.untold, &since));
+        }
         let watching = Watching { scope: Default::default(), author: Some(client.signer().author) };
         let wait = Duration::from_secs(asked.seconds).min(LONGEST_WAIT);
         let update = client.news_within(since.clone(), &watching, wait).await?;
@@ -85,22 +91,25 @@ impl Agent {
         let notices =
             update.notices.iter().map(|it| (it.op, &it.path, word(it.happened), it.conflict, &it.by));
         let news = notices.chain(setbacks.iter().map(|it| (it.op, &it.path, word(it.how), None, &it.by)));
-        let mut page = Page::new(LIST_BYTES);
-        let shown = news.take_while(|(op, path, what, conflict, by)| {
+        let rows = news.map(|(op, path, what, conflict, by)| {
             let conflict = String::from_iter(conflict.map(|id| format!(", conflict {}", id.short())));
             let by =
                 String::from_iter(by.iter().map(|by| format!(", by {} of {}", by.op.short(), page::who(by))));
-            page.add(&format!("{} in {}: {what}{conflict}{by}", op.short(), one_line(path)))
+            format!("{} in {}: {what}{conflict}{by}", op.short(), one_line(path))
         });
-        let hidden = update.notices.len() + setbacks.len() - shown.count();
-        let more = if hidden > 0 {
-            format!("and {hidden} more; see `conflicts` with mine=true\n")
-        } else {
-            String::new()
-        };
-        self.memory().await.heard = Some(update.token.clone());
-        Ok(format!("{}{more}[next: after=\"{}\"]", page.text, update.token))
+        let (rows, mut memory) = (Vec::from_iter(rows), self.memory().await);
+        (memory.heard, memory.untold) = (Some(update.token.clone()), rows);
+        Ok(page_of_news(&mut memory.untold, &update.token))
     }
+}
+
+/// Takes as much of the `news` up to `token` as fits.
+fn page_of_news(news: &mut Vec<String>, token: &ogv_core::Token) -> String {
+    let (text, shown) = page::nth(news, 1);
+    news.drain(shown);
+    let more =
+        if news.is_empty() { String::new() } else { format!("and {} more; call `wait` again\n", news.len()) };
+    format!("{text}{more}[next: after=\"{token}\"]")
 }
 
 /// The first page fetches the conflict, and the others go on with that same state of it.

@@ -1,5 +1,6 @@
 //! The connection to the host. The library gives each message a task of its own, so only here are they in order.
 
+use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use rmcp::RoleServer;
@@ -12,6 +13,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 
 use crate::args::leave_out_blanks;
+use crate::turns::Line;
 
 /// The method of a request that stands for one which could not be read. Its parameters have the `cause`.
 pub const UNREADABLE: &str = "ogv/unreadable";
@@ -45,10 +47,11 @@ pub async fn pass_on(
     }
 }
 
-/// Reports each cancellation before any later message is read.
+/// Reports each cancellation before any later message is read, and gives each call its turn.
 pub struct Host<T> {
     pub messages: T,
     pub cancelled: Sender<RequestId>,
+    pub line: Line,
 }
 
 impl<T: Transport<RoleServer>> Transport<RoleServer> for Host<T> {
@@ -67,6 +70,10 @@ impl<T: Transport<RoleServer>> Transport<RoleServer> for Host<T> {
             && let ClientRequest::CallToolRequest(call) = &mut asked.request
         {
             call.params.arguments.iter_mut().for_each(leave_out_blanks);
+            // It may last long, and changes no file.
+            if call.params.name != "wait" {
+                call.extensions.insert(Arc::new(self.line.join()));
+            }
         }
         if let JsonRpcMessage::Notification(told) = &message
             && let ClientNotification::CancelledNotification(cancelled) = &told.notification

@@ -7,10 +7,12 @@ mod calls;
 mod conflicts;
 mod host;
 mod page;
+mod parameters;
 mod reading;
 mod search;
 mod sides;
 mod tools;
+mod turns;
 mod writing;
 
 use std::collections::BTreeMap;
@@ -54,6 +56,10 @@ struct Memory {
     reader: Reader,
     /// The cut up to which it has had the news of its edits.
     heard: Option<Token>,
+    /// The news up to there for which no answer has had room yet.
+    untold: Vec<String>,
+    /// The last call of `switch`, and whether the model has yet to hear where that took it.
+    switched: Option<(RequestId, bool)>,
     sent: calls::Record,
     searches: search::Cuts,
     /// What the agent last called itself.
@@ -140,7 +146,11 @@ pub async fn serve(config: Config, host: UnixStream) -> Result<()> {
     };
     let (near, far) = tokio::io::duplex(1 << 16);
     tokio::spawn(host::pass_on(input, far));
-    let host = host::Host { messages: AsyncRwTransport::new_server(near, output), cancelled };
+    let host = host::Host {
+        messages: AsyncRwTransport::new_server(near, output),
+        cancelled,
+        line: Default::default(),
+    };
     let running = agent.serve(host).await.map_err(|cause| failed(cause.to_string()))?;
     running.waiting().await.map(drop).map_err(|cause| failed(cause.to_string()))
 }

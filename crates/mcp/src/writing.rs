@@ -1,10 +1,12 @@
 //! Changes, decisions and undo: from the agent's words to an operation, and from its outcome back to words.
 
+use futures::TryStreamExt;
 use ogv_client::reader::{Intended, Intent, Reader, Remarks, Step, Verdict};
 use ogv_client::{Change, Client, Conclusion, Landed, Lost, Plan, Seen, Undo, Wish};
 use ogv_core::{Entry, Hash, Result, codec, fail};
 use rmcp::model::RequestId;
 use serde::Serialize;
+use tokio::sync::MappedMutexGuard;
 
 use crate::args::{self, Why, path};
 use crate::calls::{Call, News, Sent, unless_cancelled, unless_cancelled_unsent};
@@ -42,10 +44,17 @@ struct Prepared {
 }
 
 impl Agent {
+    pub async fn begin(&self, call: &Call) -> Result<(MappedMutexGuard<'_, Memory>, Client)> {
+        unless_cancelled(call, async { Ok((self.memory().await, self.client().await?)) }).await
+    }
+
     pub async fn save(&self, call: &Call, request: Request, Why { message, model }: Why) -> Result<String> {
-        let start = async { Ok((self.memory().await, self.client().await?)) };
-        let (mut memory, client) = unless_cancelled(call, start).await?;
+        let (mut memory, client) = self.begin(call).await?;
         let (memory, client) = (&mut *memory, &client);
+        if memory.switched.take_if(|(_, is_untold)| *is_untold).is_some() {
+            let here = client.branch_name().unwrap_or(ogv_client::MAIN);
+            fail!(Invalid, "nothing was saved: a cancelled `switch` had already taken you to {here}"; "call again to save there, or `switch` back");
+        }
         let named = Hash::of(&codec::encode(&(&request, client.branch_name())));
         let only_asks = matches!(&request, Request::Change { steps, .. } if steps.is_empty());
         let is_lost = |it: &Sent| it.news == News::Lost && it.request == named;
@@ -81,7 +90,12 @@ impl Agent {
             return Ok("No change is waiting to be confirmed.".into());
         }
 
-        memory.heard.get_or_insert_with(|| client.token());
+        if memory.heard.is_none() {
+            memory.heard = Some(match client.first_token() {
+                Some(_) => client.token(),
+                None => unless_cancelled(call, client.latest()).await?,
+            });
+        }
         let client = self.signing(client, memory, model);
         let Prepared { plan, dry_run, intended, decides } =
             unless_cancelled(call, prepare(&client, memory, request)).await?;
@@ -127,6 +141,7 @@ impl Agent {
 impl Memory {
     /// The host has dropped this call's answer, so the model does not know what it did to its files.
     pub fn cancel(&mut self, call: &RequestId) {
+        self.switched.iter_mut().for_each(|(switch, is_untold)| *is_untold |= switch == call);
         if let Some(sent) = self.sent.take(|it| it.call == *call && it.news != News::Unconfirmed) {
             sent.paths.iter().for_each(|path| self.reader.forget(path));
             self.sent.add(Sent { news: News::Lost, ..sent });
@@ -141,7 +156,7 @@ async fn since(client: &Client, reader: &Reader, lost: &Sent, request: &Request)
     match request {
         Request::Change { .. } => {
             for path in &lost.paths {
-                if !client.update_since(lost.token.clone(), &path.clone().into()).await?.changed.is_empty() {
+                if client.changed(lost.token.clone(), path.clone()).try_next().await?.is_some() {
                     return Ok((true, lost.paths.iter().any(|path| reader.knows(path))));
                 }
             }
@@ -152,7 +167,7 @@ async fn since(client: &Client, reader: &Reader, lost: &Sent, request: &Request)
             Ok((false, is_shown && !client.outcome(lost.op).await?.held))
         }
         Request::Pick(_) => Ok((false, false)),
-        Request::Undo(undo) => match client.plan_undo(&undo.parse()).await {
+        Request::Undo(undo) => match client.plan_undo(&undo.parse()?).await {
             Err(error) if error.retryable() => Err(error),
             rest => Ok((
                 false,
@@ -245,7 +260,7 @@ async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Resu
         Request::Undo(undo) => {
             client.latest().await?;
             Prepared {
-                plan: client.plan_undo(&undo.parse()).await?,
+                plan: client.plan_undo(&undo.parse()?).await?,
                 dry_run: undo.dry_run,
                 intended: None,
                 decides: None,
@@ -260,15 +275,15 @@ fn is_absolute(path: &str) -> bool {
 }
 
 impl args::Undo {
-    fn parse(&self) -> Undo {
-        let paths = self.paths.iter().map(|it| path(it)).collect();
-        Undo {
+    fn parse(&self) -> Result<Undo> {
+        let paths = Undo::only(self.paths.as_ref().map(|all| all.iter().map(|it| path(it)).collect()))?;
+        Ok(Undo {
             op: self.op.clone(),
             author: self.author.clone(),
             labels: self.labels.clone(),
             since: self.since.clone(),
             paths,
-        }
+        })
     }
 }
 

@@ -250,7 +250,12 @@ impl Client {
             if !client.is_exact() {
                 client.everything().await?;
             }
-            Ok(client.tag(&name).await?.1.to_string())
+            Ok(client
+                .apart_for(&("tag", &name, client.branch_name(), client.is_exact().then(|| client.token())))
+                .tag(&name)
+                .await?
+                .1
+                .to_string())
         };
         self.job(work, plain)
     }
@@ -437,7 +442,8 @@ impl Client {
             let mut plan = plan.await?;
             if let Some(since) = if_unchanged {
                 let since = client.at_named(&since).await?.token();
-                client.require_unchanged(&mut plan, &since, Place::scopes(within.unwrap_or_default()))?;
+                let paths = client.without_patterns(Place::scopes(within.unwrap_or_default())).await?;
+                client.require_unchanged(&mut plan, &since, paths)?;
             }
             Ok(plan)
         };
@@ -539,13 +545,9 @@ impl Client {
         dry_run: bool,
         message: Option<String>,
     ) -> Job {
-        let (client, names_none) = (self.client.live(), paths.as_ref().is_some_and(Vec::is_empty));
-        let paths = Place::scopes(paths.unwrap_or_default());
-        let undo = Undo { op, author, labels: labels.unwrap_or_default(), since, paths };
+        let (client, paths) = (self.client.live(), Undo::only(paths.map(Place::scopes)));
         let plan = async move {
-            if names_none {
-                fail!(Invalid, "`paths` is empty"; "leave it out to take back every path");
-            }
+            let undo = Undo { op, author, labels: labels.unwrap_or_default(), since, paths: paths? };
             client.latest().await?;
             client.plan_undo(&undo).await
         };
@@ -558,7 +560,10 @@ impl Client {
     fn start_branch(&self, name: String, from_tag: Option<String>, message: &str) -> Job {
         let message = message.to_owned();
         let work = async move |client: ogv_client::Client| {
-            client.start_branch(&name, from_tag.as_deref(), &message).await?;
+            client
+                .apart_for(&("start", &name, &from_tag))
+                .start_branch(&name, from_tag.as_deref(), &message)
+                .await?;
             client.live().branch(&name).await
         };
         self.job(work, branches::report)
@@ -620,7 +625,12 @@ impl Client {
         let ((name, state), message) = (branch.or_in(state), message.to_owned());
         self.job(
             async move |client| {
-                Ok(client.close_branch(&name, state.as_deref(), &message).await?.op.to_string())
+                Ok(client
+                    .apart_for(&("close", &name, &state))
+                    .close_branch(&name, state.as_deref(), &message)
+                    .await?
+                    .op
+                    .to_string())
             },
             plain,
         )

@@ -53,6 +53,7 @@ impl Client {
         let signers = Arc::new(Signers::new(signer));
         let (previous, outbox, notes, lists) = Default::default();
         let session = Arc::new(Session {
+            outboxes: Arc::default(),
             signers,
             previous,
             outbox,
@@ -67,11 +68,16 @@ impl Client {
     /// The same client with an empty outbox of its own, for one of many callers that share a key. It neither
     /// sends their unconfirmed changes nor waits for them.
     pub fn apart(&self) -> Client {
+        self.apart_with(Arc::default())
+    }
+
+    pub(crate) fn apart_with(&self, outbox: Arc<Outbox>) -> Client {
         let shared = &*self.session;
         let session = Arc::new(Session {
             signers: shared.signers.clone(),
             previous: shared.previous.clone(),
-            outbox: Outbox::default(),
+            outbox,
+            outboxes: shared.outboxes.clone(),
             notes: shared.notes.clone(),
             lists: Mutex::default(),
             submitted: shared.submitted.clone(),

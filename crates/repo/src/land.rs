@@ -118,6 +118,10 @@ impl Client {
         self.require_chosen_tree()?;
         let mut plan = plan.into();
         plan.claim_if_lone();
+        // Without its nonce, it could be taken for an equal change. Equal undos do the same.
+        if !plan.is_undo && self.labels.len() >= ogv_core::limits::LABELS {
+            ogv_core::fail!(TooLarge, "nothing is saved, as the change has no room for ogv's own labels"; "give at most 62 labels");
+        }
         // What a decision or an undo writes again is in history already.
         if !plan.is_undo && !plan.is_routine {
             crate::secrets::refuse_keys_in(&plan.draft, |edit| !plan.carries_by_deciding(edit))?;

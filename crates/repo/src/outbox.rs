@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use ogv_core::api::Submission;
-use ogv_core::{Code, Error, Hash, OpId, Result, codec, error, fail};
+use ogv_core::{Code, Error, Hash, OpId, Result, Signed, codec, error, fail};
 use ogv_edit::Sealed;
 use serde::Serialize;
 
@@ -72,7 +72,11 @@ impl Client {
     /// A client for `request` alone, which never sends what was kept for another. Use it if an unconfirmed change
     /// must not land once its caller has asked for something else.
     pub fn apart_for(&self, request: &impl Serialize) -> Client {
-        let (mut client, ending) = (self.apart(), format!("-{}", name_of(request).short()));
+        let mut all = self.session.outboxes.lock();
+        all.retain(|_, it| Arc::strong_count(it) > 1 || !it.kept.lock().is_empty());
+        let own = all.entry(name_of(request)).or_default().clone();
+        drop(all);
+        let (mut client, ending) = (self.apart_with(own), format!("-{}", name_of(request).short()));
         client.outbox = self.outbox.as_deref().and_then(Path::parent).map(|all| self.outbox_in(all, &ending));
         client
     }
@@ -186,6 +190,18 @@ impl Client {
     pub(crate) fn sent_for(&self, request: &impl Serialize) -> Result<Option<Unconfirmed>> {
         let (request, overtaken) = (Some(name_of(request)), self.session.outbox.overtaken.lock().clone());
         Ok(self.kept(request)?.into_iter().chain(overtaken).find(|change| change.request == request))
+    }
+
+    /// The last operation of that change.
+    pub(crate) fn last_sent_for(&self, request: &impl Serialize) -> Result<Option<Signed>> {
+        Ok(self.sent_for(request)?.and_then(|it| it.parcel.sealed.operations().last().cloned()))
+    }
+
+    /// For a call with the words of the unconfirmed `op`, whose subject has been made anew since. It may be a repeat or
+    /// a new request, so it does nothing, and the next is new.
+    pub(crate) fn outdated(&self, op: OpId, since: &str) -> Result<()> {
+        self.give_up(op);
+        fail!(Invalid, "nothing is done: the same was asked before with no answer, and since then {since}"; "look at that, and ask again if you mean it")
     }
 
     /// Sends a change no more.

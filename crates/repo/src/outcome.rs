@@ -350,7 +350,7 @@ impl Snapshot {
 }
 
 /// The places where others have written `old`, which was to be replaced everywhere.
-fn missed(view: &FileView, old: &[u8], own: &BTreeSet<OpId>) -> Vec<Left> {
+pub(crate) fn missed(view: &FileView, old: &[u8], own: &BTreeSet<OpId>) -> Vec<Left> {
     let writers = Vec::from_iter(view.authors(&view.lines));
     let (mut lines, mut end, mut number) = (split_lines(&view.lines.text), 0, 0);
     let mut line_of = |at: usize| {

@@ -14,7 +14,9 @@ use crate::Parcel;
 pub(crate) struct Session {
     pub(crate) signers: Arc<Signers>,
     pub(crate) previous: Arc<Mutex<Previous>>,
-    pub(crate) outbox: Outbox,
+    pub(crate) outbox: Arc<Outbox>,
+    /// Those of [`Client::apart_for`](crate::Client::apart_for), by their requests.
+    pub(crate) outboxes: Arc<Mutex<BTreeMap<Hash, Arc<Outbox>>>>,
     pub(crate) notes: Arc<OwnNotes>,
     /// For each list that it decides in, the line above which no conflict reached last time.
     pub(crate) lists: Mutex<BTreeMap<FileId, u32>>,

@@ -26,12 +26,17 @@ pub(crate) struct Known {
     cluster: Cluster,
     pub(crate) rules: KnownRules,
     pub(crate) met: Met,
+    /// For each branch, above the number of all work that was signed for it, which may not have been sent yet.
+    pub(crate) next_numbers: parking_lot::Mutex<std::collections::BTreeMap<String, u64>>,
 }
 
 impl From<ogv_transport::Client> for Snapshot {
     fn from(calls: ogv_transport::Client) -> Self {
-        let (rules, met) = Default::default();
-        Self { known: Arc::new(Known { cluster: Cluster(calls.cluster().clone()), rules, met }), calls }
+        let (rules, met, next_numbers) = Default::default();
+        Self {
+            known: Arc::new(Known { cluster: Cluster(calls.cluster().clone()), rules, met, next_numbers }),
+            calls,
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use ogv_core::{FileId, Level, Result};
 
 use crate::{Client, Landed, Plan};
 
-/// How often a plan is made again before it is left to be held.
+/// How often a plan is made again before it is saved as it is. A claim then goes on with attempts.
 const TRIES: usize = 4;
 
 impl Client {
@@ -22,7 +22,10 @@ impl Client {
         let must_be_saved =
             plan.draft.is_tolerant() || plan.draft.is_parted(Level::SUPPORTED) || is_wide && is_claimed;
         let refuses = may_refuse && !must_be_saved;
-        let kept = (refuses || is_claimed && may_refuse || !plan.decides.is_empty()).then(|| plan.clone());
+        let kept = (refuses
+            || is_claimed && (may_refuse || tries == TRIES && self.can_remake(plan))
+            || !plan.decides.is_empty())
+        .then(|| plan.clone());
         (if refuses { IfStale::Refuse } else { IfStale::Hold }, kept)
     }
 
@@ -42,7 +45,7 @@ impl Client {
         } else if plan.is_routine || plan.draft.claiming.read.is_some() {
             return Box::pin(self.unsaved(stale)).await.map(Break);
         } else if !Box::pin(self.remake(&mut plan, stale)).await? {
-            *tries = TRIES;
+            *tries = TRIES + 1;
         }
         if plan.is_empty() {
             return Ok(Break(Landed { token: self.live().token(), read_back: true, ..Landed::default() }));

@@ -2,17 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{EditId, FileView, Result, limits};
+use ogv_core::{EditId, FileView, Result};
 use ogv_edit::{REPLACES_LABEL, Replaces, list_replaced, may_have_twins, replaced_ops};
 
 use crate::Client;
 use crate::reading::Reading;
 
 impl Client {
-    /// This client, with the label of a land that replaces these edits, if it has room for one more.
+    /// This client, with the label of a land that replaces these edits.
     pub(crate) fn replacing(&self, replaced: BTreeSet<EditId>) -> Client {
         let mut labels = (*self.labels).clone();
-        if !replaced.is_empty() && labels.len() < limits::LABELS {
+        if !replaced.is_empty() {
             labels.insert(REPLACES_LABEL.into(), list_replaced(replaced));
         }
         self.with_labels(labels)

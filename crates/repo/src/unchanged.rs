@@ -24,6 +24,16 @@ impl Client {
         Ok(())
     }
 
+    /// Refuses what looks like a pattern and names nothing, as a condition on that would guard nothing.
+    pub async fn without_patterns(&self, paths: Vec<RepoPath>) -> Result<Vec<RepoPath>> {
+        for path in &paths {
+            if path.0.iter().any(|byte| b"*?".contains(byte)) && !self.has(path).await? {
+                fail!(Invalid, "a condition takes no pattern, and the tree has nothing at {path:?}"; "name files or directories");
+            }
+        }
+        Ok(paths)
+    }
+
     /// Some of the files that have changed within a basis.
     pub(crate) async fn changed_within(&self, Basis { cut, paths }: &Basis) -> Result<Vec<FileId>> {
         let client = self.at(self.live().latest().await?);

@@ -49,6 +49,16 @@ pub struct Undo {
     pub paths: Vec<RepoPath>,
 }
 
+impl Undo {
+    /// The value of `paths` for a caller's list, if it gave one. An empty one must not stand for all files.
+    pub fn only(paths: Option<Vec<RepoPath>>) -> Result<Vec<RepoPath>> {
+        if paths.as_ref().is_some_and(Vec::is_empty) {
+            fail!(Invalid, "`paths` is empty"; "leave it out to take back every path");
+        }
+        Ok(paths.unwrap_or_default())
+    }
+}
+
 /// The chosen operations, and what they touch.
 #[derive(Default)]
 struct Chosen {

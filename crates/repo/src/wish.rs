@@ -119,7 +119,7 @@ pub(crate) fn substitutions<'a>(
 }
 
 /// Whether no letter, digit or `_` stands on either side. A byte that is not UTF-8 may be a letter.
-fn is_word(text: &[u8], at: &Range<usize>) -> bool {
+pub(crate) fn is_word(text: &[u8], at: &Range<usize>) -> bool {
     let before = text[at.start.saturating_sub(4)..at.start].utf8_chunks().last();
     let after = text[at.end..text.len().min(at.end + 4)].utf8_chunks().next();
     let before = before.map(|it| it.valid().chars().last().filter(|_| it.invalid().is_empty()));

@@ -20,8 +20,10 @@ mcp = Mcp("--url", relay.url, "--key", new_key("ann", "--agent"), "--branch", "r
 rename = {"old": "old", "new": "new", "message": "Rename"}
 mcp("read", path="lib.py"), mcp("read", path="use.py")
 need(mcp("edit", path="lib.py", **rename).startswith("Landed"), "the first edit did not land")
-relay.requests.clear()
+# The request that saves the edit is longer than the reads before it.
+relay.before_request = lambda data: len(data) > 330 and relay.requests.clear()
 need(mcp("edit", path="use.py", **rename).startswith("not_confirmed"), "the second edit was confirmed")
+relay.before_request = lambda data: None
 relay.drop()
 
 if CONTROL:

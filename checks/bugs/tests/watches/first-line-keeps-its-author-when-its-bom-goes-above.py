@@ -8,5 +8,7 @@ from story import *
 [A] = start("A")
 mark = "" if CONTROL else "\ufeff"
 files(f=f"{mark}first second")
-A.put("f", f"{mark}added first second")
-verdict(blame("f") == f"{mark}added@A first second")
+op = A.put("f", f"{mark}added first second")
+blamed = blame("f")
+admin().undo(op)
+verdict([blamed, blame("f")] == [f"{mark}added@A first second", f"{mark}first second"])

@@ -61,7 +61,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if let Some(report) = known {
         return cx.print(&as_json(&report), |out| write(out, &report));
     }
-    client.start_branch(&name, args.from.as_deref(), &args.message.unwrap_or_default()).await?;
+    let (from, message) = (args.from.as_deref(), args.message.unwrap_or_default());
+    cx.repeatable(&client, &("start", &name, from), async |it| it.start_branch(&name, from, &message).await)
+        .await?;
     let report = client.branch(&name).await?;
     cx.print(&as_json(&report), |out| {
         Ok(writeln!(out, "Started the branch {name} from {}", Safe::new(&report.base))?)

@@ -59,8 +59,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let (reviewers, testers) =
             (keys_of(&client, &args.reviewers).await?, keys_of(&client, &args.testers).await?);
         let (approvals, tests) = (args.approvals.unwrap_or(1), args.tests);
-        client
-            .protect(Protect { paths, approvals, reviewers, tests, testers, ..Protect::default() }, &message)
+        let rule = Protect { paths, approvals, reviewers, tests, testers, ..Protect::default() };
+        cx.repeatable(&client, &("protect", &rule), async |it| it.protect(rule.clone(), &message).await)
             .await?;
     }
     let rules = client.protection_rules().await?;

@@ -35,7 +35,10 @@ pub async fn run(Args { name, new, merge, tool }: Args, cx: &Context) -> Result<
         if name != MAIN && client.branch_at().await?.branch().files().next().is_some() {
             fail!(Invalid, "the branch {name} exists already"; "join it without --new, or choose another name");
         }
-        client.start_branch(&name, None, "").await?;
+        cx.repeatable(&client, &("start", &name, None::<&str>), async |it| {
+            it.start_branch(&name, None, "").await
+        })
+        .await?;
     }
     let to = SyncTo { cut: None, merging: merging(merge, tool), switches: true };
     let (resent, synced) = copy.sync(&client, &to, &follow(&progress("Switching"))).await?;

@@ -77,6 +77,7 @@ impl Client {
     pub(super) async fn say(&self, body: Body, message: &str) -> Result<Ack> {
         loop {
             let outgoing = self.signer().sign(body.clone(), &self.about(message))?;
+            self.session.outbox.has_sent.store(true, std::sync::atomic::Ordering::Relaxed);
             match self.calls.submit(vec![outgoing.submission()]).await {
                 Err(refusal) if self.is_renewed(outgoing.signed.op.author, &refusal).await => {}
                 acks => return Ok(acks?[0]),
@@ -84,19 +85,24 @@ impl Client {
         }
     }
 
-    /// The same for what could not be worked out a second time, once it is saved. A repeat of `request` after
-    /// `NotConfirmed` sends the first one's operation again.
-    pub(super) async fn say_once(
+    /// The same for what must apply once. A repeat of `request` after `NotConfirmed` sends the first one's operation again.
+    pub(super) async fn say_once<F: Future<Output = Result<Body>>>(
         &self,
         request: &impl Serialize,
-        body: impl Future<Output = Result<Body>>,
+        body: impl Fn() -> F,
         message: &str,
     ) -> Result<OpId> {
-        let sealed = async {
-            let outgoing = self.signer().sign(body.await?, &self.about(message))?;
-            Ok(Sealed { op: outgoing.signed.id, stages: vec![vec![outgoing]] })
-        };
-        Ok(Box::pin(self.once_signed(request, sealed)).await?.op)
+        loop {
+            let grant = self.signer().author;
+            let sealed = async {
+                let outgoing = self.signer().sign(body().await?, &self.about(message))?;
+                Ok(Sealed { op: outgoing.signed.id, stages: vec![vec![outgoing]] })
+            };
+            match Box::pin(self.once_signed(request, sealed)).await {
+                Err(refusal) if self.is_renewed(grant, &refusal).await => {}
+                landed => return Ok(landed?.op),
+            }
+        }
     }
 
     /// The operation for a deed, for a caller that sends it itself.
@@ -109,6 +115,44 @@ impl Client {
         let (Branch { number, act, .. }, state) = Box::pin(self.work_out(name, deed, message)).await?;
         let ack = self.act(name, number, act, message).await?;
         Ok(Acted { op: ack.op, state, token: self.live().token() })
+    }
+
+    async fn carry_out_once(
+        &self,
+        request: &impl Serialize,
+        name: &str,
+        deed: Deed,
+        message: &str,
+    ) -> Result<OpId> {
+        Box::pin(self.review_unconfirmed(request, name)).await?;
+        let body = || async {
+            Ok(Body::Branch(Box::new(Box::pin(self.work_out(name, deed.clone(), message)).await?.0)))
+        };
+        self.say_once(request, body, message).await
+    }
+
+    /// Gives up the unconfirmed start, merge or close of `request`, if the branch is no longer what that was signed for.
+    pub(super) async fn review_unconfirmed(&self, request: &impl Serialize, name: &str) -> Result<()> {
+        let Some(sent) = self.last_sent_for(request)? else { return Ok(()) };
+        let at = self.latest_of(name).await?;
+        let now = &at.state.works.signed;
+        let ended = match (sent.op.branch().map(|it| &it.act), sent.op.merging()) {
+            (Some(Act::Close(works)), _) => works,
+            (_, Some(merging)) => &merging.merges[0].works,
+            _ if !now.contains_key(&sent.id) && at.main().counts(&[sent.id]).await?[0] => {
+                return self.outdated(sent.id, &format!("the branch {name} has been started and ended"));
+            }
+            _ if now.contains_key(&sent.id) || at.state.works.touched.is_empty() => return Ok(()),
+            _ => return self.outdated(sent.id, &format!("the branch {name} has gained work")),
+        };
+        let mut newer = now.iter().filter(|(id, _)| !ended.contains(id)).filter_map(|(_, it)| it.0.op.work());
+        if ended.iter().any(|work| now.contains_key(work)) {
+            // It has not taken effect.
+            newer.next().inspect(|_| self.give_up(sent.id));
+        } else if newer.any(|work| work.edits.is_empty()) {
+            return self.outdated(sent.id, &format!("the branch {name} has been started anew"));
+        }
+        Ok(())
     }
 
     /// A branch with all that has been acknowledged.
@@ -183,7 +227,8 @@ impl Client {
     /// Opens a branch with no edits: one that follows main, or a release line `from` a tag. Its name may have been used
     /// before, but must not be in use.
     pub async fn start_branch(&self, name: &str, from: Option<&str>, message: &str) -> Result<()> {
-        self.carry_out(name, Deed::Start { from: from.map(Into::into) }, message).await.map(drop)
+        let start = Deed::Start { from: from.map(Into::into) };
+        self.carry_out_once(&("start", name, from), name, start, message).await.map(drop)
     }
 
     /// Approves or rejects a branch. Give the `state` that was read, so that nothing unseen is approved.
@@ -233,8 +278,7 @@ impl Client {
     /// Gives up a branch's work. That stays in history, and can be read at any earlier cut.
     pub async fn close_branch(&self, name: &str, state: Option<&str>, message: &str) -> Result<Acted> {
         let deed = Deed::Close { state: state.map(Into::into) };
-        let body = async { Ok(Body::Branch(Box::new(self.work_out(name, deed, message).await?.0))) };
-        let op = self.say_once(&("close", name, state), body, message).await?;
+        let op = self.carry_out_once(&("close", name, state), name, deed, message).await?;
         match self.live().operation(op).await?.op.branch().map(|it| &it.act) {
             Some(Act::Close(works)) => {
                 let acted =

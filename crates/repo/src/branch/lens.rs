@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use futures::future::BoxFuture;
 use ogv_core::api::{Answer, Call, FileAnswer, Query, Reply, Request, Response};
@@ -24,8 +23,6 @@ const READ_BYTES: usize = 16 << 20;
 pub(super) struct Overlay {
     pub name: String,
     must_be_open: bool,
-    /// Above the number of all work that was signed through it, which may not have been sent yet.
-    pub next_number: AtomicU64,
     known: Arc<Known>,
     /// The last to be read comes first.
     states: Mutex<VecDeque<Arc<State>>>,
@@ -37,8 +34,8 @@ pub(super) struct Overlay {
 
 impl Overlay {
     pub fn new(name: &str, must_be_open: bool, known: Arc<Known>) -> Self {
-        let (next_number, states, present, reads) = Default::default();
-        Self { name: name.into(), must_be_open, next_number, known, states, present, reads }
+        let (states, present, reads) = Default::default();
+        Self { name: name.into(), must_be_open, known, states, present, reads }
     }
 
     /// The branch at the cut of `main`, which has no lens.

@@ -125,6 +125,7 @@ impl Client {
         // Every attempt is at the state that the first one found.
         let mut first: Option<BranchAt> = None;
         let request = (name.to_owned(), state.map(str::to_owned));
+        Box::pin(main.review_unconfirmed(&("submit", name, state), name)).await?;
         let unanswered = self.session.submitted.lock().get(&request).copied();
         loop {
             let mut is_signed = false;

@@ -66,14 +66,37 @@ impl Client {
         if !reviewers.is_empty() && reviewers.len() < approvals as usize {
             fail!(Invalid, "no branch could get {approvals} approvals from so few reviewers"; "name more, or ask for fewer");
         }
-        let replaces = self.set_apart(&paths, message).await?;
-        let rule = Protect { paths, approvals, reviewers, tests, testers, replaces };
-        self.say(Body::Protect(Box::new(rule)), message).await.map(drop)
+        let rule = Protect { paths, approvals, reviewers, tests, testers, replaces: Vec::new() };
+        let body = || async {
+            let replaces = self.set_apart(&rule.paths, message).await?;
+            Ok(Body::Protect(Box::new(Protect { replaces, ..rule.clone() })))
+        };
+        self.review_unconfirmed_rule(&("protect", &rule), &rule.paths).await?;
+        self.say_once(&("protect", &rule), body, message).await.map(drop)
+    }
+
+    /// Gives up the unconfirmed operation of `request`, if another has changed the rules for `paths` since.
+    async fn review_unconfirmed_rule(
+        &self,
+        request: &impl serde::Serialize,
+        paths: &[RepoPath],
+    ) -> Result<()> {
+        let Some(sent) = self.last_sent_for(request)? else { return Ok(()) };
+        let Body::Protect(rule) = &sent.op.body else { return Ok(()) };
+        let now = self.at(self.live().latest().await?).on_main();
+        let mut rules = now.protections().await?;
+        rules.retain(|it| it.rule.paths.iter().any(|path| paths.contains(path)));
+        if rules.iter().any(|it| it.op != sent.id && !rule.replaces.contains(&it.op))
+            || rules.is_empty() && !rule.paths.is_empty() && now.counts(&[sent.id]).await?[0]
+        {
+            return self.outdated(sent.id, "the rules for those paths have changed");
+        }
+        Ok(())
     }
 
     /// Ends the rules for these paths. For admins.
     pub async fn unprotect(&self, paths: &[RepoPath], message: &str) -> Result<()> {
-        let body = async {
+        let body = || async {
             let rules = self.live().protections().await?;
             if let Some(path) = paths.iter().find(|path| rules.iter().all(|it| !it.rule.paths.contains(path)))
             {
@@ -82,6 +105,7 @@ impl Client {
             let rule = Protect { replaces: self.set_apart(paths, message).await?, ..Protect::default() };
             Ok(Body::Protect(Box::new(rule)))
         };
+        self.review_unconfirmed_rule(&("unprotect", paths), paths).await?;
         self.say_once(&("unprotect", paths), body, message).await.map(drop)
     }
 

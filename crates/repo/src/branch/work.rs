@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use ogv_core::api::{Response, Saving, Target};
 use ogv_core::{Cut, Edit, EditId, FileId, FileView, OpId, Result, Signed, Wanted, fail};
@@ -26,7 +25,8 @@ impl Client {
         // The branch may have gained work, ended or started anew since this session last read it.
         let at = overlay.at(&self.on_main().live()).await?;
         let tag = at.open().await?.tag;
-        let number = at.facts().next_number.max(overlay.next_number.load(Relaxed));
+        let number =
+            at.facts().next_number.max(self.known.next_numbers.lock().get(at.name()).copied().unwrap_or(0));
         plan.onto = Some(Box::new(Onto { name: at.name().into(), number, tag }));
         let is_known =
             |file: &FileId| plan.bases.get(file).is_some_and(|(view, _)| plan.draft.stands_on(view));
@@ -123,10 +123,21 @@ impl Client {
         let base_of = |file| plan.bases.get(&file).map(|(view, seen)| (&**view, seen));
         let sealed = plan.draft.seal_work(onto, base_of, &self.token().packs, self.signer(), &about)?;
         let next = onto.number.saturating_add(sealed.stages.len() as u64);
-        self.overlay().iter().for_each(|overlay| _ = overlay.next_number.fetch_max(next, Relaxed));
+        self.known
+            .next_numbers
+            .lock()
+            .entry(onto.name.clone())
+            .and_modify(|it| *it = next.max(*it))
+            .or_insert(next);
         Ok(Parcel {
             sealed,
-            notes: Notes { account, reads_lines, windows: plan.windows, ..Notes::default() },
+            notes: Notes {
+                account,
+                reads_lines,
+                windows: plan.windows,
+                sweeps: plan.sweeps,
+                ..Notes::default()
+            },
         })
     }
 
@@ -291,6 +302,11 @@ impl Snapshot {
                 () => (Standing::Applied, None),
             };
             self.overlay().iter().for_each(|overlay| overlay.note_read(&view, at.token()));
+            for (_, old) in notes.sweeps.iter().filter(|it| it.0 == file && why.is_none()) {
+                let read = Wanted { lines: notes.windows.get(&file).cloned(), ..Wanted::default() };
+                let own = works.iter().map(|work| work.id).collect();
+                landed.left.extend(crate::outcome::missed(&as_wanted(view.clone(), &read), old, &own));
+            }
             let lines = if notes.reads_lines { notes.windows.get(&file).cloned() } else { Some(0..0) };
             let view = as_wanted(view, &Wanted { lines, ..Wanted::default() });
             landed.files.push(Outcome { path: view.last_entry.path.clone(), fate, why, view });

@@ -61,7 +61,7 @@ struct Meant {
     path: Option<RepoPath>,
     text: Bytes,
     /// What was to be replaced everywhere.
-    replaced: Vec<Bytes>,
+    replaced: Vec<(Bytes, bool)>,
 }
 
 /// What others did meanwhile that the author of a change should hear.
@@ -195,6 +195,7 @@ impl Reader {
             // A node may have put an entry of a list in the tree for its author.
             let own = edits
                 .map(|&(edit, fate)| if let Fate::Settled(by) = fate { by.op } else { edit.op })
+                .chain([landed.op])
                 .collect();
             self.put(versions, Version::written(base.as_ref(), past.is_none(), view, known, &own));
         }
@@ -264,8 +265,8 @@ impl Intended {
         for wish in wishes {
             match &wish {
                 // A replacement quotes all that it removes.
-                Wish::Replace { old, every, .. } => file.replaced.extend(every.then(|| old.clone())),
-                Wish::Rename { old, .. } => file.replaced.push(old.clone()),
+                Wish::Replace { old, every, .. } => file.replaced.extend(every.then(|| (old.clone(), false))),
+                Wish::Rename { old, .. } => file.replaced.push((old.clone(), true)),
                 Wish::Move(to) => file.path = Some(to.clone()),
                 Wish::Delete if base.known != now => return base.refuse_unseen(now),
                 Wish::Delete => (file.path, ()) = (None, base.refuse_undoing(others, b"", agent, |_| false)?),
@@ -281,15 +282,17 @@ impl Intended {
     }
 }
 
-/// The lines of `now` at which one of `texts` starts, where `known` does not have it.
-fn new_lines_with(texts: &[Bytes], known: &[u8], now: &[u8]) -> BTreeSet<usize> {
+/// The lines of `now` at which one of `texts` starts, where `known` does not have it. Each says whether it must be a word.
+fn new_lines_with(texts: &[(Bytes, bool)], known: &[u8], now: &[u8]) -> BTreeSet<usize> {
     if texts.is_empty() || known == now {
         return BTreeSet::new();
     }
     let (changes, ends) = (diff_lines(known, now), Vec::from_iter(memchr::memchr_iter(b'\n', now)));
     let line_of = |at: usize| ends.partition_point(|&end| end < at);
-    let places = texts.iter().flat_map(|text| {
-        memchr::memmem::find_iter(now, text).map(|at| (line_of(at), line_of(at + text.len() - 1)))
+    let places = texts.iter().flat_map(|(text, as_word)| {
+        memchr::memmem::find_iter(now, text)
+            .filter(|&at| !*as_word || crate::wish::is_word(now, &(at..at + text.len())))
+            .map(|at| (line_of(at), line_of(at + text.len() - 1)))
     });
     let is_new = |&(first, last): &(usize, usize)| {
         let next = changes.get(changes.partition_point(|it| it.after.end <= first));

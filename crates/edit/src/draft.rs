@@ -12,7 +12,7 @@ use ogv_core::{
 use rustc_hash::FxHashMap;
 
 use crate::hunks::{Copied, FileDraft, replacement, require_lines, require_whole};
-use crate::line::{Line, ending, finished, is_same_text, lines_of};
+use crate::line::{Line, ending, finished, is_same_text, lines_of, unmarked};
 use crate::replacement::Replacement;
 use crate::rewrite::Rewrite;
 use crate::split::outgrows_an_edit;
@@ -205,7 +205,7 @@ impl Draft {
             replacements.push(Replacement::new(at, Vec::from_iter(text_piece(text))));
         }
         let file = self.file(view);
-        let replacements = replacements.into_iter().map(|it| with_ending_credited(view, file, it)).collect();
+        let replacements = replacements.into_iter().map(|it| with_edges_credited(view, file, it)).collect();
         let replacements = spending(view, file, replacements, moved);
         self.replace(view, replacements, &[])
     }
@@ -423,7 +423,7 @@ impl Draft {
         };
         let file = self.file(view);
         let replacements =
-            changes.into_iter().map(plain).map(|it| with_ending_credited(view, file, it)).collect();
+            changes.into_iter().map(plain).map(|it| with_edges_credited(view, file, it)).collect();
         Ok(spending(view, file, replacements, &moved))
     }
 
@@ -462,19 +462,27 @@ fn is_whole(bytes: &[u8]) -> bool {
     lacks_lines(bytes, bytes.len() as u64) || is_long(bytes) && split_lines(bytes).any(is_long)
 }
 
-/// The text at the end of a file. If it only gives the last line its newline, or takes away that of the line
-/// which is now last, that line keeps its writer.
-fn with_ending_credited(view: &FileView, draft: &mut FileDraft, plain: Replacement) -> Replacement {
+/// The text at an end of a file. A line keeps its writer if it only gains or loses the final newline, or the byte-order
+/// mark.
+fn with_edges_credited(view: &FileView, draft: &mut FileDraft, plain: Replacement) -> Replacement {
     let [Piece::Text(text)] = &plain.pieces[..] else { return plain };
-    if plain.at.end < view.total_lines
-        || plain.at.is_empty()
-        || text.ends_with(b"\n") && view.lines.text.ends_with(b"\n")
-    {
+    let has_mark = plain.at.start == 0 && unmarked(text).and(unmarked(&view.lines.text)).is_some();
+    let has_ending =
+        plain.at.end >= view.total_lines && !(text.ends_with(b"\n") && view.lines.text.ends_with(b"\n"));
+    if plain.at.is_empty() || !has_mark && !has_ending {
         return plain;
     }
     let mut old = lines_of(view, &view.lines);
+    old.truncate(plain.at.end.saturating_sub(view.first_line) as usize);
     old.drain(..old.len().saturating_sub(plain.at.len()));
     let mut new = Vec::from_iter(split_lines(text).map(Line::new));
+    if let Some(first) = old.first().filter(|_| has_mark) {
+        if let Some(below) = new.iter_mut().find(|it| Some(&*it.text) == unmarked(&first.text)) {
+            *below = first.with_text(below.text.clone());
+        } else if let Some(same) = old.iter().find(|it| Some(&*it.text) == unmarked(&new[0].text)) {
+            new[0] = same.with_text(new[0].text.clone());
+        }
+    }
     let is_same = |a: &Line, b: &Line| is_same_text(&a.text, &b.text);
     let finished = old
         .last()

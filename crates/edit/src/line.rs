@@ -35,7 +35,7 @@ impl<'a> Line<'a> {
         !self.text.ends_with(b"\n")
     }
 
-    /// The same line with other bytes, which differ only in the final newline.
+    /// The same line with other bytes, which differ only in the final newline or the byte-order mark.
     pub fn with_text(&self, text: impl Into<Cow<'a, [u8]>>) -> Self {
         let text = text.into();
         Self { copy: self.copy.filter(|_| text == self.text), text, ..*self }

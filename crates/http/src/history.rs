@@ -36,15 +36,13 @@ impl Conditions {
             .as_deref()
             .map(|label| label.split_once('=').ok_or_else(|| malformed("give a label as KEY=VALUE")));
         Ok(Search {
-            grep: None,
-            ignore_case: false,
             labels: label.transpose()?.into_iter().map(|(key, value)| (key.into(), value.into())).collect(),
             author: self.author,
             stamps: Search::between(self.from, self.until),
             scope,
-            since: client.token_named(self.since.as_deref()).await?,
             after,
             with_carriers: true,
+            ..client.search_since(self.since.as_deref()).await?
         })
     }
 }

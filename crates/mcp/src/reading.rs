@@ -161,9 +161,8 @@ impl Agent {
             scope,
             author: asked.author,
             labels: asked.labels,
-            since: client.token_named(asked.since.as_deref()).await?,
             after,
-            ..Search::default()
+            ..client.search_since(asked.since.as_deref()).await?
         });
         let (mut page, mut last) = (Page::new(LIST_BYTES), String::new());
         while let Some(op) = log.try_next().await? {

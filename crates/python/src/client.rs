@@ -363,14 +363,9 @@ impl Client {
         since: Option<String>,
         limit: Option<usize>,
     ) -> Job {
-        let mut search = Search {
-            scope: Place::scope(path),
-            author,
-            labels: labels.unwrap_or_default(),
-            ..Search::default()
-        };
+        let (scope, labels) = (Place::scope(path), labels.unwrap_or_default());
         let work = async move |client: ogv_client::Client| {
-            search.since = client.token_named(since.as_deref()).await?;
+            let search = Search { scope, author, labels, ..client.search_since(since.as_deref()).await? };
             client.search_log(search).take(limit.unwrap_or(usize::MAX)).try_collect::<Vec<_>>().await
         };
         self.job(work, |py, found| each(py, found, |op| records::operation(py, op)))

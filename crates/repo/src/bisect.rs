@@ -1,5 +1,7 @@
 //! Finding where along the log a test begins to fail.
 
+use std::collections::BTreeSet;
+
 use futures::TryStreamExt;
 use ogv_core::api::LogFilter;
 use ogv_core::{OpId, RepoPath, Result, Token, fail};
@@ -48,10 +50,17 @@ impl Bisection {
     ) -> Result<()> {
         let log =
             self.bad.indexed(LogFilter { scope, since: Some(self.good.token()), ..LogFilter::default() });
-        let mut newest_first: Vec<OpId> = log.map_ok(|op| op.id).try_collect().await?;
-        while !newest_first.is_empty() {
-            let middle = newest_first.len() / 2;
-            let tree = self.just_after(newest_first.remove(middle)).await?;
+        let newest_first: Vec<OpId> = log.map_ok(|op| op.id).try_collect().await?;
+        let (mut rest, mut untestable) = (0..newest_first.len(), BTreeSet::new());
+        loop {
+            // What cannot be tested tends to come in stretches, so it tries the place that is furthest from all known.
+            let starts =
+                [rest.start].into_iter().chain(untestable.range(rest.clone()).map(|place| place + 1));
+            let ends = untestable.range(rest.clone()).copied().chain([rest.end]);
+            let widest = starts.zip(ends).map(|(start, end)| start..end).max_by_key(|gap| gap.len());
+            let Some(gap) = widest.filter(|gap| !gap.is_empty()) else { return Ok(()) };
+            let middle = gap.start + gap.len() / 2;
+            let tree = self.just_after(newest_first[middle]).await?;
             let verdict = match () {
                 () if self.skipped.contains(&tree.token()) => None,
                 () if have_same_files(&self.good, &tree).await? => Some(true),
@@ -60,17 +69,19 @@ impl Bisection {
             };
             match verdict {
                 Some(true) => {
-                    newest_first.truncate(middle);
+                    rest.end = middle;
                     self.good = tree;
                 }
                 Some(false) => {
-                    newest_first.drain(..middle);
+                    rest.start = middle + 1;
                     self.bad = tree;
                 }
-                None => self.skipped.push(tree.token()),
+                None => {
+                    untestable.insert(middle);
+                    self.skipped.push(tree.token());
+                }
             }
         }
-        Ok(())
     }
 
     /// It has all of the good cut, and nothing that the bad one lacks.

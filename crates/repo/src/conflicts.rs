@@ -22,7 +22,7 @@ use crate::{Authors, Seen, Sight, Snapshot, Stream, wrong_reply};
 /// The most conflicts in one page. A listing starts with fewer, as its reader may want only some.
 const PAGE: u32 = 1000;
 const FIRST_PAGE: u32 = 200;
-/// A list does not fetch all the files of a change that it knows to have more than this.
+/// A list does not fetch all the files of a change that it knows to have more than this, once it has a contested one.
 const OUTLINED_FILES: usize = 10_000;
 /// Few outlines take a further call. So many of a page may wait for one.
 const OUTLINED_AT_ONCE: usize = 8;
@@ -67,6 +67,10 @@ pub struct ConflictPage {
     pub next: Option<String>,
     /// The cut that was read.
     pub token: Token,
+}
+
+fn has_rival(view: &FileView, id: ConflictId) -> bool {
+    view.conflict(id).is_some_and(|it| it.contenders.iter().any(|each| each.in_tree))
 }
 
 impl Snapshot {
@@ -189,7 +193,8 @@ impl Snapshot {
         let changes = files.iter().filter_map(|view| view.conflict(id)?.change.as_ref());
         let attempts =
             BTreeSet::from_iter(changes.flat_map(|it| it.attempts.iter().copied().chain([it.age.first])));
-        if count <= OUTLINED_FILES && !attempts.is_empty() {
+        if (count <= OUTLINED_FILES || !files.iter().any(|view| has_rival(view, id))) && !attempts.is_empty()
+        {
             let filter = ConflictFilter {
                 ids: Some(id..=id),
                 // Only a search of all files is sure to find what is built on an attempt that has been dropped.
@@ -229,11 +234,8 @@ impl Snapshot {
         count: usize,
         token: &Token,
     ) -> Result<Conflict> {
-        let has_rival = |view: &FileView| {
-            view.conflict(id).is_some_and(|it| it.contenders.iter().any(|each| each.in_tree))
-        };
         let mut files = files.to_vec();
-        files.sort_by_key(|&view| (!has_rival(view), &view.last_entry.path));
+        files.sort_by_key(|&view| (!has_rival(view, id), &view.last_entry.path));
         let first = *files.first().ok_or_else(wrong_reply)?;
         let seen = Seen::outline(id, token.clone(), first.file);
         self.known.met.note_place(id, first.file);
@@ -255,7 +257,7 @@ impl Snapshot {
         let decided = Vec::from_iter(files.iter().copied().filter(has_met_a_decision));
         // A dossier takes a dozen calls between nodes, and as a rule one or two show that it would add nothing.
         let is_unexplained = async || {
-            Result::<_>::Ok(match has_rival(first) {
+            Result::<_>::Ok(match has_rival(first, id) {
                 true if deleted.is_empty() && decided.is_empty() => false,
                 true if !is_kept && deleted.len() <= 1 => {
                     !Box::pin(then.deletes_untouched(id, &deleted)).await?

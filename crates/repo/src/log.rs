@@ -63,7 +63,7 @@ impl Snapshot {
         let filter =
             LogFilter { by, labels, stamps, scope: scope.unwrap_or_default(), file, ..LogFilter::default() };
         match self.branch_name() {
-            Some(_) => Box::pin(self.branch_log(filter, None)).await,
+            Some(_) => Box::pin(self.branch_log(filter, false, None)).await,
             None => Ok(self.indexed(filter)),
         }
     }

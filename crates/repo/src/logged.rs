@@ -6,7 +6,7 @@ use std::ops::Range;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_core::api::{By, LogFilter, OpKind, Phrases, SetFacts, Summary, Target};
-use ogv_core::{FileId, Level, OpId, Position, RepoPath, Result, Step, Token, error};
+use ogv_core::{Body, FileId, Level, OpId, Operation, Position, RepoPath, Result, Step, Token, error};
 use regex_automata::meta::Regex;
 use regex_syntax::ParserBuilder;
 use regex_syntax::hir::literal::Extractor;
@@ -40,6 +40,8 @@ pub struct Search {
     pub ignore_case: bool,
     /// It is not in this cut.
     pub since: Option<Token>,
+    /// That is a cut of another tree, so it has none of this branch's own work.
+    pub since_is_elsewhere: bool,
     /// Goes on after this operation, which an earlier page ended with.
     pub after: Option<OpId>,
     /// Also lists the operations that only carry a change, such as the parts of a large one.
@@ -73,10 +75,20 @@ impl Search {
 }
 
 impl Snapshot {
-    /// The cut that a token, a tag, an operation or a time names, if one is given.
-    pub async fn token_named(&self, name: Option<&str>) -> Result<Option<Token>> {
-        let Some(name) = name else { return Ok(None) };
-        Ok(Some(Box::pin(self.at_named(name)).await?.token()))
+    /// A search for what the tree lacks that a token, a tag, an operation or a time names, if one is given.
+    pub async fn search_since(&self, name: Option<&str>) -> Result<Search> {
+        let Some(name) = name else { return Ok(Search::default()) };
+        self.search_beyond(&Box::pin(self.at_named(name)).await?).await
+    }
+
+    /// A search for what `then` lacks. That is exact, and may be on another branch.
+    pub async fn search_beyond(&self, then: &Snapshot) -> Result<Search> {
+        let is_elsewhere = then.branch_name() != self.branch_name();
+        let since = match then.branch_name() {
+            Some(_) if is_elsewhere => Box::pin(then.branch_at()).await?.base.token(),
+            _ => then.token(),
+        };
+        Ok(Search { since: Some(since), since_is_elsewhere: is_elsewhere, ..Search::default() })
     }
 
     /// Operations, newest first, all at one cut.
@@ -86,8 +98,18 @@ impl Snapshot {
     }
 
     async fn start_search(self, search: Search) -> Result<Stream<Logged>> {
-        let Search { scope, mut author, labels, stamps, grep, ignore_case, since, after, with_carriers } =
-            search;
+        let Search {
+            scope,
+            mut author,
+            labels,
+            stamps,
+            grep,
+            ignore_case,
+            since,
+            since_is_elsewhere,
+            after,
+            with_carriers,
+        } = search;
         let (pattern, phrases) = grep.map(|it| message_pattern(&it, ignore_case)).transpose()?.unzip();
         let mut grants = BTreeSet::new();
         // A plain name needs no look-up, and may be one that an import vouched for.
@@ -107,8 +129,9 @@ impl Snapshot {
         };
         let file = if since.is_none() { self.file_at(scope.as_ref()).await? } else { None };
         let up_to =
-            OptionFuture::from(after.map(|op| self.listed_at(op))).await.transpose()?.unwrap_or_default();
-        // A large change is listed as what publishes it or, within a path, as its parts.
+            OptionFuture::from(after.map(|op| self.entry_of(op))).await.transpose()?.unwrap_or_default();
+        // A large change is found by what publishes it or, within a path, by its parts.
+        let folds = scope.is_some() && !with_carriers;
         let (carrier, within) =
             (if scope.is_some() { OpKind::Publish } else { OpKind::Staged }, scope.clone());
         let filter = LogFilter {
@@ -125,14 +148,15 @@ impl Snapshot {
             commit: None,
         };
         let log = match self.branch_name() {
-            Some(_) => Box::pin(self.branch_log(filter, after)).await?,
+            Some(_) => Box::pin(self.branch_log(filter, since_is_elsewhere, after)).await?,
             None => self.log_after(filter, after).await?,
         };
-        let is_wanted = move |op: &Summary| {
-            (with_carriers || op.kind != carrier && !is_scaffold(op))
-                && pattern.as_ref().is_none_or(|it| it.is_match(&op.message))
-        };
-        let credited = log.try_filter(move |op| future::ready(is_wanted(op))).map_ok(move |op| {
+        let is_wanted = move |op: &Summary| with_carriers || op.kind != carrier && !is_scaffold(op);
+        let log = log.try_filter(move |op| future::ready(is_wanted(op))).boxed();
+        let log = if folds { self.folded(log, after).await? } else { log };
+        let matches =
+            move |op: &Summary| future::ready(pattern.as_ref().is_none_or(|it| it.is_match(&op.message)));
+        let credited = log.try_filter(matches).map_ok(move |op| {
             // A file's own log has a claim that lists it in a part.
             let is_elsewhere =
                 within.as_ref().is_some_and(|scope| !op.files.iter().any(|it| it.1.is_within(scope)));
@@ -146,6 +170,48 @@ impl Snapshot {
             }
         });
         Ok(credited.try_buffered(AHEAD).boxed())
+    }
+
+    /// The pack at which the log has `op`. A part or an attempt need not be where its change is.
+    async fn entry_of(&self, op: OpId) -> Result<Vec<Position>> {
+        let stamp = self.operation(op).await?.op.stamp;
+        let filter = LogFilter { stamps: Some(stamp..stamp.saturating_add(1)), ..LogFilter::default() };
+        match self.on_main().indexed(filter).try_filter(|it| future::ready(it.id == op)).try_next().await? {
+            Some(entry) => Ok(vec![entry.listed.position]),
+            None => self.listed_at(op).await,
+        }
+    }
+
+    /// Has each change once, in place of its newest part. `log` goes on from the operation `after`.
+    async fn folded(&self, log: Stream<Summary>, after: Option<OpId>) -> Result<Stream<Summary>> {
+        let client = self.clone();
+        let mut log = log.map_ok(move |op| client.clone().entry_of_whole(op)).try_buffered(AHEAD).boxed();
+        // Others may have come between staged parts and what published them.
+        if let Some(last) = after
+            && let Body::Publish(_) = self.operation(last).await?.op.body
+        {
+            log = log.try_skip_while(move |op| future::ok(op.id != last)).boxed();
+        }
+        let mut told = BTreeSet::from_iter(after);
+        Ok(log.try_filter(move |op| future::ready(told.insert(op.id))).boxed())
+    }
+
+    /// The entry of a part's change. A merge's part stands for its branch.
+    async fn entry_of_whole(self, part: Summary) -> Result<Summary> {
+        if part.kind != OpKind::Staged {
+            return Ok(part);
+        }
+        let id = self.whole_of_edits(part.id).await?;
+        if id == part.id {
+            return Ok(part);
+        }
+        let head = self.operation(id).await?.op;
+        if head.merging().is_some() {
+            return Ok(part);
+        }
+        let (is_claimed, kind) = (head.is_claimed(), OpKind::Publish);
+        let Operation { author, vouched, parents, stamp, message, labels, .. } = head;
+        Ok(Summary { id, is_claimed, kind, author, vouched, parents, stamp, message, labels, ..part })
     }
 
     pub(crate) async fn log_after(&self, filter: LogFilter, after: Option<OpId>) -> Result<Stream<Summary>> {

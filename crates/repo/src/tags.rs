@@ -25,6 +25,9 @@ impl Client {
         if name.parse::<Token>().is_ok() {
             fail!(Invalid, "that name is a token, so nothing could be read at the tag"; "choose another");
         }
+        if name == "now" {
+            fail!(Invalid, "`now` means the newest cut, so nothing could be read at the tag"; "choose another name");
+        }
         let body = async || {
             if self.has_tag(name).await? {
                 fail!(Invalid, "the tag {name:?} exists, and a tag never moves"; "choose another name");
@@ -55,15 +58,18 @@ impl Client {
         Ok((Ack { op: signed.id, receipt }, Token { cluster: self.token().cluster, packs: tag.cut }))
     }
 
-    /// A node takes tags one at a time, so those of one region meet at the first of its nodes that can save them.
+    /// A node takes tags one at a time, so they meet at the cluster's first node. Without that one, those of one region meet
+    /// at the first of its nodes that can save them.
     async fn tag_at_first_node<F: Future<Output = Result<Body>>>(
         &self,
         request: &impl Serialize,
         body: impl Fn() -> F,
     ) -> Result<Option<Signed>> {
         let (layout, region, began) = (self.cluster().layout(), self.region(), Instant::now());
-        for node in layout.layout.in_region(&region) {
-            let left = self.timeout().saturating_sub(began.elapsed());
+        let far = layout.layout.members().next().filter(|&first| layout.layout.node(first).region != region);
+        for node in far.into_iter().chain(layout.layout.in_region(&region)) {
+            // Its region may be cut off, so it must leave time for the others.
+            let left = self.timeout().saturating_sub(began.elapsed()) / if far == Some(node) { 3 } else { 1 };
             let there = self.on_node(node).without_retries();
             // One that is only slow may yet save the tag, so it gets more time than one that is silent.
             if left.is_zero() || there.with_timeout(SILENCE.min(left)).welcome().await.is_err() {
@@ -181,8 +187,11 @@ impl Snapshot {
 
     async fn at_moment(&self, text: &str) -> Result<Snapshot> {
         let positions = if let Ok(time) = text.parse::<jiff::Timestamp>() {
+            self.latest().await?;
             Box::pin(self.snapshot().await?.packs_by(time.as_millisecond().max(0) as u64)).await?
         } else if text.len() >= OP_DIGITS && text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+            // Another region may have acknowledged something older, which this node has yet to hear of.
+            self.latest().await?;
             self.packs_up_to(self.listed_at(self.whole_of(self.find(text).await?).await?).await?).await?
         } else {
             fail!(NotFound, "{text:?} is neither a whole token nor a tag, an operation or a time"; "check its spelling")

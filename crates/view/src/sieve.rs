@@ -116,10 +116,12 @@ fn set(gram: u32, bits: &mut [u64]) -> bool {
     old & bit == 0
 }
 
-fn defies_folding(text: &[u8]) -> bool {
+/// Such a file must be looked at whatever is sought.
+fn defies_sifting(text: &[u8]) -> bool {
     let has =
         |letter: &char| memchr::memmem::find(text, letter.encode_utf8(&mut [0; 4]).as_bytes()).is_some();
-    !text.is_ascii() && FOLDED_INTO_ASCII.iter().any(has)
+    ogv_core::api::Unsearched::for_encoding(text).is_some()
+        || !text.is_ascii() && FOLDED_INTO_ASCII.iter().any(has)
 }
 
 #[derive(Clone)]
@@ -139,7 +141,7 @@ impl Sieve {
 
     pub fn of(texts: &[impl AsRef<[u8]>], tick: Tick, version: Option<ImageVersion>) -> Sieve {
         let texts = || texts.iter().map(AsRef::as_ref);
-        if texts().any(defies_folding) {
+        if texts().any(defies_sifting) {
             return Sieve::open(tick);
         }
         // A roomy sieve comes first, to count the grams that differ.
@@ -155,7 +157,7 @@ impl Sieve {
         texts.iter().for_each(|text| each_gram(text.as_ref(), |gram| _ = set(gram, &mut self.bits)));
         let ones = self.bits.iter().map(|word| u64::from(word.count_ones())).sum::<u64>();
         let is_useful = 100 * ones <= u64::from(FULLEST_PERCENT) * 64 * self.bits.len() as u64;
-        (is_useful && !texts.iter().any(|text| defies_folding(text.as_ref()))).then_some(Sieve {
+        (is_useful && !texts.iter().any(|text| defies_sifting(text.as_ref()))).then_some(Sieve {
             tick,
             version: Some(version),
             ..self

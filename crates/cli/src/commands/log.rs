@@ -78,13 +78,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         author: agents_of(client, args.sponsor).await?.or(args.author),
         labels: args.labels.into_iter().collect(),
         stamps: Search::between(args.since, args.until),
-        since: match &args.from {
-            Some(from) => Some(at_cut(client, from).await?.token()),
-            None => None,
-        },
         grep: args.grep,
         ignore_case: args.ignore_case,
-        ..Search::default()
+        ..match &args.from {
+            Some(from) => client.search_beyond(&*at_cut(client, from).await?).await?,
+            None => Search::default(),
+        }
     };
     let is_filtered = search.author.is_some() || !search.labels.is_empty() || search.stamps.is_some();
     let log = client.search_log(search).take(args.limit.unwrap_or(usize::MAX));

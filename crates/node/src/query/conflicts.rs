@@ -128,6 +128,10 @@ impl Query {
         let live = self.views.covering(shards)?;
         let cuts = [live.snapshot(&since, true).await?, live.snapshot(token, true).await?];
         let _turn = live.turn(Work::CatchUp).await?;
+        // A contest over a path that has come and gone is known only from its notices.
+        if matches!(subject, Subject::Author(_)) {
+            live.materialise_by(&cuts[1]).await?;
+        }
         let (whose, between) = (subject.clone(), cuts.clone());
         let files = live.slowly(move |view| view.files_with_news(&whose, shards, after, between.each_ref()));
         let Page { items: files, more } = Page::of(files.await?, FILES_PER_CATCH_UP as usize);

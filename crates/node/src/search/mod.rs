@@ -125,6 +125,9 @@ impl Job {
         let Some(pattern) = &self.pattern else { return Ok((found(Vec::new(), None), None)) };
         let text = match view.searchable(candidate, &self.hunt)? {
             Searchable::Text(text) if memchr::memchr(0, &text).is_none() => text,
+            Searchable::Text(text) if let why @ Some(_) = Unsearched::for_encoding(&text) => {
+                return Ok((found(Vec::new(), why), None));
+            }
             Searchable::TooLarge => return Ok((found(Vec::new(), Some(Unsearched::TooLarge)), None)),
             _ => return Ok((None, None)),
         };

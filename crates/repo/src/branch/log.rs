@@ -66,10 +66,12 @@ impl Snapshot {
     pub(crate) async fn branch_log(
         &self,
         mut filter: LogFilter,
+        since_is_elsewhere: bool,
         mut after: Option<OpId>,
     ) -> Result<Stream<Summary>> {
         let at = self.branch_at().await?;
-        let mut own = at.own_log(&filter).await?;
+        let since = filter.since.clone().filter(|_| !since_is_elsewhere);
+        let mut own = at.own_log(&LogFilter { since, ..filter.clone() }).await?;
         if let Some(last) = after {
             let works = at.facts().open.as_ref().map_or(&[][..], |open| &open.works);
             let place = works.iter().position(|work| *work == last);

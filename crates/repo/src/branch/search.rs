@@ -82,7 +82,7 @@ fn search_file(
         return (found(Vec::new(), Some(Unsearched::TooLarge)), None);
     }
     if entry.mode == Mode::Symlink || text.contains(&0) {
-        return (None, None);
+        return (Unsearched::for_encoding(text).and_then(|why| found(Vec::new(), Some(why))), None);
     }
     let most = if searching.files_only { 1 } else { limit as usize };
     let (matches, reached) = pattern.find(text, first, most, || Instant::now() >= due);

@@ -121,7 +121,7 @@ impl Notices {
             let last = self.last_by_author.get(grant).and_then(|&last| self.get(last));
             let all =
                 std::iter::successors(last, |it| self.get(it.previous?)).take_while(|it| it.made.0 > since);
-            for Kept { notice, .. } in all.filter(|it| it.made.0 <= by && it.notice.file == file) {
+            for Kept { notice, .. } in all.filter(|it| it.after < by && it.notice.file == file) {
                 match (notice.before, notice.fate) {
                     (Some(_), Fate::Applied) => _ = back.insert(notice.edit.edit),
                     (None, Fate::Open(_)) if back.remove(&notice.edit.edit) => {

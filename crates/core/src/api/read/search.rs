@@ -119,13 +119,21 @@ pub enum Unsearched {
     TooLarge,
     /// One line alone could take this pattern many seconds.
     LongLine,
+    /// It is text in another encoding.
+    Utf16,
 }
 
 impl Unsearched {
+    /// For a file with zero bytes, which is passed over in silence if it is no text.
+    pub fn for_encoding(start: &[u8]) -> Option<Self> {
+        matches!(start, [0xff, 0xfe, ..] | [0xfe, 0xff, ..]).then_some(Self::Utf16)
+    }
+
     pub fn words(self) -> &'static str {
         match self {
             Self::TooLarge => "it is too large to be kept as lines",
             Self::LongLine => "it has a line that is too long for so large a pattern",
+            Self::Utf16 => "it is in UTF-16",
         }
     }
 }

@@ -15,7 +15,7 @@ use ogv_core::{Basis, Body, Code, Hash, OpId, RepoPath, Result, Token};
 use ogv_edit::Outgoing;
 
 pub use self::batch::TreeToTest;
-use self::batch::{Aside, Batch, Member};
+use self::batch::{Aside, Batch};
 use crate::{Client, Snapshot};
 
 /// The most branches in one batch.
@@ -168,7 +168,7 @@ impl Queue {
             [only] => only.share.title.clone(),
             _ => format!(
                 "Merge {count} branches\n\n{}",
-                Vec::from_iter(members.iter().map(Member::name)).join("\n")
+                Vec::from_iter(members.iter().map(|it| &it.share.title[..])).join("\n")
             ),
         };
         let shares = members.iter().map(|it| it.share.clone()).collect();

@@ -5,8 +5,6 @@ Right: the branch is closed, or the command fails.
 CONTROL=1: the first answer arrives.
 """
 
-# Known issue: After an `ogv close` whose answer was lost, the next one for that name says "Closed" and closes nothing, though the branch has been started anew. Run it again. [wrong answer]
-
 from wires import *
 
 admin = up()

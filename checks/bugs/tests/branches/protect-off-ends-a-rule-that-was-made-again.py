@@ -5,8 +5,6 @@ Right: the rule ends, or the command fails.
 CONTROL=1: the first answer arrives.
 """
 
-# Known issue: After an `ogv protect --off` whose answer was lost, the next one for that path succeeds and leaves a newer rule in force. Run it again. [wrong answer]
-
 from wires import *
 
 admin = up()

@@ -5,8 +5,6 @@ Right: main gets the branch as it is, or the command is refused.
 CONTROL=1: there is no first submit.
 """
 
-# Known issue: After an `ogv submit` that never arrived, the next one merges the branch as it was then, with work that has been undone since. Check main, and undo that work there. [wrong answer]
-
 from wires import *
 
 admin = up()

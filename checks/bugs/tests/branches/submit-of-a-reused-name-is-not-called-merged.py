@@ -6,8 +6,6 @@ Right: it is refused, as the branch needs an approval.
 CONTROL=1: the first answer arrives.
 """
 
-# Known issue: After an `ogv submit` whose answer was lost, the next one for that name reports the old merge as its success, though the branch has been started anew. Run it again. [wrong answer]
-
 from wires import *
 
 admin = up()

@@ -2,8 +2,6 @@
 Wrong: the pattern is taken for a path that does not exist, so the condition guards nothing, and the change lands in silence.
 Right: the condition fails, or the pattern is refused. CONTROL=1: `within=["src"]`."""
 
-# Known issue: A pattern such as `within=["src/*"]` is taken as a literal path, so `if_unchanged` silently guards nothing. [wrong answer]
-
 from clusterlab import *
 
 c = Cluster(*ONE).as_default()
@@ -13,7 +11,12 @@ token = ada.latest()
 bob.latest()
 bob.land(bob.read("src/lib").write("new\n"), message="Change")
 try:
-    said = ada.land(ogv.create("src/user", "uses old\n"), message="Use", if_unchanged=token, within=["src" if CONTROL else "src/*"])
+    said = ada.land(
+        ogv.create("src/user", "uses old\n"),
+        message="Use",
+        if_unchanged=token,
+        within=["src" if CONTROL else "src/*"],
+    )
 except (ogv.Error, ValueError) as error:
     said = repr(error)
 ada.latest()

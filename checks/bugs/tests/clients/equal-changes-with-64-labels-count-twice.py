@@ -2,8 +2,6 @@
 Wrong: both are told that they have landed, and the counter rose once. Right: one waits in an `equal` conflict, or the labels
 are refused. CONTROL=1: it has 63 labels."""
 
-# Known issue: With 64 labels, two identical changes signed in the same millisecond are both reported as landed, but only one applies. [lost work]
-
 import itertools
 
 from story import *

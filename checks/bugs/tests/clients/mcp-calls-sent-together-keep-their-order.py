@@ -6,8 +6,6 @@ Right: calls that write or switch take effect in the order in which they came, s
 CONTROL=1: the host waits for the first answer.
 """
 
-# Known issue: MCP calls sent together can run out of order, so a `write` sent after `switch` can land on main instead of the branch. [wrong answer, race]
-
 from desk import *
 
 up_with({"a": b"a\n"})
@@ -18,7 +16,11 @@ for n in range(20):
         "switch": {"name": f"b{n}", "create": True},
         "write": {"path": f"draft{n}", "content": "not for main yet\n", "message": "Try"},
     }
-    ask = lambda name: {"id": name, "method": "tools/call", "params": {"name": name, "arguments": calls[name]}}
+    ask = lambda name: {
+        "id": name,
+        "method": "tools/call",
+        "params": {"name": name, "arguments": calls[name]},
+    }
     lines = [json.dumps({"jsonrpc": "2.0"} | ask(name) | {"id": f"{name}{n}"}) for name in calls]
     for some in [lines[:1], lines[1:]] if CONTROL else [lines]:
         os.write(mcp.process.stdin.fileno(), "".join(it + "\n" for it in some).encode())

@@ -7,8 +7,6 @@ Right: "The next call that writes sends that instead, and reports its outcome" (
 CONTROL=1: the model calls `land` with no changes before it submits.
 """
 
-# Known issue: MCP `submit` merges a branch without its unconfirmed edit, which later reopens the branch and is reported as landed. [wrong answer]
-
 from desk import Mcp, create, need, tree
 from wires import *
 

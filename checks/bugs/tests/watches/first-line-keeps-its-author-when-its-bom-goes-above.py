@@ -1,8 +1,6 @@
 """A file starts with a byte-order mark. A adds a line at the top, and the mark stays first, as editors keep it.
 Wrong: blame gives the old first line to A, who did not write it. Right: it is still its writer's. CONTROL=1: there is no mark."""
 
-# Known issue: In a file with a byte-order mark, adding a line at the top makes `blame` credit you with the old first line too. [wrong answer]
-
 from story import *
 
 [A] = start("A")

@@ -3,8 +3,6 @@ tree at her operation. A moment later it does so again.
 Wrong: the second list has Bob's file, and the first did not. Right: one operation names one tree.
 `CONTROL=1` lets Bob's file arrive before she lands."""
 
-# Known issue: With `regional` placement, two reads at the same operation can give different trees as another region's concurrent change arrives. [wrong answer]
-
 from clusterlab import *
 
 confine()
@@ -12,7 +10,9 @@ c = Cluster("--nodes", "3", "--placement", "regional", "--round-trips", "300,300
 c.fill({"a": "a\n"})
 ada, bob = c.client("ada"), c.client("bob", "west-1")
 for n in range(5):
-    changes = [who.sign(ogv.create(f"{name}{n}", "x\n"), message="Add") for who, name in ((bob, "bob"), (ada, "ada"))]
+    changes = [
+        who.sign(ogv.create(f"{name}{n}", "x\n"), message="Add") for who, name in ((bob, "bob"), (ada, "ada"))
+    ]
     bob.send(changes[0]), CONTROL and ada.latest()
     op = ada.send(changes[1]).op
     first = {it.path for it in ada.at(op).ls()}

@@ -104,8 +104,8 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
     };
     let saved = client.live().save(saving).await;
     // A change whose condition has failed is not saved, and its outcome says so.
-    let is_stale = saved.iter().any(|it| matches!(it, Ok(api::Saved::Stale(_))));
-    let own = if is_stale { of_last_change(&sent) } else { vec![None; sent.len()] };
+    let has_refusal = saved.iter().flatten().any(|it| it.clone().acked().is_err());
+    let own = if has_refusal { of_last_change(&sent) } else { vec![None; sent.len()] };
     let changed = saved.iter().zip(&own).find_map(|it| {
         if let (Ok(api::Saved::Stale(files)), Some(_)) = it { Some(files.clone()) } else { None }
     });

@@ -156,7 +156,13 @@ async fn since(client: &Client, reader: &Reader, lost: &Sent, request: &Request)
     match request {
         Request::Change { .. } => {
             for path in &lost.paths {
-                if client.changed(lost.token.clone(), path.clone()).try_next().await?.is_some() {
+                let (since, scope) = (lost.token.clone(), path.clone());
+                let has_changed = match client.branch_name() {
+                    Some(_) => client.changed(since, scope).try_next().await?.is_some(),
+                    // Only this passes over a copy that a retry has stored.
+                    None => !client.update_since(since, &scope.into()).await?.changed.is_empty(),
+                };
+                if has_changed {
                     return Ok((true, lost.paths.iter().any(|path| reader.knows(path))));
                 }
             }

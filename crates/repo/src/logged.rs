@@ -132,8 +132,7 @@ impl Snapshot {
             OptionFuture::from(after.map(|op| self.entry_of(op))).await.transpose()?.unwrap_or_default();
         // A large change is found by what publishes it or, within a path, by its parts.
         let folds = scope.is_some() && !with_carriers;
-        let (carrier, within) =
-            (if scope.is_some() { OpKind::Publish } else { OpKind::Staged }, scope.clone());
+        let carrier = if scope.is_some() { OpKind::Publish } else { OpKind::Staged };
         let filter = LogFilter {
             on_branches: false,
             by,
@@ -157,11 +156,11 @@ impl Snapshot {
         let matches =
             move |op: &Summary| future::ready(pattern.as_ref().is_none_or(|it| it.is_match(&op.message)));
         let credited = log.try_filter(matches).map_ok(move |op| {
-            // A file's own log has a claim that lists it in a part.
-            let is_elsewhere =
-                within.as_ref().is_some_and(|scope| !op.files.iter().any(|it| it.1.is_within(scope)));
-            let (client, has_parts) =
-                (self.clone(), op.kind == OpKind::Publish || is_elsewhere && op.kind == OpKind::Edits);
+            // Within a path, a claim may stand for its own edits, though it has parts too.
+            let (client, has_parts) = (
+                self.clone(),
+                op.kind == OpKind::Publish || folds && op.is_claimed && op.kind == OpKind::Edits,
+            );
             async move {
                 let op = if has_parts && !with_carriers { client.with_files_of_parts(op).await? } else { op };
                 let may_be_claimed = op.is_claimed || op.kind == OpKind::Staged;

@@ -228,14 +228,27 @@ impl<'a> Batch<'a> {
     }
 
     fn add_patch(&mut self, patch: TrackPatch) -> Result<()> {
-        let TrackPatch { file, track, place, is_staged, is_plain_create, claimed, head, edits, compressed } =
-            patch;
+        let TrackPatch {
+            file,
+            track,
+            place,
+            is_staged,
+            is_plain_create,
+            claimed,
+            credited,
+            head,
+            edits,
+            compressed,
+        } = patch;
         let View { storage, files, namespace, history, chains, .. } = self.view;
         let (ix, op) = (files.find_or_add(file), head.op);
         if self.pass.has_track(file, TrackKind::Content)
             && history.add_patch(ix, (op, head.stamp), self.cursor(place), &mut self.rows)
         {
             history.add_work(if file.0.op == op { Work::Created } else { Work::Edited }, head.author, ix);
+        }
+        if self.pass.has_track(file, TrackKind::Content) {
+            credited.into_iter().for_each(|author| history.add_work(Work::Edited, author, ix));
         }
         if !self.pass.has_track(file, track) {
             return Ok(());

@@ -1,7 +1,7 @@
 //! The part of a pack that one view needs. A store cuts a pack into pieces once, and each view gets those for its
 //! shards and those for all, in the same order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ogv_core::{
@@ -81,6 +81,8 @@ pub(crate) struct TrackPatch {
     pub is_plain_create: bool,
     /// The indexes of its edits on this track, if they are claimed.
     pub claimed: Vec<u32>,
+    /// The grants that its edits credit with lines.
+    pub credited: BTreeSet<OpId>,
     /// The patch without its edits, and those as [`edits_for_sending`] left them.
     pub head: Patch,
     pub edits: Bytes,
@@ -198,6 +200,12 @@ impl TrackPatch {
             is_staged,
             is_plain_create: crate::chain::plain_create(&patch).is_some(),
             claimed: claimed.map(|(_, edit)| edit.index).collect(),
+            credited: patch
+                .edits
+                .iter()
+                .flat_map(|(_, edit)| &edit.terms().credits)
+                .map(|it| it.source().author)
+                .collect(),
             edits: edits_for_sending(&patch),
             head: Patch { edits: Vec::new(), ..patch },
             compressed: None,

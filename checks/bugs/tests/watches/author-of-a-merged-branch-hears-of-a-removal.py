@@ -1,11 +1,8 @@
-# Known issue: The author of a branch that someone else merged hears nothing when its lines are contested or removed. [broken promise]
 """Bob changes a line on a branch, and Ada, his reviewer, submits it. Cy's stale edit of that line is held, and Cy keeps it.
 The decision's own result says that it removed Bob's line.
 Wrong: Bob's `watch(mine=True)` has no notice at all, and his `conflicts(mine=True)` never had the conflict.
 Right: he hears that "an edit of yours was `contested`" or `removed` (python.md).
 `CONTROL=1`: Bob submits the branch himself."""
-
-# Known issue: If someone else submits your branch, `watch --mine` and `conflicts --mine` never tell you that your lines are contested or removed. [broken promise]
 
 from desk import *
 

@@ -163,7 +163,11 @@ impl Client {
 
     /// Checks a deed against the branch as it is. Also gives the state that it is done to, if there is one.
     async fn work_out(&self, name: &str, deed: Deed, message: &str) -> Result<(Branch, Hash)> {
-        let (at, key) = (self.latest_of(name).await?, self.signing_key().await?);
+        let at = match deed {
+            Deed::Close { .. } => self.at(self.live().latest().await?).branch_over_main(name).await?,
+            _ => self.latest_of(name).await?,
+        };
+        let key = self.signing_key().await?;
         let act = match deed {
             Deed::Start { from } => {
                 let tag = match from {

@@ -80,6 +80,20 @@ pub(super) fn if_found<T>(read: Result<T>) -> Result<Option<T>> {
 }
 
 impl State {
+    /// Says how to go on with a release line whose tag has no cut here.
+    fn without_tag(&self, cause: Error) -> Error {
+        if cause.code != Code::NotFound {
+            return cause;
+        }
+        let works = self.works.branch.works().iter().filter(|it| !it.op.body.written().is_empty());
+        let (name, works) = (&self.name, Vec::from_iter(works.map(|it| it.id.short())).join(", "));
+        let picks = if works.is_empty() { works } else { format!(", bring {works} there with `ogv pick`") };
+        error!(
+            NotFound, "the release line {name} cannot be read, as {}", cause.message;
+            "start a line from another tag{picks}, and run `ogv close {name}`"
+        )
+    }
+
     /// `main` has no lens.
     pub fn read_by(self: Arc<Self>, main: &Snapshot) -> BranchAt {
         BranchAt { base: main.at(self.base.clone()), state: self }
@@ -253,9 +267,35 @@ impl Snapshot {
     pub(super) async fn state_of(
         &self,
         name: &str,
-        mut facts: BranchFacts,
+        facts: BranchFacts,
         earlier: Option<&State>,
     ) -> Result<Arc<State>> {
+        let state = self.state_over_main(name, facts, earlier).await?;
+        let tag_of = |it: &BranchFacts| it.open.as_ref().and_then(|open| open.tag);
+        let base = match (tag_of(&state.facts), earlier) {
+            (None, _) => self.token(),
+            (tag, Some(earlier)) if tag_of(&earlier.facts) == tag => earlier.base.clone(),
+            (Some(tag), _) => {
+                Box::pin(self.live().cut_of_tag(tag)).await.map_err(|it| state.without_tag(it))?
+            }
+        };
+        Ok(Arc::new(State { base, ..state }))
+    }
+
+    /// A branch as if it followed main. A release line has its facts and works even if its tag cannot be read.
+    pub(super) async fn branch_over_main(&self, name: &str) -> Result<BranchAt> {
+        check_name(name)?;
+        let Response { token, reply } = self.on_main().call(asking_for(name, None)).await?;
+        let (main, facts) = (self.on_main().at(token), answer!(reply, Branch).pop().ok_or_else(wrong_reply)?);
+        Ok(Arc::new(main.state_over_main(name, facts, None).await?).read_by(&main))
+    }
+
+    async fn state_over_main(
+        &self,
+        name: &str,
+        mut facts: BranchFacts,
+        earlier: Option<&State>,
+    ) -> Result<State> {
         let mut page = std::mem::take(&mut facts.works);
         let gist = |it: &BranchFacts| it.open.as_ref().map(|open| (open.state, open.tag));
         let is_same = |it: &&State| {
@@ -288,14 +328,8 @@ impl Snapshot {
                 }
             }
         };
-        let tag_of = |it: &BranchFacts| it.open.as_ref().and_then(|open| open.tag);
-        let base = match (tag_of(&facts), earlier) {
-            (None, _) => self.token(),
-            (tag, Some(earlier)) if tag_of(&earlier.facts) == tag => earlier.base.clone(),
-            (Some(tag), _) => Box::pin(self.live().cut_of_tag(tag)).await?,
-        };
         let (all, names) = Default::default();
-        Ok(Arc::new(State { name: name.into(), token: self.token(), base, facts, works, all, names }))
+        Ok(State { name: name.into(), token: self.token(), base: self.token(), facts, works, all, names })
     }
 
     /// Lays a branch over this snapshot, which is exact. `base` has what was read of it so far, and gains the rest.

@@ -10,6 +10,7 @@ mod at;
 mod changed;
 mod conflicts;
 mod decide;
+mod imported;
 mod lens;
 mod log;
 mod merge;

@@ -46,7 +46,7 @@ impl Snapshot {
         let made = self.files_made_by(work.op.branch().map_or("", |it| &it.name)).await?;
         while let Some(&first) = edits.first() {
             let own = Vec::from_iter(edits.extract_if(.., |it| it.anchor.seen == first.anchor.seen));
-            let Some(then) = self.as_left_by(first).await? else { return unknown_version(work.id) };
+            let Some(then) = self.as_left_by(&own).await? else { return unknown_version(work.id) };
             let mut all = then.base.changes_by(&then.branch, work).await?;
             for edit in own {
                 let file = then.branch.on_main(edit.edit.file(edit.id));

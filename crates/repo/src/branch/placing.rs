@@ -56,7 +56,7 @@ impl Snapshot {
     async fn tree_before(&self, op: OpId) -> Result<Option<Snapshot>> {
         let (main, signed) = (self.on_main(), self.operation(op).await?);
         Ok(match WorkEdit::of(&signed, 0) {
-            Some(edit) => self.as_left_by(edit).await?.map(|it| it.base),
+            Some(edit) => self.as_left_by(&[edit]).await?.map(|it| it.base),
             None => main.cuts_around(main.change_of(op).await?.id).await?.into_iter().next(),
         })
     }

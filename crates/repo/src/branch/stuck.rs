@@ -44,20 +44,43 @@ impl AsLeft {
 }
 
 impl Snapshot {
-    /// A branch at `seen`, with those of `ops` that are its work and that the cut lacks, and all that they build on.
+    /// A branch at `seen`, with the later work `ops`.
     pub(super) async fn as_left(&self, name: &str, seen: &Cut, ops: BTreeSet<OpId>) -> Result<AsLeft> {
         let (live, cut) =
             (self.live().on_main(), Token { cluster: self.token().cluster, packs: seen.clone() });
         let then = live.at(cut).branch_named(name).await?;
+        let branch = then.with_later_work(ops).await?;
+        let base = match branch.tag() {
+            Some(tag) if branch.tag() != then.branch().tag() => live.at(live.cut_of_tag(tag).await?),
+            _ => then.base,
+        };
+        Ok(AsLeft { branch, base })
+    }
+
+    /// The branch as the author of some edits left it. They are of one work, and were made at one cut.
+    pub(super) async fn as_left_by(&self, edits: &[WorkEdit<'_>]) -> Result<Option<AsLeft>> {
+        let edit = edits[0];
+        let (name, seen) = (edit.work.op.branch().map_or("", |it| &it.name), &edit.anchor.seen);
+        if !self.has_packs(seen).await? {
+            return Box::pin(self.as_fitted(name, edits)).await;
+        }
+        self.as_left(name, seen, [edit.id.op].into()).await.map(Some)
+    }
+}
+
+impl BranchAt {
+    /// With those of `ops` that are its work and that its cut lacks, and all that they build on.
+    pub(super) async fn with_later_work(&self, ops: BTreeSet<OpId>) -> Result<Branch> {
+        let (live, name) = (self.base.live(), self.name());
         let (mut branch, mut known) =
-            (then.branch().clone(), BTreeSet::from_iter(then.state.works.signed.keys().copied()));
+            (self.branch().clone(), BTreeSet::from_iter(self.state.works.signed.keys().copied()));
         let mut wanted = Vec::from_iter(ops);
         loop {
             wanted.retain(|op| known.insert(*op));
             if wanted.is_empty() {
                 break;
             }
-            let counts = then.main().counts(&wanted).await?;
+            let counts = self.main().counts(&wanted).await?;
             let later = wanted.drain(..).zip(counts).filter_map(|(op, counts)| (!counts).then_some(op));
             let found = live.by_id(later.collect()).await?.into_values();
             for work in
@@ -68,27 +91,9 @@ impl Snapshot {
                 branch.add(Arc::new(work));
             }
         }
-        let base = match branch.tag() {
-            Some(tag) if branch.tag() != then.branch().tag() => live.at(live.cut_of_tag(tag).await?),
-            _ => then.base,
-        };
-        Ok(AsLeft { branch, base })
+        Ok(branch)
     }
 
-    /// The branch as the author of an edit left it, unless that names a cut which this cluster does not have.
-    pub(super) async fn as_left_by(&self, edit: WorkEdit<'_>) -> Result<Option<AsLeft>> {
-        let (name, seen) = (edit.work.op.branch().map_or("", |it| &it.name), &edit.anchor.seen);
-        if !self.live().cut().await?.0.covers(seen) {
-            self.live().latest().await?;
-            if !self.live().cut().await?.0.covers(seen) {
-                return Ok(None);
-            }
-        }
-        self.as_left(name, seen, [edit.id.op].into()).await.map(Some)
-    }
-}
-
-impl BranchAt {
     pub(super) fn edit(&self, id: EditId) -> Option<WorkEdit<'_>> {
         WorkEdit::of(&self.state.works.signed.get(&id.op)?.0, id.index)
     }
@@ -98,7 +103,7 @@ impl BranchAt {
         let mut all = Vec::<Stuck>::new();
         for edit in file.stuck.iter().rev().filter_map(|id| self.edit(*id)).collect::<Vec<_>>() {
             if all.iter().all(|it| !it.edits.contains(&edit.id)) {
-                let found = match self.base.as_left_by(edit).await? {
+                let found = match self.base.as_left_by(&[edit]).await? {
                     Some(then) => then.sides(edit, &file.stuck).await?,
                     None => None,
                 };

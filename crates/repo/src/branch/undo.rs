@@ -106,10 +106,8 @@ impl Snapshot {
         paths: &[RepoPath],
     ) -> Result<Changes> {
         let (name, work) = (&merged.merge.name, works.last().ok_or_else(wrong_reply)?);
-        let cut = self.operation(merged.change).await?.op.claim().and_then(|it| it.read.clone());
-        let then = self
-            .as_left(name, &cut.ok_or_else(wrong_reply)?.cut, merged.merge.works.iter().copied().collect())
-            .await?;
+        let cut = self.cut_of_merge(merged.change).await?;
+        let then = self.as_left(name, &cut, merged.merge.works.iter().copied().collect()).await?;
         let branch = then.branch.only(&merged.merge.works).ok_or_else(wrong_reply)?;
         let trial = then.base.try_undo(&branch, &works.iter().map(|it| it.id).collect(), paths).await?;
         Ok(match trial.obstacle(&branch) {

@@ -327,7 +327,7 @@ impl Snapshot {
                     && (op.author, op.stamp, &op.nonce) == (work.op.author, work.op.stamp, &work.op.nonce)
                     && op.work().is_some()
         };
-        let mut works = main.works_beside(&main.branch_named(&of.name).await?, work.id).await?;
+        let mut works = main.works_beside(&main.branch_over_main(&of.name).await?, work.id).await?;
         works.retain(|it| is_fellow(it));
         // A closed branch lists none, but each has the one before it as a parent.
         let mut next = works.is_empty().then(|| work.clone());

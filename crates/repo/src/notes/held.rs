@@ -25,6 +25,12 @@ impl Snapshot {
         }
         let (notes, mut moved) =
             (self.notes_for(reading, named.iter().map(|it| it.2).collect()).await?, BTreeMap::new());
+        for &(file, edit, path) in &named {
+            if let Some(held) = reading.operations.get(&edit.op) {
+                let to = Box::pin(self.at(reading.cut.clone()).moved_without_note(held, path)).await?;
+                moved.extend(to.map(|to| (file, [path.clone(), to])));
+            }
+        }
         named.retain(|(.., path)| notes.above(path).next().is_some());
         let unread = BTreeSet::from_iter(
             named.iter().map(|it| it.1.op).filter(|op| !reading.operations.contains_key(op)),

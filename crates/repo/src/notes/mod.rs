@@ -3,6 +3,7 @@
 //! So a new path either *follows* a note or *passes* it. It follows if its author can have seen the old directory.
 
 mod following;
+mod former;
 mod held;
 mod leaving;
 

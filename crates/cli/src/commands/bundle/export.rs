@@ -59,6 +59,9 @@ pub async fn run(client: &Client, file: &Path, force: bool, cx: &Context) -> Res
 fn beyond(file: &Path, genesis: &Signed, cut: &Cut) -> Result<HashSet<Hash>> {
     let is_unsound = |error: &ogv_core::Error| matches!(error.code, Code::Malformed | Code::Corrupt);
     let older = match Reader::open(file) {
+        Err(error) if error.code == Code::Malformed && fs::metadata(file)?.len() > 0 => {
+            fail!(Invalid, "{} is not a bundle, so it stays as it is", file.display(); "give another name, or --force")
+        }
         Err(error) if is_unsound(&error) => return Ok(HashSet::new()),
         older => older?,
     };

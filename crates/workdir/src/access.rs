@@ -94,8 +94,13 @@ pub fn pass_on_no_list(staging: &OwnedFd) {
 }
 
 fn list(file: impl AsFd, name: &str) -> Option<Vec<u8>> {
-    let mut list = vec![0; fs::fgetxattr(&file, name, &mut [0; 0][..]).ok()?];
-    let length = fs::fgetxattr(&file, name, &mut list[..]).ok()?;
-    list.truncate(length);
-    Some(list)
+    // Rustix does not pass on the size that an empty buffer asks for. No attribute is larger than the last of these.
+    for size in [256, 1 << 16] {
+        let mut list = vec![0; size];
+        match fs::fgetxattr(&file, name, &mut list[..]) {
+            Err(rustix::io::Errno::RANGE) => {}
+            length => return Some(list[..length.ok()?].to_vec()),
+        }
+    }
+    None
 }

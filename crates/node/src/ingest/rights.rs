@@ -101,8 +101,8 @@ impl Rights {
                 {
                     self.check_own_work(&branch.name, works, author.grant.key, context).await?;
                 }
-                if let Some(work) = branch.work().filter(|_| !context.is_import) {
-                    Box::pin(check_opening(&self.query, branch, work, context)).await?;
+                if !context.is_import {
+                    Box::pin(check_opening(&self.query, signed, context)).await?;
                 }
             }
             Body::Tag(tag) => {

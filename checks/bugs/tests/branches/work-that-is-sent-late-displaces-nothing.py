@@ -1,9 +1,10 @@
 """Bob's land on a branch is stopped before it is sent. Ada changes the same line twice. Three seconds later Bob sends the kept land.
-Wrong: his edit takes the line, and pushes hers into a conflict. Right: hers stays. `CONTROL=1` has him sign it only then."""
+Wrong: his edit takes the line, and pushes hers into a conflict. Right: hers stays, and his waits in a conflict once he has landed again. `CONTROL=1` has him sign it only then."""
 
+
+import threading
 
 from desk import *
-
 from wires import delayed
 
 ada, work = up(), ROOT / "work"
@@ -23,6 +24,8 @@ branch.land(ogv.create("g", "g\n"), message="Other")
 for text in "ada 2\n", "ada 3\n":
     need(not branch.land(branch.read("f").write(text), message="Ada").held, "Bob's land was sent")
 time.sleep(3)
-execute("land", "-m", "Bob", cwd=work)
+for _ in range(2):
+    execute("land", "-m", "Bob", cwd=work)
 ada.latest()
-verdict(branch.read("f").text == "ada 3\n", branch.read("f").text)
+held = [it.author for each in branch.conflicts() for it in each.contenders if not it.in_tree]
+verdict((branch.read("f").text, held) == ("ada 3\n", ["bob"]), branch.read("f").text, held)

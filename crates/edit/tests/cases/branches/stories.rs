@@ -99,18 +99,22 @@ fn a_stuck_edit_is_decided_in_each_way_and_keeps_its_writer() {
 
 #[test]
 fn a_delete_does_not_take_lines_that_its_author_never_saw() {
-    let mut world = World::with(&[("f", "a b"), ("g", "a b")]);
-    world.change("A", "x", "f", Draft::delete);
-    world.write("M", "", "f", "a b fir");
-    assert_eq!(world.blame("x", "f"), "a b fir@M");
-    world.write("A", "y", "g", "a b oak");
-    world.change("M", "", "g", Draft::delete);
-    for name in ["x", "y"] {
-        assert_eq!(world.decide("C", name, OnClash::Both).unwrap_err().code, Code::Ambiguous);
-        world.decide("C", name, OnClash::Ours).unwrap();
+    for (choice, paths) in [(OnClash::Ours, "g"), (OnClash::Both, "f g")] {
+        let mut world = World::with(&[("f", "a b"), ("g", "a b")]);
+        world.change("A", "x", "f", Draft::delete);
+        world.write("M", "", "f", "a b fir");
+        assert_eq!(world.blame("x", "f"), "a b fir@M");
+        world.write("A", "y", "g", "a b oak");
+        world.change("M", "", "g", Draft::delete);
+        for name in ["x", "y"] {
+            let merged = world.decide("C", name, OnClash::Refuse(ogv_edit::Grain::Lines));
+            assert_eq!(merged.unwrap_err().code, Code::Ambiguous);
+            world.decide("C", name, choice.clone()).unwrap();
+        }
+        assert!(world.submit(&["x", "y"]));
+        assert_eq!([world.paths(""), world.blame("", "g")], [paths, "a b oak@A"]);
+        assert!(choice == OnClash::Ours || world.blame("", "f") == "a b fir@M");
     }
-    assert!(world.submit(&["x", "y"]));
-    assert_eq!([world.paths(""), world.blame("", "g")], ["g", "a b oak@A"]);
 }
 
 #[test]

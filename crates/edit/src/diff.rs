@@ -30,6 +30,14 @@ pub fn diff<T: Eq + Hash>(before: impl Iterator<Item = T>, after: impl Iterator<
     changes(&diff)
 }
 
+/// For items that come once on each side. The histogram's time grows with the square of such changes.
+pub(crate) fn diff_distinct<T: Eq + Hash>(
+    before: impl Iterator<Item = T>,
+    after: impl Iterator<Item = T>,
+) -> Vec<Change> {
+    changes(&Diff::compute(Algorithm::Myers, &intern(before, after)))
+}
+
 fn intern<T: Eq + Hash>(before: impl Iterator<Item = T>, after: impl Iterator<Item = T>) -> InternedInput<T> {
     let mut input = InternedInput { before: vec![], after: vec![], interner: Interner::new(64) };
     input.update_before(before);

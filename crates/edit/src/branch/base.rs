@@ -17,6 +17,8 @@ pub struct Base {
     directories: BTreeSet<RepoPath>,
     /// The files that are no longer as the cut has them.
     changed: BTreeSet<FileId>,
+    /// If set, every other file stands here as an empty one.
+    with_lines: Option<BTreeSet<FileId>>,
 }
 
 /// What must be added to a [`Base`] before a branch can be laid over it.
@@ -77,8 +79,26 @@ pub(super) fn note_of(view: &FileView) -> Option<Note> {
 
 impl Base {
     /// Takes a view of the whole file, or `None` if there is no such file.
-    pub fn add_file(&mut self, file: FileId, view: Option<FileView>) {
+    pub fn add_file(&mut self, file: FileId, mut view: Option<FileView>) {
+        if let Some(view) = view.as_mut().filter(|_| !self.needs_lines(file)) {
+            (view.lines, view.total_lines, view.lent) = Default::default();
+        }
         self.files.entry(file).or_insert(view);
+    }
+
+    /// One for checking a merge of just these branches, which takes no lines of the files that they only move.
+    pub fn for_checking<'a>(branches: impl Iterator<Item = &'a super::Branch>) -> Self {
+        let only_moves = |it: super::WorkEdit| {
+            let entries = it.anchor.was.as_ref().zip(it.edit.entry()).filter(|_| it.anchor.holds.is_none());
+            entries.is_some_and(|(old, new)| old.mode == new.mode && !new.is_note())
+        };
+        let files = branches.flat_map(|it| it.files().filter(move |&file| !it.edits(file).all(only_moves)));
+        Self { with_lines: Some(files.collect()), ..Self::default() }
+    }
+
+    /// Otherwise it is given a view of no lines.
+    pub fn needs_lines(&self, file: FileId) -> bool {
+        self.with_lines.as_ref().is_none_or(|files| files.contains(&file))
     }
 
     pub fn add_sites(&mut self, Sites { paths, notes, occupants }: Sites) {

@@ -11,13 +11,14 @@ use super::base::{note_of, path_of};
 use super::effect::{effects, is_idle};
 use super::lay::have_same_lines;
 use super::{Base, Laid};
+use crate::diff::diff_distinct;
 use crate::hunks::{FileDraft, replacement};
 use crate::line::{Line, join, lines_of};
 use crate::predict::{created_by, items};
 use crate::replacement::Replacement;
 use crate::split::Size;
 use crate::swaps::{moved_among, spending};
-use crate::{About, Change, Draft, Sealed, Signer, apply_signed, diff};
+use crate::{About, Change, Draft, Sealed, Signer, apply_signed};
 
 /// One branch's share of a merge.
 #[derive(Clone, Debug)]
@@ -247,7 +248,7 @@ pub(super) fn differences(view: &FileView, draft: &mut FileDraft, new: &[Line]) 
     old.iter_mut().filter(|it| it.copy.is_none() && it.id() == last).for_each(|it| it.origin = None);
     let same = old.iter().zip(new).take_while(|(a, b)| a == b).count();
     let tail = old[same..].iter().rev().zip(new[same..].iter().rev()).take_while(|(a, b)| a == b).count();
-    let mut changes = diff(old[same..old.len() - tail].iter(), new[same..new.len() - tail].iter());
+    let mut changes = diff_distinct(old[same..old.len() - tail].iter(), new[same..new.len() - tail].iter());
     for at in changes.iter_mut().flat_map(|it| [&mut it.before, &mut it.after]) {
         *at = same + at.start..same + at.end;
     }

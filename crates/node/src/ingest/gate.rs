@@ -121,15 +121,14 @@ impl Passage<'_> {
     /// Each in the state that is to be merged, and most of what laying them needs.
     async fn branches(&self) -> Result<(Vec<(OpenBranch, Branch)>, Base)> {
         let (merges, mut branches, mut needs) = (&self.merging.merges, Vec::new(), Needs::default());
-        let mut base = Base::default();
         while let rest @ [_, ..] = &merges[branches.len()..] {
             let asked = rest.iter().map(|merge| asking(merge, Vec::new())).collect();
             for (merge, facts) in rest.iter().zip(self.query.some_branches(asked, &self.at.token).await?) {
-                let (open, branch) = self.branch(merge, facts).await?;
-                needs.join(branch.lay(&base).err().unwrap_or_default());
-                branches.push((open, branch));
+                branches.push(self.branch(merge, facts).await?);
             }
         }
+        let mut base = Base::for_checking(branches.iter().map(|it| &it.1));
+        branches.iter().for_each(|it| needs.join(it.1.lay(&base).err().unwrap_or_default()));
         self.main.supply(needs, &mut base).await.map(|()| (branches, base))
     }
 

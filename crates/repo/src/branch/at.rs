@@ -371,7 +371,8 @@ impl Snapshot {
 
     /// Reads what `base` needs of this snapshot, which is exact.
     pub async fn supply(&self, needs: Needs, base: &mut Base) -> Result<()> {
-        let reads = Vec::from_iter(needs.files.iter().map(|&file| (Target::File(file), Wanted::default())));
+        let wanted = |file| Wanted { lines: (!base.needs_lines(file)).then_some(0..0), ..Wanted::default() };
+        let reads = Vec::from_iter(needs.files.iter().map(|&file| (Target::File(file), wanted(file))));
         let (views, sites) = futures::try_join!(self.read_each(reads), self.sites(needs.paths, 1))?;
         for (file, view) in needs.files.into_iter().zip(views) {
             base.add_file(file, if_found(view)?);

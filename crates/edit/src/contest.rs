@@ -64,6 +64,7 @@ impl<'a> Contest<'a> {
                     let [own, its] = [each.source, under].map(|it| self.changes.get(&it));
                     own.is_some() && own == its
                 };
+                todo.extend(self.replaced_copies(each));
                 let under = each.builds_on.iter().map(|under| (under, is_part(*under))).chain(subjects);
                 todo.extend(under.filter_map(|(source, may_be_claimed)| {
                     self.open
@@ -79,6 +80,33 @@ impl<'a> Contest<'a> {
             (source.stamp, source.edit)
         });
         carried
+    }
+
+    /// An undo's copies of the settled edits under `edit`, where that has replaced all their lines. It is built on the
+    /// originals, so nothing else ties it to those.
+    fn replaced_copies(&self, edit: &Contender) -> Vec<&'a Contender> {
+        let (view, is_settled) = (self.view, |it: &&SourceIx| !self.open.contains_key(&(**it, edit.track)));
+        let writers =
+            BTreeSet::from_iter(edit.builds_on.iter().filter(is_settled).map(|it| view.source(*it).edit));
+        if writers.is_empty() || !edit.settles.is_empty() {
+            return Vec::new();
+        }
+        let old = sides(edit).iter().flat_map(|side| line_ids(view, &side.base));
+        let mut gone = BTreeSet::from_iter(old.filter(|id| writers.contains(&id.0)));
+        sides(edit).iter().flat_map(|side| line_ids(view, &side.lines)).for_each(|id| _ = gone.remove(&id));
+        let is_replaced = |side: &Side| {
+            let lines = own_lines(view, side);
+            !lines.is_empty() && lines.iter().all(|line| line.id().is_some_and(|id| gone.contains(&id)))
+        };
+        let copies =
+            self.all().map(|it| it.0).filter(|it| !gone.is_empty() && !it.claimed && it.settles.is_empty());
+        copies
+            .filter(|it| {
+                !sides(it).is_empty()
+                    && it.builds_on.iter().all(|it| is_settled(&it))
+                    && sides(it).iter().all(is_replaced)
+            })
+            .collect()
     }
 }
 

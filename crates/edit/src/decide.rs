@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use crate::blend::Blend;
 use crate::contest::{
     Contest, chosen_by, contenders, copied_lines, ends, find_conflict, has_hunks, in_tree, is_decision,
-    lines_by, sides, with_sides, written_at,
+    is_disturbed, lines_by, sides, with_sides, written_at,
 };
 use crate::decision::{Decision, Treatment};
 use crate::draft::has_lines;
@@ -306,6 +306,27 @@ impl Draft {
                 if is_reverted { Ok(()) } else { self.revive(view) }
             }
         }
+    }
+
+    /// An undo takes back a file's lines before it deletes the file, or whoever restores that would restore them too.
+    pub(crate) fn take_before_deleting(
+        &mut self,
+        view: &FileView,
+        conflict: &Conflict,
+        edit: &Contender,
+    ) -> Result<()> {
+        let mut blend = Blend::new(view, &[edit], &[]);
+        if edit.builds_on.is_empty()
+            && !sides(edit).is_empty()
+            && !sides(edit).iter().any(|side| is_disturbed(view, conflict, side))
+        {
+            blend.take(&[edit], &[edit], &[], self)?;
+        }
+        if blend.rewrite.is_empty() {
+            return Ok(());
+        }
+        let replacements = blend.rewrite.replacements(self.file(view))?;
+        self.file(view).replace_before_deleting(view, replacements, &[edit.source])
     }
 
     /// Settles `held`, which are on the content track. One edit spends the rights of all whose text it places,

@@ -394,14 +394,18 @@ impl Draft {
                 let lines = self.merged_lines(view, lines, whole.as_ref());
                 return self.adopt((contest, conflict), &taken, entry, &lines);
             }
-            // Its lines go with it, whatever the change had made of them.
+            // Its lines go with it, whatever the change had made of them, unless that is an undo.
             (Some((edit, None)), _) => {
+                if view.entry.is_some() {
+                    self.rename_by(view, None, &contest.carried(&[edit]))?;
+                    if let [only] = content[..]
+                        && !case.targets(view, edit).is_empty()
+                    {
+                        self.take_before_deleting(view, conflict, only)?;
+                    }
+                }
                 self.drop_all(view, &content, &[]);
-                return if view.entry.is_none() {
-                    Ok(())
-                } else {
-                    self.rename_by(view, None, &contest.carried(&[edit]))
-                };
+                return Ok(());
             }
             (Some((edit, entry)), _) => {
                 holders.iter().try_for_each(|holder| self.rename_by(holder, None, &[]))?;

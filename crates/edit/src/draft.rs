@@ -57,6 +57,8 @@ pub struct Draft {
     pub replaces: Replaces,
     /// The least stamp that it should be signed with.
     pub not_before: u64,
+    /// Whether an undo also takes back lines in a deleted file, so that they are not there if a decision restores it.
+    pub edits_deleted: bool,
     pub claiming: Claiming,
     pub account: Account,
 }

@@ -172,9 +172,14 @@ impl FileDraft {
     }
 
     /// Changes the lines of a file that it deletes. The delete is signed last, so that it can have seen this edit.
-    pub fn replace_before_deleting(&mut self, view: &FileView, replacements: Vec<Replacement>) -> Result<()> {
+    pub fn replace_before_deleting(
+        &mut self,
+        view: &FileView,
+        replacements: Vec<Replacement>,
+        settles: &[SourceIx],
+    ) -> Result<()> {
         let delete = Vec::from_iter(self.edits.extract_if(.., |edit| edit.is_on(TrackKind::Name)));
-        self.replace(view, replacements, &[])?;
+        self.replace(view, replacements, settles)?;
         self.edits.extend(delete);
         self.keeps_name = None;
         Ok(())

@@ -428,12 +428,15 @@ impl Draft {
                 let standing = rewrite.standing.clone();
                 // Whoever restores the file would otherwise restore what is undone, too.
                 let changes_lines = !rewrite.is_empty() && !goes;
-                let replacements = (changes_lines && view.entry.is_some())
-                    .then(|| rewrite.replacements(self.file(view)).ok());
+                let replacements = (changes_lines
+                    && (view.entry.is_some() || self.edits_deleted && own.is_empty() && exposed.is_empty()))
+                .then(|| rewrite.replacements(self.file(view)).ok())
+                .flatten();
                 if view.entry.is_some()
                     || !own.is_empty()
                     || !is_last && !unseen.is_empty()
                     || !exposed.is_empty()
+                    || replacements.is_some()
                 {
                     // Deleting it again closes the conflict only for the edits that are undone.
                     let unseen = [unseen, &others, &exposed].concat();
@@ -445,8 +448,8 @@ impl Draft {
                         .extend(closed.map(|it| conflict_id(view.file, Tag::DeletedAndEdited, it, 0)));
                     self.account.remove(view, if view.entry.is_some() { &standing } else { &[] });
                 }
-                if let Some(replacements) = replacements.flatten() {
-                    self.file(view).replace_before_deleting(view, replacements)?;
+                if let Some(replacements) = replacements {
+                    self.file(view).replace_before_deleting(view, replacements, &[])?;
                     took_lines = true;
                 }
                 // What came with the file's return may go with it again.

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{EditId, Fate, FileView, OpId, Result, Signed};
+use ogv_core::{Edit, EditId, Fate, FileView, OpId, Result, Signed};
 
 use crate::adopt::{adopter, as_never_created};
-use crate::reopen::reopened;
+use crate::reopen::{original, reopened};
 use crate::voids::{Voids, with_finished};
 use crate::{Draft, Earlier, Undone};
 
@@ -110,9 +110,22 @@ impl Draft {
         self.open_again(view, undone, due, |edit| lost.contains(edit), operations)
     }
 
+    /// Gives up holding some new files again, with the work on them. They are named by their originals.
+    pub fn leave_settled(&mut self, is_decided: impl Fn(EditId) -> bool) {
+        let creates = self.reopened.values().flatten().filter(|it| matches!(it, Edit::Create { .. }));
+        let files = BTreeSet::from_iter(creates.filter_map(original).filter(|it| is_decided(*it)));
+        for copies in self.reopened.values_mut() {
+            copies.retain(|it| !files.contains(&it.file(original(it).unwrap_or_default()).0));
+        }
+        self.reopened.retain(|_, copies| !copies.is_empty());
+        if self.reopened.is_empty() && !files.is_empty() {
+            self.reopens.clear();
+        }
+    }
+
     /// The settled edits that it holds again.
     pub fn held_again(&self) -> impl Iterator<Item = EditId> {
-        self.reopened.values().flatten().filter_map(crate::reopen::original)
+        self.reopened.values().flatten().filter_map(original)
     }
 }
 

@@ -20,6 +20,8 @@ struct Owed {
     spared: BTreeSet<EditId>,
     /// Settled edits that have no copy left.
     lost: BTreeSet<EditId>,
+    /// Edits that it holds again, although a copy has been decided since, and that stands.
+    decided: BTreeSet<EditId>,
 }
 
 impl Client {
@@ -34,7 +36,8 @@ impl Client {
         if unsettled.is_empty() {
             return Ok(BTreeSet::new());
         }
-        let Owed { spared, lost } = self.owed(draft, unsettled, chosen, undos).await?;
+        let Owed { spared, lost, decided } = self.owed(draft, unsettled, chosen, undos).await?;
+        draft.leave_settled(|edit| decided.contains(&edit));
         let short = unsettled.values().flatten().filter(|it| it.edits().any(|edit| lost.contains(&edit)));
         let short = Vec::from_iter(short);
         let needed = BTreeSet::from_iter(short.iter().flat_map(|it| it.edits()).map(|edit| edit.op));
@@ -60,6 +63,7 @@ impl Client {
         let dropped = BTreeSet::from_iter(draft.edits().flat_map(Edit::settles));
         // By their first originals: the edits that need nothing, and the copies that the draft drops.
         let (mut safe, mut spared) = (BTreeSet::from_iter(draft.held_again().map(first)), BTreeMap::new());
+        let mut decided = BTreeSet::new();
         for (view, earlier) in &files {
             let void = left_undone(view, earlier, chosen);
             safe.extend(
@@ -82,6 +86,7 @@ impl Client {
                     *least = copy.min(*least);
                 } else if settler.is_none_or(decides) {
                     safe.insert(first(copy));
+                    decided.extend(settler.map(|_| first(copy)));
                 }
             }
         }
@@ -90,7 +95,8 @@ impl Client {
         owed.retain(|edit| !safe.contains(edit) && !chosen.contains_key(&edit.op));
         let mut edits = Vec::from_iter(unsettled.values().flatten().flat_map(Unsettled::edits));
         edits.sort_by_key(|edit| (copies.contains_key(edit), *edit));
-        let mut found = Owed::default();
+        let decided = draft.held_again().filter(|&edit| decided.contains(&first(edit))).collect();
+        let mut found = Owed { decided, ..Owed::default() };
         for edit in edits.into_iter().filter(|&edit| owed.remove(&first(edit))) {
             match spared.get(&first(edit)) {
                 Some(&copy) => found.spared.insert(copy),

@@ -351,6 +351,8 @@ impl Client {
         let (mut partial, mut waiting) = (BTreeSet::new(), Vec::new());
         // Where an undo is undone, the edits whose decisions stand undone after that.
         let mut unsettled = BTreeMap::new();
+        // A deleted file is not worth an undo of its own, but must not keep half of a change.
+        let (mut edits_deleted, mut leaves_deleted) = (false, false);
         while !todo.is_empty() {
             let files = todo.split_off(todo.len().saturating_sub(BATCH));
             let reads = files
@@ -390,6 +392,7 @@ impl Client {
                 planned.insert(view.file, view.last_entry.path.clone());
                 draft.targets.insert(view.file, (targets.collect(), false));
                 let left = draft.account.left.len();
+                draft.edits_deleted = edits_deleted;
                 draft.undo_after(view, undone, earlier, &operations)?;
                 if earlier.iter().flat_map(|it| &it.ops).any(|op| undone.contains_key(op)) {
                     unsettled.insert(view.file, Unsettled::of(view, earlier, undone));
@@ -398,6 +401,7 @@ impl Client {
                     leftovers.extend(outlived.into_iter().flat_map(|op| undos.ops_with(op)));
                 }
                 partial.extend((draft.account.left.len() > left).then_some(view.file));
+                leaves_deleted |= view.entry.is_none() && draft.account.left.len() > left;
                 waiting.extend(view.gaps.is_empty().then_some(view.file));
                 let credited = view.carried.iter().map(|it| view.source(it.writer).edit.op);
                 made_of.insert(
@@ -523,8 +527,12 @@ impl Client {
                     todo.push(file);
                 }
             }
+            if todo.is_empty() && leaves_deleted && !edits_deleted && !draft.is_empty() {
+                (edits_deleted, is_outdated) = (true, true);
+            }
             if todo.is_empty() && !is_outdated {
-                unsettled.retain(|_, edits| !edits.is_empty());
+                let again = BTreeSet::from_iter(draft.held_again());
+                unsettled.retain(|file: &FileId, edits| !edits.is_empty() || again.contains(&file.0));
                 for copy in client.hold_the_owed(&mut draft, &unsettled, &chosen.ops, &undos).await? {
                     is_outdated |= draft.spared.insert(copy);
                 }

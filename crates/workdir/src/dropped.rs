@@ -2,7 +2,8 @@
 //!
 //! The drop may be undone, and the edit kept after all. Its lines then arrive with a sync, and the merge must not take
 //! them for someone else's. Text alone cannot tell, as the user may have written the same for another reason. So each
-//! is recorded with the line above it, and counts only while that pair is in the file.
+//! is recorded with the line above it, and counts only while that pair is in the file, with at most new local
+//! lines between the two.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,10 +22,30 @@ fn pairs(text: &[u8]) -> BTreeSet<[Hash; 2]> {
     lines.windows(2).map(|pair| [pair[0], pair[1]]).collect()
 }
 
+/// The recorded lines that the `local` text still has in their places.
+fn still_there(recorded: &BTreeSet<[Hash; 2]>, local: &[u8], landed: &[u8]) -> BTreeSet<Hash> {
+    let (landed, mut above_of) = (BTreeSet::from_iter(split_lines(landed)), BTreeMap::<_, Vec<_>>::new());
+    recorded.iter().for_each(|[above, line]| above_of.entry(*line).or_default().push(above));
+    let (mut found, mut above) = (BTreeSet::new(), BTreeSet::from([Hash::of(b"")]));
+    for text in split_lines(local) {
+        let line = Hash::of(text);
+        found.extend(above_of.get(&line).into_iter().flatten().any(|it| above.contains(it)).then_some(line));
+        if landed.contains(text) {
+            above.clear();
+        }
+        above.insert(line);
+    }
+    found
+}
+
 impl WorkingCopy {
     fn local_pairs(&self, path: &RepoPath) -> Result<BTreeSet<[Hash; 2]>> {
+        Ok(pairs(&self.local_text(path)?))
+    }
+
+    fn local_text(&self, path: &RepoPath) -> Result<Vec<u8>> {
         let has_lines = self.tree.look(path)?.is_some_and(|local| !is_large(local.stamp.size));
-        Ok(pairs(&if has_lines { self.tree.read(path)? } else { None }.unwrap_or_default()))
+        Ok(if has_lines { self.tree.read(path)? } else { None }.unwrap_or_default().to_vec())
     }
 
     /// The records, with those of the recalled edits that have been dropped. `open` are the ones that are still held,
@@ -103,9 +124,8 @@ impl WorkingCopy {
             else {
                 continue;
             };
-            let own =
-                BTreeSet::from_iter(self.local_pairs(place)?.intersection(pairs).map(|[_, line]| *line));
             let view = exact.read(Target::File(*file), Wanted::default()).await?;
+            let own = still_there(pairs, &self.local_text(place)?, &view.lines.text);
             for (at, (line, by)) in split_lines(&view.lines.text).zip(view.authors(&view.lines)).enumerate() {
                 if edits.contains(&by.edit) && own.contains(&Hash::of(line)) {
                     decided.get_or_insert_default().insert(at);

@@ -43,7 +43,7 @@ fn rule(text: &str) -> Result<Rule> {
         ("lines", _) => Remedy::Merge(Grain::Lines),
         ("words", _) => Remedy::Merge(Grain::Words),
         ("once", _) => Remedy::Once,
-        (_, Some(command)) => Remedy::Tool(merge_tool::of(command)),
+        (_, Some(command)) => Remedy::Tool(merge_tool::unattended(command)),
         _ => bail!("end a rule with =all, =lines, =words, =once or =run:COMMAND"),
     };
     Ok(Rule::new(glob, remedy)?)

@@ -91,10 +91,15 @@ find "$1" -type d ! -perm -700 -exec chmod u+rwx {} ';'; rm -rf "$1""#;
 
 /// Runs `script` once the result is closed, as it is however this process ends.
 fn at_our_end(script: &str, argument: impl AsRef<OsStr>) -> io::Result<ChildStdin> {
+    Ok(on_closing(script, argument)?.stdin.expect("it is a pipe"))
+}
+
+/// A shell that runs `script` once its standard input is closed.
+pub fn on_closing(script: &str, argument: impl AsRef<OsStr>) -> io::Result<std::process::Child> {
     let mut shell = std::process::Command::new("/bin/sh");
     shell.args(["-c", &format!("trap '' TERM; read _; {script}"), "sh"]).arg(argument).env_clear();
     shell.process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-    Ok(shell.spawn()?.stdin.expect("it is a pipe"))
+    shell.spawn()
 }
 
 /// One of them may be a key file.

@@ -1220,7 +1220,12 @@ fn a_redo_says_that_a_line_stays_out_of_a_restored_file() {
         let again = world.undo(redo.op).await;
         world.undo(delete.op).await;
         world.land('B', [put(&world.read("f").await, "2")]).await;
-        let left = world.undo(again.op).await.left;
+        let part = ogv_client::Undo {
+            op: Some(again.op.to_string()),
+            paths: vec![Default::default()],
+            ..ogv_client::Undo::default()
+        };
+        let left = world.take_back(part).await.unwrap().left;
         assert!(world.text("f").await.contains('a') || left.iter().any(|it| it.path == "f".into()));
     })
 }

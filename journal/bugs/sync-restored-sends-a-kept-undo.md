@@ -8,6 +8,8 @@ Area: Backups
 
 **Fix.** `sync --restored` moves that key's outbox over, before it rewrites the index.
 
+**What failed.** The first fix moved every change. An undo of work that the backup lacked then waited for its parent, and blocked each later `sync` and `land`. Such a change is now left behind, and named: `kept-undo-of-lost-work-blocks-no-sync.py`.
+
 **Test.** `checks/bugs/tests/backups/sync-restored-sends-a-kept-undo.py`.
 
 **Cost.** A command that is sent again only by its own repeat, such as `tag`, is not moved. Its repeat is a new request.

@@ -1,5 +1,6 @@
 //! Signed changes, from before they are sent until they are known to be saved.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
@@ -59,14 +60,38 @@ impl Client {
     fn outbox_in(&self, directory: &Path, ending: &str) -> Arc<Path> {
         let [own, former] =
             [self.owner(), self.named_for(self.signer().author)].map(|name| directory.join(name + ending));
-        move_changes(&former, &own).ok();
+        for entry in fs::read_dir(former).into_iter().flatten().flatten() {
+            move_change(&entry, &own).ok();
+        }
         own.into()
     }
 
     /// Takes over what this key has kept in its outbox for the cluster that this one was restored from.
-    pub fn inherit_outbox(&self, former: ogv_core::ClusterId) -> Result<()> {
-        let name = name_in(former, self.signer().key.public());
-        self.outbox.iter().try_for_each(|own| move_changes(&own.with_file_name(&name), own))
+    /// Gives the changes that it leaves there, as they rest on work which this one lacks.
+    pub async fn inherit_outbox(&self, former: ogv_core::ClusterId) -> Result<Vec<OpId>> {
+        let (Some(own), mut left) = (&self.outbox, Vec::new()) else { return Ok(Vec::new()) };
+        let former = own.with_file_name(name_in(former, self.signer().key.public()));
+        for entry in fs::read_dir(former).into_iter().flatten().flatten() {
+            let Some(Unconfirmed { parcel, .. }) = read(&entry.path())? else { continue };
+            match self.has_parents(&parcel.sealed).await? {
+                true => move_change(&entry, own)?,
+                false => left.push(parcel.op()),
+            }
+        }
+        Ok(left)
+    }
+
+    async fn has_parents(&self, change: &Sealed) -> Result<bool> {
+        let named = change.operations().flat_map(|it| it.op.parents.iter().copied().chain([it.op.author]));
+        let mut needed = BTreeSet::from_iter(named);
+        change.operations().for_each(|own| _ = needed.remove(&own.id));
+        for op in needed {
+            match self.operation(op).await {
+                Err(cause) if cause.code == Code::NotFound => return Ok(false),
+                found => drop(found?),
+            }
+        }
+        Ok(true)
     }
 
     /// A client for `request` alone, which never sends what was kept for another. Use it if an unconfirmed change
@@ -258,15 +283,12 @@ fn name_in(cluster: ogv_core::ClusterId, holder: impl std::fmt::Display) -> Stri
     format!("{:016x}-{holder}", cluster.0)
 }
 
-fn move_changes(from: &Path, to: &Path) -> Result<()> {
-    for entry in fs::read_dir(from).into_iter().flatten().flatten() {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(to)?;
-        match fs::rename(entry.path(), to.join(entry.file_name())) {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => {}
-            moved => moved?,
-        }
+fn move_change(entry: &fs::DirEntry, to: &Path) -> std::io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(to)?;
+    match fs::rename(entry.path(), to.join(entry.file_name())) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
+        moved => moved,
     }
-    Ok(())
 }
 
 fn name_of(request: &impl Serialize) -> Hash {

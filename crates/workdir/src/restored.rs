@@ -2,14 +2,15 @@
 //! means the same operations there.
 
 use ogv_client::{Client, Parcel};
-use ogv_core::{Result, fail};
+use ogv_core::{OpId, Result, fail};
 
 use crate::WorkingCopy;
 use crate::index::Updates;
 
 impl WorkingCopy {
     /// Makes this a working copy of `client`'s cluster, at `url`. No file is touched, and it may be done again.
-    pub async fn move_to(&mut self, client: &Client, url: &str) -> Result<()> {
+    /// Gives the unconfirmed undos and decisions that cannot be sent there.
+    pub async fn move_to(&mut self, client: &Client, url: &str) -> Result<Vec<OpId>> {
         client.acknowledged().await?;
         let ((cut, now), mut state) = (client.cut().await?, self.state.clone());
         let mut pending = self.pending()?;
@@ -27,7 +28,7 @@ impl WorkingCopy {
             }
             token.cluster = now.cluster;
         }
-        client.inherit_outbox(self.state.token.cluster)?;
+        let unsent = client.inherit_outbox(self.state.token.cluster).await?;
         // A receipt is sealed with the old cluster's secret.
         state.previous.iter_mut().for_each(|ack| ack.receipt = Default::default());
         if let Some(pending) = &mut pending {
@@ -37,6 +38,6 @@ impl WorkingCopy {
         self.commit(&Updates::new(), state)?;
         self.home.write(crate::home::SEEN, format!("{}\n", self.state.frontier).as_bytes())?;
         self.home.settings.url = url.into();
-        self.home.save()
+        self.home.save().map(|()| unsent)
     }
 }

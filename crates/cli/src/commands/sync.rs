@@ -54,7 +54,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = match &args.restored {
         Some(url) => {
             let client = cx.connect_to(url).await?;
-            copy.move_to(&client.with_outbox(&ogv_client::Home::locate()?.0), url).await?;
+            for op in copy.move_to(&client.with_outbox(&ogv_client::Home::locate()?.0), url).await? {
+                let op = op.short();
+                warn(&format!(
+                    "the unconfirmed operation {op} needs work that the backup lacks, so it is not sent"
+                ));
+            }
             cx.follow_token(&client)?;
             Ok(client)
         }

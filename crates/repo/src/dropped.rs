@@ -130,31 +130,45 @@ impl Snapshot {
         edit: &Edit,
         own: &BTreeSet<OpId>,
     ) -> Result<bool> {
-        let mut gaps = decision.merged_gaps(file, edit, own);
+        let gaps = decision.merged_gaps(file, edit, own);
         if gaps.is_empty() {
             return Ok(false);
         }
         // It may be built on other held edits, whose gaps the tree has never had.
         let settled = BTreeSet::from_iter(decision.edits_in(file).iter().flat_map(Edit::settles).copied());
-        let (mut place, mut visited) = (Vec::new(), BTreeSet::new());
+        let mut place = Vec::new();
         let mut spent = BTreeSet::from_iter(edit.hunks().iter().flat_map(|hunk| &hunk.spends).copied());
         while !spent.is_empty() {
             place.extend(spent.iter().copied());
             spent.retain(|span| settled.contains(&span.edit));
-            spent = self.gaps_before(spent).await?;
+            spent = self.gaps_before(spent, false).await?;
         }
+        if self.lead_back(gaps.clone(), &place, false).await? {
+            return Ok(true);
+        } else if edit.pieces().next().is_some() || !self.lead_back(gaps, &place, true).await? {
+            return Ok(false);
+        }
+        // The lines that it was to remove may have been moved there.
+        let asked = self.spent_lines(std::slice::from_ref(edit)).await?;
+        let both = asked.zip(self.spent_lines(decision.edits_in(file)).await?);
+        Ok(both.is_some_and(|(asked, gone)| asked.iter().all(|(line, count)| gone.get(line) >= Some(count))))
+    }
+
+    /// Whether `gaps` were made by spending some of `place`, in any number of steps.
+    async fn lead_back(&self, mut gaps: BTreeSet<Span>, place: &[Span], by_any_hunk: bool) -> Result<bool> {
+        let mut visited = BTreeSet::new();
         while !gaps.is_empty() {
             if gaps.iter().any(|one| place.iter().any(|other| overlap(one, other))) {
                 return Ok(true);
             }
             gaps.retain(|span| visited.insert(*span));
-            gaps = self.gaps_before(gaps).await?;
+            gaps = self.gaps_before(gaps, by_any_hunk).await?;
         }
         Ok(false)
     }
 
-    /// The gaps that were spent to make these.
-    async fn gaps_before(&self, gaps: BTreeSet<Span>) -> Result<BTreeSet<Span>> {
+    /// The gaps that were spent to make these, by the same hunks or by any of the same edits.
+    async fn gaps_before(&self, gaps: BTreeSet<Span>, by_any_hunk: bool) -> Result<BTreeSet<Span>> {
         let makers = self.by_id(gaps.iter().map(|span| span.edit.op).collect()).await?;
         let mut spent = BTreeSet::new();
         for span in gaps {
@@ -162,7 +176,7 @@ impl Snapshot {
             for hunk in edit_of(&makers, span.edit).into_iter().flat_map(Edit::hunks) {
                 made.start = made.start.saturating_add(made.count);
                 made.count = hunk.lines.iter().map(lines_in).fold(1, u32::saturating_add);
-                spent.extend(hunk.spends.iter().filter(|_| overlap(&made, &span)));
+                spent.extend(hunk.spends.iter().filter(|_| by_any_hunk || overlap(&made, &span)));
             }
         }
         Ok(spent)

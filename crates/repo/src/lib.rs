@@ -64,6 +64,7 @@ mod side_tags;
 mod sightings;
 mod signing;
 mod snapshot;
+mod spent_lines;
 mod stale;
 mod tags;
 mod told;

@@ -170,4 +170,4 @@ These replace what the pages below say on the same subjects.
 | [Planted bugs](planted-bugs.md) | Showing that each check can fail |
 | [The load generator](load-generator.md) | A benchmark that cannot hide a stall |
 
-[Trials](trials/README.md) has fixes that are written but not in the product.
+[`failures`](failures) has the output of each test that failed while bugs were fixed.

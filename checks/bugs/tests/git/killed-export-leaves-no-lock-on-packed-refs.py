@@ -17,5 +17,5 @@ def kill_an_export(path):
 cli(*export), kill_an_export("a")
 status, said = run(*export)
 (status == 0 and not packed.exists() and not lock.exists()) or verdict(False, said)
-kill_an_export("b"), packed.touch(), run(*export)
-verdict(packed.exists(), "someone else's lock must stay")
+kill_an_export("b"), packed.touch()
+verdict(run(*export)[0] == 0 and packed.exists() and not lock.exists(), "someone else's lock must stay")

@@ -86,6 +86,7 @@ impl Branch {
                 now if now != old.map(Some) => fail!(Io, "{}", unmoved()),
                 _ => {}
             }
+            remove_empty_directories(&path).explain(unsaved)?;
             writeln!(lock, "{new}").explain(unsaved)?;
             sharing.apply(lock.lock_path()).and_then(|()| flush(lock.lock_path())).explain(unsaved)?;
             self.log(name, [old.unwrap_or(new.kind().null()), new], who).explain(unsaved)?;
@@ -107,6 +108,7 @@ impl Branch {
             WriteReflog::Normal => *name == self.name,
             WriteReflog::Disable => false,
         };
+        remove_empty_directories(&path)?;
         if is_kept || path.try_exists()? {
             let mut line = format!("{old} {new} ").into_bytes();
             who.write_to(&mut line).and_then(|()| writeln!(line, "\togv git export"))?;
@@ -133,6 +135,15 @@ impl Branch {
         turn.set_len(0)?;
         write!(turn, "{commit} {name}").and_then(|()| turn.sync_data()).map(|()| turn)
     }
+}
+
+/// Git leaves them behind when it deletes or packs the references in them.
+fn remove_empty_directories(path: &Path) -> std::io::Result<()> {
+    if !path.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+        return Ok(());
+    }
+    path.read_dir()?.try_for_each(|entry| remove_empty_directories(&entry?.path()))?;
+    std::fs::remove_dir(path)
 }
 
 fn open_or_create(path: &Path, branch: &FullName) -> Result<Git> {

@@ -277,8 +277,14 @@ impl Writer<'_> {
         }
         let together = if may_split && traders(&group.changed).is_empty() { 1 } else { usize::MAX };
         let mut shares = BTreeMap::<String, Group>::new();
+        let mut writers = Vec::new();
         for changed in group.changed.chunks(together) {
-            let writer = self.main_writer(exact, changed).await?.unwrap_or_else(|| name(authors, last));
+            writers.push(self.main_writer(exact, changed).await?);
+        }
+        // What brings no line, such as a delete, makes no commit of its own.
+        let first = writers.iter().flatten().next().cloned().unwrap_or_else(|| name(authors, last));
+        for (changed, writer) in group.changed.chunks(together).zip(writers) {
+            let writer = writer.unwrap_or_else(|| first.clone());
             let share =
                 shares.entry(writer).or_insert_with(|| Group { ops: group.ops.clone(), changed: Vec::new() });
             share.changed.extend_from_slice(changed);

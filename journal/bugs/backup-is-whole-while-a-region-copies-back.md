@@ -6,9 +6,9 @@ Area: Backups
 
 **Cause.** Only seats counted. Three empty ones agreed that their group had nothing, so `latest` was complete, and an empty view served while it replayed history.
 
-**Fix.** A disk is *blank* until it has once been level with its group, and reports say so. If most seats were blank, none serves until it has all that every copy held.
+**Fix.** A disk is *blank* until it has once been level with its group, and reports say so. If most seats were blank, none serves until it has all that every copy held. Old disks cannot be told from current ones, so any seat waits for the copies within reach.
 
-A new group is blank too, and must not wait for a region that is down. So a node that has been current with the cluster takes any later group for new. `keys/revoked-key-stays-out-while-a-region-copies-back.py` shows the key.
+A new group is blank too, and must not wait for a region that is down. So a node that has been current with the cluster takes any later group for new. `keys/revoked-key-stays-out-while-a-region-copies-back.py` shows the key, and `feed/replaced-region-waits-for-the-copy-that-confirmed.py` the same fault on two `global` regions.
 
 `accept-loss-spares-found-packs.py` got its alarm from empty seats that served while their only copy was down. They now wait, so that script starts the copy's node without its disk instead.
 

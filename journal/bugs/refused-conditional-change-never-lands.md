@@ -8,6 +8,8 @@ Area: Whole changes
 
 **Fix.** Only a change that no other call has sent is refused unsaved. A repeat is saved, tried and withdrawn, which ends every copy.
 
+That first broke `copies/failed-condition-leaves-the-earlier-land-held.py`. A land that replaces a held one was always sent as a repeat, so it was saved and took that one's place. It now says that it is new.
+
 **Test.** `checks/bugs/tests/whole/refused-conditional-change-never-lands.py`.
 
 **Cost.** A refused repeat stays in history, as a withdrawn change.

@@ -6,7 +6,7 @@ Area: The feed and the layout
 
 **Cause.** Only a save waited for the second region. The repeat found its commits by a read, and saved nothing.
 
-**Fix.** A command that finds its work done sends an empty save, which waits until all that it has seen is as safe as an acknowledged write.
+**Fix.** A command that finds its work done sends an empty save, which waits until all that it has seen is as safe as an acknowledged write. `ogv branch NAME` does so for a branch with no edits, and `cluster outlive region` for all earlier work.
 
 **Test.** `checks/bugs/tests/feed/repeated-git-import-waits-for-the-second-region.py`.
 

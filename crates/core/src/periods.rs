@@ -32,6 +32,9 @@ pub const DRIVER_SILENT: Duration = Duration::from_secs(1);
 pub const LINGER: Duration = Duration::from_secs(1);
 /// An attempt is in doubt once the group of its witnesses has been unheard for so long.
 pub const WITNESSES_UNHEARD: Duration = Duration::from_millis(1200);
+/// A pack that is unsaved for so long has stalled. Its writer then seals no more, and relies on no glance for it, so that
+/// no rival need wait for it.
+pub const PACK_STALLED: Duration = Duration::from_secs(2);
 
 // A write that is refused for good is never saved later.
 

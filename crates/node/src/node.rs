@@ -15,7 +15,7 @@ use crate::clock::{Clock, WallClock};
 use crate::cluster::{Agreement, Membership, Pace, Peers, Topology};
 use crate::duties::Duties;
 use crate::feed::Feeds;
-use crate::health::{Auditor, Balancer, Gauges, Status, keep_comparing_clocks};
+use crate::health::{Auditor, Balancer, Clocks, Gauges, Status};
 use crate::ingest::{Admission, Claims, Gate, Keys, NodeKeys, OwnClients, Packer, Signer, node_key};
 use crate::query::Query;
 use crate::rpc::{Service, TicketKey};
@@ -131,7 +131,7 @@ impl Node {
             clients,
         );
 
-        tokio::spawn(keep_comparing_clocks(clock.clone(), peers.clone(), vitals.clone()));
+        let clocks = Clocks::start(clock.clone(), peers.clone(), vitals.clone());
         let auditor =
             Arc::new(Auditor { peers: peers.clone(), views: views.clone(), vitals: vitals.clone() });
         let agreement = Agreement::start(membership.clone(), fork().r#gen());
@@ -174,7 +174,10 @@ impl Node {
         peers.set_loopback(Arc::<Service>::downgrade(&service));
 
         tokio::spawn(auditor.run(tuning.audit_interval, fork()));
-        let feed = Arc::new(move |live, tasks: &mut _| feeds.follow(live, tasks));
+        let feed = Arc::new(move |live, tasks: &mut _| {
+            let clocks = clocks.clone();
+            feeds.follow(live, tasks, async move { clocks.compare_unless_done().await })
+        });
         let random = fork().into();
         let manager =
             ViewManager { scheduler, views, feed, peers, disk, genesis, receipts, tuning, vitals, random };

@@ -90,6 +90,11 @@ impl Vitals {
         alarms.truncate(ALARMS);
     }
 
+    /// Takes down the alarms that begin like this, as their cause is over.
+    pub fn lower(&self, start: &str) {
+        self.alarms.lock().retain(|(_, alarm)| !alarm.starts_with(start));
+    }
+
     /// The alarms that are up.
     pub fn alarms(&self, is_serving: bool) -> Vec<String> {
         let raised = self.alarms.lock();

@@ -76,6 +76,8 @@ pub struct Report {
     pub voting: bool,
     /// Whether the sender's disk has never been level with the group.
     pub is_blank: bool,
+    /// Whether all of the sender's own unsaved packs have [stalled](ogv_core::periods::PACK_STALLED).
+    pub has_stalled: bool,
     /// Counts the changes to the sender's streams.
     pub clock: u64,
     /// The latest `clock` that the sender has had from the receiver.

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::overdue::Watch;
 use crate::peer::{Attempt, Line, Peer, bytes_saved, patience_for_poll};
-use crate::retry::Retry;
+use crate::retry::{Retry, finds_no_home};
 use crate::routes::{Purpose, Route, Routes, Turn};
 use crate::tuning::{LAYOUT_AGE, SMALL_WRITE, WATCH};
 use crate::{Client, wrong_reply};
@@ -120,8 +120,22 @@ impl Client {
         self.cluster.0.random.lock().r#gen()
     }
 
-    /// Tries each suitable node once. `Later` or `Overloaded` ends the round, as to try the next would spread the load.
+    /// A node that finds the home out of reach may be cut off alone, so its word counts once a neighbour has had a try.
     async fn round(&self, chain: &Chain, retry: &Retry) -> Result<Answers> {
+        let (node, answers) = self.ask_in_turn(chain, retry).await?;
+        if !finds_no_home(&answers) || self.node.is_some() {
+            return Ok(answers);
+        }
+        let Some(neighbour) = self.cluster.routes().neighbour(node) else { return Ok(answers) };
+        let client = Client { node: Some(neighbour), ..self.clone() };
+        match Box::pin(client.ask_in_turn(chain, retry)).await {
+            Err(_) if retry.copies.count() == 0 => Ok(answers),
+            second => second.map(|(_, answers)| answers),
+        }
+    }
+
+    /// Tries each suitable node once. `Later` or `Overloaded` ends the round, as to try the next would spread the load.
+    async fn ask_in_turn(&self, chain: &Chain, retry: &Retry) -> Result<(NodeId, Answers)> {
         let (routes, plan) = (&self.cluster.routes(), self.plan(chain));
         let purpose = match chain.calls.first() {
             _ if plan.bytes_saved.is_some() => Purpose::Write,
@@ -199,7 +213,7 @@ impl Client {
                 if is_regional {
                     Box::pin(self.keep_to_one_side(routes, node, chain)).await?;
                 }
-                retry.copies.unless_overtaken(answers, copies)
+                retry.copies.unless_overtaken(answers, copies).map(|answers| (node, answers))
             };
             (
                 call.inspect_err(move |_: &Error| trials.lock()[rank] = Trial::Failed),

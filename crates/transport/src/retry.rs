@@ -55,14 +55,7 @@ impl Copies {
 
     /// A copy that has found no home is not saved, and counts no more. Only the last says that of the write.
     pub(crate) fn unless_saved_elsewhere(&self, answers: Answers) -> Result<Answers> {
-        match answers.replies.first() {
-            Some(Ok(Reply::Save(all)))
-                if matches!(all.first(), Some(Ok(Saved::NoHome))) && self.0.fetch_sub(1, Relaxed) > 1 =>
-            {
-                Err(no_home())
-            }
-            _ => Ok(answers),
-        }
+        if finds_no_home(&answers) && self.0.fetch_sub(1, Relaxed) > 1 { Err(no_home()) } else { Ok(answers) }
     }
 
     /// One node's word that it saved nothing is passed on only if no other may have. A key that has expired or been
@@ -98,6 +91,10 @@ impl Copies {
         }
         outcome
     }
+}
+
+pub(crate) fn finds_no_home(answers: &Answers) -> bool {
+    matches!(answers.replies.first(), Some(Ok(Reply::Save(all))) if matches!(all[..], [Ok(Saved::NoHome), ..]))
 }
 
 fn is_stale(saved: &Result<Saved>) -> bool {

@@ -115,6 +115,12 @@ impl Routes {
         self.regions[region].by_shard[usize::from(shard.0)].first().copied()
     }
 
+    /// Another node of the same region, if one is not suspected.
+    pub(crate) fn neighbour(&self, node: NodeId) -> Option<NodeId> {
+        let region = self.regions.iter().find(|region| region.nodes.contains(&node))?;
+        region.nodes.iter().copied().find(|&other| other != node && !self.peer(other).writes.is_avoided(0.0))
+    }
+
     /// Whether any region has several nodes.
     pub(crate) fn has_choice(&self) -> bool {
         self.regions.iter().any(|region| region.nodes.len() > 1)

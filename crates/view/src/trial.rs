@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{ConflictFilter, Hindrance, SetFacts, Verdict};
-use ogv_core::{Age, Basis, FileId, OpId, RepoPath, Result, Shard, ShardSet, Token, TrackKind};
+use ogv_core::{Age, Basis, Cut, FileId, OpId, RepoPath, Result, Shard, ShardSet, Token, TrackKind};
 use ogv_reduce::{Obstacle, Paths as _, claims_clash, path_obstacles};
 
 use crate::content::{Effort, Seen};
@@ -48,10 +48,13 @@ impl View {
 
     /// The rivals and obstacles that the files of `shards` show.
     /// A claim that has ended has steps instead, whose operations are the default unless it is of this view's shards.
+    ///
+    /// With `since`, it leaves out the files that have not changed after that cut.
     pub fn trial(
         &self,
         claim: OpId,
         shards: ShardSet,
+        since: Option<&Cut>,
         snapshot: &Snapshot,
         effort: Effort,
     ) -> Result<Option<Verdict>> {
@@ -69,8 +72,15 @@ impl View {
         }
         let (rivals, obstacles) = Default::default();
         let mut trial = Trial { view: self, claim, set, shards, snapshot, rivals, obstacles };
-        let Some(changed) = trial.try_files(effort)? else { return Ok(None) };
-        trial.try_paths(&changed)?;
+        let since = since.map(|cut| self.at(&Token { cluster: snapshot.token.cluster, packs: cut.clone() }));
+        let news =
+            since.map(|since| self.changed(&since?, &RepoPath::default(), None, usize::MAX - 1, snapshot));
+        let news = news.transpose()?.map(|page| page.items);
+        let only = news.as_ref().map(|news| BTreeSet::from_iter(news.iter().map(|it| it.file)));
+        let Some(changed) = trial.try_files(only, effort)? else { return Ok(None) };
+        if news.is_none_or(|news| news.iter().any(|it| it.before != it.after)) {
+            trial.try_paths(&changed)?;
+        }
         if let (Some(change), Some(_)) = (trial.set.change, &trial.set.read) {
             trial.rivals.extend(self.rival_merges(change, shards, snapshot)?);
         }
@@ -160,9 +170,14 @@ impl Trial<'_> {
     }
 
     /// Tries each file by itself, and gives those that the claim gives lines or a name.
-    fn try_files(&mut self, effort: Effort) -> Result<Option<BTreeSet<FileIx>>> {
+    fn try_files(
+        &mut self,
+        only: Option<BTreeSet<FileId>>,
+        effort: Effort,
+    ) -> Result<Option<BTreeSet<FileIx>>> {
+        let is_among = |ix| only.as_ref().is_none_or(|only| only.contains(&self.view.files.get(ix).id));
         let files = BTreeSet::from_iter(
-            self.set.members.iter().map(|member| member.ix).filter(|&ix| self.is_asked(ix)),
+            self.set.members.iter().map(|member| member.ix).filter(|&ix| is_among(ix) && self.is_asked(ix)),
         );
         let (contents, mut changed) = (&self.view.contents, BTreeSet::new());
         for ix in files {

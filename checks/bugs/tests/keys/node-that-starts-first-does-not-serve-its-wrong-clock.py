@@ -9,8 +9,6 @@ Right: none of that happens.
 CONTROL=1 starts east last.
 """
 
-# Known issue: A node that starts first with a wrong clock can use it for 20 seconds, accepting expired keys and recording wrong times. [security]
-
 from storelab import *
 
 library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or unset("libfaketime is not installed")

@@ -1,4 +1,3 @@
-# Known issue: With several groups, changes to several files can stall everywhere while one seat of a group has a full disk and another is down. Edits of one file go on. [crash or hang, race]
 """Input: two groups. One seat of the second has a full disk, and another dies as the third seals a pack. Ann changes two files in the dead one's region.
 Without the fix: her look for rivals waits for that pack, which the dead seat may hold, and which no other can save.
 Right: her change lands, since `latest` is complete and her own group is sound. CONTROL=1 makes room first."""

@@ -9,8 +9,6 @@ Right: Bob's line stays and the change is held, or the two land within about two
 CONTROL=1 has a tenth of the files, so that the trial is short. Without it, this takes several GiB of memory.
 """
 
-# Known issue: A change to 500,000 files can permanently displace someone else's edit that landed while it was being checked. [broken promise]
-
 from storelab import *
 
 c = Cluster(regions=("east",))
@@ -32,7 +30,8 @@ packs = c.metrics("east-1")["store_packs_sealed_total"]
 while landing.is_alive() and c.metrics("east-1").get("store_packs_sealed_total") == packs:
     stood = time.monotonic()  # The next pack has the `Publish` or the `Void`.
     time.sleep(0.05)
-landing.join()
+# A later pack of that stream brings this one. Ada's own answer takes minutes if the change is held.
+bob.land(ogv.create("later", "text\n"), message="later")
 text = bob.at(bob.latest()).read(paths[0]).text
 verdict(
     "bob" in text or stood - landed < 3,

@@ -59,6 +59,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         found => found.transpose()?,
     };
     if let Some(report) = known {
+        // This may be the repeat of a start that was not confirmed.
+        if report.files.is_empty() {
+            client.confirm_seen().await?;
+        }
         return cx.print(&as_json(&report), |out| write(out, &report));
     }
     let (from, message) = (args.from.as_deref(), args.message.unwrap_or_default());

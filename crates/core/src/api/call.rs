@@ -192,7 +192,8 @@ impl Call {
             Grants { .. } | Tags { .. } | Status | SetLayout(_) | Stranded | KeptGrants => {
                 (Aim::Any, Pace::Sweep)
             }
-            Digest | OwnDigest => (Aim::Home, Pace::Survey),
+            Digest => (Aim::Any, Pace::Survey),
+            OwnDigest => (Aim::Home, Pace::Survey),
             Wait => (Aim::Any, Pace::Poll),
             Query(query) => query.aim(),
         }

@@ -31,6 +31,7 @@ pub enum Ask {
     Trial {
         claim: OpId,
         shards: ShardSet,
+        since: Option<ogv_core::Cut>,
     },
     Conflicts(Listing),
     Changes {

@@ -85,7 +85,6 @@ pub struct Entrant {
     pub signature: Signature,
     pub key: PublicKey,
     pub is_staged: bool,
-    pub is_chunk: bool,
     /// Nothing may follow it in its pack.
     pub ends_pack: bool,
     /// Operations of the node's own that follow it in its pack, unless its stream has had it before.

@@ -113,8 +113,13 @@ impl ViewFeed {
 }
 
 impl Feeds {
-    /// Feeds `live` for as long as `tasks` run.
-    pub fn follow(self: &Arc<Self>, live: Arc<LiveView>, tasks: &mut JoinSet<Result<()>>) {
+    /// Feeds `live` for as long as `tasks` run. It serves once it has caught up, and `last_step` is done.
+    pub fn follow(
+        self: &Arc<Self>,
+        live: Arc<LiveView>,
+        tasks: &mut JoinSet<Result<()>>,
+        last_step: impl Future<Output = ()> + Send + 'static,
+    ) {
         let feed = Arc::new(ViewFeed {
             id: self.last_view.fetch_add(1, Relaxed),
             inbox: Mutex::new(Inbox::new(&live.fed(), self.share_of_memory())),
@@ -131,13 +136,17 @@ impl Feeds {
             tasks.spawn(feed.clone().keep_working_ahead());
         }
         tasks.spawn(feed.clone().keep_applying());
-        tasks.spawn(self.clone().catch_up(feed.clone()));
+        tasks.spawn(self.clone().catch_up(feed.clone(), last_step));
         tasks.spawn(Following(self.clone(), feed).keep_fetching());
     }
 
     /// The view answers once it has what every group had a moment ago, or as much of that as some holder has.
     /// If packs are missing, it answers once it has all that does not rest on them.
-    async fn catch_up(self: Arc<Self>, feed: Arc<ViewFeed>) -> Result<()> {
+    async fn catch_up(
+        self: Arc<Self>,
+        feed: Arc<ViewFeed>,
+        last_step: impl Future<Output = ()>,
+    ) -> Result<()> {
         let (opened_at, started, live) = (feed.live.view.cut(), Instant::now(), &feed.live);
         loop {
             let (before, began) = (live.view.cut(), Instant::now());
@@ -162,6 +171,7 @@ impl Feeds {
                     && before == live.view.cut()
                     && !self.losses.missing().is_empty();
                 if (is_level || is_stuck) && self.losses.void_in(&live.view.cut()).is_none() {
+                    last_step.await;
                     live.set_ready();
                     return Ok(());
                 }

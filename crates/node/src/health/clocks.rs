@@ -1,78 +1,148 @@
-//! Compares this node's clock with a few others', since clients take their time from it.
+//! Compares this node's clock with a few of each region's, since clients take their time from it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use ogv_core::NodeId;
-use ogv_core::api::NodeStatus;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::clock::{Clock, TOLERATED};
 use crate::cluster::{PeerCall, Peers};
 use crate::vitals::Vitals;
 
-/// The figure in a node's status that gives its machine's clock.
-pub const CLOCK_SECONDS: &str = "clock_seconds";
-const WITNESSES: usize = 4;
+/// How many clocks of a region are read, this one among them, and how many if there is no other region.
+const OF_A_REGION: usize = 3;
+const OF_THE_ONLY_REGION: usize = 5;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Between two comparisons, and after one that too few nodes answered.
 const PERIOD: Duration = Duration::from_secs(20);
 const RETRY: Duration = Duration::from_secs(1);
 /// In milliseconds: a clock that is this far out raises an alarm.
 const ALARMING: i64 = 2000;
+const UNDECIDED: &str =
+    "the nodes' clocks differ by over 2 s, and too few agree to tell which is wrong; check them all";
 
-pub async fn keep_comparing_clocks(clock: Arc<Clock>, peers: Arc<Peers>, vitals: Arc<Vitals>) {
-    let mut retry = RETRY;
-    loop {
-        let topology = peers.topology();
-        let witnesses = Vec::from_iter(topology.nearest.iter().filter(|&&id| id != peers.me).take(WITNESSES));
-        if witnesses.len() < 2 {
-            clock.correct(None);
+/// What a comparison goes by, weakest first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Basis {
+    #[default]
+    TooFew,
+    Nodes,
+    /// A region's machines tend to share a source of time, so of three or more, each counts once.
+    Regions,
+}
+
+impl Basis {
+    fn of<T>(by_region: &[Vec<T>]) -> Self {
+        match (by_region.iter().filter(|it| !it.is_empty()).count(), by_region.iter().flatten().count()) {
+            (3.., _) => Self::Regions,
+            (_, 3..) => Self::Nodes,
+            _ => Self::TooFew,
         }
-        let reading = clock.read();
-        let leads = join_all(witnesses.iter().map(|&&id| lead_of(id, &clock, &peers))).await;
-        let leads = Vec::from_iter(leads.into_iter().flatten());
-        let is_enough = leads.len() >= witnesses.len().min(2);
-        if let Some(lead) = median_lead(leads) {
-            clock.correct(Some((reading, if lead.abs() > TOLERATED { lead } else { 0 })));
-            if lead.abs() > ALARMING {
-                let (seconds, way) =
-                    ((lead.abs() + 500) / 1000, if lead < 0 { "ahead of" } else { "behind" });
-                vitals.raise(format!(
-                    "this machine's clock is {seconds} s {way} the other nodes'; set it right"
-                ));
+    }
+}
+
+pub struct Clocks {
+    clock: Arc<Clock>,
+    peers: Arc<Peers>,
+    vitals: Arc<Vitals>,
+    /// That of the correction in force.
+    basis: Mutex<Basis>,
+}
+
+impl Clocks {
+    pub fn start(clock: Arc<Clock>, peers: Arc<Peers>, vitals: Arc<Vitals>) -> Arc<Self> {
+        let clocks = Arc::new(Self { clock, peers, vitals, basis: Mutex::default() });
+        tokio::spawn(clocks.clone().keep_comparing());
+        clocks
+    }
+
+    async fn keep_comparing(self: Arc<Self>) {
+        loop {
+            let is_enough = self.compare().await;
+            let due = Instant::now() + PERIOD;
+            sleep(RETRY).await;
+            while is_enough && Instant::now() < due && !self.clock.has_stepped() {
+                sleep(RETRY).await;
             }
         }
-        let due = Instant::now() + if is_enough { PERIOD } else { retry };
-        sleep(RETRY).await;
-        while Instant::now() < due && !(is_enough && clock.has_stepped()) {
-            sleep(RETRY).await;
+    }
+
+    /// For a node that is about to serve. The others may have started since it last tried.
+    pub async fn compare_unless_done(&self) {
+        if *self.basis.lock() < Basis::of(&self.witnesses()) {
+            self.compare().await;
         }
-        retry = PERIOD.min(2 * retry);
+    }
+
+    fn witnesses(&self) -> Vec<Vec<NodeId>> {
+        let topology = self.peers.topology();
+        let (layout, regions) = (topology.layout(), topology.layout().regions());
+        let count = if regions.len() > 1 { OF_A_REGION } else { OF_THE_ONLY_REGION };
+        let of_region = |region: &String| {
+            Vec::from_iter(
+                topology.nearest.iter().copied().filter(|&id| layout.node(id).region == *region).take(count),
+            )
+        };
+        regions.iter().map(of_region).collect()
+    }
+
+    /// Says whether enough nodes have answered.
+    async fn compare(&self) -> bool {
+        let (Self { clock, peers, vitals, .. }, witnesses) = (self, self.witnesses());
+        let (best, reading) = (Basis::of(&witnesses), clock.read());
+        let lead = async |id| if id == peers.me { Some(0) } else { lead_of(id, clock, peers).await };
+        let mut answers =
+            join_all(Vec::from_iter(witnesses.concat().into_iter().map(lead))).await.into_iter();
+        let leads = Vec::from_iter(
+            witnesses.iter().map(|it| Vec::from_iter(answers.by_ref().take(it.len()).flatten())),
+        );
+        let (basis, mut in_force) = (Basis::of(&leads), self.basis.lock());
+        // A region that is cut off does not go back to its own time.
+        if basis < best.min(*in_force) {
+            return false;
+        }
+        *in_force = basis;
+        let votes = match basis {
+            Basis::Regions => leads.into_iter().filter(|it| !it.is_empty()).map(median).collect(),
+            _ => leads.concat(),
+        };
+        let lead = median(votes.clone());
+        clock.correct(
+            (basis > Basis::TooFew).then_some((reading, if lead.abs() > TOLERATED { lead } else { 0 })),
+        );
+        if lead.abs() > ALARMING {
+            let (seconds, way) = ((lead.abs() + 500) / 1000, if lead < 0 { "ahead of" } else { "behind" });
+            vitals.raise(format!("this machine's clock is {seconds} s {way} the other nodes'; set it right"));
+        }
+        if 2 * votes.iter().filter(|&vote| (vote - lead).abs() <= ALARMING).count() > votes.len() {
+            vitals.lower(UNDECIDED);
+        } else if basis == best {
+            vitals.raise(UNDECIDED.into());
+        }
+        basis == best
     }
 }
 
 /// The least by which the clock of `node` is surely ahead of this machine's, or behind it.
 async fn lead_of(node: NodeId, clock: &Clock, peers: &Peers) -> Option<i64> {
     let (before, asked) = (clock.uncorrected() as i64, Instant::now());
-    let status: NodeStatus = peers.call_within(PATIENCE, node, &PeerCall::Status).await.ok()?;
-    let most = (status.metrics.get(CLOCK_SECONDS)? * 1000.0) as i64 - before;
+    let most = peers.call_within::<u64>(PATIENCE, node, &PeerCall::Clock).await.ok()? as i64 - before;
     Some(0.clamp(most - asked.elapsed().as_millis() as i64, most))
 }
 
-/// How far most clocks are ahead of this one, which counts too. Of two, nobody can say which is wrong.
-fn median_lead(mut leads: Vec<i64>) -> Option<i64> {
-    leads.push(0);
+/// How far most of some clocks are ahead of this one. Of two halves, nobody can say which is wrong.
+fn median(mut leads: Vec<i64>) -> i64 {
     leads.sort_unstable();
-    let middle = [leads[(leads.len() - 1) / 2], leads[leads.len() / 2]];
-    (leads.len() >= 3).then(|| 0.clamp(middle[0], middle[1]))
+    0.clamp(leads[(leads.len() - 1) / 2], leads[leads.len() / 2])
 }
 
 #[test]
 fn only_the_odd_clock_is_corrected() {
-    assert_eq!(median_lead(vec![-120_000, -119_990]), Some(-119_990));
-    assert_eq!(median_lead(vec![120_000, 0]), Some(0));
-    assert_eq!(median_lead(vec![120_000, 120_000, 0]), Some(0));
-    assert_eq!(median_lead(vec![120_000]), None);
+    assert_eq!(median(vec![0, -120_000, -119_990]), -119_990);
+    assert_eq!(median(vec![0, 120_000, 0]), 0);
+    assert_eq!(median(vec![0, 120_000, 120_000, 0]), 0);
+    assert_eq!(median(vec![0, 120_000]), 0);
 }

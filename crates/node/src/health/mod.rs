@@ -8,5 +8,5 @@ mod status;
 
 pub use audit::Auditor;
 pub use balancer::Balancer;
-pub use clocks::keep_comparing_clocks;
+pub use clocks::Clocks;
 pub use status::{Gauges, Status};

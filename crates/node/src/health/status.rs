@@ -12,7 +12,6 @@ use ogv_store::Store;
 use crate::clock::Clock;
 use crate::cluster::{Agreement, PeerCall, Peers};
 use crate::feed::Feeds;
-use crate::health::clocks::CLOCK_SECONDS;
 use crate::scheduler::Scheduler;
 use crate::views::Views;
 use crate::vitals::Vitals;
@@ -65,7 +64,7 @@ impl Status {
             ("supported_level", Level::SUPPORTED.0.into()),
             ("feature_level", features.level().0.into()),
             ("admits_format_1", features.admits_format_1().into()),
-            (CLOCK_SECONDS, self.clock.uncorrected() as f64 / 1000.0),
+            ("clock_seconds", self.clock.uncorrected() as f64 / 1000.0),
             ("layout_hash", self.peers.topology().hash.into()),
             ("tick_seconds", self.feeds.tick().as_secs_f64()),
             ("store_feeds", self.feeds.groups_gathered() as f64),

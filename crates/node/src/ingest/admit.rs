@@ -15,10 +15,12 @@ use std::sync::Arc;
 use futures::future::join_all;
 use ogv_core::api::{Ack, IfStale, Reply, Response, Saved, Saving, Submission};
 use ogv_core::branch::{Act, Review};
+use ogv_core::periods::FRESH_CHECK;
 use ogv_core::{Body, Code, Cut, OpId, Placement, Position, PublicKey, Receipt};
 use ogv_core::{Result, Signed, Step, Token, fail, limits};
 use ogv_net::Need;
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 pub use self::batch::Admission;
 use self::batch::{Batch, Candidate};
@@ -178,7 +180,14 @@ impl Admission {
     }
 
     async fn enter(&self, batch: &Batch<'_>, mut candidate: Candidate, ends_pack: bool) -> Result<Saved> {
+        let entered = Instant::now();
         self.await_parents(batch, &mut candidate).await?;
+        let Signed { bytes, op, .. } = &*candidate.signed;
+        let turn = self.packer.turn(bytes.len(), !matches!(op.body, Body::Chunk(_))).await;
+        // Others may have landed while it waited.
+        if entered.elapsed() > FRESH_CHECK && !op.is_claimed() {
+            candidate.finding.take_if(|_| matches!(op.body, Body::Edits(_) | Body::Publish(_)));
+        }
         let mut finding = match candidate.finding.take() {
             Some(finding) => finding,
             None => Box::pin(self.vet_late(batch, &candidate)).await?,
@@ -210,7 +219,7 @@ impl Admission {
         }
         let (Signed { id: op, signature, .. }, bytes, body) =
             (&*signed, signed.bytes.clone(), &signed.op.body);
-        let (op, signature, is_chunk) = (*op, *signature, matches!(body, Body::Chunk(_)));
+        let (op, signature) = (*op, *signature);
         let (is_staged, is_part) =
             (matches!(body, Body::Staged(_)), matches!(body, Body::Staged(_) | Body::Part(_)));
         let cost = bytes.len() + body.edits().len() * BYTES_PER_EDIT;
@@ -222,7 +231,6 @@ impl Admission {
             signature,
             key,
             is_staged,
-            is_chunk,
             ends_pack,
             riders,
             needs,
@@ -232,12 +240,15 @@ impl Admission {
         };
         if let Some(request) = self.request(batch, &signed)? {
             batch.live.reach(&batch.token.packs).await?;
+            // It may wait long for its rivals.
+            drop(turn);
             return Ok(match Box::pin(self.claims.land(request, entrant, batch.began)).await? {
                 Ok((position, landing)) => self.driven(&signed, position, landing),
                 Err(changed) => Saved::Stale(changed),
             });
         }
         let position = self.packer.enter(entrant, batch.began).await?;
+        drop(turn);
         if is_part {
             batch.live.reach(&Cut::from_iter([position])).await.ok();
         }

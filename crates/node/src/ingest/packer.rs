@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::clock::Clock;
@@ -236,15 +236,17 @@ impl Packer {
         self.enter_until(Until::Sealed, entrant, checked).await
     }
 
-    async fn enter_until(&self, until: Until, entrant: Entrant, checked: Instant) -> Result<Position> {
-        let large = Some(entrant.bytes.len()).filter(|&bytes| bytes > INLINE_BYTES);
-        let _room = match large {
-            Some(bytes) => Some(self.large.acquire_many(bytes.min(LARGE_BYTES) as u32).await),
-            None => None,
-        };
-        if let Some(bytes) = large {
-            pause_until(self.throttle.book(bytes, !entrant.is_chunk, self.farthest_seat())).await;
+    /// A large operation waits for its turn before it enters, which can take long. Keep the result until it is saved.
+    pub async fn turn(&self, bytes: usize, is_text: bool) -> Option<SemaphorePermit<'_>> {
+        if bytes <= INLINE_BYTES {
+            return None;
         }
+        let room = self.large.acquire_many(bytes.min(LARGE_BYTES) as u32).await.ok();
+        pause_until(self.throttle.book(bytes, is_text, self.farthest_seat())).await;
+        room
+    }
+
+    async fn enter_until(&self, until: Until, entrant: Entrant, checked: Instant) -> Result<Position> {
         let may_seal = self.check_takes_writes().and_then(|()| self.store.may_seal());
         // In this order, as a freeze makes the other seats look silent, and a hub would seal what is stale.
         self.check_awake_since(checked)?;

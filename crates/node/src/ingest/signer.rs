@@ -106,14 +106,13 @@ impl Signer {
         let (key, granted_at) = live.view.catalog().authorise(&signed)?;
         needs.add(granted_at);
         let (Signed { id: op, bytes, signature, .. }, seen) = (signed, live.reach(&needs).await?);
-        let (is_staged, is_chunk, ends_pack, riders, earlier) = Default::default();
+        let (is_staged, ends_pack, riders, earlier) = Default::default();
         Ok(Entrant {
             op,
             bytes,
             signature,
             key,
             is_staged,
-            is_chunk,
             ends_pack,
             riders,
             needs,

@@ -18,7 +18,7 @@ impl Query {
             Ask::Condition(read, shards) => reply(self.changed_here(read, shards, &token).await),
             Ask::Makers(file) => reply(self.makers_here(file, &token).await),
             Ask::Set(op) => reply(self.set_here(op, &token).await),
-            Ask::Trial { claim, shards } => reply(self.trial_here(claim, shards, &token).await),
+            Ask::Trial { claim, shards, since } => reply(self.trial_here(claim, shards, since, &token).await),
             Ask::Conflicts(listing) => reply(self.conflicts_here(listing, &token).await),
             Ask::Changes { since, scope, shards, after, limit } => {
                 reply(self.changes_here(since, scope, shards, after, limit, &token).await)

@@ -144,8 +144,8 @@ impl Query {
         live.slowly(move |view| view.makers(file, &snapshot)).await
     }
 
-    /// Tries a claim on the views of its files, all exactly at `token`.
-    pub async fn trial(&self, claim: OpId, token: &Token) -> Result<Verdict> {
+    /// Tries a claim on the views of its files, all exactly at `token`. With `since`, only on those that have changed.
+    pub async fn trial(&self, claim: OpId, since: Option<&Cut>, token: &Token) -> Result<Verdict> {
         let live = self.views.any()?;
         let (shards, mut has_ended, tracks) =
             live.watch(live.view.shards_for_trial(claim, &live.snapshot(token, true).await?))?;
@@ -153,9 +153,9 @@ impl Query {
         let is_unsure = shards.iter().count() == Shard::COUNT;
         let (mut rivals, mut obstacles) = (BTreeSet::new(), BTreeSet::new());
         if !has_ended {
-            let ask = |shards| Ask::Trial { claim, shards };
+            let ask = |shards| Ask::Trial { claim, shards, since: since.cloned() };
             let delay = delay_for(shards.iter().count()) + TRYING_A_TRACK * tracks as u32;
-            let parts = match self.trial_here(claim, shards, token).await {
+            let parts = match self.trial_here(claim, shards, since.cloned(), token).await {
                 Err(elsewhere) if elsewhere.retryable() => {
                     Box::pin(self.ask_across(shards, token, delay, ask)).await?
                 }
@@ -182,12 +182,21 @@ impl Query {
         })
     }
 
-    pub(super) async fn trial_here(&self, claim: OpId, shards: ShardSet, token: &Token) -> Result<Verdict> {
+    pub(super) async fn trial_here(
+        &self,
+        claim: OpId,
+        shards: ShardSet,
+        since: Option<Cut>,
+        token: &Token,
+    ) -> Result<Verdict> {
         let live = self.views.covering(shards)?;
         let snapshot = live.snapshot(token, true).await?;
-        let mut verdict = live.watch(live.view.trial(claim, shards, &snapshot, Effort::Quick))?;
+        let mut verdict =
+            live.watch(live.view.trial(claim, shards, since.as_ref(), &snapshot, Effort::Quick))?;
         if verdict.is_none() {
-            verdict = live.slowly(move |view| view.trial(claim, shards, &snapshot, Effort::Full)).await?;
+            verdict = live
+                .slowly(move |view| view.trial(claim, shards, since.as_ref(), &snapshot, Effort::Full))
+                .await?;
         }
         Ok(verdict.expect("a full effort does not give up"))
     }

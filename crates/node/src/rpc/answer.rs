@@ -217,11 +217,12 @@ impl Service {
         token.packs.join(&latest.cut);
         token.cluster = self.peers.topology().layout().cluster;
         let reached = live.reach(&token.packs).await;
-        if matches!(request.call, Call::Everything) {
-            reached.clone()?;
-            self.claims.require_conditions_over(live).await?;
-        }
         let is_rescuing = self.peers.topology().rescuer.is_some();
+        if matches!(request.call, Call::Everything) {
+            reached?;
+            let token = Arc::unwrap_or_clone(self.claims.cut_beyond_doubt(live).await?);
+            return Ok(Response { token, reply: if is_rescuing { Reply::Incomplete } else { Reply::Done } });
+        }
         let is_complete = latest.is_complete && !is_rescuing && self.claims.await_conditions(live).await;
         match reached {
             Ok(_) => token = Token::clone(&live.snapshot(&token, false).await?.token),

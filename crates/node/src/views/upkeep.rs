@@ -164,14 +164,13 @@ impl Upkeep {
 
     /// Says whether some writing went well. A disk that is full raises an alarm, and the view goes on answering.
     fn bear(&self, outcome: Result<()>, done: &str) -> Result<bool> {
+        let alarm = format!("the view could not be {done}, and will be once the disk allows");
         match outcome {
             Err(error) if error.code == Code::Io && !self.view.is_broken() => {
-                self.vitals.raise(format!(
-                    "the view could not be {done}, and will be once the disk allows: {error}"
-                ));
+                self.vitals.raise(format!("{alarm}: {error}"));
                 Ok(false)
             }
-            other => other.map(|()| true),
+            other => other.inspect(|()| self.vitals.lower(&alarm)).map(|()| true),
         }
     }
 }

@@ -152,3 +152,13 @@ async fn a_change_takes_three_operations_however_often_it_is_sent_and_only_nodes
         "only a node",
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_claim_is_not_confirmed_until_the_level_lets_it_land() {
+    let cluster = Cluster::at(Level::CLAIMS).await;
+    let author = cluster.agent("author").await.without_retries();
+    let signed = sign(&author, claim(Driver::Node, vec![creation("a"), creation("b")]));
+    let history = Saving { if_stale: IfStale::Ignore, ..saving(&signed) };
+    cluster.admin.save(history).await.remove(0).unwrap();
+    assert_refused(author.save(saving(&signed)).await.remove(0), Code::NotConfirmed, "cannot land yet");
+}

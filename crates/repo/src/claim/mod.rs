@@ -28,7 +28,7 @@ impl Client {
     pub(crate) async fn land_claim(
         &self,
         sealed: &Sealed,
-        mut saving: Saving,
+        saving: Saving,
         mut read_back: ReadBack<'_>,
         plan: Option<&Plan>,
     ) -> Result<Sent> {
@@ -40,7 +40,10 @@ impl Client {
         let mut driving =
             Driving { is_new: read_back.is_new, remakes, only_follows, pauses: false, publishes: true };
         if !notes.says_again.is_empty() {
-            Box::pin(self.withdraw_earlier(signed.id, &saving, &notes.says_again)).await?;
+            let withdrawing = self.withdraw_earlier(signed.id, &saving, driving.is_new, &notes.says_again);
+            if let Some(stale) = Box::pin(withdrawing).await? {
+                return Ok(Sent::Stale(stale));
+            }
             driving.is_new = false;
         }
         let reads = read_back.prepare(self);
@@ -50,7 +53,7 @@ impl Client {
             Err(error) if notes.says_again.is_empty() => return Err(error),
             Err(error) => return Err(unconfirmed(error)),
         };
-        let (mut last, mut count) = (signed.id, 0);
+        let (mut last, mut remade, mut count) = (signed.id, None, 0);
         while driven.ending.step.is_none() {
             let read = Instant::now();
             let next = match attempts.next(self, &driven.ending.obstacles).await {
@@ -66,10 +69,16 @@ impl Client {
                 let receipts = self.save_stages(earlier).await.map_err(unconfirmed)?;
                 let ops = own.iter().map(|outgoing| with_receipts(outgoing, &receipts)).collect();
                 let checked_ms_ago = Some(read.elapsed().as_millis() as u32);
-                (saving, last) = (Saving { ops, checked_ms_ago, ..Saving::default() }, next.op);
+                (remade, last) = (Some(Saving { ops, checked_ms_ago, ..Saving::default() }), next.op);
             }
-            let again = self.send_claim(&saving, driving, None).await.map_err(unconfirmed)?;
-            driven = again.map_err(|_| wrong_reply())?;
+            let mut again = self.send_claim(remade.as_ref().unwrap_or(&saving), driving, None).await;
+            // What an earlier call had made again may have landed meanwhile. The first form tells how it has ended.
+            if driving.is_new && again.as_ref().is_err_and(|it| it.code == Code::Invalid) {
+                (attempts, last, remade) = (Attempts::new(sealed, notes, plan), signed.id, None);
+                (driving.is_new, driving.remakes) = (false, false);
+                again = self.send_claim(&saving, driving, None).await;
+            }
+            driven = again.map_err(unconfirmed)?.map_err(|_| wrong_reply())?;
         }
         let Driven { ending: Ending { step, obstacles, receipt, refusal }, reply } = driven;
         refusal.map_or(Ok(()), Err)?;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use ogv_core::api::{Driving, Saving, Target};
-use ogv_core::{Edit, Fate, FileView, OpId, Result, Wanted};
+use ogv_core::{Edit, Fate, FileId, FileView, OpId, Result, Wanted};
 
 use super::unconfirmed;
 use crate::recall::WITHDRAWAL;
@@ -57,23 +57,24 @@ impl Client {
     }
 
     /// Saves the change in `saving` without landing it, and withdraws `held`. If that has been kept, it withdraws the change.
+    /// Or else it names the files for which the change is not saved.
     pub(super) async fn withdraw_earlier(
         &self,
         change: OpId,
         saving: &Saving,
+        is_new: bool,
         held: &HeldEdits,
-    ) -> Result<()> {
-        let saved = self
-            .send_claim(saving, Driving { pauses: true, publishes: true, ..Driving::default() }, None)
-            .await?;
-        if !saved.is_ok_and(|it| it.ending.step.is_none()) {
-            return Ok(());
+    ) -> Result<Option<Vec<FileId>>> {
+        let driving = Driving { is_new, pauses: true, publishes: true, ..Driving::default() };
+        match self.send_claim(saving, driving, None).await? {
+            Ok(saved) if saved.ending.step.is_none() => {}
+            ended => return Ok(ended.err()),
         }
         match self.withdraw(held, held, None).await {
-            Ok(Withdrawal::Kept) => self.withdraw_claim(change).await,
+            Ok(Withdrawal::Kept) => self.withdraw_claim(change).await.map(|()| None),
             Err(error) if error.retryable() => Err(unconfirmed(error)),
             // A withdrawal that is refused does not stop the change. Its sender tries that again, and reports it.
-            _ => Ok(()),
+            _ => Ok(None),
         }
     }
 }

@@ -23,6 +23,8 @@ use crate::{Config, Server, data, files};
 const AUTHORITY: &str = "authority.toml";
 const CERTIFICATE: &str = "ca.pem";
 const NODES: &str = "nodes";
+/// In a node's folder until the `cluster add` that made it has ended.
+const ADDING: &str = "adding";
 const DATA: &str = "data";
 /// The name and the region of the node of `ogv serve`.
 pub const SERVED: &str = "main";
@@ -110,10 +112,11 @@ impl ClusterDir {
         ogv_node::node_grants(&self.root.secret.0)
     }
 
-    /// The nodes that an interrupted change has left with no folder, or on this machine, has never started.
+    /// The nodes that an interrupted change has left with no folder, or on this machine, has not started and seated.
     pub fn unfinished(&self) -> Vec<Host> {
         let is_written = |node: &&NodeInfo| {
-            self.folder(&node.name).join(if self.is_local() { local::LOG } else { CONFIG }).exists()
+            let has = |file| self.folder(&node.name).join(file).exists();
+            has(if self.is_local() { local::LOG } else { CONFIG }) && !has(ADDING)
         };
         let host = |NodeInfo { name, region, address, .. }: NodeInfo| Host {
             name,
@@ -122,6 +125,15 @@ impl ClusterDir {
             monitor: self.is_local().then(|| "127.0.0.1:0".into()),
         };
         self.nodes().into_iter().filter(|node| !is_written(node)).cloned().map(host).collect()
+    }
+
+    /// Marks nodes of this machine as [unfinished](Self::unfinished), or takes the mark away.
+    pub fn set_adding(&self, hosts: &[Host], is_adding: bool) -> Result<()> {
+        for path in hosts.iter().map(|host| self.folder(&host.name).join(ADDING)) {
+            let done = if is_adding { std::fs::write(&path, "") } else { std::fs::remove_file(&path) };
+            done.with_context(|| format!("cannot change {}", path.display()))?;
+        }
+        Ok(())
     }
 
     /// Notes a layout that the cluster has accepted, and writes the folders of `hosts`, which it added or moved.

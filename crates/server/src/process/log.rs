@@ -2,6 +2,9 @@
 //!
 //! A thread of its own writes them, so a pipe that nobody reads, or a slow disk, holds up no request.
 
+use std::sync::mpsc;
+use std::time::Duration;
+
 use parking_lot::Mutex;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
@@ -40,6 +43,12 @@ impl Drop for Log {
 
 /// Waits up to a second for the last lines to be written. Call it before ending the process.
 pub fn end() {
-    // It is dropped under the lock, so that a second caller waits too.
-    *WRITER.lock() = None;
+    // The lock is held, so that a second caller waits too.
+    let mut writer = WRITER.lock();
+    let Some(guard) = writer.take() else { return };
+    let (ending, ended) = mpsc::channel::<()>();
+    // With a full queue, the guard complains on standard output, which may be the same stalled pipe.
+    if std::thread::Builder::new().spawn(move || drop((guard, ending))).is_ok() {
+        ended.recv_timeout(Duration::from_secs(1)).ok();
+    }
 }

@@ -54,7 +54,7 @@ impl Replica {
         })
     }
 
-    /// Whether only the copies may have some saved packs, as most seats were blank, and this seat has yet to get those.
+    /// Whether only the copies may have some saved packs, and this seat has yet to get those.
     /// A group of which no holder has anything is new, and one copy's word will do for that.
     fn awaits_copies(&self) -> bool {
         let blank = 1 + self.links.iter().filter(|link| link.seated && link.session.was_blank).count();
@@ -64,6 +64,14 @@ impl Replica {
                 && copies().any(Link::is_caught_up_with)
                 && !self.lacks_from_copies(self.now)
         };
+        // The seats' disks may all be old ones.
+        if !self.standing.serving
+            && !self.is_blank
+            && !self.streams.is_empty()
+            && self.lacks_from_copies(self.now)
+        {
+            return true;
+        }
         // A seat that has got past this has all that the copies had.
         self.is_blank
             && blank >= self.majority

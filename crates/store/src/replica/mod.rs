@@ -299,7 +299,7 @@ impl Replica {
             self.merge_incarnations(&report.incarnations);
             if self.hear(link, &report, true) {
                 self.note_answer(link, &report, word);
-                self.witnessed(link, call.sent_at, word);
+                self.witnessed(link, call.sent_at, word, report.has_stalled);
             }
         }
     }
@@ -343,6 +343,7 @@ impl Replica {
             confirmed: session.confirmed,
             voting: self.standing.voting,
             is_blank: self.is_blank,
+            has_stalled: self.has_stalled(),
             clock: self.clock,
             heard: session.heard,
             claims: self

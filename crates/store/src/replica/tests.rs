@@ -20,7 +20,16 @@ fn first_record(node: u16) -> Record {
 fn report(generation: u64, held: u64) -> Report {
     let incarnations = [1, generation, 1].map(|generation| Incarnation { generation, random: 0 }).into();
     let claims = vec![Claim { stream: stream_of(0), held, saved: 0 }];
-    Report { incarnations, confirmed: true, voting: true, is_blank: false, clock: 1, heard: 0, claims }
+    Report {
+        incarnations,
+        confirmed: true,
+        voting: true,
+        is_blank: false,
+        has_stalled: false,
+        clock: 1,
+        heard: 0,
+        claims,
+    }
 }
 
 /// Node 0 of three, once the others have answered its greeting.

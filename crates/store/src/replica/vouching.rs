@@ -149,14 +149,20 @@ impl Replica {
     }
 
     /// Takes the answer of the current session to a call that was sent at `sent_at`.
-    pub(super) fn witnessed(&mut self, link: usize, sent_at: Duration, word: Word) {
+    pub(super) fn witnessed(&mut self, link: usize, sent_at: Duration, word: Word, has_stalled: bool) {
         let mut witnesses = std::mem::take(&mut self.links[link].witnesses);
         let seat = &self.links[link];
         let theirs =
             |&stream| Position { stream, number: self.streams[&stream].saved.min(seat.holds(stream)) };
         let lacking = self.unannounced.iter().map(theirs);
         // With its word, only its own packs can be saved without its knowing.
-        let unsure = seat.own_packs().filter(|last| self.streams[&last.stream].announced < last.number);
+        let unsure = seat
+            .own_packs()
+            .filter(|last| !has_stalled && self.streams[&last.stream].announced < last.number);
+        if has_stalled {
+            let is_saved = |pack: &Position| pack.number <= self.streams[&pack.stream].saved;
+            witnesses.saved.awaited.retain(|(.., packs)| packs.iter().all(is_saved));
+        }
         witnesses.saved.hear(sent_at, word, lacking.clone().chain(unsure));
         witnesses.acknowledged.hear(sent_at, word, lacking);
         self.links[link].witnesses = witnesses;

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ogv_core::api::Health;
+use ogv_core::periods::PACK_STALLED;
 use ogv_core::{NodeId, Result, StreamId, fail};
 
 use super::link::Link;
@@ -11,8 +12,6 @@ use super::{Output, Replica};
 use crate::message::Push;
 use crate::record::{Record, total_bytes};
 
-/// No more packs are sealed while one has waited this long for a majority.
-const STALL: Duration = Duration::from_secs(2);
 const UNSAVED_PACKS: usize = 4096;
 /// Nothing is pushed to a holder that has more than so many packs left to fetch.
 const FAR_BEHIND: u64 = 256;
@@ -44,7 +43,9 @@ impl Replica {
         }
         let stream = self.streams.get(&self.own.stream);
         let answering = 1 + self.links.iter().filter(|link| link.seated && link.is_reachable(now)).count();
-        if answering < self.majority || self.own.unsaved.front().is_some_and(|(_, at)| *at + STALL <= now) {
+        if answering < self.majority
+            || self.own.unsaved.front().is_some_and(|(_, at)| *at + PACK_STALLED <= now)
+        {
             fail!(
                 NoMajority,
                 "fewer than {} of this replica group's {} seats are taking writes; try again, or another node",
@@ -69,7 +70,7 @@ impl Replica {
 
     /// How long each other seat has not called. Fails if this one may hold a pack that is slow to be saved.
     pub fn silences(&self, now: Duration) -> Result<Vec<(NodeId, Duration)>> {
-        let is_slow = |(_, sealed): &(Record, Duration)| *sealed + STALL / 2 <= now;
+        let is_slow = |(_, sealed): &(Record, Duration)| *sealed + PACK_STALLED / 2 <= now;
         if self.health() == Health::Starting || self.own.unsaved.front().is_some_and(is_slow) {
             fail!(Unavailable, "this node may hold a pack that is not saved yet");
         }
@@ -77,9 +78,14 @@ impl Replica {
         Ok(seats.map(|link| (link.node, now.saturating_sub(link.heard_at))).collect())
     }
 
-    /// When the first own pack was sealed that other seats may hold, and that is not known to be saved.
+    /// Whether it has unsaved packs of its own, and all of them have stalled.
+    pub(super) fn has_stalled(&self) -> bool {
+        self.own.unsaved.back().is_some_and(|(_, sealed)| *sealed + PACK_STALLED <= self.now)
+    }
+
+    /// When the first own pack was sealed that other seats may hold, and that is neither known to be saved nor stalled.
     pub(super) fn unsaved_since(&self) -> Option<Duration> {
-        let (first, sealed) = self.own.unsaved.front()?;
+        let (first, sealed) = self.own.unsaved.front().filter(|_| !self.has_stalled())?;
         (first.number <= self.held(self.own.stream)).then_some(*sealed)
     }
 

@@ -1,11 +1,12 @@
 //! The latest notices of what has happened to edits in conflicts, numbered, for the nodes that follow them.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use ogv_core::api::Notice;
 use ogv_core::{Fate, FileId, OpId, Source, Token};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use crate::timeline::{Snapshot, Tick};
 
@@ -69,7 +70,7 @@ struct Kept {
     made: Moment,
     /// It tells of what happened after this tick.
     after: Tick,
-    /// The number of the one before it whose edit has the same author.
+    /// The number of the one before it whose edit has the same author and file.
     previous: Option<u64>,
 }
 
@@ -80,14 +81,20 @@ pub struct Notices {
     first: u64,
     /// Every notice after this is kept.
     forgotten: Moment,
-    last_by_author: FxHashMap<OpId, u64>,
+    /// The number of the last notice of each [`thread`].
+    lasts: FxHashMap<u64, u64>,
+}
+
+/// Two may collide, and then share a list.
+fn thread(author: OpId, file: FileId) -> u64 {
+    FxBuildHasher.hash_one((author, file))
 }
 
 impl Notices {
     pub fn new(bytes: u64, now: Snapshot) -> Self {
-        let (kept, last_by_author, most) =
+        let (kept, lasts, most) =
             (VecDeque::new(), FxHashMap::default(), (bytes as usize / size_of::<Kept>()).max(256));
-        Self { kept, most, first: 0, forgotten: Moment::of(&now), last_by_author }
+        Self { kept, most, first: 0, forgotten: Moment::of(&now), lasts }
     }
 
     pub fn next(&self) -> u64 {
@@ -95,12 +102,18 @@ impl Notices {
     }
 
     pub fn push(&mut self, notice: Notice, after: Tick, at: &Snapshot) {
-        if self.kept.len() == self.most {
-            self.kept.pop_front().inspect(|oldest| self.forgotten.raise(&oldest.made));
+        if self.kept.len() == self.most
+            && let Some(Kept { notice, made, .. }) = self.kept.pop_front()
+        {
+            self.forgotten.raise(&made);
+            let oldest = thread(notice.edit.author, notice.file);
+            if self.lasts.get(&oldest) == Some(&self.first) {
+                self.lasts.remove(&oldest);
+            }
             self.first += 1;
         }
         let (previous, mut made) =
-            (self.last_by_author.insert(notice.edit.author, self.next()), Moment::of(at));
+            (self.lasts.insert(thread(notice.edit.author, notice.file), self.next()), Moment::of(at));
         self.kept.back().inspect(|last| made.raise(&last.made));
         self.kept.push_back(Kept { notice, made, after, previous });
     }
@@ -118,10 +131,12 @@ impl Notices {
     pub fn released(&self, file: FileId, grants: &[OpId], since: Tick, by: Tick) -> Vec<Source> {
         let (mut back, mut released) = (FxHashSet::default(), Vec::new());
         for grant in grants {
-            let last = self.last_by_author.get(grant).and_then(|&last| self.get(last));
+            let last = self.lasts.get(&thread(*grant, file)).and_then(|&last| self.get(last));
             let all =
                 std::iter::successors(last, |it| self.get(it.previous?)).take_while(|it| it.made.0 > since);
-            for Kept { notice, .. } in all.filter(|it| it.after < by && it.notice.file == file) {
+            for Kept { notice, .. } in
+                all.filter(|it| it.after < by && (it.notice.edit.author, it.notice.file) == (*grant, file))
+            {
                 match (notice.before, notice.fate) {
                     (Some(_), Fate::Applied) => _ = back.insert(notice.edit.edit),
                     (None, Fate::Open(_)) if back.remove(&notice.edit.edit) => {

@@ -305,7 +305,7 @@ async fn a_trial_on_the_views_is_the_models_verdict() {
             let (mut rivals, mut obstacles) = (BTreeSet::new(), BTreeMap::new());
             for view in views {
                 let verdict = view
-                    .trial(claim.id, view.shards(), &view.at(token).unwrap(), Effort::Full)
+                    .trial(claim.id, view.shards(), None, &view.at(token).unwrap(), Effort::Full)
                     .unwrap()
                     .unwrap();
                 rivals.extend(verdict.rivals);

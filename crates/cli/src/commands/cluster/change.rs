@@ -129,6 +129,7 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
     let unwritten = hosts.iter().filter(|host| is_new(host) || !cluster.has_folder(&host.name));
     cluster.adopt(layout, &Vec::from_iter(unwritten.cloned()))?;
     if cluster.is_local() {
+        cluster.set_adding(&hosts, true)?;
         cluster.renew_faults().await?;
         local::run_nodes(&cluster, cx).await?;
         let (_, client) = open(&args.dir, cx).await?;
@@ -138,6 +139,9 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
         cluster.adopt(layout, &[])?;
     }
     hand_over(&cluster, &hosts, cx).await?;
+    if cluster.is_local() {
+        cluster.set_adding(&hosts, false)?;
+    }
     outlive::explain(&cluster.layout.layout);
     output::hint("once the new nodes are ready, `ogv cluster rebalance` gives them their share of the work");
     Ok(())

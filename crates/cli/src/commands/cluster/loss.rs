@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use ogv_client::Client;
-use ogv_core::api::{Health, Whose};
-use ogv_core::{Code, Error, Position, PublicKey, StreamId, fail};
+use ogv_core::api::{Health, Protection, Whose};
+use ogv_core::branch::scope_in_words;
+use ogv_core::{Body, Code, Error, Position, PublicKey, RepoPath, Signed, StreamId, fail};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use super::change::{Force, change};
 use super::rescue::{self, Rescue};
-use crate::commands::bundle::tell_of_held;
+use crate::commands::bundle::{Sender, tell_of_held};
 use crate::context::Context;
 use crate::output;
 
@@ -65,6 +66,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     }
     let is_accepted = args.yes && !firsts.is_empty();
     let is_closed = is_accepted || args.yes && layout.layout.rescuer().is_some();
+    let rules = if is_accepted { client.protections().await? } else { Vec::new() };
     if is_closed {
         let rescuers = rescuers(&client).await?;
         change(&client, args.force, |layout| {
@@ -79,6 +81,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         false => Ok(Rescue::default()),
     };
     let rescue = rescue.context(UNFINISHED)?;
+    let protected = protect_again(&fresh(&client), rules).await.context(UNFINISHED)?;
     if is_closed || args.reopen {
         reopen(&client, args.force).await.context(STILL_CLOSED)?;
     }
@@ -94,6 +97,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let value = json!({
         "lost": Vec::from_iter(lost), "accepted": is_accepted, "saved_again": rescue.sent, "given_up": Vec::from_iter(left),
         "unreadable": Vec::from_iter(unreadable), "held": rescue.held, "spoilt_tags": rescue.spoilt_tags,
+        "protected_again": protected,
     });
     cx.print(&value, |out| {
         for (stream, first) in &firsts {
@@ -112,6 +116,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         }
         if rescue.sent > 0 {
             writeln!(out, "{} later operations are saved again.", rescue.sent)?;
+        }
+        for path in &protected {
+            writeln!(out, "The rule that protects {} was lost, and is made again.", scope_in_words(path))?;
+        }
+        if is_closed || args.reopen {
+            output::hint("revocations and rules can be lost too, so check `ogv key list` and `ogv protect`");
         }
         tell_of_held(&rescue.held, out)?;
         for (stream, packs) in &rescue.unreadable {
@@ -138,6 +148,24 @@ async fn rescuers(admin: &Client) -> Result<Vec<PublicKey>> {
     }
     others.remove(&own);
     Ok([own].into_iter().chain(others).collect())
+}
+
+/// Makes again each of the `rules` from before the loss that is gone with it, and gives their paths.
+async fn protect_again(admin: &Client, rules: Vec<Protection>) -> Result<Vec<RepoPath>> {
+    let mut paths = Vec::new();
+    if !rules.is_empty() {
+        admin.latest().await?;
+        let (kept, mut sender) = (admin.protections().await?, Sender::new(admin, true).await?);
+        for mut lost in rules.into_iter().filter(|rule| kept.iter().all(|it| it.op != rule.op)) {
+            paths.extend(lost.rule.paths.clone());
+            lost.rule.replaces.retain(|&old| kept.iter().any(|it| it.op == old));
+            let about = admin.about("Protect again after a loss");
+            let outgoing = admin.signer().sign(Body::Protect(Box::new(lost.rule)), &about)?;
+            sender.add(Signed::clone(&outgoing.signed)).await?;
+        }
+        sender.flush().await?;
+    }
+    Ok(paths)
 }
 
 /// A session that has seen nothing.

@@ -40,6 +40,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Ok(())
     };
     let layout = change(&client, Force::default(), set).await?.layout;
+    if args.what == Outlive::Region {
+        // What was acknowledged before may still be in one region only.
+        client.acknowledged().await?;
+        client.confirm_seen().await?;
+    }
     explain(&layout);
     cx.print(&json!({"layout_version": layout.version, "outlives": in_force(&layout)}), |out| {
         Ok(match in_force(&layout) {

@@ -81,7 +81,11 @@ impl Admission {
                             .land_saved(request, position)
                             .await
                             .map(|it| self.driven(signed, position, it)),
-                        _ => Ok(self.ack(signed, position)),
+                        Ok(None) => Ok(self.ack(signed, position)),
+                        Err(cause) => Err(error!(
+                            NotConfirmed, "the change is saved, and cannot land yet: {}", cause.message;
+                            "send it again once an admin has run `ogv cluster upgrade`"
+                        )),
                     };
                 }
                 Ok(None) => {

@@ -2,7 +2,8 @@
 
 use std::pin::pin;
 
-use futures::future::{BoxFuture, FutureExt, Shared, try_join};
+use futures::future::{BoxFuture, FutureExt, Shared, ready, try_join};
+use ogv_core::periods::PACK_STALLED;
 use ogv_core::{Cut, Position, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -34,6 +35,7 @@ pub struct LastPack(Mutex<Option<Saved>>);
 impl Claims {
     /// Saves an attempt. Its look begins as soon as its pack is sealed.
     pub(super) async fn save(&self, entrant: Entrant, checked: Instant) -> Result<Saved> {
+        let began = Instant::now();
         let (pack, store) = (self.signer.packer.begin_saving(entrant, checked).await?, &self.query.store);
         if pack.stream != store.stream() {
             return Ok(pack.into());
@@ -44,7 +46,10 @@ impl Claims {
             last.get_or_insert_with(|| Saved { pack, glances: self.glance(pack).map(FutureExt::shared) })
                 .clone()
         };
-        store.saved(pack).await.map(|()| saved)
+        store.saved(pack).await?;
+        // Rivals have stopped waiting for a pack that has stalled, so only a whole look will do.
+        let has_stalled = saved.glances.is_some() && began.elapsed() >= PACK_STALLED;
+        Ok(if has_stalled { Saved { pack, glances: Some(ready(None).boxed().shared()) } } else { saved })
     }
 
     /// Starts a glance here, and one at the nearest other seat of this node's group.

@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ogv_core::{OpId, Result, fail};
+use ogv_core::api::Hindrance;
+use ogv_core::{OpId, Result, Token, fail};
 use ogv_view::PendingClaim;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -72,20 +73,28 @@ impl Claims {
     }
 
     /// For a cut that is kept for good. It waits for every pending attempt that has a condition, as this node may not
-    /// have noticed yet that one is in doubt.
-    pub async fn require_conditions_over(&self, live: &LiveView) -> Result<()> {
+    /// have noticed yet that one is in doubt. One that does not end, as on a full disk, can still have its place after a
+    /// cut at which its condition holds.
+    pub async fn cut_beyond_doubt(&self, live: &LiveView) -> Result<Arc<Token>> {
         let (halved, mut pending) = (self.feeds.noted_before_loss().await, live.view.pending_claims());
         // What an accepted loss has left pending is history. No witness will publish it.
-        pending.retain(|it| !halved.contains(it.at));
+        pending.retain(|it| !halved.contains(it.at) && !live.view.is_over(it.id));
         pending.retain(|it| it.has_condition && it.attempt.is_some_and(|it| self.is_witnessed(&it)));
         let are_over = live.until(|_| pending.iter().all(|it| live.view.is_over(it.id)));
-        if !self.await_conditions(live).await || timeout(DOUBT_WAIT, are_over).await.is_err() {
-            fail!(
-                Unavailable, "a change with a condition may have landed, and a node that could tell has not answered";
-                "see `ogv cluster status`, and start or replace any node that is down"
-            );
+        if self.await_conditions(live).await && timeout(DOUBT_WAIT, are_over).await.is_ok() {
+            return Ok(live.view.now()?.token);
         }
-        Ok(())
+        let token = live.view.now()?.token;
+        for claim in &pending {
+            let obstacles = self.query.trial(claim.id, Some(&token.packs), &token).await?.obstacles;
+            if obstacles.iter().any(|it| it.1 == Hindrance::Changed) {
+                fail!(
+                    Unavailable, "a change with a condition may have landed, and a node that could tell has not answered";
+                    "see `ogv cluster status`, and start or replace any node that is down"
+                );
+            }
+        }
+        Ok(token)
     }
 
     async fn reland(self: Arc<Self>, live: Arc<LiveView>, claim: PendingClaim) {

@@ -17,11 +17,12 @@ use ogv_core::{
 };
 use ogv_core::{Result, Signed, Step, Token, fail};
 use ogv_view::PendingClaim;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::crossing::Saved;
 use super::judgement::{Contest, Next};
 use super::tuning::*;
+use super::turns::Turn;
 use super::witness::{Plea, Testimony};
 use super::{Claims, Stage, reach};
 use crate::cluster::PeerCall;
@@ -72,6 +73,7 @@ impl Drop for Own {
     fn drop(&mut self) {
         self.claims.own.lock().remove(&self.id);
         self.claims.deferrals.forget(self.id);
+        self.claims.turns.forget(self.id);
         self.claims.abandoned.lock().extend(self.may_void.then(|| (self.id, Instant::now())));
     }
 }
@@ -104,7 +106,7 @@ impl Claims {
         mut entrant: Entrant,
         checked: Instant,
     ) -> Result<Result<(Position, Landing), Vec<FileId>>> {
-        let driver = Driver::new(self, request)?;
+        let mut driver = Driver::new(self, request)?;
         let (live, change) = (&*driver.live, driver.request.change.id);
         let condition = driver.claim().read.as_ref();
         if !driver.request.driving.is_new || condition.is_some() {
@@ -127,6 +129,7 @@ impl Claims {
             if !changed.is_empty() && driver.request.driving.is_new {
                 return Ok(Err(changed));
             }
+            driver.request.driving.pauses &= changed.is_empty();
         }
         let (mut own, attempt, granted_at) = driver.sign_attempt().await?;
         entrant.riders.push(attempt.bytes);
@@ -188,13 +191,20 @@ impl Driver {
 
     /// The view has the change, unless it comes with a `first` attempt, whose look brings it.
     async fn run(&self, mut first: Option<Own>) -> Result<Landing> {
+        let (turns, change) = (&self.claims.turns, self.request.change.id);
+        let mut turn = turns.try_take(change).ok();
         loop {
+            // Another driver would wait for an attempt that is saved already.
+            if turn.is_none() && first.is_none() {
+                turn = timeout_at(self.deadline, turns.take(change)).await.ok();
+            }
             self.check_deadline()?;
             let own = match first.take() {
                 Some(own) => own,
                 None => {
                     let standing = self.standing().await?;
                     if standing.published_at.is_some() || standing.last.is_some() {
+                        drop(turn);
                         if standing.published_at.is_none() {
                             self.await_other_forms(None).await?;
                         }
@@ -204,10 +214,13 @@ impl Driver {
                         self.await_ends(&standing.pending).await;
                         continue;
                     }
+                    if let Some(obstacles) = turns.lingering(&standing.pending, self.request.driving) {
+                        return Ok(Landing { step: None, obstacles, ended_at: None, refusal: None });
+                    }
                     self.save_attempt().await?
                 }
             };
-            if let Some(landing) = self.make(own).await? {
+            if let Some(landing) = self.make(own, &mut turn).await? {
                 return Ok(landing);
             }
         }
@@ -264,7 +277,7 @@ impl Driver {
     }
 
     /// Sees one attempt to its end. With `None`, the change has not ended with it.
-    async fn make(&self, mut own: Own) -> Result<Option<Landing>> {
+    async fn make(&self, mut own: Own, turn: &mut Option<Turn<'_>>) -> Result<Option<Landing>> {
         let Request { change, driving, .. } = &self.request;
         if driving.pauses {
             return Ok(Some(self.linger(own, Vec::new())));
@@ -275,7 +288,7 @@ impl Driver {
         let mut deferring_since = None;
         loop {
             contest.promised.retain(|&older| !self.live.view.is_over(older));
-            let token = self.live.view.now()?.token;
+            let (tried, mut token) = (Instant::now(), self.live.view.now()?.token);
             let Some((Verdict { rivals, obstacles, .. }, standing)) = self.trial(&mut own, &token).await?
             else {
                 return Ok(None);
@@ -310,6 +323,7 @@ impl Driver {
                 }
                 Next::Linger(obstacles) => {
                     if twins.is_empty() || self.yield_to(&own, twins).await? {
+                        self.claims.turns.note_lingering(own.id, *driving, obstacles.clone());
                         return Ok(Some(self.linger(own, obstacles)));
                     }
                     return self.end(&mut own, None).await.map(|_| None);
@@ -332,7 +346,11 @@ impl Driver {
                     continue;
                 }
                 Next::Publish if !self.is_permitted(&token).await? => Vec::new(),
-                Next::Publish => match self.publish(&mut own, &token.packs).await? {
+                Next::Publish if !self.stays_clear(&own, tried, &mut token).await? => {
+                    self.check_deadline()?;
+                    continue;
+                }
+                Next::Publish => match self.publish(&mut own, &token.packs, turn).await? {
                     changed if changed.is_empty() => return self.if_published(&own).await,
                     changed => changed.into_iter().map(|file| (file, Hindrance::Changed)).collect(),
                 },
@@ -373,7 +391,7 @@ impl Driver {
     /// `None` if the attempt has ended, or is ended here because its change has.
     async fn trial(&self, own: &mut Own, token: &Token) -> Result<Option<(Verdict, Standing)>> {
         let query = &self.claims.query;
-        let (verdict, facts) = join(query.trial(own.id, token), self.facts(token)).await;
+        let (verdict, facts) = join(query.trial(own.id, None, token), self.facts(token)).await;
         let facts = facts?;
         let standing = self.standing_at(&facts, token)?;
         // A pack takes no second copy of a change, nor the attempt that came with that.
@@ -393,12 +411,23 @@ impl Driver {
         Ok(Some((verdict, standing)))
     }
 
+    /// Whether nothing has come in an attempt's way while it was being tried.
+    async fn stays_clear(&self, own: &Own, tried: Instant, token: &mut Arc<Token>) -> Result<bool> {
+        let obstacles = self.claims.try_news(&self.live, own.id, tried, token).await?;
+        Ok(self.not_allowed(obstacles, token).await?.is_empty())
+    }
+
+    /// Whether its sender's own check still holds. Only its stamp tells how long it has been on its way here.
+    fn is_checked(&self) -> bool {
+        let since_signed = self.claims.signer.clock.now().saturating_sub(self.request.change.op.stamp);
+        self.request.checked_until.is_some_and(|until| Instant::now() < until)
+            && Duration::from_millis(since_signed) <= FRESH_LOOK
+    }
+
     /// Leaves out the obstacles that the author has allowed.
     async fn not_allowed(&self, obstacles: Obstacles, token: &Token) -> Result<Obstacles> {
         let (change, mut left) = (&self.request.change, Vec::new());
-        let is_checked =
-            !obstacles.is_empty() && self.request.checked_until.is_some_and(|until| Instant::now() < until);
-        let remade = if is_checked && self.claim().first.is_some() {
+        let remade = if !obstacles.is_empty() && self.is_checked() && self.claim().first.is_some() {
             change.op.files(change.id)
         } else {
             BTreeSet::new()
@@ -443,7 +472,7 @@ impl Driver {
     }
 
     /// Asks the witnesses until the attempt has ended. Or it gives the files for which one has found the condition failed.
-    async fn publish(&self, own: &mut Own, cut: &Cut) -> Result<Vec<FileId>> {
+    async fn publish(&self, own: &mut Own, cut: &Cut, turn: &mut Option<Turn<'_>>) -> Result<Vec<FileId>> {
         let id = own.id;
         // The `Publish` comes by the feed before its witness knows that it is saved.
         let changed = tokio::select! {
@@ -456,7 +485,8 @@ impl Driver {
         }
         while changed.is_empty() && !self.await_ends(&[id]).await {
             self.check_deadline()?;
-            // Both witnesses now find this driver silent.
+            // Both witnesses now find this driver silent, and a repeat may make a new attempt.
+            *turn = None;
             self.claims.own.lock().remove(&id);
         }
         Ok(changed)

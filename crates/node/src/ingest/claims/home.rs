@@ -4,14 +4,14 @@
 
 use std::hash::BuildHasher;
 
-use ogv_core::api::{Call, Reply, Request, Response, Saved, Saving, no_home};
+use ogv_core::api::{Call, Reply, Request, Response, Saved, Saving, no_home, too_far_behind};
 use ogv_core::{
     Body, Code, Cut, Edit, Error, Group, Layout, NodeId, Operation, PublicKey, Result, Token, error,
 };
 use rustc_hash::FxBuildHasher;
 use tokio::time::{Instant, sleep};
 
-use super::tuning::{DRIVING, HOME_LOST, WITNESS_PAUSE};
+use super::tuning::{DRIVING, HOME_LOST, SEAT_REST, WITNESS_PAUSE};
 use super::{Claims, reach};
 use crate::cluster::PeerCall;
 use crate::feed::Wait;
@@ -79,8 +79,9 @@ impl Claims {
     ) -> Result<Option<Response>> {
         let (peers, topology) = (&self.query.peers, self.query.peers.topology());
         let layout = topology.layout();
+        let began = Instant::now();
         if let Some(home) = layout.home() {
-            let (hubs, began) = (layout.hubs(home), Instant::now());
+            let hubs = layout.hubs(home);
             // A claim that is sent into a partition stays unconfirmed until the heal, whereas one that is not sent is refused.
             while hubs.iter().all(|&hub| peers.has_stopped(hub))
                 && began.elapsed() < HOME_LOST
@@ -98,25 +99,44 @@ impl Claims {
             return Ok(None);
         }
         let seats = layout.groups.iter().filter(|it| !it.retired).flat_map(|it| it.seats.iter().copied());
-        // It goes to one only, as the sender must know how many copies there are. Keys are spread over the seats.
-        let rank = |seat: NodeId| {
+        // Keys are spread over the seats.
+        let mut seats = Vec::from_iter(seats.filter(|&seat| layout.is_at_home(seat)));
+        seats.sort_by_cached_key(|&seat| {
             (
                 peers.is_down(seat),
+                self.failed_seats.lock().get(&seat).is_some_and(|at| at.elapsed() < SEAT_REST),
                 !topology.is_near(seat),
                 peers.round_trip(seat),
                 FxBuildHasher.hash_one((key.0, seat.0)),
             )
+        });
+        let ask = async |seat: NodeId, is_repeat: bool| {
+            let mut saving = saving.clone();
+            saving.note_attempt(is_repeat, began.elapsed().as_millis() as u32);
+            let request = Request { token: token.clone(), exact: false, call: Call::Save(saving) };
+            let call = PeerCall::Answer { key, request, hops: 0 };
+            let answer = tokio::select! {
+                biased;
+                answer = peers.call(seat, &call) => answer,
+                () = peers.overdue(seat, 4 * DRIVING) => Err(error!(Unavailable, "node {} has stopped answering", layout.node(seat).name)),
+            };
+            if finds_no_home(&answer) || is_all(&answer, |it| it.retryable() && it.code != Code::Overloaded) {
+                self.failed_seats.lock().insert(seat, Instant::now());
+                return Err(answer);
+            }
+            Ok(answer)
         };
-        let hub = seats
-            .filter(|&seat| layout.is_at_home(seat))
-            .min_by_key(|&seat| rank(seat))
-            .expect("the home has a seat");
-        let request = Request { token: token.clone(), exact: false, call: Call::Save(saving.clone()) };
-        let call = PeerCall::Answer { key, request, hops: 0 };
-        let answer = tokio::select! {
-            biased;
-            answer = peers.call(hub, &call) => answer,
-            () = peers.overdue(hub, 4 * DRIVING) => Err(error!(Unavailable, "node {} has stopped answering", layout.node(hub).name)),
+        // The sender knows of one copy. So a second is marked as a repeat, and its refusal does not speak for the first.
+        let answer = match (ask(seats[0], false).await, seats.get(1)) {
+            (Err(first), Some(&next)) if !is_all(&first, |it| it.code == Code::NotConfirmed) => {
+                let may_be_saved = !finds_no_home(&first) && !is_all(&first, |it| *it == too_far_behind());
+                match ask(next, may_be_saved).await {
+                    Ok(second) if !is_all(&second, |_| true) => second,
+                    _ if may_be_saved => first,
+                    Ok(second) | Err(second) => second,
+                }
+            }
+            (Ok(answer) | Err(answer), _) => answer,
         };
         answer.map(Some).map_err(|cause| match cause.code {
             Code::Unavailable if !is_at_home => {
@@ -124,5 +144,17 @@ impl Claims {
             }
             _ => cause,
         })
+    }
+}
+
+fn finds_no_home(answer: &Result<Response>) -> bool {
+    matches!(answer, Ok(Response { reply: Reply::Save(all), .. }) if matches!(all[..], [Ok(Saved::NoHome), ..]))
+}
+
+/// Whether a call, or each of its operations, has failed in this way.
+fn is_all(answer: &Result<Response>, is_such: impl Fn(&Error) -> bool) -> bool {
+    match answer {
+        Ok(Response { reply: Reply::Save(all), .. }) => all.iter().all(|it| it.as_ref().is_err_and(&is_such)),
+        other => other.as_ref().is_err_and(is_such),
     }
 }

@@ -12,6 +12,7 @@ mod driver;
 mod home;
 mod judgement;
 mod tuning;
+mod turns;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -20,7 +21,7 @@ use std::sync::atomic::AtomicU64;
 
 pub use driver::{Landing, Request};
 pub use home::is_for_home;
-use ogv_core::{Body, Cut, OpId, Position, Result, Step};
+use ogv_core::{Body, Cut, NodeId, OpId, Position, Result, Step};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -46,6 +47,9 @@ pub struct Claims {
     doubts: Mutex<doubts::Doubts>,
     deferrals: deferring::Deferrals,
     last_pack: crossing::LastPack,
+    /// When each seat of the home last failed a call that was passed to it.
+    failed_seats: Mutex<BTreeMap<NodeId, Instant>>,
+    turns: turns::Turns,
 }
 
 /// What a driver says of an attempt that it still answers for.
@@ -78,6 +82,8 @@ impl Claims {
             doubts,
             deferrals,
             last_pack,
+            failed_seats: Mutex::default(),
+            turns: turns::Turns::default(),
         })
     }
 

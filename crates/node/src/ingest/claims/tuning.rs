@@ -13,6 +13,8 @@ pub const APPLYING: Duration = Duration::from_secs(5);
 pub const VOTES_WAIT: Duration = Duration::from_millis(50);
 /// A change to more files than this takes so long to try that a second look would be as old as the first.
 pub const WIDE: usize = 64;
+/// After a trial that has taken longer, the files that have changed meanwhile are tried again.
+pub const LONG_TRIAL: Duration = Duration::from_millis(250);
 /// How long rivals are waited for between two trials.
 pub const RIVAL_WAIT: Duration = Duration::from_millis(500);
 /// How long an attempt defers to older rivals before it is voided, and how often it looks for more of them meanwhile.
@@ -27,6 +29,8 @@ pub const WITNESS_PAUSE: Duration = Duration::from_millis(100);
 pub const ASKING: Duration = Duration::from_millis(900);
 /// A group of the home region that has been unheard for so long is out of reach.
 pub const HOME_LOST: Duration = Duration::from_secs(3);
+/// A seat that has failed a call which was passed to it is asked last for so long.
+pub const SEAT_REST: Duration = Duration::from_secs(10);
 /// An attempt that was given up is looked out for this long, as its pack may yet be saved.
 pub const ABANDONED_KEPT: Duration = Duration::from_secs(600);
 /// How long `latest` waits for a change with a condition that has come into doubt, and a tag or an export for any.

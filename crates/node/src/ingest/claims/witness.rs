@@ -16,8 +16,8 @@ use ogv_view::PendingClaim;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::tuning::{FRESH_LOOK, WITNESS_WAIT};
-use super::{Claims, Stage, reach};
+use super::tuning::{FRESH_LOOK, LONG_TRIAL, WITNESS_WAIT};
+use super::{Claims, reach};
 use crate::cluster::PeerCall;
 use crate::views::LiveView;
 
@@ -199,19 +199,24 @@ impl Claims {
         let is_old = match in_doubt {
             // To wait for one that has failed does not make the trial old, or that one fault could leave it in doubt.
             Some((other, waited)) if age > FRESH_LOOK && age <= FRESH_LOOK + waited => {
-                self.answers(other).await
+                self.has_withheld(other, attempt).await
             }
             _ => age > FRESH_LOOK,
         };
         if is_old || has_condition && in_doubt.is_none() {
             self.look(&live, has_condition).await?;
-            let obstacles = self.query.trial(attempt, &live.view.now()?.token).await?.obstacles;
+            let (began, mut token) = (Instant::now(), live.view.now()?.token);
+            let mut obstacles =
+                self.query.trial(attempt, Some(&cut).filter(|_| !is_old), &token).await?.obstacles;
+            obstacles.extend(self.try_news(&live, attempt, began, &mut token).await?);
             let changed =
                 Vec::from_iter(obstacles.iter().filter(|it| it.1 == Hindrance::Changed).map(|it| it.0));
             // Those at its own cut are what its author has allowed.
             let allowed = match obstacles.len() == changed.len() || !is_old {
                 true => Vec::new(),
-                false => self.query.trial(attempt, &Token { cluster, packs: cut.clone() }).await?.obstacles,
+                false => {
+                    self.query.trial(attempt, None, &Token { cluster, packs: cut.clone() }).await?.obstacles
+                }
             };
             let is_new = |it: &(FileId, Hindrance)| !allowed.contains(it) || it.1 == Hindrance::Displaces;
             if !changed.is_empty() || is_old && obstacles.iter().any(is_new) {
@@ -226,11 +231,34 @@ impl Claims {
         sealed.inspect_err(|_| _ = self.book.lock().words.remove(&attempt)).map(Ok)
     }
 
-    async fn answers(&self, node: NodeId) -> bool {
-        let (peers, call) = (&self.query.peers, PeerCall::Stages(Vec::new()));
+    /// Others land while a wide attempt is tried. If its trial at `token` has taken long, this moves the token on, and gives
+    /// the obstacles in the files that have changed meanwhile.
+    pub(super) async fn try_news(
+        &self,
+        live: &LiveView,
+        attempt: OpId,
+        began: Instant,
+        token: &mut Arc<Token>,
+    ) -> Result<Vec<(FileId, Hindrance)>> {
+        if began.elapsed() <= LONG_TRIAL {
+            return Ok(Vec::new());
+        }
+        reach(live, &*self.feeds.news().await?).await?;
+        let since = std::mem::replace(token, live.view.now()?.token);
+        Ok(self.query.trial(attempt, Some(&since.packs), token).await?.obstacles)
+    }
+
+    /// Whether this seat has given its word to publish an attempt. Its disk may yet take long to save that.
+    pub fn is_publishing(&self, attempt: OpId) -> bool {
+        self.book.lock().words.get(&attempt).is_some_and(|(word, _)| *word == Word::Publish)
+    }
+
+    /// Whether the other witness answers, and has signed no `Publish`.
+    async fn has_withheld(&self, node: NodeId, attempt: OpId) -> bool {
+        let (peers, call) = (&self.query.peers, PeerCall::IsPublishing(attempt));
         tokio::select! {
             biased;
-            answer = peers.call::<Vec<Option<Stage>>>(node, &call) => answer.is_ok(),
+            answer = peers.call::<bool>(node, &call) => answer == Ok(false),
             () = peers.overdue(node, WITNESS_WAIT + peers.round_trip(node).unwrap_or_default()) => false,
         }
     }

@@ -38,13 +38,15 @@ pub struct Directory {
 impl Directory {
     /// Gives the runs of the last commit, and removes any other file.
     pub fn open(disk: Arc<dyn Disk>, name: String) -> Result<(Self, Arc<[Arc<Run>]>)> {
-        let listings: Vec<Listing> = match disk.read(&format!("{name}/{LIST}"))? {
-            None => Vec::new(),
-            Some(bytes) => match bytes.split_first_chunk() {
-                Some((sum, list)) if Hash(*sum) == Hash::of(list) => decode(list)?,
-                _ => fail!(Corrupt, "the list of the view's files is damaged"),
-            },
-        };
+        let list = disk.read(&format!("{name}/{LIST}"));
+        let listings: Vec<Listing> =
+            match list.map_err(|cause| ogv_core::error!(Corrupt, "the view cannot be read: {cause}"))? {
+                None => Vec::new(),
+                Some(bytes) => match bytes.split_first_chunk() {
+                    Some((sum, list)) if Hash(*sum) == Hash::of(list) => decode(list)?,
+                    _ => fail!(Corrupt, "the list of the view's files is damaged"),
+                },
+            };
         let is_used =
             |file: &String| file == LIST || listings.iter().any(|it| it.number.to_string() == *file);
         let mut unused = disk.list(&name)?.into_iter().filter(|file| !is_used(file));

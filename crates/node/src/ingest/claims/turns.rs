@@ -1,0 +1,63 @@
+//! A node drives one copy of a change at a time. A driver outlives its call, so repeats would otherwise pile up, and each
+//! would make attempts of its own.
+
+use std::collections::BTreeMap;
+
+use ogv_core::api::{Driving, Hindrance};
+use ogv_core::{FileId, OpId};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+#[derive(Default)]
+pub struct Turns {
+    taken: Mutex<BTreeMap<OpId, watch::Sender<()>>>,
+    /// By attempt: how it was driven, and what it waits to have made again.
+    lingering: Mutex<BTreeMap<OpId, (Driving, Obstacles)>>,
+}
+
+type Obstacles = Vec<(FileId, Hindrance)>;
+
+/// Ends when it is dropped.
+pub struct Turn<'a>(&'a Turns, OpId);
+
+impl Turns {
+    /// Or else it gives a channel that closes with the present turn.
+    pub fn try_take(&self, change: OpId) -> Result<Turn<'_>, watch::Receiver<()>> {
+        let mut taken = self.taken.lock();
+        if let Some(other) = taken.get(&change) {
+            return Err(other.subscribe());
+        }
+        taken.insert(change, watch::Sender::new(()));
+        Ok(Turn(self, change))
+    }
+
+    pub async fn take(&self, change: OpId) -> Turn<'_> {
+        loop {
+            match self.try_take(change) {
+                Ok(turn) => return turn,
+                Err(mut other) => _ = other.changed().await,
+            }
+        }
+    }
+
+    pub fn note_lingering(&self, attempt: OpId, driving: Driving, obstacles: Obstacles) {
+        self.lingering.lock().insert(attempt, (driving, obstacles));
+    }
+
+    pub fn forget(&self, attempt: OpId) {
+        self.lingering.lock().remove(&attempt);
+    }
+
+    /// The answer that one of a change's `pending` attempts has given, if it is good for this repeat too.
+    pub fn lingering(&self, pending: &[OpId], driving: Driving) -> Option<Obstacles> {
+        let lingering = self.lingering.lock();
+        let (first, obstacles) = pending.iter().find_map(|attempt| lingering.get(attempt))?;
+        (driving.remakes && driving.only_follows == first.only_follows).then(|| obstacles.clone())
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.0.taken.lock().remove(&self.1);
+    }
+}

@@ -6,7 +6,7 @@ Area: Undo
 
 **Cause.** Only a whole stretch counted as typed back.
 
-**Fix.** So does a part, if nothing else was written there. The other lines come back around it.
+**Fix.** So does a part, if nothing else was written there. The other lines come back around it. The result names that line, as its author may have meant it for the text above. A tester found the first fix silent there (`undone-removal-takes-no-line-from-the-section-above.py`).
 
 **Wrong guess.** To match any equal line. A new function in that place would then take `return x` out of the one that comes back.
 

@@ -100,9 +100,16 @@ pub fn check_moves(view: &FileView, conflict: &Conflict, merged: &[u8]) -> Resul
     let [now, merged] = lines.each_ref().map(Texts::of);
     let versions = |each| Vec::from_iter(sides(each).iter().map(|side| Version::of(view, side)));
     let all = Vec::from_iter(conflict.contenders.iter().map(versions));
-    for [added, removed] in all.iter().map(changed_texts) {
+    let changes = Vec::from_iter(all.iter().map(changed_texts));
+    let new = |text: &[u8]| {
+        changes
+            .iter()
+            .map(|[added, removed]| added.count(text).saturating_sub(removed.count(text)))
+            .sum::<usize>()
+    };
+    for [added, removed] in &changes {
         if let Some(text) =
-            added.telling(&removed).find(|it| now.count(it) == 1 && merged.count(it) > added.count(it))
+            added.telling(removed).find(|it| now.count(it) == 1 && merged.count(it) > 1 + new(it))
         {
             fail!(
                 Invalid, "the merge command's result has the moved line {:?} twice", String::from_utf8_lossy(text);

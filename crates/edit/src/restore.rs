@@ -121,6 +121,7 @@ pub(crate) fn restore(request: Request) -> Restored {
     }
     let typed_back = work.typed_back(&work.coming);
     work.coming = &work.coming - &typed_back.keys().copied().collect();
+    work.name_shared_lines(&typed_back);
     work.keep_binaries_whole();
     work.move_back(&fresh, &places);
 
@@ -403,6 +404,19 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
             texts.push(*lines.get(number as usize)?);
         }
         Some(texts)
+    }
+
+    /// A line that equals only a part of what comes back may have been meant for the text beside it.
+    fn name_shared_lines(&mut self, typed_back: &BTreeMap<usize, usize>) {
+        let removal = |at: &usize| (self.ghosts[*at].1.at, self.ghosts[*at].1.by);
+        let returning = BTreeSet::from_iter(self.coming.iter().map(removal));
+        for (_, &at) in typed_back.iter().filter(|(ghost, _)| returning.contains(&removal(ghost))) {
+            let reason = format!(
+                "line {} was written since, and stands for an equal one among those that come back",
+                at + 1
+            );
+            self.left.insert((Some(at as u32), reason, None));
+        }
     }
 
     /// Where some lines of a stretch were typed back, the others come back in their order with those.

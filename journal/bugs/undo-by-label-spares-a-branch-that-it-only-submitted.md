@@ -6,7 +6,7 @@ Area: Branches and review
 
 **Cause.** A merge has its submitter's labels, and merges were left out only for `--author`.
 
-**Fix.** They are left out for labels too. Merged work is still found by its own labels.
+**Fix.** They are left out for labels too. Merged work is still found by its own labels. As `log --label` lists the merge, the result names its branch under `left`.
 
 **Test.** `checks/bugs/tests/branches/undo-by-label-spares-a-branch-that-it-only-submitted.py`.
 

@@ -97,6 +97,26 @@ pub(crate) fn with_moves_joined(
     })
 }
 
+/// Whether a `joined` move takes in an edit of the second side that is no part of it, and meets no change of the first.
+pub(crate) fn takes_in_an_edit(
+    [base, _, theirs]: &[Vec<&[u8]>; 3],
+    changes: &[Vec<Change>; 2],
+    joined: &[Vec<Change>; 2],
+) -> bool {
+    let meets = |all: &[Change], it: &Change| {
+        let next = all.get(all.partition_point(|each| each.before.end < it.before.start));
+        next.is_some_and(|next| next.before.start <= it.before.end)
+    };
+    let is_among = |all: &[Change], it: &Change| {
+        all.binary_search_by_key(&it.before.start, |each| each.before.start).is_ok_and(|at| all[at] == *it)
+    };
+    let moves = Vec::from_iter(moves_among(base, theirs, &changes[1]).into_iter().cloned());
+    changes[1].iter().filter(|it| !meets(&changes[0], it)).any(|it| match is_among(&joined[1], it) {
+        true => meets(&joined[0], it),
+        false => !is_among(&moves, it),
+    })
+}
+
 /// The changes that remove or add a line which was there once, and has moved.
 fn moves_among<'c>(old: &[&[u8]], new: &[&[u8]], changes: &'c [Change]) -> Vec<&'c Change> {
     let counts = counts(old);

@@ -74,6 +74,8 @@ struct Chosen {
     deleters: BTreeSet<OpId>,
     /// The new files that the undos among them hold again, each with the edit that first wrote it.
     held_again: BTreeMap<FileId, EditId>,
+    /// The first part of each branch whose merge was left out of them, with its name.
+    submitted: BTreeMap<OpId, String>,
     /// The earliest of their stamps.
     since: Option<u64>,
 }
@@ -229,16 +231,24 @@ impl Client {
         if self.branch_name().is_some() {
             return Box::pin(self.undoing_works(&filter, paths, what)).await;
         }
-        let exact = self.snapshot().await?;
-        let merged = Box::pin(exact.merged_work(&filter)).await?;
+        let (exact, has_labels) = (self.snapshot().await?, !filter.labels.is_empty());
+        let mut merged = Box::pin(exact.merged_work(&filter)).await?;
         // A merge is the work of its branches' authors, and not of whoever has submitted them.
         let mut chosen = self.choose_logged(exact.passing_log(filter).await?, false).await?;
         merged.parts.iter().for_each(|(part, merge)| chosen.add(part, *merge));
-        if let (true, Some(left)) = (chosen.files.is_empty(), merged.left.first()) {
+        // The log of a label lists its merges, so the caller may expect them to go.
+        for (part, name) in &chosen.submitted {
+            if has_labels && !chosen.ops.contains_key(part) && merged.left.iter().all(|it| it.0 != *part) {
+                let left =
+                    Box::pin(exact.left_merged(*part, name, "has the label only on its merge")).await?;
+                merged.left.extend(left.map(|it| (*part, it)));
+            }
+        }
+        if let (true, Some((_, left))) = (chosen.files.is_empty(), merged.left.first()) {
             fail!(Ambiguous, "nothing was undone: {}", left.reason; "or undo its works one at a time");
         }
         let mut plan = self.undoing(chosen, paths, what).await?;
-        plan.draft.account.left.extend(merged.left.into_iter().map(|left| (left, None)));
+        plan.draft.account.left.extend(merged.left.into_iter().map(|(_, left)| (left, None)));
         Ok(plan)
     }
 
@@ -250,7 +260,7 @@ impl Client {
         for batch in others.chunks(BATCH / 8) {
             let mut heads = self.by_id(batch.iter().map(|summary| summary.id).collect()).await?;
             if !with_merges {
-                Box::pin(self.leave_out_merges(&mut heads)).await?;
+                chosen.submitted.extend(Box::pin(self.leave_out_merges(&mut heads)).await?);
             }
             let parts = heads
                 .values()

@@ -12,7 +12,7 @@ use super::net::differences;
 use super::{Base, Branch, Needs, WorkEdit};
 use crate::line::{Line, LineId, ending, finished, ids, is_opaque, is_same_text, lines_of};
 use crate::merge::{Equal, merge_changes, merge_identified};
-use crate::swaps::with_moves_joined;
+use crate::swaps::{takes_in_an_edit, with_moves_joined};
 use crate::{Change, Draft, Grain, diff, is_binary, is_blob};
 
 /// A change to one file, as two whole versions of it. `None` is a file that was never created.
@@ -103,6 +103,26 @@ impl Sides {
         ids(&lines(self.ours.as_ref())).any(|id| now.contains(&id) && !base.contains(&id))
     }
 
+    /// Whether this change, which is a decision's, does anything that none of the `held` ones did.
+    pub fn goes_beyond(&self, held: &[Sides]) -> bool {
+        let ids_of = |it: &Sides| [&it.base, &it.ours].map(|view| Vec::from_iter(ids(&lines(view.as_ref()))));
+        let reorders = |[old, new]: &[Vec<LineId>; 2]| {
+            let [had, has] = [old, new].map(FxHashSet::from_iter);
+            !old.iter().filter(|id| has.contains(id)).eq(new.iter().filter(|id| had.contains(id)))
+        };
+        let (own, theirs) = (ids_of(self), Vec::from_iter(held.iter().map(ids_of)));
+        let [had, has] = own.each_ref().map(FxHashSet::from_iter);
+        let wished = Vec::from_iter(theirs.iter().map(|[_, new]| FxHashSet::from_iter(new)));
+        // Whether it is a link goes with the lines that win.
+        let renames = entry(self.base.as_ref()).zip(entry(self.ours.as_ref())).is_some_and(|(old, new)| {
+            old.path != new.path || old.mode != new.mode && ![old.mode, new.mode].contains(&Mode::Symlink)
+        });
+        has.difference(&had).any(|id| !wished.iter().any(|it| it.contains(id)))
+            || had.difference(&has).any(|id| wished.iter().all(|it| it.contains(id)))
+            || reorders(&own) && !theirs.iter().any(reorders)
+            || renames && !held.iter().any(Sides::changes_name)
+    }
+
     /// Each stretch that the change is in, with all that the file has had there or beside it since: its lines in the base,
     /// in ours and in the file `now`.
     pub fn stretches(&self, now: Option<&FileView>) -> Vec<[std::ops::Range<usize>; 3]> {
@@ -188,6 +208,12 @@ impl Draft {
         };
         let has_lines =
             !all.iter().flatten().any(|it| is_opaque(&it.lines) || it.last_entry.mode == Mode::Symlink);
+        let kept = |all| {
+            merged(all, &OnClash::Ours).ok_or_else(|| {
+                clash("one side moves records, and it is not clear which record an edit among them is in")
+                    .with_hint("give the merged file, or drop the edit")
+            })
+        };
         let merged = match on_clash {
             OnClash::Given(bytes) => {
                 match [now, ours].into_iter().flatten().find(|it| has_bytes(it, bytes)) {
@@ -199,13 +225,12 @@ impl Draft {
                     same => lines(same),
                 }
             }
-            OnClash::Amended(bytes) => Some([lines(base), attributed(bytes, versions()), lines(ours)])
-                .filter(|_| has_lines)
-                .and_then(|all| merged(all, &OnClash::Ours))
-                .ok_or_else(|| clash("it has no lines"))?,
+            OnClash::Amended(_) if !has_lines => return Err(clash("it has no lines")),
+            OnClash::Amended(bytes) => kept([lines(base), attributed(bytes, versions()), lines(ours)])?,
             _ if are_same(base, ours) || are_same(ours, now) => lines(now),
             _ if are_same(base, now) || now.is_none() => lines(ours),
             OnClash::Ours if !has_lines => lines(ours),
+            OnClash::Ours => kept(all.map(lines))?,
             _ => Some(all)
                 .filter(|_| has_lines)
                 .and_then(|all| merged(all.map(lines), on_clash))
@@ -303,6 +328,7 @@ fn merged<'a>([base, ours, theirs]: [Vec<Line<'a>>; 3], on_clash: &OnClash) -> O
         // One side has moved records, so the other's change might end up in the wrong one.
         OnClash::Refuse(_) | OnClash::Both if joined != changes => return None,
         OnClash::Refuse(grain) => merge_identified(&base, &ours, &theirs, *grain)?,
+        _ if joined != changes && takes_in_an_edit(&texts, &changes, &joined) => return None,
         _ => merge_changes(
             [&base[..], &ours, &theirs],
             joined,

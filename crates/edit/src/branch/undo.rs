@@ -11,8 +11,10 @@ use crate::Draft;
 pub struct Undoing {
     /// The branch afterwards.
     pub branch: Branch,
-    /// The files in which a decision has joined one of their edits with another's.
+    /// The files in which a decision has joined one of their edits with another's, or with changes of its own.
     pub entangled: BTreeSet<FileId>,
+    /// The decisions that go only because they have kept one of their edits, each with the file.
+    keepers: BTreeSet<(FileId, OpId)>,
     /// The edits that it gives up, each with whether it revokes that.
     edits: BTreeMap<FileId, BTreeMap<EditId, bool>>,
 }
@@ -66,7 +68,9 @@ impl Branch {
             let [old, new] = [self, &branch].map(|it| it.edits(file).map(|edit| edit.id));
             !old.eq(new)
         });
-        Undoing { branch, entangled, edits }
+        let all = edits.iter().flat_map(|(file, own)| own.keys().map(|edit| (*file, edit.op)));
+        let keepers = all.filter(|(_, op)| !works.contains(op)).collect();
+        Undoing { branch, entangled, keepers, edits }
     }
 }
 
@@ -74,6 +78,16 @@ impl Undoing {
     /// The files that have other edits afterwards.
     pub fn files(&self) -> impl Iterator<Item = FileId> {
         self.edits.keys().copied()
+    }
+
+    /// For each decision of `old` that goes along with what it has kept: the file, its edits, and the undone ones that it gave up.
+    pub fn decisions<'a>(&self, old: &'a Branch) -> Vec<(FileId, [Vec<WorkEdit<'a>>; 2])> {
+        let with_edits = |&(file, op): &(FileId, OpId)| {
+            let undone = || old.all_edits(file).filter(|it| self.edits[&file].contains_key(&it.id));
+            let held = undone().filter(|it| old.settler(it.id).is_some_and(|by| by.op == op));
+            (file, [undone().filter(|it| it.id.op == op).collect(), held.collect()])
+        };
+        self.keepers.iter().map(with_edits).collect()
     }
 
     /// A file in which an edit that stays no longer fits, or that loses its path. `before` is laid from `old`.

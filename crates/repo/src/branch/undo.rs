@@ -31,8 +31,8 @@ impl Whole {
 pub(crate) struct MergedWork {
     /// The parts of those that have no other work, each with its merge.
     pub parts: Vec<(Signed, OpId)>,
-    /// The others.
-    pub left: Vec<Left>,
+    /// The others, each by its first part.
+    pub left: Vec<(OpId, Left)>,
 }
 
 fn has_edits(work: &Signed) -> bool {
@@ -77,8 +77,11 @@ impl Snapshot {
         Ok(self.merges_of(name).await?.into_iter().flat_map(|it| it.merge.made).collect())
     }
 
-    /// Takes the merges and their parts out of some operations.
-    pub(crate) async fn leave_out_merges(&self, ops: &mut BTreeMap<OpId, Signed>) -> Result<()> {
+    /// Takes the merges and their parts out of some operations. Gives the first part of each of their branches, with its name.
+    pub(crate) async fn leave_out_merges(
+        &self,
+        ops: &mut BTreeMap<OpId, Signed>,
+    ) -> Result<BTreeMap<OpId, String>> {
         let listed = BTreeSet::from_iter(ops.values().flat_map(crate::whole::parts_of));
         let is_stray =
             |it: &&Signed| matches!(it.op.body, ogv_core::Body::Part(_)) && !listed.contains(&it.id);
@@ -89,7 +92,17 @@ impl Snapshot {
         for head in heads.iter().filter(|it| it.op.merging().is_some()) {
             crate::whole::parts_of(head).iter().chain([&head.id]).for_each(|op| _ = ops.remove(op));
         }
-        Ok(())
+        let merges = heads.iter().filter_map(|it| it.op.merging()).flat_map(|it| &it.merges);
+        Ok(merges.filter_map(|it| Some((*it.parts.first()?, it.name.clone()))).collect())
+    }
+
+    /// Says that the branch which this part has merged stays, and why.
+    pub(crate) async fn left_merged(&self, part: OpId, name: &str, why: &str) -> Result<Option<Left>> {
+        let Some(&file) = self.operation(part).await?.op.files(part).first() else { return Ok(None) };
+        let path =
+            self.read(ogv_core::api::Target::File(file), crate::log::no_lines()).await?.last_entry.path;
+        let reason = format!("the branch {name} {why}; `ogv undo {}` takes back all of it", part.short());
+        Ok(Some(Left { path, line: None, reason }))
     }
 
     /// Whether the branch of a merge had edits in other works than these.
@@ -133,7 +146,28 @@ impl Snapshot {
             });
             after = self.lay(&undoing.branch, &mut base).await?;
         }
+        for (file, [decision, held]) in undoing.decisions(branch) {
+            if Box::pin(self.has_own_changes(&decision, &held)).await? {
+                undoing.entangled.insert(file);
+            }
+        }
         Ok(Trial { undoing, base, before, after })
+    }
+
+    /// Whether a decision's edits of one file may do more than keep some of the `held` ones.
+    async fn has_own_changes(&self, decision: &[WorkEdit<'_>], held: &[WorkEdit<'_>]) -> Result<bool> {
+        let mut wished = Vec::new();
+        for edit in held {
+            wished.extend(self.as_meant(*edit, held).await?);
+        }
+        Ok(self.as_meant(decision[0], decision).await?.is_none_or(|it| it.goes_beyond(&wished)))
+    }
+
+    /// The file as an edit's author had it, without those `among` which it is, and with them.
+    async fn as_meant(&self, edit: WorkEdit<'_>, among: &[WorkEdit<'_>]) -> Result<Option<Sides>> {
+        let Some(then) = self.as_left_by(&[edit]).await? else { return Ok(None) };
+        let among = Vec::from_iter(among.iter().map(|it| it.id));
+        Ok(then.sides(edit, &among).await?.map(|it| it.0))
     }
 
     /// The reverse of some changes, within `paths`. This is exact.
@@ -197,17 +231,10 @@ impl Client {
                 let parts = self.by_id(merged.merge.parts.iter().copied().collect()).await?;
                 if !self.has_other_work(&merged, &works).await? {
                     found.parts.extend(parts.into_values().map(|it| (it, merged.change)));
-                } else if let Some(&file) = parts[part].op.files(*part).first() {
-                    let path = self
-                        .read(ogv_core::api::Target::File(file), crate::log::no_lines())
-                        .await?
-                        .last_entry
-                        .path;
-                    let reason = format!(
-                        "the branch {name} was merged with other work too; `ogv undo {}` takes back all of it",
-                        part.short()
-                    );
-                    found.left.push(Left { path, line: None, reason });
+                } else if let Some(left) =
+                    self.left_merged(*part, &name, "was merged with other work too").await?
+                {
+                    found.left.push((*part, left));
                 }
             }
         }

@@ -14,11 +14,13 @@ SECONDS = 600
 BUILDS = {"OGV": "target/repro/ogv", "PYTHON": sys.executable}
 IS_ROOT = os.getuid() == 0
 
+# `faketime` names its semaphore by a process id, which repeats between namespaces.
+SET_UP = "ip link set lo up && mount -t tmpfs tmpfs /dev/shm"
 # Namespaces give each script ports and mounts of its own, and end whatever it leaves running.
 # The shell stays as their first process, which reaps orphans.
 APART = [
     *("unshare", *([] if IS_ROOT else ["--map-root-user"]), "--net", "--pid", "--mount-proc", "--kill-child"),
-    *("env", "--default-signal", "bash", "-c", 'ip link set lo up || exit 2; "$@"; exit', "script"),
+    *("env", "--default-signal", "bash", "-c", f'{SET_UP} || exit 2; "$@"; exit', "script"),
 ]
 
 

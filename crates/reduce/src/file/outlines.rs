@@ -94,11 +94,8 @@ impl Track {
                 reader.spenders(record.shape.others_slots(), &mut edits)?;
             }
         }
-        let mut authors = BTreeSet::new();
-        for edit in edits {
-            let header = reader.header(edit)?;
-            authors.extend(header.credits.iter().map(|it| it.source().author).chain([header.source.author]));
-        }
+        let authors = edits.into_iter().map(|edit| Ok(reader.header(edit)?.source.author));
+        let authors = authors.collect::<Result<BTreeSet<_>>>()?;
         Ok(open.memo.authors.get_or_init(|| authors.into_iter().collect()))
     }
 

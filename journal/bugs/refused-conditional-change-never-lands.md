@@ -12,4 +12,4 @@ That first broke `copies/failed-condition-leaves-the-earlier-land-held.py`. A la
 
 **Test.** `checks/bugs/tests/whole/refused-conditional-change-never-lands.py`.
 
-**Cost.** A refused repeat stays in history, as a withdrawn change.
+**Cost.** A refused repeat stays in history, as a withdrawn change. So does one that was signed first and sent by a later call, since it may be a repeat.

@@ -209,17 +209,28 @@ impl Client {
 
     /// Lands a signed change, and reads back its outcome. After a retryable error, call it again.
     pub async fn deliver(&self, parcel: &Parcel) -> Result<Landed> {
-        self.deliver_with(&parcel.sealed, &parcel.notes).await
+        self.deliver_with(&parcel.sealed, &parcel.notes, false).await
+    }
+
+    /// As [`Client::deliver`], for a change that has never been sent. If its condition has failed, nothing is saved.
+    pub async fn deliver_new(&self, parcel: &Parcel) -> Result<Landed> {
+        self.deliver_with(&parcel.sealed, &parcel.notes, true).await
     }
 
     /// As [`Client::deliver`].
     pub async fn land_sealed(&self, sealed: &Sealed) -> Result<Landed> {
-        self.deliver_with(sealed, &Notes::default()).await
+        self.deliver_with(sealed, &Notes::default(), false).await
     }
 
-    fn deliver_with<'a>(&'a self, sealed: &'a Sealed, notes: &'a Notes) -> BoxFuture<'a, Result<Landed>> {
+    fn deliver_with<'a>(
+        &'a self,
+        sealed: &'a Sealed,
+        notes: &'a Notes,
+        is_new: bool,
+    ) -> BoxFuture<'a, Result<Landed>> {
         Box::pin(async move {
-            match self.noting_renewal(sealed, self.send_change(sealed, notes, Manner::default())).await? {
+            let manner = Manner { is_new, ..Manner::default() };
+            match self.noting_renewal(sealed, self.send_change(sealed, notes, manner)).await? {
                 Sent::Landed(landed) => Ok(*landed),
                 Sent::Stale(files) => Box::pin(self.unsaved(&files)).await,
                 Sent::Withdrawn(files) => Box::pin(self.withdrawn(sealed.op, &files)).await,

@@ -175,8 +175,7 @@ impl WorkingCopy {
             self.tree.flush(BTreeSet::from_iter(paths).into_iter(), true)?;
             pending.keep(&self.home)?;
         }
-        let is_conditional =
-            parcel.as_ref().and_then(|it| it.sealed.claim()?.op.claim()?.read.as_ref()).is_some();
+        let is_conditional = parcel.as_ref().is_some_and(has_condition);
         let replaces = pending.replaces_recalled || pending.outcomes.iter().any(|it| !it.replaced.is_empty());
         match self.deliver(client, &pending, parcel, true).await? {
             Some(unsaved) if !unsaved.saved && replaces && (!is_conditional || unsaved.files.is_empty()) => {
@@ -202,7 +201,11 @@ impl WorkingCopy {
                 return self.forget(pending).map(|()| Some(Landed::default()));
             }
             parcel.say_again(replaced.clone());
-            match client.deliver(parcel).await {
+            let delivered = match is_new && has_condition(parcel) {
+                true => client.deliver_new(parcel).await,
+                false => client.deliver(parcel).await,
+            };
+            match delivered {
                 Ok(saved) if saved.saved => landed = Some(saved),
                 // One that is surely not saved must not keep back a land of one file.
                 Err(cause) if cause.retryable() && !(is_new && cause == ogv_core::api::no_home()) => {
@@ -333,4 +336,8 @@ async fn read_back(exact: &Client, outcomes: &[Outcome]) -> Result<Vec<bool>> {
         Ok(Vec::from_iter(outcomes.iter().zip(views).map(is_in)))
     };
     stream::iter(outcomes.chunks(READ_BACK)).map(batch).buffered(4).try_concat().await
+}
+
+fn has_condition(parcel: &Parcel) -> bool {
+    parcel.sealed.claim().and_then(|it| it.op.claim()).is_some_and(|it| it.read.is_some())
 }

@@ -6,7 +6,9 @@ Area: Backups
 
 **Cause.** Changes were held whole only after the last operation was sent.
 
-**Fix.** After any refusal that is final, the import revokes foreign node keys and holds what it has split, names that, and then fails. After a retryable error it leaves both to the next run.
+**Fix.** After a refusal that no option passes, the import revokes foreign node keys and holds what it has split, names that, and then fails. After a retryable error it leaves both to the next run.
+
+**What failed.** Doing so at a protected path too voided changes for a clash that the rest of the bundle ended: `import-that-goes-on-past-a-rule-holds-nothing.py`. That stop is still open, as `import-stopped-by-a-rule-splits-no-change.py`.
 
 **Test.** `checks/bugs/tests/backups/stopped-import-splits-no-change.py`.
 

@@ -33,8 +33,10 @@ pub async fn run(client: &Client, files: &[PathBuf], overrides_rules: bool, cx: 
     let (present, _) = client.cut().await?;
     let survey = survey(packs, &present)?;
     let sent = send(client, files, overrides_rules, &present, &survey).await;
-    let may_go_on =
-        sent.as_ref().is_err_and(|cause| cause.downcast_ref().is_some_and(ogv_core::Error::retryable));
+    // The rest of the bundle may end a clash.
+    let can_be_passed =
+        |it: &ogv_core::Error| it.retryable() || it.code == Code::Forbidden && !overrides_rules;
+    let may_go_on = sent.as_ref().is_err_and(|cause| cause.downcast_ref().is_some_and(can_be_passed));
     if may_go_on || sent.is_err() && !client.welcome().await?.caller.grant.admin {
         return sent.map(drop);
     }
@@ -65,18 +67,12 @@ async fn send(
     present: &Cut,
     survey: &Survey,
 ) -> Result<u64> {
-    let (Survey { cut, tags, grants, revoked, brought_rules, .. }, mut raises) =
-        (survey, survey.raises.clone());
+    let (Survey { cut, tags, grants, revoked, .. }, mut raises) = (survey, survey.raises.clone());
     let packs = ogv_bundle::in_log_order(replay::readers(files)?)?;
     let is_new =
         |pack: &ogv_core::Result<Pack>| !pack.as_ref().is_ok_and(|pack| present.contains(pack.position));
-    // The rules that a bundle brings were kept where it was made, also those that an earlier run has brought.
-    let mut rules = Vec::new();
-    for rule in client.protections().await? {
-        if !(brought_rules.contains(&rule.op) && is_imported(client, rule.op).await?) {
-            rules.push(rule);
-        }
-    }
+    let rules = client.protections().await?;
+    // The rules that a bundle brings were kept where it was made.
     let mut sender = Sender::new(client, overrides_rules || rules.is_empty()).await?;
     let (barred, own) =
         (barred(client.keys(Whose::All).await?, grants.clone(), revoked), once_saved(client).await);
@@ -194,16 +190,6 @@ async fn once_saved(client: &Client) -> Cut {
     own.iter().filter(|last| !is_adopted(last)).collect()
 }
 
-/// Whether an import has saved an operation here. An empty pack then comes before its own.
-async fn is_imported(client: &Client, op: OpId) -> Result<bool> {
-    let Position { stream, number } = client.operations(&[op]).await?[0].1.position;
-    if number <= 1 {
-        return Ok(false);
-    }
-    let reply = client.call(Call::Packs { stream, packs: number - 1..number }).await?.reply;
-    Ok(matches!(reply, Reply::Packs(packs) if packs.first().is_some_and(|it| it.ops.is_empty())))
-}
-
 /// Those that are in force.
 async fn node_keys(client: &Client) -> Result<BTreeSet<PublicKey>> {
     let nodes = client.all_called("cluster").await?.into_iter();
@@ -242,11 +228,10 @@ struct Survey {
     grants: Vec<(OpId, Grant, OpId)>,
     /// The keys that any pack revokes.
     revoked: HashSet<PublicKey>,
-    brought_rules: HashSet<OpId>,
 }
 
 fn survey(packs: impl Iterator<Item = ogv_core::Result<Pack>>, present: &Cut) -> Result<Survey> {
-    let Survey { mut tags, mut raises, mut grants, mut revoked, mut brought_rules, .. } = Survey::default();
+    let Survey { mut tags, mut raises, mut grants, mut revoked, .. } = Survey::default();
     let mut cut = present.clone();
     for pack in packs {
         let Pack { position, ops, .. } = pack?;
@@ -257,7 +242,6 @@ fn survey(packs: impl Iterator<Item = ogv_core::Result<Pack>>, present: &Cut) ->
                 Body::Revoke(key) => _ = revoked.insert(*key),
                 _ if present.contains(position) => {}
                 Body::Tag(tag) => tags.push(Found { tag: tag.clone(), signed, position }),
-                Body::Protect(_) => _ = brought_rules.insert(signed.id),
                 Body::Level(raise) => raises.push_back((raise.level, signed)),
                 Body::Grant(grant) | Body::LimitedGrant(grant, _) => {
                     grants.push((signed.id, grant.clone(), signed.op.author))
@@ -267,7 +251,7 @@ fn survey(packs: impl Iterator<Item = ogv_core::Result<Pack>>, present: &Cut) ->
         }
     }
     tags.sort_by_cached_key(|found| found.tag.cut.iter().map(|last| u128::from(last.number)).sum::<u128>());
-    Ok(Survey { cut, tags, raises, grants, revoked, brought_rules })
+    Ok(Survey { cut, tags, raises, grants, revoked })
 }
 
 /// The grants that this cluster has stopped and the bundles have not, with their names. The key of the bundles' nodes

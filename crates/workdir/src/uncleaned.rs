@@ -1,11 +1,14 @@
 //! Keeps `git clean -x` from deleting `.ogv`, in a working copy that has a Git repository of its own.
 //!
-//! Git cleans all that it ignores, except for another repository. So `.ogv` gets a link to `.git`. `git clean` takes that for another
-//! repository, and `git add` sees that it is none. Older releases of Git do not, and need a rule for it.
+//! Git cleans all that it ignores, except for another repository. So `.ogv` gets a file that points to `.git`, and a rule that
+//! ignores it. A `.gitignore` may overrule that, and `git add` would then add it. There it gets a link instead, which only
+//! `git clean` takes for another repository.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::symlink;
+
+use ogv_client::secrets::Rules;
 
 use crate::home::Home;
 
@@ -32,8 +35,15 @@ impl Home {
         if mark.symlink_metadata().is_ok_and(|it| it.is_dir()) {
             fs::remove_dir_all(&mark)?;
         }
-        if mark.symlink_metadata().is_err() {
-            symlink("../.git", &mark).or_else(|_| fs::write(&mark, "gitdir: ../.git\n"))?;
+        let is_overruled = Rules::read(&self.root.join(".gitignore"))
+            .is_ok_and(|rules| rules.verdict(b".ogv", true, false) == Some(false));
+        if !mark.symlink_metadata().is_ok_and(|it| it.is_symlink() == is_overruled && it.len() > 0) {
+            let new = self.file(".git.new");
+            fs::remove_file(&new).ok();
+            if !is_overruled || symlink("../.git", &new).is_err() {
+                fs::write(&new, "gitdir: ../.git\n")?;
+            }
+            fs::rename(new, mark)?;
         }
         Ok(())
     }

@@ -46,7 +46,9 @@ impl WorkingCopy {
             cuts.into_iter().for_each(|cut| by_cut.entry(cut).or_default().extend([note.clone()]));
         }
         for (cut, notes) in by_cut {
-            missed.extend(client.notes_after(cut, &notes).await?.iter().cloned());
+            // In a switch, the client is on another branch than the copy.
+            let then = self.aim(client)?.at(cut.clone());
+            missed.extend(client.notes_not_in(&then, &notes).await?.iter().cloned());
         }
         Ok(missed)
     }
@@ -121,7 +123,7 @@ impl WorkingCopy {
         let mut new = self.choose(survey)?.files;
         new.retain(|it| it.was.is_none());
         let notes = exact.notes_over(new.iter().map(Change::path)).await?;
-        let missed = self.unsynced(&self.aim(exact)?, &notes).await?;
+        let missed = self.unsynced(exact, &notes).await?;
         let stray = |from: &RepoPath| {
             let to = notes.follow(from, |note| missed.contains(note)).filter(|to| to != from)?;
             let about = moving.iter().filter(|(other, _)| other.clashes_with(&split(from).0));

@@ -45,8 +45,14 @@ impl Snapshot {
     /// Those of `notes` that did not stand at `cut`, and still lead somewhere. A cut that can no longer be read counts as having none.
     #[doc(hidden)]
     pub async fn notes_after(&self, cut: &Token, notes: &NoteSet) -> Result<NoteSet> {
+        self.notes_not_in(&self.at(cut.clone()), notes).await
+    }
+
+    /// The same for a tree that may be another branch's. Whether they lead somewhere is asked of this one.
+    #[doc(hidden)]
+    pub async fn notes_not_in(&self, tree: &crate::Snapshot, notes: &NoteSet) -> Result<NoteSet> {
         let directories = Vec::from_iter(notes.iter().map(|note| note.from.clone()));
-        let then = match self.at(cut.clone()).notes(&directories).await {
+        let then = match tree.notes(&directories).await {
             Err(error) if !error.retryable() => NoteSet::default(),
             then => then?,
         };

@@ -82,7 +82,11 @@ impl Tree {
         if names.is_empty() {
             return rustix::fs::fsync(handle).map_err(failed("write", directory));
         }
-        let flush = |name| tree::open_file(&handle, name)?.map_or(Ok(()), |file| file.sync_all());
+        // A pipe or a socket may have taken a file's place.
+        let flush = |name| match rustix::fs::statat(&handle, name, rustix::fs::AtFlags::SYMLINK_NOFOLLOW) {
+            Ok(it) if !rustix::fs::FileType::from_raw_mode(it.st_mode).is_file() => Ok(()),
+            _ => tree::open_file(&handle, name)?.map_or(Ok(()), |file| file.sync_all()),
+        };
         names
             .iter()
             .try_for_each(|name| flush(name).map_err(|cause| failed("write", join(directory, name))(cause)))

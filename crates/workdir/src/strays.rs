@@ -124,14 +124,46 @@ impl WorkingCopy {
         new.retain(|it| it.was.is_none());
         let notes = exact.notes_over(new.iter().map(Change::path)).await?;
         let missed = self.unsynced(exact, &notes).await?;
+        let reversed = self.moves_left_behind(exact, candidates).await?;
         let stray = |from: &RepoPath| {
-            let to = notes.follow(from, |note| missed.contains(note)).filter(|to| to != from)?;
+            let back = || {
+                let it =
+                    reversed.iter().filter(|it| from.is_within(&it.from)).max_by_key(|it| it.from.0.len())?;
+                Some(RepoPath::new(&[&it.to.0[..], &from.0[it.from.0.len()..]].concat()[..]))
+            };
+            let to =
+                notes.follow(from, |note| missed.contains(note)).filter(|to| to != from).or_else(back)?;
             let about = moving.iter().filter(|(other, _)| other.clashes_with(&split(from).0));
             let neighbours = about.map(|(_, file)| *file).collect();
             Some(Stray { from: from.clone(), to, neighbours, is_unsure: self.state.is_pinned })
         };
         let strays = Vec::from_iter(new.iter().map(Change::path).filter_map(stray));
         if strays.is_empty() { Ok(()) } else { self.home.write(FILE, &seal(&(exact.token(), strays))) }
+    }
+
+    /// The reverse of each directory move that a switch takes out of the copy, as only the tree that it leaves has made it.
+    async fn moves_left_behind(
+        &self,
+        exact: &Client,
+        candidates: &BTreeMap<FileId, Candidate>,
+    ) -> Result<Vec<DirectoryMove>> {
+        if !self.switches(exact) {
+            return Ok(Vec::new());
+        }
+        let paths =
+            candidates.values().filter_map(|it| Some((&it.here.as_ref()?.1, &it.entry.as_ref()?.path)));
+        let moves = Vec::from_iter(paths.filter(|(old, new)| old != new));
+        let notes = self.aim(exact)?.notes_over(moves.iter().map(|it| it.1)).await?;
+        let mut reversed = Vec::new();
+        for note in notes.iter() {
+            let (from, to) = (notes.end_of(note), note.from.clone());
+            if moves.iter().any(|(old, new)| old.is_within(&from) && new.is_within(&to))
+                && !exact.has(&from).await?
+            {
+                reversed.push(DirectoryMove { from, to });
+            }
+        }
+        Ok(reversed)
     }
 
     /// The files that a sync is about to take away, as they have missed a move and wait behind its note.

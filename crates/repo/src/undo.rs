@@ -257,19 +257,13 @@ impl Client {
         // One that edits a single file needs no closer look.
         let (plain, others): (Vec<_>, Vec<_>) =
             summaries.into_iter().partition(|it| it.kind == OpKind::Edits && it.files.len() == 1);
-        for batch in others.chunks(BATCH / 8) {
-            let mut heads = self.by_id(batch.iter().map(|summary| summary.id).collect()).await?;
-            if !with_merges {
-                chosen.submitted.extend(Box::pin(self.leave_out_merges(&mut heads)).await?);
-            }
-            let parts = heads
-                .values()
-                .flat_map(|head| crate::whole::parts_of(head).into_iter().map(|it| (it, id_of(head))));
-            let wholes = BTreeMap::from_iter(parts);
-            for signed in self.with_parts(heads.into_values()).await?.values() {
-                let whole = wholes.get(&signed.id).copied().filter(|_| signed.op.claim().is_none());
-                chosen.add(signed, whole.unwrap_or(id_of(signed)));
-                chosen.ops.extend(whole.map(|whole| (signed.id, whole)));
+        let (mut rest, mut size) = (&others[..], BATCH / 8);
+        while !rest.is_empty() {
+            let (batch, later) = rest.split_at(size.min(rest.len()));
+            match self.choose_with_parts(&mut chosen, batch, with_merges).await {
+                // A node may have no room for so many.
+                Err(error) if error.code == Code::TooLarge && batch.len() > 1 => size = batch.len() / 2,
+                outcome => rest = outcome.map(|()| later)?,
             }
         }
         for Summary { id, files, stamp, .. } in plain {
@@ -279,6 +273,32 @@ impl Client {
             }
         }
         Ok(chosen)
+    }
+
+    /// It adds nothing if it fails.
+    async fn choose_with_parts(
+        &self,
+        chosen: &mut Chosen,
+        batch: &[Summary],
+        with_merges: bool,
+    ) -> Result<()> {
+        let mut heads = self.by_id(batch.iter().map(|summary| summary.id).collect()).await?;
+        let submitted = if with_merges {
+            Default::default()
+        } else {
+            Box::pin(self.leave_out_merges(&mut heads)).await?
+        };
+        let parts = heads
+            .values()
+            .flat_map(|head| crate::whole::parts_of(head).into_iter().map(|it| (it, id_of(head))));
+        let wholes = BTreeMap::from_iter(parts);
+        for signed in self.with_parts(heads.into_values()).await?.values() {
+            let whole = wholes.get(&signed.id).copied().filter(|_| signed.op.claim().is_none());
+            chosen.add(signed, whole.unwrap_or(id_of(signed)));
+            chosen.ops.extend(whole.map(|whole| (signed.id, whole)));
+        }
+        chosen.submitted.extend(submitted);
+        Ok(())
     }
 
     /// The operations of one person or agent, however many keys that has had, and never of two with one name.

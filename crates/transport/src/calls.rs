@@ -160,7 +160,17 @@ impl Client {
             let (client, ids) = (self.clone(), Vec::from_iter(places.iter().map(|&place| ids[place])));
             async move { Ok(places.into_iter().zip(client.operations_of_node(&ids).await?).collect()) }
         });
-        in_order(fetches.collect()).await
+        self.gather(fetches.collect()).await
+    }
+
+    /// As [`in_order`], for large answers. Inside a node those count only once they have come, so few may be on their way.
+    pub(crate) async fn gather<T: Send + 'static>(
+        &self,
+        fetches: Vec<impl Future<Output = Result<Vec<(usize, T)>>> + Send + 'static>,
+    ) -> Result<Vec<T>> {
+        let pages =
+            self.allowance().map_or(PARALLEL, |it| it.budget.room() / 8 / ogv_core::limits::PAGE_BYTES);
+        so_many_at_once(pages.clamp(1, PARALLEL), fetches).await
     }
 
     async fn operations_of_node(&self, ids: &[OpId]) -> Result<Vec<(Signed, Receipt)>> {
@@ -171,7 +181,7 @@ impl Client {
                 return Err(wrong_reply());
             }
             for (stored, id) in stored.into_iter().zip(rest) {
-                let signed = Signed::decode(stored.op)?;
+                let signed = Signed::decode(self.counted_operation(stored.op)?)?;
                 if signed.id != *id {
                     fail!(Corrupt, "a node gave other bytes for operation {id}"; "verify the repository");
                 }
@@ -257,7 +267,14 @@ pub(crate) fn items<T: Send + 'static>(pages: Stream<Vec<T>>) -> Stream<T> {
 pub async fn in_order<T: Send + 'static>(
     fetches: Vec<impl Future<Output = Result<Vec<(usize, T)>>> + Send + 'static>,
 ) -> Result<Vec<T>> {
-    let mut found: Vec<_> = stream::iter(fetches).buffer_unordered(PARALLEL).boxed().try_concat().await?;
+    so_many_at_once(PARALLEL, fetches).await
+}
+
+async fn so_many_at_once<T: Send + 'static>(
+    most: usize,
+    fetches: Vec<impl Future<Output = Result<Vec<(usize, T)>>> + Send + 'static>,
+) -> Result<Vec<T>> {
+    let mut found: Vec<_> = stream::iter(fetches).buffer_unordered(most).boxed().try_concat().await?;
     found.sort_unstable_by_key(|(place, _)| *place);
     Ok(found.into_iter().map(|(_, item)| item).collect())
 }

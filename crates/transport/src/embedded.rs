@@ -63,9 +63,18 @@ impl Client {
         self.answerer.is_some()
     }
 
+    pub(crate) fn allowance(&self) -> Option<&Allowance> {
+        self.answerer.as_ref()?.allowance.as_ref()
+    }
+
+    /// Inside a node, counts an operation in its budget. Decoded, it takes about as much again.
+    pub fn counted_operation(&self, op: Bytes) -> Result<Bytes> {
+        self.counted(op.clone(), 2 * op.len())
+    }
+
     /// Inside a node, counts `weight` in its budget until all of `bytes` is dropped, or fails for want of room.
     pub fn counted(&self, bytes: Bytes, weight: usize) -> Result<Bytes> {
-        match self.answerer.as_ref().and_then(|it| it.allowance.as_ref()) {
+        match self.allowance() {
             Some(allowance) => allowance.count(bytes, weight),
             None => Ok(bytes),
         }

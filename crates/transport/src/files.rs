@@ -8,7 +8,7 @@ use ogv_core::api::{Call, Content, Listed, Reply, Response, Target};
 use ogv_core::{Blob, Body, Code, Entry, Error, FileId, Hash, Lines, RepoPath, Result, Shard, Wanted, fail};
 use ogv_core::{codec, limits};
 
-use crate::calls::{PARALLEL, in_order};
+use crate::calls::PARALLEL;
 use crate::{Client, Stream, reply, start, wrong_reply};
 
 /// Files asked for in one call.
@@ -83,7 +83,7 @@ impl Client {
             let found: Vec<_> = batch.try_concat().await?;
             Ok(found.into_iter().map(|(_, place, content)| (place, content)).collect())
         });
-        in_order(fetches.collect()).await
+        self.gather(fetches.collect()).await
     }
 
     /// Every file within `scope`, all at one cut, in batches and in no fixed order. To know the cut,

@@ -14,7 +14,7 @@ use ogv_core::{Code, ConflictId, FileView, OpId, RepoPath, Result, Shard, ShardS
 
 use ogv_reduce::Picture;
 
-use crate::calls::{in_order, items};
+use crate::calls::items;
 use crate::{Client, Stream, start, wrong_reply};
 
 const FILES_PER_CALL: usize = 256;
@@ -177,9 +177,9 @@ impl Client {
             let (client, reads) = (self.clone(), self.prepare_reads(files));
             async move { Ok(places.into_iter().zip(client.finish_reads(&reads, None).await?.0).collect()) }
         };
-        Box::pin(in_order(
-            by_node.values().flat_map(|files| files.chunks(FILES_PER_CALL)).map(fetch).collect(),
-        ))
+        Box::pin(
+            self.gather(by_node.values().flat_map(|files| files.chunks(FILES_PER_CALL)).map(fetch).collect()),
+        )
         .await
     }
 

@@ -53,15 +53,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         })
         .await?;
     } else if !paths.is_empty() {
-        for path in &paths {
-            crate::session::hint_if_absent(&client, path).await?;
-        }
         let (reviewers, testers) =
             (keys_of(&client, &args.reviewers).await?, keys_of(&client, &args.testers).await?);
         let (approvals, tests) = (args.approvals.unwrap_or(1), args.tests);
         let rule = Protect { paths, approvals, reviewers, tests, testers, ..Protect::default() };
         cx.repeatable(&client, &("protect", &rule), async |it| it.protect(rule.clone(), &message).await)
             .await?;
+        for path in &rule.paths {
+            crate::session::hint_if_absent(&client, path).await?;
+        }
     }
     let rules = client.protection_rules().await?;
     let as_json = |ProtectionRule { op, paths, approvals, reviewers, tests, testers }: &ProtectionRule| {

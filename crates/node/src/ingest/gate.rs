@@ -141,7 +141,7 @@ impl Passage<'_> {
         loop {
             let size = page.items.iter().map(|it| it.op.len()).sum();
             let ops: Vec<_> =
-                page.items.into_iter().map(|it| self.main.counted_work(it.op)).collect::<Result<_>>()?;
+                page.items.into_iter().map(|it| self.main.counted_operation(it.op)).collect::<Result<_>>()?;
             let decode = || ops.into_iter().map(|op| Signed::decode(op).map(Arc::new)).collect();
             works.extend::<Vec<_>>(sized::<Result<_>>(size, decode).await?);
             if !page.more {

@@ -313,7 +313,7 @@ impl Snapshot {
                         return Err(wrong_reply());
                     }
                     for stored in page.items {
-                        let op = self.counted_work(stored.op)?;
+                        let op = self.counted_operation(stored.op)?;
                         let work = self.sized(op.len(), || Signed::decode(op))?;
                         signed.insert(work.id, (Arc::new(work), stored.receipt));
                     }
@@ -353,11 +353,6 @@ impl Snapshot {
             self.supply(needs, base).await?;
             bytes += files.into_iter().filter_map(|it| Some(base.file(it)?.lines.text.len())).sum::<usize>();
         }
-    }
-
-    /// Inside a node, counts an operation in its budget. Decoded, it takes about as much again.
-    pub fn counted_work(&self, op: bytes::Bytes) -> Result<bytes::Bytes> {
-        self.counted(op.clone(), 2 * op.len())
     }
 
     /// Runs work that is about so many `bytes`. If it may be long, a node first gives this thread's tasks to another.

@@ -6,6 +6,6 @@ Area: Watches and history
 
 **Cause.** A tag won over the word, on purpose.
 
-**Fix.** The word wins, and the name is refused. An older or imported tag of that name is read by its token.
+**Fix.** The name is refused. At first the word also won over a stored tag of that name. A tester of the upgrade saw that this changed its tree, so such a tag still wins.
 
 **Test.** `checks/bugs/tests/watches/no-tag-changes-what-now-means.py`.

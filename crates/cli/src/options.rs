@@ -90,10 +90,10 @@ pub struct TreeArgs {
 
 /// As `Client::at_named`, which also takes a time in the user's zone, an age, or `now`.
 pub async fn at_cut(client: &Client, text: &str) -> Result<Client> {
-    if text == NOW {
-        return Ok(client.live().snapshot().await?);
-    }
     match (client.at_named(text).await, parse_time(text)) {
+        (Err(error), _) if error.code == Code::NotFound && text == NOW => {
+            Ok(client.live().snapshot().await?)
+        }
         (Err(error), Ok(stamp)) if error.code == Code::NotFound => {
             // Shorter ages, such as `30d`, start some id in all but the smallest repository.
             if text.len() >= 4

@@ -284,7 +284,7 @@ impl Context {
             ogv_core::Error { message, ..cause }
                 .with_hint("see `ogv cluster status` and try again, or name a cut with --after")
         })?;
-        if cut.is_given() { at_cut(&client, NOW).await } else { Ok(client) }
+        if cut.is_given() { Ok(client.live().snapshot().await?) } else { Ok(client) }
     }
 
     /// A path argument: from the current directory in a working copy, and otherwise from the root.

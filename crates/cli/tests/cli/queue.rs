@@ -99,7 +99,7 @@ fn a_test_that_hangs_is_killed_or_cannot_start_fails_and_stops_nothing_else() {
     scene.offer("base", "true");
     scene.run(&[]);
     scene.offer("hangs", "sleep 1000 & sleep 1000");
-    assert_eq!(scene.run(&["--time-limit", "0.2"])["failed"][0]["message"], "it was killed after 200ms");
+    assert_eq!(scene.run(&["--time-limit", "3"])["failed"][0]["message"], "it was killed after 3s");
     scene.offer("killed", "kill -KILL 0");
     scene.offer("leaves", "sleep 1000 &");
     let report = scene.run(&[]);

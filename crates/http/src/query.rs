@@ -20,6 +20,8 @@ use crate::error::{Failure, malformed};
 
 const PAGE: u32 = 1000;
 const LARGEST_PAGE: u32 = 10_000;
+/// A program may send these with every call.
+const COMMON: [&str; 5] = ["after", "at", "branch", "cursor", "limit"];
 /// Work on a larger body leaves the threads that answer requests.
 pub const QUICK_BYTES: usize = 64 << 10;
 
@@ -46,7 +48,9 @@ pub async fn refuse_unknown(
     let (mut parts, body) = request.into_parts();
     let Params(given) = Params::<Vec<(String, String)>>::from_request_parts(&mut parts, &()).await?;
     let call = parts.uri.path();
-    if let Some((name, _)) = given.iter().find(|(name, _)| !known.contains(&(call.into(), name.clone()))) {
+    let is_known =
+        |name: &String| COMMON.contains(&name.as_str()) || known.contains(&(call.into(), name.clone()));
+    if let Some((name, _)) = given.iter().find(|(name, _)| !is_known(name)) {
         return Err(
             malformed(format!("there is no parameter {name:?} of {call}; see /v1/openapi.json")).into()
         );

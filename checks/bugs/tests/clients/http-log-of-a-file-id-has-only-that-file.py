@@ -3,8 +3,6 @@ Wrong: `file` is silently ignored, so it gets the whole repository's operations,
 Right: "Where a call takes a file's `path` it also takes its id as `file`" (http.md), or else the call is refused.
 `CONTROL=1` gives the path."""
 
-# Known issue: HTTP's `log` and `conflicts` silently ignore `file=ID`, and answer for the whole repository. [wrong answer]
-
 from desk import *
 
 repo = up()

@@ -3,8 +3,6 @@ Wrong: from the second page on, it gets main's files. It misses the line's fix, 
 Right: "all pages show one cut", or a page is refused.
 `CONTROL=1` passes the tag's name for every page."""
 
-# Known issue: Paging through HTTP at a release line's tag silently gives main's files from the second page on. [wrong answer]
-
 from desk import *
 
 repo = up()

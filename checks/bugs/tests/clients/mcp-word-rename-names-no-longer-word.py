@@ -3,8 +3,6 @@ Wrong: the answer says "Not replaced ... at line 5 ... edit again", though that 
 Right: the answer names only places that `all` has missed (mcp.md).
 `CONTROL=1` adds a line with `size`."""
 
-# Known issue: An MCP rename with `word` reports a missed place where a new line only has the name within a longer word. [wrong answer]
-
 from desk import *
 
 repo = up()

@@ -3,8 +3,6 @@ Wrong: HTTP and MCP take back the whole change, in every file.
 Right: nothing is taken back. Python refuses the same call: "`paths` is empty".
 `CONTROL=1` asks through Python."""
 
-# Known issue: In HTTP and MCP, an undo with an empty list of `paths` takes back every file, where Python refuses it. [wrong answer]
-
 from desk import *
 
 repo = up()

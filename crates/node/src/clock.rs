@@ -23,6 +23,12 @@ pub struct Clock {
 #[derive(Clone, Copy)]
 pub struct Reading(i64);
 
+impl Reading {
+    fn step_since(self, then: Self) -> i64 {
+        Some(self.0 - then.0).filter(|step| step.abs() > TOLERATED).unwrap_or(0)
+    }
+}
+
 impl Clock {
     pub fn new(wall: WallClock) -> Self {
         Self { wall, born: Instant::now(), compared: RwLock::default() }
@@ -31,9 +37,12 @@ impl Clock {
     /// A step of the machine's clock counts only once that has been compared again.
     pub fn now(&self) -> u64 {
         let wall = self.uncorrected();
-        wall.saturating_add_signed(
-            self.compared.read().map_or(0, |(then, lead)| lead - self.step_since(then, wall)),
-        )
+        wall.saturating_add_signed(self.lead_at(self.reading_of(wall)))
+    }
+
+    /// How far the corrected time is ahead of the machine's clock at a reading, in milliseconds.
+    pub fn lead_at(&self, reading: Reading) -> i64 {
+        self.compared.read().map_or(0, |(then, lead)| lead - reading.step_since(then))
     }
 
     pub fn uncorrected(&self) -> u64 {
@@ -41,11 +50,7 @@ impl Clock {
     }
 
     pub fn has_stepped(&self) -> bool {
-        self.compared.read().is_some_and(|(then, _)| self.step_since(then, self.uncorrected()) != 0)
-    }
-
-    fn step_since(&self, then: Reading, wall: u64) -> i64 {
-        Some(self.reading_of(wall).0 - then.0).filter(|step| step.abs() > TOLERATED).unwrap_or(0)
+        self.compared.read().is_some_and(|(then, _)| self.read().step_since(then) != 0)
     }
 
     pub fn read(&self) -> Reading {

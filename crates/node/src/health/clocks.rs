@@ -96,17 +96,22 @@ impl Clocks {
         let lead = async |id| if id == peers.me { Some(0) } else { lead_of(id, clock, peers).await };
         let mut answers =
             join_all(Vec::from_iter(witnesses.concat().into_iter().map(lead))).await.into_iter();
-        let leads = Vec::from_iter(
+        let mut leads = Vec::from_iter(
             witnesses.iter().map(|it| Vec::from_iter(answers.by_ref().take(it.len()).flatten())),
         );
-        let (basis, mut in_force) = (Basis::of(&leads), self.basis.lock());
+        leads.retain(|it| !it.is_empty());
+        let mut in_force = self.basis.lock();
+        // The time that three regions have agreed on stands in for the third.
+        let lacks_third = best.min(*in_force) == Basis::Regions && leads.len() == 2;
+        leads.extend(lacks_third.then(|| vec![clock.lead_at(reading)]));
+        let basis = Basis::of(&leads);
         // A region that is cut off does not go back to its own time.
         if basis < best.min(*in_force) {
             return false;
         }
         *in_force = basis;
         let votes = match basis {
-            Basis::Regions => leads.into_iter().filter(|it| !it.is_empty()).map(median).collect(),
+            Basis::Regions => leads.into_iter().map(median).collect(),
             _ => leads.concat(),
         };
         let lead = median(votes.clone());
@@ -122,7 +127,7 @@ impl Clocks {
         } else if basis == best {
             vitals.raise(UNDECIDED.into());
         }
-        basis == best
+        basis == best && !lacks_third
     }
 }
 

@@ -116,7 +116,9 @@ impl ClusterDir {
     pub fn unfinished(&self) -> Vec<Host> {
         let is_written = |node: &&NodeInfo| {
             let has = |file| self.folder(&node.name).join(file).exists();
-            has(if self.is_local() { local::LOG } else { CONFIG }) && !has(ADDING)
+            // One that has a share was finished by a rebalance.
+            let is_being_added = has(ADDING) && node.shards.iter().next().is_none();
+            has(if self.is_local() { local::LOG } else { CONFIG }) && !is_being_added
         };
         let host = |NodeInfo { name, region, address, .. }: NodeInfo| Host {
             name,

@@ -97,7 +97,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let value = json!({
         "lost": Vec::from_iter(lost), "accepted": is_accepted, "saved_again": rescue.sent, "given_up": Vec::from_iter(left),
         "unreadable": Vec::from_iter(unreadable), "held": rescue.held, "spoilt_tags": rescue.spoilt_tags,
-        "protected_again": protected,
+        "protected_again": Vec::from_iter(protected.iter().map(ToString::to_string)),
     });
     cx.print(&value, |out| {
         for (stream, first) in &firsts {
@@ -156,9 +156,18 @@ async fn protect_again(admin: &Client, rules: Vec<Protection>) -> Result<Vec<Rep
     if !rules.is_empty() {
         admin.latest().await?;
         let (kept, mut sender) = (admin.protections().await?, Sender::new(admin, true).await?);
-        for mut lost in rules.into_iter().filter(|rule| kept.iter().all(|it| it.op != rule.op)) {
+        for mut lost in rules.iter().filter(|rule| kept.iter().all(|it| it.op != rule.op)).cloned() {
             paths.extend(lost.rule.paths.clone());
             lost.rule.replaces.retain(|&old| kept.iter().any(|it| it.op == old));
+            // An older rule is back in force if the one that replaced it is lost too.
+            for old in
+                kept.iter().filter(|old| old.stamp <= lost.stamp && rules.iter().all(|it| it.op != old.op))
+            {
+                let is_covered = old.rule.paths.iter().all(|path| lost.rule.paths.contains(path));
+                lost.rule.replaces.extend(is_covered.then_some(old.op));
+            }
+            lost.rule.replaces.sort_unstable();
+            lost.rule.replaces.dedup();
             let about = admin.about("Protect again after a loss");
             let outgoing = admin.signer().sign(Body::Protect(Box::new(lost.rule)), &about)?;
             sender.add(Signed::clone(&outgoing.signed)).await?;

@@ -295,7 +295,9 @@ impl Driver {
             };
             let twins = Vec::from_iter(standing.pending.into_iter().filter(|&it| it != own.id));
             let has_others = !driving.is_new && twins.len() + standing.voided.len() > 0;
-            let obstacles = match contest.next(&rivals, self.not_allowed(obstacles, &token).await?) {
+            let may_displace = !obstacles.is_empty() && self.is_checked();
+            let obstacles = self.not_allowed(obstacles, may_displace, &token).await?;
+            let obstacles = match contest.next(&rivals, obstacles) {
                 Next::Await(rivals) => {
                     self.check_deadline()?;
                     tokio::select! {
@@ -414,7 +416,9 @@ impl Driver {
     /// Whether nothing has come in an attempt's way while it was being tried.
     async fn stays_clear(&self, own: &Own, tried: Instant, token: &mut Arc<Token>) -> Result<bool> {
         let obstacles = self.claims.try_news(&self.live, own.id, tried, token).await?;
-        Ok(self.not_allowed(obstacles, token).await?.is_empty())
+        // No client can make an edit again faster than its trial, so a busy file would never let a wide change land.
+        let may_displace = self.request.checked_until.is_some() && tried.elapsed() <= FRESH_LOOK;
+        Ok(self.not_allowed(obstacles, may_displace, token).await?.is_empty())
     }
 
     /// Whether its sender's own check still holds. Only its stamp tells how long it has been on its way here.
@@ -424,10 +428,15 @@ impl Driver {
             && Duration::from_millis(since_signed) <= FRESH_LOOK
     }
 
-    /// Leaves out the obstacles that the author has allowed.
-    async fn not_allowed(&self, obstacles: Obstacles, token: &Token) -> Result<Obstacles> {
+    /// Leaves out the obstacles that the author has allowed, and with `may_displace`, edits in the way of remade ones.
+    async fn not_allowed(
+        &self,
+        obstacles: Obstacles,
+        may_displace: bool,
+        token: &Token,
+    ) -> Result<Obstacles> {
         let (change, mut left) = (&self.request.change, Vec::new());
-        let remade = if !obstacles.is_empty() && self.is_checked() && self.claim().first.is_some() {
+        let remade = if may_displace && self.claim().first.is_some() {
             change.op.files(change.id)
         } else {
             BTreeSet::new()

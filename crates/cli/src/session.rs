@@ -9,7 +9,7 @@ use ogv_workdir::WorkingCopy;
 
 use crate::context::Context;
 use crate::describe::tell_of_earlier;
-use crate::options::{NOW, ReadArgs, TreeArgs, at_cut};
+use crate::options::{NOW, ReadArgs, TreeArgs};
 use crate::output::hint;
 
 /// For an empty answer, which a misspelt path would give too.

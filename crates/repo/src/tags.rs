@@ -36,7 +36,7 @@ impl Client {
                 Box::pin(self.branch_at().await?.require_clean("tagged")).await?;
             }
             let (cut, token) = self.cut().await?;
-            let frontier = self.at(token).on_main().digest().await?.0.frontier;
+            let frontier = self.at(token).on_main().digest_from_anywhere().await?.0.frontier;
             Ok(Body::Tag(Tag { name: name.into(), cut, frontier }))
         };
         let request = ("tag", name, self.is_exact().then(|| self.token()));
@@ -238,7 +238,7 @@ impl Snapshot {
             let mut packs = present.meet(&tagged.tag.cut);
             packs.add(Position { number: copy.number - 1, ..copy });
             let exact = self.at(Token { packs, ..token.clone() });
-            if exact.digest().await?.0.frontier == tagged.tag.frontier {
+            if exact.digest_from_anywhere().await?.0.frontier == tagged.tag.frontier {
                 return Ok(exact);
             }
         }

@@ -242,6 +242,11 @@ impl Client {
 
     /// From this client's region, but from another where a node of this one is down or behind.
     pub async fn digest(&self) -> Result<(Digests, Token)> {
+        Client { stays_in_region: true, ..self.clone() }.digest_from_anywhere().await
+    }
+
+    /// The same, but it asks another region while no node of this client's answers.
+    pub async fn digest_from_anywhere(&self) -> Result<(Digests, Token)> {
         let response = self.call(Call::Digest).await?;
         Ok((reply!(response.reply, Digest), response.token))
     }

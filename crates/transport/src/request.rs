@@ -319,6 +319,7 @@ impl Client {
         for (aim, pace) in chain.calls.iter().map(Call::aim) {
             slowest = slowest.max(pace);
             route = match aim {
+                Aim::Any if self.stays_in_region => Route::Home,
                 Aim::Any => route,
                 Aim::Home => Route::Home,
                 Aim::Writer => Route::Write,

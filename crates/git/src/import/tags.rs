@@ -181,6 +181,6 @@ impl TreeDigests {
             };
             sum.insert(&ogv_core::Leaves::of_tree(&file.entry, content).0);
         }
-        Ok(client.at(token.clone()).digest().await?.0.tree == sum.finish())
+        Ok(client.at(token.clone()).digest_from_anywhere().await?.0.tree == sum.finish())
     }
 }

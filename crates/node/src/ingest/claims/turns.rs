@@ -6,11 +6,12 @@ use std::collections::BTreeMap;
 use ogv_core::api::{Driving, Hindrance};
 use ogv_core::{FileId, OpId};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::oneshot;
 
 #[derive(Default)]
 pub struct Turns {
-    taken: Mutex<BTreeMap<OpId, watch::Sender<()>>>,
+    /// With those who wait, in order. One `watch` would wake them at random, and a seed would not replay.
+    taken: Mutex<BTreeMap<OpId, Vec<oneshot::Sender<()>>>>,
     /// By attempt: how it was driven, and what it waits to have made again.
     lingering: Mutex<BTreeMap<OpId, (Driving, Obstacles)>>,
 }
@@ -22,12 +23,15 @@ pub struct Turn<'a>(&'a Turns, OpId);
 
 impl Turns {
     /// Or else it gives a channel that closes with the present turn.
-    pub fn try_take(&self, change: OpId) -> Result<Turn<'_>, watch::Receiver<()>> {
+    pub fn try_take(&self, change: OpId) -> Result<Turn<'_>, oneshot::Receiver<()>> {
         let mut taken = self.taken.lock();
-        if let Some(other) = taken.get(&change) {
-            return Err(other.subscribe());
+        if let Some(waiting) = taken.get_mut(&change) {
+            let (sender, receiver) = oneshot::channel();
+            waiting.retain(|it| !it.is_closed());
+            waiting.push(sender);
+            return Err(receiver);
         }
-        taken.insert(change, watch::Sender::new(()));
+        taken.insert(change, Vec::new());
         Ok(Turn(self, change))
     }
 
@@ -35,7 +39,7 @@ impl Turns {
         loop {
             match self.try_take(change) {
                 Ok(turn) => return turn,
-                Err(mut other) => _ = other.changed().await,
+                Err(other) => _ = other.await,
             }
         }
     }

@@ -11,3 +11,5 @@ Area: Whole changes
 **Test.** `checks/bugs/tests/whole/one-stalled-disk-leaves-no-change-in-doubt.py`.
 
 **Cost.** One new call between nodes.
+
+The script's set-up failed twice on a busy machine. Its two witnesses were equally far away, so the one that it stalled was not always asked first. They now have different distances, and it still fails with 0.4.0.

@@ -171,3 +171,4 @@ These replace what the pages below say on the same subjects.
 | [The load generator](load-generator.md) | A benchmark that cannot hide a stall |
 
 [`failures`](failures) has the output of each test that failed while bugs were fixed.
+Those fixes also have three pages of their own: [hiding keys from tests](hiding-keys-from-tests.md), [the rules of old work on a branch](rules-of-old-work.md), and [what they cost](cost-of-the-fixes-of-0.5.md).

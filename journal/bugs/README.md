@@ -47,13 +47,19 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Backups of ignored files](backups-of-ignored-files.md)
 - [Changing a new file that has been decided](changing-a-decided-new-file.md)
 - [Changing a held new file](changing-a-held-new-file.md)
+- [A copy leaves a branch that is closed during a merge](copy-leaves-a-branch-that-is-closed-during-a-merge.md)
 - [A decision during a second land doubles no line](decision-during-a-second-land-doubles-no-line.md)
 - [A decision lands no markers](decision-lands-no-markers.md)
 - [The delete of a secret lands when its directory is named](delete-of-a-secret-lands-or-is-named.md)
+- [A diff takes `now` as a cut](diff-takes-now-as-a-cut.md)
 - [A discarded file gets the lines that a decision keeps](discarded-file-gets-the-lines-that-are-kept.md)
+- [Dropped line comes back once below a new line](dropped-line-comes-back-once-below-a-new-line.md)
 - [A copy has its own line twice, if a drop is reversed](dropped-line-that-comes-back-is-there-once.md)
 - [Empty files are no evidence of a move](empty-files-are-no-evidence.md)
 - [A copy's equal edit is not counted once](equal-edit-of-a-copy-is-not-counted-once.md)
+- [First and third lands that are kept double no line](first-and-third-lands-that-are-kept-double-no-line.md)
+- [Git neither adds nor cleans `.ogv`](git-add-works-under-a-list-of-allowed-files.md)
+- [`git stash --all` leaves `.ogv` out](git-stash-of-all-files-leaves-the-copys-data-out.md)
 - [Going back past your own land](going-back-past-your-own-land.md)
 - [Half of a held change](half-of-a-held-change.md)
 - [Held work stays while its `.yours` does](held-work-stays-while-its-yours-does.md)
@@ -62,7 +68,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An ignored file that is renamed before any command sees it](ignored-file-moved-to-another-name.md)
 - [Keeping a later land keeps its order](keeping-a-later-land-keeps-its-order.md)
 - [Kept empty files of one name each follow their own](kept-empty-files-of-one-name-each-follow-their-own.md)
+- [A land after a merge joins no stranger's branch](land-after-a-merge-joins-no-strangers-branch.md)
 - [A land after taking the other side withdraws the held change](land-after-taking-theirs-withdraws-the-held-change.md)
+- [A land beside a saving tool deletes nothing](land-beside-a-saving-tool-deletes-nothing.md)
+- [A land on a branch calls no own change another's](land-on-a-branch-calls-no-own-change-anothers.md)
+- [A land on a branch tells of a kept land on main](land-on-a-branch-tells-of-a-kept-land-on-main.md)
+- [A land passes a pipe in a file's place](land-passes-a-pipe-in-a-files-place.md)
 - [A land takes markers from a renamed file](land-takes-no-markers-from-a-renamed-file.md)
 - [Large text in a land of each file](large-text-in-a-land-of-each-file.md)
 - [A line that was removed in a merge stays out after a decision](line-removed-in-a-merge-stays-out-after-a-decision.md)
@@ -74,14 +85,21 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Merges made by hand are kept](merges-made-by-hand-are-kept.md)
 - [Merging with a decision on your own lines](merging-with-a-decision-on-your-own-lines.md)
 - [A changed secret that has moved outlives the next land](moved-secret-outlives-a-second-land.md)
+- [A new file follows the move of the branch that it is taken to](new-file-follows-the-move-of-the-branch-it-is-taken-to.md)
+- [A new file gets no access list from above its directory](new-file-gets-no-access-list-from-above-its-directory.md)
 - [A working copy's new file does not stay behind in a moved directory](new-file-is-held-by-an-unseen-move.md)
 - [New files get their own ids](new-files-get-their-own-ids.md)
 - [A partial clone cannot merge a held file that has moved out](partial-clone-merges-a-held-file-that-moved-out.md)
+- [A power cut after a land empties no file](power-cut-after-a-land-empties-no-file.md)
 - [Recalled edits follow a rename](recalled-edits-follow-a-rename.md)
+- [A refused land moved its copy to another branch](refused-land-leaves-the-copy-on-its-branch.md)
 - [Rules outside a partial clone](rules-outside-a-partial-clone.md)
 - [Setting aside a file with a long name](setting-aside-a-long-name.md)
 - [Credentials with spaces around the sign](settings-with-spaces.md)
+- [A switch leaves a branch that reuses a moved directory's name](switch-leaves-a-branch-that-reuses-a-moved-directorys-name.md)
+- [A switch loses nothing that a sync would keep](switch-there-and-back-keeps-a-new-file.md)
 - [A sync counts no equal edit once](sync-counts-no-equal-edit-once.md)
+- [A sync keeps a file's access list](sync-keeps-a-files-acl.md)
 - [A sync takes a new file along with its directory](sync-takes-a-new-file-along-with-its-directory.md)
 - [The token of the files](the-token-of-the-files.md)
 - [A tracked file that a rule hides stays when it is moved back](tracked-ignored-file-moved-back-stays.md)
@@ -121,6 +139,15 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Git's edit of its dropped file is held with all of that file](edit-of-a-dropped-file-is-held-whole.md)
 - [Git's edit of dropped lines spares another's equal ones](edit-of-dropped-lines-spares-equal-ones.md)
 - [An entry outlives a round trip through Git](entry-outlives-a-round-trip-through-git.md)
+- [An entry spoils no link or binary that Git made of its list](entry-spoils-no-link-or-binary-that-git-made-of-its-list.md)
+- [An export after a mirror names the file that it lacks](export-after-a-mirror-names-the-file-that-it-lacks.md)
+- [An export can be read by its packs' names](export-can-be-read-by-its-packs-names.md)
+- [An export leaves Git's tag of a tree alone](export-leaves-gits-tag-of-a-tree-alone.md)
+- [An export obeys a shared repository](export-obeys-a-shared-repository.md)
+- [An export of an older tag undoes no imported commit](export-of-an-older-tag-undoes-no-imported-commit.md)
+- [An export passes an empty directory of references](export-passes-an-empty-directory-of-references.md)
+- [An exported tag does not hide the mirror's branch](exported-tag-does-not-shadow-the-mirrors-branch.md)
+- [No tag is exported with an outdated file](exported-tag-has-the-file-that-its-mirror-left-out.md)
 - [Exports after `bundle import`](exports-after-a-bundle.md)
 - [Exports of two branches](exports-of-two-branches.md)
 - [A file that is renamed back is imported twice](file-that-is-renamed-back-is-imported-twice.md)
@@ -135,6 +162,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Git's held append finishes the last line](gits-held-append-finishes-the-last-line.md)
 - [Git's held edit of a CRLF file stays small](gits-held-edit-keeps-crlf.md)
 - [Git's held removal is of the line that stands](gits-held-removal-of-a-reverted-line.md)
+- [Git's line goes below the entries that are there](gits-line-goes-below-the-entries-that-are-there.md)
 - [Git's new file follows a directory that people have moved](gits-new-file-follows-a-move.md)
 - [Git's removal of a line that people have moved is held](gits-removal-of-a-moved-line.md)
 - [An import from Git lands no key file](import-lands-no-key-file.md)
@@ -144,16 +172,29 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keeping all of Git's held commits doubles no line](keep-all-of-gits-held-commits.md)
 - [Keeping Git's last held commit keeps its earlier ones](keeping-gits-last-commit.md)
 - [Keeping Git's delete removes Git's lines](kept-delete-removes-gits-lines.md)
+- [A killed export blocks no later one](killed-export-blocks-no-later-one.md)
 - [A line that Git moves in a list is not lost](line-that-git-moves-in-a-list-is-not-lost.md)
+- [A line that Git moves twice outlives a merged export](line-that-git-moves-twice-outlives-a-merged-export.md)
+- [A merged export brings back no removed entry](merged-export-brings-back-no-removed-entry.md)
 - [A mirror beside `git gc` lacks no object](mirror-beside-gc-lacks-no-object.md)
+- [A mirror credits a change that lands during an import](mirror-credits-a-change-that-lands-during-an-import.md)
+- [A mirror credits a merged branch to its author](mirror-credits-a-merged-branch-to-its-author.md)
+- [A mirror joins packs after a killed gc](mirror-joins-packs-after-a-killed-gc.md)
+- [A mirror joins packs beside `git maintenance`](mirror-joins-packs-beside-git-maintenance.md)
+- [A mirror keeps a filtered file that moves](mirror-keeps-a-filtered-file-that-moves.md)
+- [A mirror keeps one author's merged change in one commit](mirror-keeps-one-authors-merged-change-in-one-commit.md)
+- [A new file follows a directory that Git moves and rewrites](new-file-follows-a-directory-that-git-moves-and-rewrites.md)
 - [New rules for files that are exported already](new-rules-for-exported-files.md)
 - [One like file is no move of a directory](one-like-file-is-no-move.md)
 - [Git's edit of a busy file that was made in ogv](one-line-of-a-busy-file.md)
+- [One tag stops no mirror](one-tag-stops-no-mirror.md)
 - [Git's revert of a kept block is held](revert-of-a-kept-block-is-held.md)
+- [A running mirror undoes no commit that is held again](running-mirror-undoes-no-commit-that-is-held-again.md)
 - [Submodules without the last import](submodules-without-the-last-import.md)
 - [`text=auto` in an export](text-auto.md)
 - [The file that Git's path means](the-file-that-gits-path-means.md)
 - [The mirror gives each claim to its author](the-mirror-and-claims.md)
+- [Two mirrors that start at once both go on](two-mirrors-that-start-at-once-both-go-on.md)
 - [Squashes, stalled mirrors and the log of imported history](what-git-does-not-record.md)
 
 ### Decisions
@@ -200,6 +241,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A list entry that is built on a remade one lands](an-entry-on-a-remade-one-lands.md)
 - [An undo keeps a line that two authors added](an-undo-keeps-a-line-that-both-added.md)
 - [A side that has been undone offers no lines](an-undone-side-offers-no-lines.md)
+- [Blocks that are held again keep their authors order](blocks-that-are-held-again-keep-their-authors-order.md)
 - [The bot spares a line that a lost undo holds again](bot-spares-a-line-that-a-lost-undo-holds-again.md)
 - [Bots with a tool double no line](bots-with-a-tool-double-no-line.md)
 - [A change held for a binary list cannot be kept](change-held-for-a-binary-list-cannot-be-kept.md)
@@ -222,10 +264,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keeping all omits a replaced line that was held again](keep-all-omits-a-replaced-line-that-was-held-again.md)
 - [Keeping all spares lines that an earlier decision kept](keep-all-spares-lines-that-an-earlier-decision-kept.md)
 - [Keep-all takes a held move of many files](keep-all-takes-a-wide-move.md)
+- [Keep in a list brings back no undone entry](keep-in-a-list-brings-back-no-undone-entry.md)
 - [A keep loses no line that was moved from another file](keep-loses-no-line-moved-from-another-file.md)
 - [A keep loses no moved line whose text the file has twice](keep-loses-no-moved-line-that-the-file-has-twice.md)
+- [Keep removes a rivals line that another file happened to lose](keep-removes-a-rivals-line-that-another-file-happened-to-lose.md)
 - [A keep that was seen between an undo's steps loses nothing](keep-seen-between-an-undos-steps-loses-nothing.md)
+- [Keep spares a rivals opposite change elsewhere](keep-spares-a-rivals-opposite-change-elsewhere.md)
 - [Keeping a copy's last land gives its file](keeping-a-copys-last-land-gives-its-file.md)
+- [Keeping a displaced undo and redo of a move loses no line](keeping-a-displaced-undo-and-redo-of-a-move-loses-no-line.md)
 - [Keeping all doubles no line of a changed block](keeping-all-doubles-no-line-of-a-changed-block.md)
 - [Keeping all doubles no line that was landed again](keeping-all-doubles-no-line-that-was-landed-again.md)
 - [Keeping all evicts no file for a directory](keeping-all-evicts-no-file-for-a-directory.md)
@@ -245,16 +291,21 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A list entry waits beside a removal that a heal has displaced](list-entry-beside-a-displaced-removal-lands.md)
 - [A merge tool gets no joined lines](merge-tool-gets-no-joined-lines.md)
 - [A merge tool puts no markers in the tree](merge-tool-puts-no-markers-in-the-tree.md)
+- [Merged file drops no contender that came since](merged-file-drops-no-contender-that-came-since.md)
 - [Merged files keep the edits that landed since the look](merged-files-keep-edits-since-the-look.md)
 - [`--mine` has a delete or a new file that is in the tree](mine-has-a-delete-in-the-tree.md)
 - [An outcome that is read during a decision is consistent](outcome-during-a-decision-is-consistent.md)
+- [Quoted rule works or is reported](quoted-rule-works-or-is-reported.md)
 - [A second keep against one rival spares the first kept line](second-keep-against-one-rival-spares-the-first-kept-line.md)
 - [A second keep spares the first against a removal](second-keep-spares-the-first-against-a-removal.md)
 - [A side that is kept at the third try has all its lines](side-kept-at-the-third-try-has-all-its-lines.md)
+- [Stopped bot stops its tool](stopped-bot-stops-its-tool.md)
 - [A taken change evicts no file that it moves](taken-change-evicts-no-file-that-it-moves.md)
 - [A tool doubles no line that rival decisions put in different places](tool-doubles-no-line-that-rival-decisions-ordered.md)
 - [A tool is shown the lines that both decisions kept](tool-is-shown-the-lines-that-both-decisions-kept.md)
+- [Tool spares a line that was kept again](tool-spares-a-line-that-was-kept-again.md)
 - [Two authors who each drop their own edit leave a side](two-drops-leave-a-side.md)
+- [Union tool doubles no moved line in silence](union-tool-doubles-no-moved-line-in-silence.md)
 
 ### Large text
 
@@ -279,9 +330,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An undo by author follows a new file that was held again and moved](author-undo-follows-a-moved-file.md)
 - [An undo does not join a binary to text](binary-is-not-joined-to-text.md)
 - [A chain that two decisions dropped is held again whole](chain-across-two-drops-is-held-again.md)
+- [Chain that is held again puts in no replaced line](chain-that-is-held-again-puts-in-no-replaced-line.md)
+- [Decided new file is not held once more](decided-new-file-is-not-held-once-more.md)
 - [A delete can be undone after its restore was](delete-is-undone-after-its-restore-was.md)
 - [Deleted neighbours come back in their order](deleted-neighbours-return-in-order.md)
 - [A deletion is undone after an older client's redo](deletion-is-undone-after-an-older-clients-redo.md)
+- [Dropped line stays out after a held undo is kept](dropped-line-stays-out-after-a-held-undo-is-kept.md)
 - [A dropped line stays out of a restored file](dropped-line-stays-out-of-a-restored-file.md)
 - [A dry run names the conflict that it would open](dry-run-names-the-conflict-it-reopens.md)
 - [An edit that is held again is its author's](edit-held-again-is-its-authors.md)
@@ -306,7 +360,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A line that a kept delete removed too stays out](line-that-a-kept-delete-removed-too-stays-out.md)
 - [A line that a kept rival removed stays out after 300 edits](line-that-a-kept-rival-removed-stays-out-after-300-edits.md)
 - [A line that a kept rival also removed stays out](line-that-a-kept-rival-removed-stays-out.md)
+- [Line that a merge removed beside a kept one stays out](line-that-a-merge-removed-beside-a-kept-one-stays-out.md)
 - [What a merge removed by itself stays out](line-that-a-merge-removed-stays-out.md)
+- [Line that was typed back alone is not doubled](line-that-was-typed-back-alone-is-not-doubled.md)
 - [Undoing a held change says that a held line which it removed stays out](line-under-a-held-change-returns.md)
 - [Lines return around a kept block as its writer had them](lines-return-around-a-kept-block.md)
 - [A link is not restored with a document's lines](link-is-not-restored-with-a-documents-lines.md)
@@ -321,6 +377,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An undo by path follows a file that has moved since](path-undo-follows-a-moved-file.md)
 - [A redo of a kept change returns only a part](redo-of-a-kept-change-returns-only-a-part.md)
 - [A redo that crosses the undo of a decision takes the rival's lines out](redo-that-crosses-a-decisions-undo.md)
+- [Redone keep leaves its edit in no conflict](redone-keep-leaves-its-edit-in-no-conflict.md)
+- [Redone move into an old directory name lands](redone-move-into-an-old-directory-name-lands.md)
+- [A refused undo opens no conflict](refused-undo-opens-no-conflict.md)
 - [A restored file has the edits that stand](restored-file-has-the-edits-that-stand.md)
 - [Restored lines keep their order beside a decision's](restored-lines-keep-their-order.md)
 - [An undo's result names the lines that it removes at a wanted path](result-names-lines-removed-at-a-wanted-path.md)
@@ -348,6 +407,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An undo makes no link of a document after two changes of type](undo-makes-no-link-after-two-retypings.md)
 - [The undo of a join gives the path back to the file that had it](undo-of-a-join-gives-the-path-back-to-its-holder.md)
 - [Undoing a line does not delete its file](undo-of-a-line-leaves-an-empty-file.md)
+- [Undo of a move leaves no file behind unnoticed](undo-of-a-move-leaves-no-file-behind-unnoticed.md)
 - [Undoing a file that won a path brings back the one that lost it](undo-of-a-paths-winner-is-not-silent.md)
 - [Undoing a file that was kept at a raced path brings back the other](undo-of-a-raced-paths-winner-brings-back-the-loser.md)
 - [Undoing a restore spares others' lines, whatever the clocks say](undo-of-a-restore-spares-others-lines.md)
@@ -362,8 +422,11 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Undo works once old clients are refused](undo-works-once-old-clients-are-refused.md)
 - [Undoing a drop holds a chain of edits again as a chain](undone-drop-keeps-a-chain.md)
 - [Undoing a late decision that was kept says what stays](undone-late-decision-gives-back-its-drop.md)
+- [Undone line stays out when a keep restores its file](undone-line-stays-out-when-a-keep-restores-its-file.md)
 - [Lines that were undone stay out](undone-lines-stay-out.md)
+- [Undone removal returns after a keep was undone](undone-removal-returns-after-a-keep-was-undone.md)
 - [An undone removal stays undone when its keep is redone](undone-removal-stays-undone-when-its-keep-is-redone.md)
+- [Undone work of a merged branch stays undone](undone-work-of-a-merged-branch-stays-undone.md)
 - [Undos had no place, or no record, in some files](undos-list-no-targets-in-a-kept-new-file.md)
 - [Undos out of order split a held change](undos-out-of-order-split-a-held-change.md)
 - [Undoing a drop holds the work on a new file again](work-on-a-new-file-is-held-again.md)
@@ -383,15 +446,25 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An edit of a file that waits for its path is held](an-edit-of-a-file-without-a-path-is-held.md)
 - [An unconfirmed request does not answer a different one](an-old-request-does-not-answer-a-new-one.md)
 - [An outcome that could not be read is not called landed](an-unknown-outcome-is-not-landed.md)
+- [A branch that is read at a tag lands nothing on main](branch-read-at-a-tag-lands-nothing-on-main.md)
 - [Building on a change keeps the bytes of a large file](building-on-a-large-file.md)
+- [Work on a branch keeps its order, and lists what it left](change-built-on-a-signed-one-lands-on-a-branch.md)
 - [Clients leave a process that has been replaced](clients-leave-a-replaced-process.md)
+- [A dropped change to many files is not called landed](dropped-wide-change-is-not-called-landed.md)
+- [An edit that a merge left out is not called landed](edit-that-a-merge-left-out-is-not-called-landed.md)
 - [Two equal changes in one millisecond are two](equal-changes-have-different-ids.md)
 - [A draft's `foreseen` is true of its operations](foreseen-is-of-the-drafted-operations.md)
 - [Forked workers make different keys](forked-workers-make-different-keys.md)
 - [An HTTP append keeps CRLF](http-append-keeps-crlf.md)
+- [An HTTP batch tells which change was saved](http-batch-tells-which-change-was-saved.md)
 - [An entry in a list holds no change that is drafted over HTTP](http-list-entry-holds-nothing.md)
+- [HTTP's log ignores no `file`](http-log-of-a-file-id-has-only-that-file.md)
+- [HTTP's pages at a release line's tag stay on that line](http-pages-at-a-release-tag-stay-on-its-line.md)
+- [An undo of no paths takes nothing back by HTTP](http-undo-of-no-paths-takes-nothing-back.md)
 - [A land of a shared client is saved once](land-of-a-shared-client-is-saved-once.md)
 - [MCP does not book a change to another conversation's version](mcp-books-a-change-to-its-own-reader.md)
+- [MCP calls that are sent together keep their order](mcp-calls-sent-together-keep-their-order.md)
+- [Cancelled and unconfirmed MCP calls are heeded on a branch](mcp-cancelled-branch-call-does-nothing.md)
 - [MCP does not merge an edit into an equal one that it never showed](mcp-counts-equal-edits-twice.md)
 - [An MCP decision drops only what was shown](mcp-decides-only-what-it-showed.md)
 - [An MCP decision does not keep a line that its content leaves out](mcp-decides-with-the-given-content.md)
@@ -402,13 +475,21 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Pages of conflicts skip none that are open](mcp-pages-of-conflicts.md)
 - [Pages of paths go on after any name](mcp-pages-of-paths.md)
 - [MCP tells a new call from the repeat of a cancelled one](mcp-tells-a-new-call-from-a-repeat.md)
+- [MCP's answers leave out no news, and name what is wrong](mcp-wait-tells-all-its-news.md)
+- [MCP's rename of a word names no longer word as missed](mcp-word-rename-names-no-longer-word.md)
 - [An MCP `write` after a move of its directory makes a new file](mcp-write-after-moving-a-directory.md)
 - [An MCP `write` does not follow a move unasked](mcp-write-at-a-path-that-a-file-has-left.md)
 - [MCP conversations do not erase each other's writes](mcp-writes-do-not-erase-each-other.md)
 - [`/v1/outcome` answers at the cut that it is given](outcome-at-a-cut.md)
+- [A refused land with `each_file` saves nothing](refused-each-file-land-saves-nothing.md)
+- [A removal that is merged at a moved place is not called dropped](removal-merged-at-a-moved-place-is-not-called-dropped.md)
+- [A repeat is told from a new request with the same words](repeated-protect-applies-once.md)
 - [Replacing everywhere lists only the places that it missed](replace-everywhere-lists-only-misses.md)
 - [`resolve --once` finishes behind a closed pipe](resolve-finishes-behind-a-closed-pipe.md)
+- [A search names text in UTF-16](search-finds-or-names-text-in-utf-16.md)
 - [Every interface refuses the secrets that a working copy does](secrets-in-every-interface.md)
+- [A small change is made again as often as a large one](small-change-is-remade-24-times.md)
+- [An argument that cannot be honoured is refused](undo-of-no-paths-takes-back-nothing.md)
 - [A look at one directory shows no move of another](unrelated-look-leaves-no-new-file-behind.md)
 - [A wait keeps to its timeouts](wait-keeps-to-its-timeout.md)
 - [The web page names what its decision left](web-page-names-a-line-that-its-decision-leaves-twice.md)
@@ -421,16 +502,26 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Edits that multiply lines are refused](backup-with-many-copies-restores.md)
 - [A bad rule stops no node](bad-rule-stops-no-node.md)
 - [Downloads that have begun finish](begun-downloads-finish.md)
+- [A branch says if it adds too many files for one merge](branch-that-adds-very-many-files-can-be-submitted.md)
 - [A claim's receipt proves no parent](claim-receipt-proves-no-parent.md)
 - [Connections leave files for the disk](connections-leave-files-for-the-disk.md)
 - [A copy of one of two blobs gives that blob](copy-of-one-of-two-blobs-gives-that-blob.md)
+- [A crowded file keeps its pace](crowded-file-keeps-its-pace.md)
 - [An edit of a note reads alike everywhere](edit-of-a-note-reads-alike-everywhere.md)
 - [A false blob stops only its file](false-blob-stops-only-its-file.md)
 - [A full log disk stops no node](full-log-disk-stops-no-node.md)
+- [HTTP readers of a large branch fit in memory](http-readers-of-a-large-branch-fit-in-memory.md)
+- [An undo or a pick by HTTP fits in memory](http-undo-and-pick-fit-in-memory.md)
+- [An undo by HTTP counts the operations that it reads](http-undo-counts-the-operations-it-reads.md)
 - [An idle node takes a large post](idle-node-takes-a-large-post.md)
 - [The log works after wide changes](log-works-after-wide-changes.md)
 - [A long author name is refused](long-author-name-is-refused.md)
 - [A long chain of held edits is no quick read](long-chain-is-no-quick-read.md)
+- [Many tests of one branch break no list](many-tests-of-one-branch-break-no-list.md)
+- [The merge of a wide branch stops no node](merge-of-a-wide-branch-stops-no-node.md)
+- [A merge of many changes to one file lands](merge-of-many-changes-to-one-file-lands.md)
+- [A merge that only moves a large directory lands](merge-that-only-moves-a-large-directory-lands.md)
+- [A node with an unread log stops on SIGTERM](node-with-an-unread-log-stops-on-sigterm.md)
 - [An odd claim breaks no list](odd-claim-breaks-no-list.md)
 - [An edit of an older format across a seam reads alike everywhere](older-format-edit-across-a-seam-reads-alike-everywhere.md)
 - [An image that differs from its track stops no node](older-format-edit-across-a-seam-stops-no-node.md)
@@ -447,9 +538,11 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 ### Keys
 
 - [An agent cannot take a colleague's name](agent-cannot-take-a-colleagues-name.md)
+- [A branch's test cannot sign as its queue](branchs-test-cannot-sign-as-its-queue.md)
 - [A change applies once across a renewal](change-applies-once-across-a-renewal.md)
 - [A claim is not published and voided in one call](claim-is-not-published-and-voided-at-once.md)
 - [A clock's step does not change which keys work](clock-step-does-not-change-expiry.md)
+- [Clocks are compared while a region is down](clocks-are-compared-while-a-region-is-down.md)
 - [A cluster recovers from the revocation of its nodes' key](cluster-recovers-from-its-revoked-key.md)
 - [A copy lands after a renewal while a node is down](copy-lands-after-a-renewal-while-a-node-is-down.md)
 - [A cut-off node does not call a renewed key expired](cut-off-node-does-not-call-a-renewed-key-expired.md)
@@ -458,14 +551,21 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An import from a restored copy can be mended](import-from-a-copy-spares-the-nodes-key.md)
 - [An import leaves the old cluster's key out](import-leaves-the-old-clusters-key-out.md)
 - [Keeping a last land keeps those before a renewal](keeping-a-last-land-keeps-those-before-a-renewal.md)
+- [A limited key blocks no branch that has moved its file](key-for-paths-blocks-no-branch-that-moved-its-file.md)
+- [A key keeps to its paths on a release line](key-for-paths-keeps-to-them-on-a-release-line.md)
+- [A key's note on a branch leads nowhere outside its paths](key-for-paths-leads-no-note-out-of-them.md)
+- [A key settles no edit outside its paths](key-for-paths-settles-no-edit-outside-them.md)
 - [A land applies once across a renewal in a cut](land-applies-once-across-a-renewal-in-a-cut.md)
 - [A limited key cannot drop a move into its paths](limited-key-cannot-drop-a-move-in.md)
 - [A limited key cannot evict a file above its path](limited-key-cannot-evict-a-file-above.md)
 - [A limited key cannot publish after a move out of its paths](limited-key-cannot-publish-after-a-move-out.md)
 - [MCP follows a widened key](mcp-follows-a-widened-key.md)
+- [MCP works for a person who keeps to branches](mcp-works-for-a-person-who-keeps-to-branches.md)
 - [A key that is granted again is widened, or the grant is refused](narrowed-key-is-narrowed-or-refused.md)
+- [A node that starts first does not serve its wrong clock](node-that-starts-first-does-not-serve-its-wrong-clock.md)
 - [One of two equal tags wins](one-of-two-equal-tags-wins.md)
 - [One tag wins while a node is down](one-tag-wins-while-a-node-is-down.md)
+- [A program lands no plain secret](program-lands-no-plain-secret-that-no-rule-hides.md)
 - [A refused write does not land after a renewal](refused-write-does-not-land-after-a-renewal.md)
 - [A refused write does not land while a node is silent](refused-write-does-not-land-while-a-node-is-silent.md)
 - [A renewed agent stops with its sponsor](renewed-agent-stops-with-its-sponsor.md)
@@ -479,12 +579,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Revoking the founder stops no edit](revoking-the-founder-stops-no-edit.md)
 - [A running client sees its renewal](running-client-sees-its-renewal.md)
 - [A running MCP server follows a renewal](running-mcp-follows-a-renewal.md)
+- [A running queue follows a renewal](running-queue-follows-a-renewal.md)
 - [A write is not refused for good while it can still land](send-is-not-refused-before-a-renewal-in-a-cut.md)
 - [A client that signs and sends sees its renewal](signing-client-sees-its-renewal.md)
 - [A sponsor cannot renew an agent that her lead has granted](sponsor-renews-her-leads-agent.md)
 - [A tag is saved with its cut](tag-is-saved-with-its-cut.md)
 - [A widened key keeps its conflicts](widened-key-keeps-its-conflicts.md)
 - [A widened key publishes its unconfirmed land](widened-key-publishes-its-unconfirmed-land.md)
+- [The wrong clocks of one region are noticed](wrong-clocks-of-one-region-are-noticed.md)
 
 ### Backups
 
@@ -495,13 +597,20 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [The advice for an old copy undoes no rescued work](advice-for-an-old-copy-undoes-no-rescued-work.md)
 - [The authority and the layout are enough](authority-and-layout-are-enough.md)
 - [A backup brings back a revoked agent's lost work](backup-brings-back-a-revoked-agents-lost-work.md)
+- [Empty seats vouch for nothing before they have heard their copies](backup-is-whole-while-a-region-copies-back.md)
+- [Backups work after a loss that halved a merge](backup-works-after-a-loss-that-halved-a-merge.md)
+- [Backups work when the disk fills during a merge](backup-works-when-the-disk-fills-during-a-merge.md)
+- [A branch's conflict can be kept after an import](branch-conflict-can-be-kept-after-an-import.md)
+- [A client of 0.4 is told to upgrade](client-of-0.4-is-told-to-upgrade.md)
 - [A working copy recovers after an old disk](copy-recovers-after-an-old-disk.md)
 - [A damaged pack does not stop the start](damaged-pack-does-not-stop-the-start.md)
 - [The directory works after snapshots](directory-works-after-snapshots.md)
 - [An empty disk starts after accepted damage](empty-disk-starts-after-accepted-damage.md)
 - [An export at a leaf spares the backup](export-at-a-leaf-spares-the-backup.md)
 - [An export follows a link](export-follows-a-link.md)
+- [An export replaces no other file](export-replaces-no-other-file.md)
 - [A lost pack stops exports](export-with-lost-packs-spares-the-backup.md)
+- [A file that 0.3 held for a move follows when it is kept](file-that-0.3-held-for-a-move-follows-when-kept.md)
 - [A forced replace needs a node](forced-replace-needs-a-node.md)
 - [A forced replace reaches the last seat](forced-replace-reaches-the-last-seat.md)
 - [A Git import after a rescue holds clashes](git-import-after-a-rescue-holds-clashes.md)
@@ -512,8 +621,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An import brings many revocations](import-brings-many-revocations.md)
 - [An import by a person spoils nothing](import-by-a-person-spoils-nothing.md)
 - [An import does not decide lists again](import-does-not-decide-lists-again.md)
+- [An import ends no rule of the cluster](import-ends-no-rule-of-the-cluster.md)
 - [An import and a rescue keep the ends of packs](import-keeps-the-ends-of-packs.md)
+- [An import keeps the order of two nodes' work](import-keeps-the-order-of-two-nodes-work.md)
 - [An import leaves no Void for later](import-leaves-no-void-for-later.md)
+- [An import obeys a rule that an earlier import brought](import-obeys-a-rule-that-an-earlier-import-brought.md)
+- [An import of a copy's backup keeps its tags](import-of-a-copys-backup-keeps-its-tags.md)
 - [An import passes a key that was granted again](import-passes-a-key-that-was-granted-again.md)
 - [An import passes a raise of the level](import-passes-a-raise-of-the-level.md)
 - [An import passes a raise that was made under load](import-passes-a-raise-under-load.md)
@@ -528,10 +641,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A later admin can take over a rescue](later-admin-can-take-over-a-rescue.md)
 - [A leaf writes after a loss is accepted](leaf-writes-after-accept-loss.md)
 - [A lone node misses its newest log](lone-node-misses-its-newest-log.md)
+- [A lost rule is made again](lost-rule-is-told-or-kept.md)
+- [Merged work can be undone after an import](merged-work-can-be-undone-after-an-import.md)
 - [New parent directories are synced](new-parent-directories-are-synced.md)
 - [No work is taken under a damage alarm](no-work-is-taken-under-a-damage-alarm.md)
+- [A release line's work outlives its tag](release-line-can-be-read-after-a-rescue.md)
 - [A repaired pack raises an alarm](repaired-pack-raises-an-alarm.md)
 - [A repeated import keeps landed changes](repeated-import-keeps-landed-changes.md)
+- [A repeated import revokes the other cluster's key](repeated-import-revokes-the-other-clusters-key.md)
 - [A seat can be replaced after another has restarted](replace-works-after-a-restart.md)
 - [A replaced node drops the old machine's monitor](replaced-node-drops-the-old-machines-monitor.md)
 - [A rescue holds no change that clashes with nothing](rescue-holds-no-change-that-clashes-with-nothing.md)
@@ -541,17 +658,22 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A rescue keeps later work when an upgrade's grant is lost](rescue-keeps-work-when-an-upgrades-grant-is-lost.md)
 - [A rescue leaves an admin](rescue-leaves-an-admin.md)
 - [A rescue passes the revocation of a lost agent](rescue-passes-the-revocation-of-a-lost-agent.md)
+- [A rescue splits no change that reuses a path](rescue-splits-no-change-that-reuses-a-path.md)
 - [A restore and an import keep a change that was landing](restore-and-import-keep-a-landing-change.md)
 - [A restore decides no old conflict](restore-decides-no-old-conflict.md)
 - [A restored cluster misses its data](restored-cluster-misses-its-data.md)
 - [A revoked admin stays out during a rescue](revoked-admin-stays-out-during-a-rescue.md)
 - [A revoked key stays out during a rescue](revoked-key-stays-out-during-a-rescue.md)
+- [A rule that is made again is named, and replaces the old](rule-made-again-is-named-and-replaces-the-old.md)
 - [An edit that is saved again keeps its hold](saved-again-edit-keeps-its-hold.md)
+- [A saved land is not refused during an upgrade](saved-land-is-not-refused-during-an-upgrade.md)
 - [A second loss is accepted](second-loss-is-accepted.md)
 - [A slow export spares a newer backup](slow-export-spares-a-newer-backup.md)
 - [A stopped import keeps revocations](stopped-import-keeps-revocations.md)
+- [An import that stops splits no change](stopped-import-splits-no-change.md)
 - [Surviving work is backed up after a loss](surviving-work-is-backed-up-after-a-loss.md)
 - [Following a restore keeps an unconfirmed land](sync-restored-keeps-an-unconfirmed-land.md)
+- [`sync --restored` sends a kept undo](sync-restored-sends-a-kept-undo.md)
 - [A tag that a rescue spoils is listed](tag-that-a-rescue-spoils-is-listed.md)
 - [A rescue lists the packs that it cannot read](unreadable-packs-are-listed.md)
 - [The steps for an upgrade and for a loss name what was under way](upgrade-and-loss-steps-name-running-work.md)
@@ -564,28 +686,37 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 
 - [A client stays on its own side of a cut](a-client-stays-on-its-side-of-a-cut.md)
 - [A regional write stays at home](a-regional-write-stays-at-home.md)
+- [An add after a mended add adds its nodes](add-after-a-mended-add-adds-its-nodes.md)
 - [Adding nodes does not stop claims](add-does-not-stop-claims.md)
+- [The alarm of a full disk ends with it](alarm-of-a-full-disk-ends-with-it.md)
 - [Any sound neighbour takes a search](any-sound-neighbour-takes-a-search.md)
 - [Binary files land when old clients are refused](binary-files-land-when-old-clients-are-refused.md)
 - [A busy node waits only once for the other side of a cut](busy-node-waits-once-in-a-cut.md)
+- [Copies of a change took turns at random](copies-of-a-change-took-turns-at-random.md)
 - [Copying back fits in memory](copying-back-fits-in-memory.md)
 - [A cut-off region writes with a stranded pack](cut-off-region-writes-with-a-stranded-pack.md)
 - [Edits go on while a node's own group is down](edits-go-on-while-the-own-group-is-down.md)
+- [The first of two regions serves with a stranded pack](first-of-two-regions-serves-with-a-stranded-pack.md)
 - [A full group can be retired](full-group-can-be-retired.md)
 - [A full node checks stale edits after an add](full-node-checks-stale-edits-after-add.md)
 - [A full node follows a retire](full-node-follows-a-retire.md)
 - [A full node refuses revoked keys after an add](full-node-refuses-revoked-keys-after-add.md)
 - [A global group within one region loses work with it](group-within-one-region.md)
+- [A grown cluster is safe once it says so](grown-cluster-is-safe-once-it-says-so.md)
 - [The half with most seats of the first group writes](half-with-most-seats-of-the-first-group-writes.md)
 - [An idle client lands whole after an upgrade](idle-client-lands-whole-after-upgrade.md)
+- [An interrupted add adds its nodes once](interrupted-add-adds-its-nodes-once.md)
 - [A large region can be replaced](large-region-can-be-replaced.md)
 - [A leaf with an old layout starts](leaf-with-an-old-layout-starts.md)
 - [A node that restarts in a cut serves](node-restarted-in-a-cut-serves.md)
 - [A node restarts with a stranded pack](node-restarts-with-a-stranded-pack.md)
 - [One broken link stops no search](one-broken-link-stops-no-search.md)
 - [A seat is ready before it can vote on a layout](ready-seat-cannot-vote-yet.md)
+- [A rebalance opens no group of one seat](rebalance-opens-no-group-of-one-seat.md)
 - [A region catches up on a slow link](region-catches-up-on-a-slow-link.md)
+- [A repeated Git import waits for the second region](repeated-git-import-waits-for-the-second-region.md)
 - [A retired hub knows saved parents](retired-hub-knows-saved-parents.md)
+- [A running client tags while its region is down](running-client-tags-while-its-region-is-down.md)
 - [Shards outlive their replica group](shards-are-served-with-a-node-down-in-each-region.md)
 - [Shards move when all their nodes are down](shards-move-when-all-their-nodes-are-down.md)
 - [The smaller of two regions can be replaced](smaller-of-two-regions-can-be-replaced.md)
@@ -596,6 +727,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A view in a cut retries a near holder](view-in-a-cut-retries-a-near-holder.md)
 - [A view is rebuilt from many streams](view-is-rebuilt-from-many-streams.md)
 - [A view is opened again only after its compaction](view-is-reopened-after-its-compaction.md)
+- [A view whose list cannot be read is rebuilt](view-whose-list-cannot-be-read-is-rebuilt.md)
 - [A wiped seat does not flicker](wiped-seat-does-not-flicker.md)
 - [Wiped seats are not ready while they copy](wiped-seats-are-not-ready-while-they-copy.md)
 
@@ -616,8 +748,10 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A signed file ignores its signer's own move](a-signed-file-ignores-its-signers-move.md)
 - [A subdirectory has one vote](a-subdirectory-has-one-vote.md)
 - [A directory move with `--each-file` is recorded](an-each-file-move-is-recorded.md)
+- [An image names the rivals that its track does](an-image-names-the-rivals-that-its-track-does.md)
 - [An older client is not refused at its Publish](an-older-client-is-not-refused-at-its-publish.md)
 - [An unsent move excuses only itself](an-unsent-move-excuses-only-itself.md)
+- [A branch shows the output of its failed test](branch-shows-the-output-of-its-failed-test.md)
 - [A busy list holds a change](busy-list-holds-a-change.md)
 - [A change is whole after a heal takes its file](change-is-whole-after-a-heal-takes-its-file.md)
 - [A change is whole after a missed notice](change-is-whole-after-a-missed-notice.md)
@@ -627,11 +761,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A change is whole while a third region is down](change-is-whole-while-a-third-region-is-down.md)
 - [A change that is kept on both sides of a cut](change-kept-on-both-sides-of-a-cut.md)
 - [A change lands promptly beside a group with no majority](change-lands-promptly-beside-a-group-with-no-majority.md)
+- [A change leaves a node that is cut off alone](change-leaves-a-node-that-is-cut-off-alone.md)
 - [A change that is built on a voided one is whole](change-on-a-voided-one-is-whole.md)
 - [Only a claim's own region takes its publish](change-published-beyond-a-cut-stays.md)
 - [A change that fails over in a cut stays](change-that-fails-over-in-a-cut-stays.md)
 - [A change that lands at home in a cut stays](change-that-lands-at-home-in-a-cut-stays.md)
 - [A change with no home is refused, whoever is asked](change-with-no-home-is-refused-whoever-is-asked.md)
+- [Changes land beside a full seat and a dead one](changes-land-beside-a-full-seat-and-a-dead-one.md)
+- [Changes land while one seat of the home is cut off or starting](changes-land-while-one-home-seat-is-cut-off-or-starting.md)
 - [A conditional change lands when its region stops answering](conditional-change-lands-when-its-region-stops-answering.md)
 - [A cut-off claim blocks nothing](cut-off-claim-blocks-nothing.md)
 - [A dead claim blocks nothing in a cut](dead-claim-blocks-nothing-in-a-cut.md)
@@ -639,6 +776,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A dead client's failed condition leaves no conflict](dead-clients-failed-condition-leaves-no-conflict.md)
 - [A decision just after a heal splits a later change](decision-just-after-a-heal-splits-a-later-change.md)
 - [A decision or a posted change that fails over in a cut stays](decision-or-posted-change-that-fails-over-stays.md)
+- [A delayed remade change displaces nothing](delayed-remade-change-displaces-nothing.md)
 - [A drop is not voided with its file](drop-is-not-voided-with-its-file.md)
 - [A lone delete with `each_file` splits no change](each-file-delete-splits-no-change.md)
 - [A lone file's edit and move are one, with `each_file` too](each-file-edit-and-move-are-one.md)
@@ -659,14 +797,17 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keeping a later change lands an earlier list entry](keeping-a-later-change-lands-an-earlier-list-entry.md)
 - [A kept change takes no half of one that is held again](kept-change-takes-no-half-of-one-held-again.md)
 - [A kept change takes no half of the one under it](kept-change-takes-no-half-of-the-one-under-it.md)
+- [Kept change takes no removal of one held again](kept-change-takes-no-removal-of-one-held-again.md)
 - [A conditional change that was kept is not called unsaved](kept-conditional-change-is-not-called-unsaved.md)
 - [A kept fix of a list entry splits a held change](kept-fix-of-a-list-entry-splits-a-held-change.md)
 - [A kept undo adds a held list entry](kept-undo-adds-a-held-list-entry.md)
 - [A landed change can be sent again](landed-change-can-be-sent-again.md)
+- [A large edit behind uploads displaces nothing](large-edit-behind-uploads-displaces-nothing.md)
 - [A late edit gives way after an outage](late-edit-gives-way-after-an-outage.md)
 - [A late edit gives way while a region is down](late-edit-gives-way-while-a-region-is-down.md)
 - [An edit that is saved late gives way](late-edit-gives-way.md)
 - [A late edit of a list gives way](late-edit-of-a-list-gives-way.md)
+- [Late file follows two moves whatever the clocks say](late-file-follows-two-moves-whatever-the-clocks-say.md)
 - [A late hold spares a landed edit](late-hold-spares-a-landed-edit.md)
 - [A late void spares a landed change](late-void-spares-a-landed-change.md)
 - [List entries hold no change at a heal](list-entries-hold-no-change-at-a-heal.md)
@@ -674,14 +815,28 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A list entry beside a voided one lands](list-entry-beside-a-voided-one-lands.md)
 - [A list entry is not doubled between attempts](list-entry-is-not-doubled-between-attempts.md)
 - [A list entry stays above one that a node has kept](list-entry-stays-above-a-kept-one.md)
+- [The long trial of a wide change displaces nothing](long-trial-of-a-wide-change-displaces-nothing.md)
 - [A new file follows a move as a cut begins](new-file-follows-a-move-as-a-cut-begins.md)
 - [A new file follows Git's move after a delete](new-file-follows-gits-move-after-a-delete.md)
 - [One of two rivals survives a heal](one-of-two-rivals-survives-a-heal.md)
+- [One stalled disk leaves no change in doubt](one-stalled-disk-leaves-no-change-in-doubt.md)
 - [A paused wide change displaces nothing](paused-wide-change-displaces-nothing.md)
 - [A publish abroad tells the claim's region](publish-abroad-tells-the-claims-region.md)
+- [The queue asks an approval of every branch that it takes](queue-asks-an-approval-of-every-branch-that-it-takes.md)
+- [The queue blames no branch for a failing main](queue-blames-no-branch-for-a-failing-main.md)
+- [The queue is not starved by two branches that cannot land](queue-is-not-starved-by-two-branches-that-cannot-land.md)
+- [The queue merges a branch behind a large edit](queue-merges-a-branch-behind-a-large-edit.md)
+- [The queue merges no branch that is rejected or changed during its test](queue-merges-no-branch-that-is-rejected-during-its-test.md)
+- [The queue outlasts a link that no disk can hold](queue-outlasts-a-link-that-no-disk-can-hold.md)
+- [The queue outlasts what a test leaves behind](queue-outlasts-what-a-test-leaves-behind.md)
+- [The queue runs as many jobs as it allows](queue-runs-as-many-jobs-as-it-allows.md)
+- [The queue takes a refused branch once its obstacle is gone](queue-takes-a-refused-branch-once-its-obstacle-is-gone.md)
+- [A queue's failure takes an earlier pass back](queues-failure-takes-an-earlier-pass-back.md)
+- [A refused conditional change never lands](refused-conditional-change-never-lands.md)
 - [A list entry that is made again is checked](remade-list-entry-is-checked.md)
 - [A revoked sender is not told that its change has landed](revoked-sender-is-not-told-landed.md)
 - [Rival decisions leave a change whole](rival-decisions-leave-a-change-whole.md)
+- [Rival moves end after an outage](rival-moves-end-after-an-outage.md)
 - [A saved change gets no final error](saved-change-gets-no-final-error.md)
 - [A send after a cancel lands](send-after-a-cancel-lands.md)
 - [A signed change's new file does not stay behind in a moved directory](signed-file-is-held-by-a-later-move.md)
@@ -690,14 +845,62 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Stale edits are held behind a backlog](stale-edits-are-held-behind-a-backlog.md)
 - [A stalled publish gives way](stalled-publish-gives-way.md)
 - [A stalled publish meets no late void](stalled-publish-meets-no-late-void.md)
+- [Clearing a test's copy leaves a cache as it was](test-leaves-a-linked-cache-as-it-was.md)
+- [A test leaves nothing running, and ends at its limit](test-under-timeout-leaves-nothing-running.md)
 - [Of two regions, only one writes in a cut](two-global-regions-displace-nothing-in-a-cut.md)
 - [Two senders both hear that a change has landed](two-senders-both-hear-landed.md)
 - [An upgrade voids no old change](upgrade-voids-no-old-change.md)
 - [A list entry that a node has kept outlives its voided change](voided-change-leaves-no-kept-list-entry.md)
 - [A change that loses at a heal leaves no list entry](voided-change-leaves-no-list-entry.md)
+- [A wide change with a busy file lands](wide-change-with-a-busy-file-lands.md)
 - [The winner of a cut is not voided](winner-of-a-cut-is-not-voided.md)
 - [The winner of a cut outlasts a pause at the heal](winner-of-a-cut-outlasts-a-pause.md)
 - [A withdrawn change is not called saved](withdrawn-change-is-not-called-saved.md)
+
+### Branches and review
+
+- [An approval does not follow a move into a protected path](approval-does-not-follow-a-move-into-a-protected-path.md)
+- [A branch that was closed is not merged](branch-that-was-closed-is-not-merged.md)
+- [A branch could not use a moved directory's name again](branch-uses-a-moved-directorys-name-again.md)
+- [A confirmed rule binds every region](confirmed-rule-binds-a-cut-off-region.md)
+- [A keep on a branch did not name the file that it deleted](decision-on-a-branch-names-the-file-that-it-deletes.md)
+- [Dropping a move on a branch deleted the file](dropped-move-on-a-branch-keeps-the-file.md)
+- [A dry run knows of protected paths and limits](dry-run-knows-of-a-protected-path.md)
+- [A conflict in a file that a branch lacks could not be decided](edit-after-a-close-leaves-no-undecidable-conflict.md)
+- [An edit is kept against a link or a delete on a branch](edit-is-kept-against-a-link-or-a-delete-on-a-branch.md)
+- [Main lost an edit of a file that was read on its branch](edit-of-a-file-read-on-its-branch-is-not-lost-on-main.md)
+- [An edit stays in its record when a branch meets a swap](edit-stays-in-its-record-when-a-branch-meets-a-swap.md)
+- [A failed merge tool emptied a file on a branch](failed-merge-tool-empties-no-file-on-a-branch.md)
+- [A keep of a swap spares an edit between its records](keep-of-a-swap-spares-an-edit-between-its-records.md)
+- [A late land opened a closed branch again](land-on-a-closed-branch-is-refused.md)
+- [Undo and pick took only part of a large land on a branch](large-land-on-a-branch-is-one-change.md)
+- [Large text from a branch has lines](large-text-from-a-branch-has-lines.md)
+- [A log by author lists merged work](log-by-author-lists-merged-work.md)
+- [No edit follows a merge's new file into a protected path](merge-brings-no-edit-into-its-new-file.md)
+- [A merge cannot reorder a protected file](merge-gives-the-order-of-lines-that-the-gate-checked.md)
+- [A merge publishes all the edits that the gate checked](merge-lists-every-edit-that-the-gate-checked.md)
+- [A move beside a protected path can be merged](move-beside-a-protected-path-can-be-merged.md)
+- [A new file follows main's move and then its branch's](new-file-follows-mains-move-and-then-its-branchs.md)
+- [A pick puts a new file in its directory's old place](pick-puts-a-new-file-in-its-directorys-old-place.md)
+- [A pick takes an entry of a list](pick-takes-an-entry-of-a-list.md)
+- [A picked entry is merged once](picked-entry-is-merged-once.md)
+- [`protect` refuses a pattern](protect-refuses-a-pattern.md)
+- [The queue merges an entry of a busy protected list](queue-merges-an-entry-of-a-busy-protected-list.md)
+- [The queue merges beside thousands of protected paths](queue-merges-beside-thousands-of-protected-paths.md)
+- [Two people's agents of one name are two reviewers](rejection-counts-from-anothers-agent-of-the-same-name.md)
+- [A rejection in a cut-off region takes an approval back](rejection-in-a-cut-off-region-takes-an-approval-back.md)
+- [A rejection outlasts its reviewer's key](rejection-outlasts-its-reviewers-key.md)
+- [A late land turned a release line into a branch of main](release-line-keeps-its-tag-after-a-late-land.md)
+- [A rename does not end a rule](rename-of-a-protected-directory-is-not-silent.md)
+- [A review file by file approves no unseen change](review-by-files-approves-no-unseen-change.md)
+- [A reviewer with a new key lifts their rejection](reviewer-with-a-new-key-lifts-their-rejection.md)
+- [A rule that is called saved binds its own side](rule-that-is-called-saved-binds-its-own-side.md)
+- [A stale edit displaced later ones on a branch](stale-edit-displaces-nothing-on-a-branch.md)
+- [An undo by label spares a branch that its run only submitted](undo-by-label-spares-a-branch-that-it-only-submitted.md)
+- [The undo of a new file on a branch was called held](undo-of-a-new-file-on-a-branch-is-not-called-held.md)
+- [An undo on a branch spares a decider's own lines](undo-on-a-branch-spares-a-deciders-own-lines.md)
+- [An undo of work on a branch knows what was decided there](undo-on-a-branch-takes-back-a-kept-edit-too.md)
+- [Work that is sent late displaces nothing](work-that-is-sent-late-displaces-nothing.md)
 
 ### Watches and history
 
@@ -712,21 +915,32 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A time has the commits that were rebased](a-time-has-rebased-commits.md)
 - [An exact list of conflicts stays the same](an-exact-list-stays-the-same.md)
 - [The start of an id is not taken for an age](an-id-is-not-taken-for-an-age.md)
+- [An author does not hear that a decision gave his path away](author-hears-that-a-decision-gave-his-path-away.md)
+- [The author of a merged branch hears of a removal](author-of-a-merged-branch-hears-of-a-removal.md)
+- [A bisection is not misled by a cache of bytecode](bisection-is-not-misled-by-a-bytecode-cache.md)
+- [A bisection steps out of a stretch that cannot be tested](bisection-steps-out-of-an-untestable-stretch.md)
 - [Clients without retries wait their turn](clients-without-retries-wait-their-turn.md)
 - [A cluster stays slow after a burst](cluster-stays-slow-after-a-burst.md)
 - [Contenders have one order at one token](contenders-have-one-order.md)
 - [A watch that has ended holds nothing](ended-watches-hold-nothing.md)
 - [An exact list of a decided change stays](exact-list-of-a-decided-change-stays.md)
 - [`find` goes by letters, and not by bytes](find-goes-by-letters.md)
+- [The first line keeps its author when its byte-order mark goes above](first-line-keeps-its-author-when-its-bom-goes-above.md)
 - [`grep` searches up to a very long line](grep-searches-up-to-a-long-line.md)
 - [An HTTP watch fails during an upgrade](http-watch-fails-during-an-upgrade.md)
 - [A list names each rival of a held change](list-names-each-rival-of-a-held-change.md)
 - [Lists and notices that were put together from two looks](lists-and-notices-between-two-looks.md)
+- [A log from a release line's tag has main's work](log-from-a-release-lines-tag-has-mains-work.md)
+- [The log has the title of each branch of a batch](log-has-each-branch-of-a-batch.md)
 - [The log marks a withdrawn change](log-marks-a-withdrawn-change.md)
+- [A log's pages have each entry once](log-pages-get-past-a-large-change.md)
 - [`--mine` has each conflict that names an edit of yours](mine-has-edits-in-the-tree.md)
 - [`--mine` has the file that is in the way of one that follows a move](mine-has-the-rival-of-a-followed-file.md)
+- [No tag changes what `now` means](no-tag-changes-what-now-means.md)
+- [One of two regions' tags gets the name](one-of-two-regions-tags-wins.md)
 - [The pages of a log are the whole log](pages-of-a-log-are-the-whole-log.md)
 - [Python's watchers catch up without bringing the cluster down](python-watchers-catch-up-cheaply.md)
+- [A read at an operation has all that was acknowledged](read-at-an-operation-has-one-answer.md)
 - [A view that is built again tells no old news](rebuilt-view-tells-no-old-news.md)
 - [An author hears of removed lines, however much they have written since](removals-are-told-after-a-wide-change.md)
 - [Replicas list the same conflicts at a past token](replicas-list-the-same-past-conflicts.md)
@@ -738,6 +952,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A watch has each conflict that has opened](watch-has-each-new-conflict.md)
 - [A watch has every operation of a busy file](watch-has-every-operation-of-a-busy-file.md)
 - [A watch is right about a change that was still landing](watch-is-right-about-landing-changes.md)
+- [A watch just after a path's decision has no gap](watch-just-after-a-paths-decision-has-no-gap.md)
 - [A watch names a change as its landing did](watch-names-a-change-by-its-id.md)
 - [A node that catches up tells of the decisions that it missed](watch-tells-of-a-decision-after-catch-up.md)
 - [A watch tells of a dropped equal edit](watch-tells-of-a-dropped-equal-edit.md)
@@ -745,6 +960,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A watch tells of an edit that was displaced and dropped unseen](watch-tells-of-displaced-and-dropped.md)
 - [A watch tells of every held edit in a crowded conflict](watch-tells-of-every-held-edit.md)
 - [Watchers catch up without bringing the cluster down](watchers-catch-up-cheaply.md)
+- [The widest held change is listed under its contested file](widest-held-change-is-listed-under-its-contested-file.md)
 
 ### The web page
 
@@ -752,7 +968,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A merge by hand starts with a chain's unopposed lines](merge-by-hand-starts-with-a-chains-unopposed-lines.md)
 - [The page asks again, and takes paths as they are typed](page-asks-again.md)
 - [The page in an outage](page-in-an-outage.md)
+- [The page keeps a review's remark](page-keeps-a-reviews-remark.md)
+- [A branch's decision keeps no side that has been rewritten](page-keeps-no-rewritten-side-on-a-branch.md)
+- [The page's reminder of a merge leads to its branch](page-reminder-leads-to-its-branch.md)
 - [The page says what a decision did](page-says-what-a-decision-did.md)
+- [The page shows all that an approval covers](page-shows-all-that-an-approval-covers.md)
+- [The page shows the end of a failed test](page-shows-the-end-of-a-failed-test.md)
 - [The page's words match the conflict](page-words-match-the-conflict.md)
 - [A typed merge stays in the page](typed-merge-stays-in-the-page.md)
 

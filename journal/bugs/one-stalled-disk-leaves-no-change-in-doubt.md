@@ -12,4 +12,4 @@ Area: Whole changes
 
 **Cost.** One new call between nodes.
 
-The script's set-up failed twice on a busy machine. Its two witnesses were equally far away, so the one that it stalled was not always asked first. They now have different distances, and it still fails with 0.4.0.
+The script's set-up failed twice on a busy machine, as the stalled witness was not asked first. My first guess was that both were equally far away, but with different distances it still failed 5 of 9 runs. East had noticed the stall, and rightly asked the other. The stall now spares the witness's copy of east's log. That passed 8 of 8 runs, and still fails with 0.4.0.

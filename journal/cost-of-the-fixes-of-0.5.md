@@ -42,3 +42,8 @@ In the third pair the host kept the cores waiting about as long as they ran, so 
 | After | 57.3; 58.4; 85.9 | 435; 438; 646 | 0.17; 0.21; 651 |
 
 The highest rates that hold were not measured again.
+
+## A lead
+
+In one small run of `fleet` with each build (500 a second, 2,000 files, a busy machine), nodes sent 80,700 bytes an operation, against 28,057. The client's new time went to the keyed hashes with which it decodes operations.
+So it now fetches whole operations. The likeliest cause is the fixes that have a decision read its rivals' changes, such as [that of lines moved from another file](bugs/keep-loses-no-line-moved-from-another-file.md). That is not proved.

@@ -364,6 +364,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [What a merge removed by itself stays out](line-that-a-merge-removed-stays-out.md)
 - [Line that was typed back alone is not doubled](line-that-was-typed-back-alone-is-not-doubled.md)
 - [Undoing a held change says that a held line which it removed stays out](line-under-a-held-change-returns.md)
+- [Two lines leave the tree after a held undo of a keep](lines-leave-after-a-held-undo-of-a-keep.md)
 - [Lines return around a kept block as its writer had them](lines-return-around-a-kept-block.md)
 - [A link is not restored with a document's lines](link-is-not-restored-with-a-documents-lines.md)
 - [A line that is merged from a held delete's change keeps its author](merged-line-of-a-held-undo-keeps-its-author.md)

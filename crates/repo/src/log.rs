@@ -122,8 +122,9 @@ impl Snapshot {
         let client = self.clone();
         let passing = summaries.try_filter_map(move |summary| {
             let passes = filter.labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
-                && filter.stamps.as_ref().is_none_or(|stamps| stamps.contains(&summary.stamp));
-            let name = filter.author.clone().filter(|name| passes && summary.vouched.as_ref() != Some(name));
+                && filter.stamps.as_ref().is_none_or(|stamps| stamps.contains(&summary.stamp))
+                && (filter.author.is_none() || summary.vouched.is_none() || filter.author == summary.vouched);
+            let name = filter.author.clone().filter(|_| passes && summary.vouched.is_none());
             let client = client.clone();
             async move {
                 let Some(name) = name else { return Ok(passes.then_some(summary)) };

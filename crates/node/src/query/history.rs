@@ -93,9 +93,8 @@ fn passing(
 ) -> Result<Option<Summary>> {
     let signed = Signed::decode(op)?;
     let op = &signed.op;
-    let is_by = |name: &String| {
-        op.vouched.as_ref() == Some(name) || view.catalog().name(op.author).as_ref() == Some(name)
-    };
+    let is_by =
+        |name: &String| op.vouched.clone().or_else(|| view.catalog().name(op.author)).as_ref() == Some(name);
     if !filter.author.as_ref().is_none_or(is_by)
         || !filter.stamps.as_ref().is_none_or(|stamps| stamps.contains(&op.stamp))
         || !filter.labels.iter().all(|(key, value)| op.labels.get(key) == Some(value))

@@ -33,8 +33,9 @@ const HELD_BYTES: usize = 1 << 20;
 
 /// Whether an operation passes all of a filter but its scope and its phrases.
 fn passes(summary: &Summary, LogFilter { by, labels, stamps, commit, .. }: &LogFilter) -> bool {
-    let is_by = |By { grants, vouched }: &By| {
-        grants.contains(&summary.author) || vouched.is_some() && *vouched == summary.vouched
+    let is_by = |By { grants, vouched }: &By| match summary.vouched {
+        Some(_) => *vouched == summary.vouched,
+        None => grants.contains(&summary.author),
     };
     by.as_ref().is_none_or(is_by)
         && stamps.as_ref().is_none_or(|stamps| stamps.contains(&summary.stamp))

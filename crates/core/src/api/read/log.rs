@@ -64,7 +64,7 @@ impl Phrases {
 /// An operation is on time if its stamp is within so many milliseconds of its pack's time. Imported ones are not.
 pub const ON_TIME: u64 = 10_000;
 
-/// The operations that any of these grants signed, and those that are vouched to be this name's.
+/// The operations that any of these grants signed as its own, and those that are vouched to be this name's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct By {
     pub grants: Vec<OpId>,

@@ -36,6 +36,10 @@ pub(super) fn holds(view: &FileView, bytes: &[u8]) -> bool {
     view.lines.blob.as_ref().map_or(view.lines.text == bytes, |blob| blob.hash == Hash::of(bytes))
 }
 
+pub(super) fn is_exported_as(view: &FileView, bytes: &[u8]) -> bool {
+    holds(view, bytes) || is_stored_as(view, bytes)
+}
+
 /// Whether an export makes these bytes of the file, if `.gitattributes` calls it text.
 fn is_stored_as(view: &FileView, bytes: &[u8]) -> bool {
     view.lines.blob.is_none() && view.lines.text.replace("\r\n", "\n") == bytes

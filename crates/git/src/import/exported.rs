@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use gix::ObjectId;
+use ogv_client::Client;
 use ogv_core::api::Target;
 use ogv_core::{Code, FileView, OpId, RepoPath, Result, Token, Wanted, split_lines};
 use ogv_edit::{Grain, diff_lines, is_binary, merge};
 
-use super::combine::{Snapshot, pick};
+use super::combine::{Snapshot, is_exported_as, pick};
 use super::importer::Importer;
-use super::owners::{has_had, holder_by, last_holder};
+use super::owners::{has_had, holder_by, last_holder, outlines};
 use super::resume;
 use super::touched::{Exported, Touched, path_of};
 use crate::export::trailers::{cut_of_export, exports_in, operations_of};
@@ -58,15 +59,18 @@ impl Importer<'_> {
         self.cut.covers(&cut.packs).then(|| Token { cluster: self.client.token().cluster, ..cut })
     }
 
-    /// The earliest and the latest time at which an export's cut can have ended.
-    async fn times_of(&self, export: ObjectId) -> Result<[u64; 2]> {
+    /// For an export whose operations came in a bundle: the cut that ends with them here, and the earliest and the latest
+    /// time at which its own can have ended.
+    async fn moment_of(&self, export: ObjectId) -> Result<(Option<Client>, [u64; 2])> {
         let commit = self.git.commit(export)?;
         let ops = self.client.operations(&operations_of(&commit)).await?;
         let last = ops.iter().map(|(it, _)| it.op.stamp).max().unwrap_or(0);
         // An imported operation has Git's date, which may be older than others in the cut.
         let written =
             u64::try_from(commit.committer.seconds).unwrap_or(0).saturating_add(1).saturating_mul(1000);
-        Ok([last, if ops.iter().any(|(it, _)| it.op.vouched.is_some()) { written.max(last) } else { last }])
+        let latest = if ops.iter().any(|(it, _)| it.op.vouched.is_some()) { written.max(last) } else { last };
+        let packs = ops.iter().map(|(_, receipt)| receipt.position).filter(|it| it.number > 0).collect();
+        Ok((Some(self.client.at(Token { packs, ..self.client.token() })), [last, latest]))
     }
 
     /// Brings the files that an export has changed into the stretch. Without its cut, they are found by the paths
@@ -103,7 +107,13 @@ impl Importer<'_> {
         let mut views = reader.read_each(reads.collect()).await?.into_iter();
         self.find_owners(&changes).await?;
         let (mut left, mut arrived) = (Vec::new(), Vec::new());
-        let [earliest, latest] = if cut.is_some() { [u64::MAX; 2] } else { self.times_of(export).await? };
+        let (then, [earliest, latest]) =
+            if cut.is_some() { (None, [u64::MAX; 2]) } else { self.moment_of(export).await? };
+        let versions = Vec::from_iter(changes.iter().filter_map(|change| change.after.clone()));
+        let mut holders = match &then {
+            Some(then) => outlines(then, &versions).await?.into_iter(),
+            None => Default::default(),
+        };
         let named = |view: &FileView| view.source(view.named_by).stamp;
         for Change { before, after } in changes {
             let view = after.as_ref().map(|_| views.next().expect("each was read"));
@@ -122,6 +132,15 @@ impl Importer<'_> {
             }
             left.extend(owner.zip(before));
             let Some((new, view)) = after.zip(view) else { continue };
+            // Stamps can mislead, as a change may be sent long after it was signed. So can that cut, if it has work which the
+            // bundle lacks.
+            if let Some((then, holder)) = then.as_ref().zip(holders.next().flatten())
+                && standing != Some(holder.file)
+                && is_exported_as(&remote::view(then, holder.file).await?, &self.git.blob(new.blob)?)
+            {
+                arrived.push((holder.file, new));
+                continue;
+            }
             let file = match view {
                 Ok(view) if named(&view) <= earliest => Some(view.file),
                 _ if cut.is_none() && owner.is_some() => owner,

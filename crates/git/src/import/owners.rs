@@ -266,7 +266,7 @@ impl Importer<'_> {
 }
 
 /// The files that a cut has at the paths of these.
-async fn outlines(exact: &Client, files: &[Version]) -> Result<Vec<Option<FileView>>> {
+pub(super) async fn outlines(exact: &Client, files: &[Version]) -> Result<Vec<Option<FileView>>> {
     let reads =
         files.iter().map(|it| (Target::Path(path_of(it)), Wanted { lines: Some(0..0), ..Wanted::default() }));
     let found = |view: Result<FileView>| match view {

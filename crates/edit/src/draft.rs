@@ -93,6 +93,12 @@ impl Draft {
         Ok(())
     }
 
+    /// A blob of these bytes, whose chunks are signed with the draft.
+    pub fn blob(&mut self, bytes: Bytes) -> Result<Blob> {
+        let Piece::Blob(blob) = blob_of(&mut self.unchunked, bytes)? else { unreachable!("it makes a blob") };
+        Ok(blob)
+    }
+
     /// Adds a file whose chunks the caller sends, from [`Signer::chunks`](crate::Signer::chunks).
     pub fn create_blob(&mut self, entry: Entry, blob: Blob) -> Result<()> {
         entry.path.check().and(check_mode(entry.mode))?;

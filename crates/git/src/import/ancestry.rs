@@ -10,7 +10,7 @@ use ogv_core::{Body, Edit, Piece, Result, split_lines};
 use ogv_edit::{About, Sketch, likeliest_sources};
 use rustc_hash::FxHashSet;
 
-use super::blame::{Blame, Line, Text, Writer, is_text, reuse, trace};
+use super::blame::{Blame, Line, Text, Writer, can_have_lines, is_text, reuse, trace};
 use super::blames::{Blames, Parent, Tracing};
 use super::importer::Importer;
 use super::touched::path_of;
@@ -109,9 +109,10 @@ impl Importer<'_> {
         };
         let blame = match parents.iter().find(|parent| parent.version.blob == version.blob) {
             Some(same) => self.text_of(same)?.blame,
-            None if parents.is_empty() || !is_text(&bytes) => Blame::new(&bytes),
-            None => {
-                let texts = parents.iter().map(|parent| self.text_of(parent)).collect::<Result<Vec<_>>>()?;
+            None if can_have_lines(&bytes)
+                && let texts = parents.iter().map(|it| self.text_of(it)).collect::<Result<Vec<_>>>()?
+                && texts.iter().any(Text::is_usable) =>
+            {
                 let texts = Vec::from_iter(&texts);
                 let mut lines = trace(&bytes, &texts, Line::New);
                 if texts.len() > 1 {
@@ -119,6 +120,7 @@ impl Importer<'_> {
                 }
                 Blame::of(&lines)
             }
+            None => Blame::new(&bytes),
         };
         self.tracing.written.extend(blame.has_new().then(|| version.clone()));
         self.tracing.set(version, blame.clone());
@@ -145,7 +147,7 @@ impl Importer<'_> {
             };
             match [&file.start, &file.known].into_iter().find(|it| super::combine::holds(&it.view, &bytes)) {
                 Some(same) => same.blame.clone(),
-                None if is_text(&bytes) => {
+                None if is_text(&bytes) || can_have_lines(&bytes) && file.start.text().is_usable() => {
                     Blame::of(&trace(&bytes, &[&file.start.text(), &file.known.text()], |_| Line::Lost))
                 }
                 None => Blame::of(&[Line::Lost]),

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use ogv_core::{
-    EditId, FileId, FileView, Lines, Piece, Signed, Source, SourceIx, Span, count_lines, split_lines,
+    EditId, FileId, FileView, Lines, Piece, Signed, Source, SourceIx, Span, count_lines, limits, split_lines,
 };
 use ogv_edit::{Change, diff_lines, is_binary};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -41,9 +41,18 @@ pub(super) struct Text {
     pub blame: Blame,
 }
 
-/// Whether an import follows it line by line. Anything else keeps its writers only as a whole.
+/// Whether an import always follows it line by line. Larger text is followed so for as long as it is stored as lines.
 pub(super) fn is_text(bytes: &[u8]) -> bool {
     !is_binary(bytes) && !ogv_edit::outgrows_an_edit(bytes)
+}
+
+/// Whether it can be stored as lines, given several edits.
+pub(super) fn can_have_lines(bytes: &[u8]) -> bool {
+    let is_short = |line: &[u8]| line.len() <= limits::TEXT_FILE_BYTES;
+    is_text(bytes)
+        || !is_binary(bytes)
+            && !ogv_edit::lacks_lines(bytes, bytes.len() as u64)
+            && split_lines(bytes).all(is_short)
 }
 
 pub(super) fn has_text(view: &FileView) -> bool {
@@ -109,6 +118,10 @@ impl Blame {
         Self(runs.collect())
     }
 
+    pub fn count(&self) -> u32 {
+        self.0.iter().map(|run| run.1).sum()
+    }
+
     pub fn runs(&self) -> &[(Line, u32)] {
         &self.0
     }
@@ -149,8 +162,15 @@ impl Text {
         split_lines(&self.bytes).zip(self.blame.lines()).collect()
     }
 
-    fn is_usable(&self) -> bool {
-        is_text(&self.bytes) && self.blame.0.iter().map(|run| run.1).sum::<u32>() == count_lines(&self.bytes)
+    /// Whether each line has its own writer. Large text may be lines in one edit, and a blob in another.
+    pub fn is_usable(&self) -> bool {
+        let count = self.blame.count();
+        (is_text(&self.bytes) || count > 1 && !is_binary(&self.bytes)) && count == count_lines(&self.bytes)
+    }
+
+    /// Whether it is large text that its writer has stored as a blob.
+    pub fn is_written_whole(&self) -> bool {
+        matches!(self.blame.runs(), [(Line::By(..), 1)]) && ogv_edit::outgrows_an_edit(&self.bytes)
     }
 }
 

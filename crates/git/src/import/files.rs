@@ -8,7 +8,7 @@ use ogv_core::api::Changed;
 use ogv_core::{Entry, FileId, FileView, RepoPath, Result, Source, Token};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::blame::{Blame, Text};
+use super::blame::{Blame, Text, has_text, is_text};
 use crate::remote;
 
 /// A file as it will be once all that has been signed has landed.
@@ -24,6 +24,11 @@ pub(super) struct Known {
 impl Known {
     pub fn of(view: FileView) -> Self {
         Self { blame: Blame::of_view(&view), view, blob: None }
+    }
+
+    /// Whether both it and that version are followed line by line.
+    pub fn goes_by_lines_to(&self, next: &Text) -> bool {
+        (has_text(&self.view) || self.text().is_usable()) && (is_text(&next.bytes) || next.is_usable())
     }
 
     pub fn text(&self) -> Text {

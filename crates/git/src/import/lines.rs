@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use ogv_core::{Credit, FileView, Piece, Result, Span, count_lines};
-use ogv_edit::{Change, Draft, diff, is_blob};
+use ogv_core::{Credit, FileView, Piece, Result, Span, count_lines, limits};
+use ogv_edit::{Change, Draft, diff, lacks_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::blame::{Blame, Line, Text};
+use super::blame::{Blame, Line, Text, is_text};
 
 type Lines<'a> = [(&'a [u8], Line)];
 
@@ -50,26 +50,30 @@ pub(super) fn is_related(standing: &Blame, parent: &Blame) -> bool {
     own.is_empty() || theirs.is_empty() || theirs.iter().any(|writer| own.contains(writer))
 }
 
-/// Drafts the change from `standing`, which is what `view` holds, to `target`.
-pub(super) fn change(draft: &mut Draft, view: &FileView, standing: &Text, target: &Text) -> Result<()> {
+/// Drafts the change from `standing`, which is what `view` holds, to `target`. Returns false if one edit may not hold that.
+pub(super) fn change(draft: &mut Draft, view: &FileView, standing: &Text, target: &Text) -> Result<bool> {
+    /// More than a line takes beside its text, if it has a hunk and a credit of its own.
+    const LINE_BYTES: usize = 256;
     let (old, new) = (standing.lines(), target.lines());
-    splice(draft, view, &new, differences(&old, &new))
+    let changes = differences(&old, &new);
+    let written =
+        changes.iter().flat_map(|it| &new[it.after.clone()]).map(|(text, _)| text.len() + LINE_BYTES);
+    let spent = changes.iter().map(|it| it.before.len() * LINE_BYTES);
+    let fits = is_text(&standing.bytes) && is_text(&target.bytes)
+        || written.chain(spent).sum::<usize>() <= limits::TEXT_FILE_BYTES;
+    if fits { splice(draft, view, &new, changes).map(|()| true) } else { Ok(false) }
 }
 
 /// The credits of an edit that writes all of `text`.
 pub(super) fn credits(text: &Text) -> Vec<Credit> {
-    let count = if is_blob(&text.bytes, text.bytes.len() as u64) { 1 } else { count_lines(&text.bytes) };
+    let is_blob = text.is_written_whole() || lacks_lines(&text.bytes, text.bytes.len() as u64);
+    let count = if is_blob { 1 } else { count_lines(&text.bytes) };
     let (mut credits, mut first) = (Vec::new(), 0);
     for (line, count) in text.blame.runs() {
         credits.extend(credit(first, line, *count));
         first += count;
     }
-    // Large text may be lines in one edit, and a blob in another.
-    if first == count && (count == 1 || text.bytes.len() <= ogv_core::limits::TEXT_FILE_BYTES) {
-        credits
-    } else {
-        Vec::new()
-    }
+    if first == count { credits } else { Vec::new() }
 }
 
 fn credit(first: u32, line: &Line, count: u32) -> Option<Credit> {

@@ -148,7 +148,7 @@ impl Importer<'_> {
         if file.known.view.entry.is_none() || file.is_diverged && file.before.is_none() {
             return Ok(size);
         }
-        if has_text(&file.known.view) && is_text(&after.bytes) {
+        if file.known.goes_by_lines_to(&after) {
             // Where both sides have made the same change, the first keeps it.
             if file.known.view.lines.text != after.bytes {
                 self.write(draft, id, lines::replay(&file.known.text(), &parents, &after), Some(new))?;

@@ -8,7 +8,7 @@ use ogv_core::{Edit, EditId, FileId, FileView, RepoPath, Result, Wanted};
 use ogv_edit::{Draft, Sealed, predict};
 use rustc_hash::FxHashMap;
 
-use super::blame::{Blame, Line, Text, Writer, has_text, is_text};
+use super::blame::{Blame, Line, Text, Writer};
 use super::combine::holds;
 use super::files::Known;
 use super::importer::Importer;
@@ -64,9 +64,14 @@ impl Importer<'_> {
     ) -> Result<()> {
         let file = self.stretch.files.get_mut(&id).expect("it was touched");
         let view = &file.known.view;
-        if has_text(view) && is_text(&text.bytes) {
-            lines::change(draft, view, &file.known.text(), &text)?;
-        } else if !holds(view, &text.bytes) {
+        let is_done = file.known.goes_by_lines_to(&text)
+            && lines::change(draft, view, &file.known.text(), &text)?
+            || holds(view, &text.bytes);
+        if !is_done && text.is_written_whole() {
+            let blob = draft.blob(text.bytes.clone())?;
+            draft.write_blob(view, blob)?;
+            draft.credit(Some(id), lines::credits(&text));
+        } else if !is_done {
             draft.write(view, text.bytes.clone())?;
             let is_whole = ogv_edit::is_binary(&text.bytes)
                 || view.lines.blob.is_some()
@@ -81,7 +86,12 @@ impl Importer<'_> {
     pub(super) fn create(&mut self, draft: &mut Draft, new: &Version) -> Result<usize> {
         let text = self.traced(new)?;
         let size = text.bytes.len();
-        draft.create(new.entry.clone(), text.bytes.clone())?;
+        if text.is_written_whole() {
+            let blob = draft.blob(text.bytes.clone())?;
+            draft.create_blob(new.entry.clone(), blob)?;
+        } else {
+            draft.create(new.entry.clone(), text.bytes.clone())?;
+        }
         draft.credit(None, lines::credits(&text));
         self.report.note_content(&text.bytes);
         self.stretch.creating.insert(path_of(new), Drafted { text, from: Some(path_of(new)) });
@@ -128,8 +138,10 @@ impl Importer<'_> {
 /// The writers of a file that has just been signed. Those of its new lines are noted for their commit too.
 fn learn(tracing: &mut super::blames::Tracing, view: &FileView, Drafted { text, from }: Drafted) -> Blame {
     let (mut lines, mut written) = (text.blame.lines(), FxHashMap::default());
-    if !has_text(view) || lines.len() != view.total_lines as usize {
-        let is_credited = lines.iter().all(|line| line.key().is_some()) && !lines::credits(&text).is_empty();
+    let has_each = lines.len() == view.total_lines as usize;
+    if view.lines.blob.is_some() || ogv_edit::is_binary(&view.lines.text) || !has_each {
+        let is_credited =
+            has_each && lines.iter().all(|line| line.key().is_some()) && !lines::credits(&text).is_empty();
         let blame = if is_credited { text.blame } else { Blame::of_view(view) };
         from.iter().for_each(|path| tracing.learn_whole(path, &blame));
         return blame;

@@ -15,7 +15,7 @@ use ogv_edit::{UNDO_KIND, diff_lines};
 
 use super::branch::Branch;
 use super::parents::Imports;
-use super::steps::{Backlog, Kind, Step, backlog, is_imported};
+use super::steps::{Backlog, FEW, Kind, MOST_FILES, Step, backlog, has_few_files, is_imported};
 use super::trailers::{OP, OWN_EMAIL, exported_cut, trailers};
 use super::trees::{arrivals, changes_attributes};
 use super::{Export, Exported, Writer, signature};
@@ -28,8 +28,6 @@ const PACE: Duration = Duration::from_millis(200);
 const PACE_IN_A_RUSH: Duration = Duration::from_millis(1500);
 /// Steps whose files are being fetched.
 const AHEAD: usize = 32;
-/// A step with more files is not fetched ahead, and is one commit.
-const MOST_FILES: usize = 2000;
 
 pub struct Mirror<'a> {
     to: Export<'a>,
@@ -175,7 +173,9 @@ impl Writer<'_> {
             }
             if step.kind != Kind::Changes || step.ops.is_empty() && !changed.is_empty() {
                 let credits = co_authors(authors, step.credited(), "");
-                self.commit_whole(exact, imports, &credits, |_, _| ()).await?;
+                if !self.commit_rush(exact, authors, imports, step, &credits).await? {
+                    self.commit_whole(exact, imports, &credits, |_, _| ()).await?;
+                }
             } else if !changed.is_empty() {
                 self.commit_step(
                     exact,
@@ -189,6 +189,37 @@ impl Writer<'_> {
             self.cut = Some(step.cut.clone());
         }
         Ok(())
+    }
+
+    /// Gives each author of a rush a commit for the files that only they have changed. Returns whether it did.
+    async fn commit_rush(
+        &mut self,
+        exact: &Client,
+        authors: &Authors,
+        imports: &Imports,
+        step: &Step,
+        credits: &str,
+    ) -> Result<bool> {
+        let can_be_shared = step.kind == Kind::Rush
+            && step.has_all
+            && has_few_files(&step.ops)
+            && step.ops.iter().all(|op| op.vouched.is_none())
+            && BTreeSet::from_iter(step.ops.iter().map(|op| op.author)).len() <= FEW;
+        let Some(since) = self.cut.clone().filter(|_| can_be_shared) else { return Ok(false) };
+        let changed = self.trees.changed(exact, &since).await?;
+        let (own, rest) = by_author(authors, &step.ops, &changed, &self.exporter.name.to_string());
+        if own.is_empty() || changes_attributes(&changed) {
+            self.trees.foreseen = Some(([since, exact.token()], changed));
+            return Ok(false);
+        }
+        let fetch = |changed: &[Changed]| exact.fetch(arrivals(changed)).try_concat();
+        let of_own = Vec::from_iter(own.iter().flat_map(|group| &group.changed).cloned());
+        let (files, of_the_rest) = futures::try_join!(fetch(&of_own), fetch(&rest))?;
+        self.commit_step(exact, authors, imports, (own, false), Some(files)).await?;
+        let start = self.start(self.tip, imports)?;
+        let tree = self.trees.write_changes(exact, start, imports.base, &rest, &of_the_rest).await?;
+        let parents = imports.parents(self.branch, exact.signer().repository, self.tip)?;
+        self.commit_cut(exact, credits, tree, parents).await.map(|()| true)
     }
 
     async fn commit_step(
@@ -354,6 +385,40 @@ fn groups(ops: &[Summary], changed: Vec<Changed>, may_split: bool) -> Vec<Group<
         groups.entry(end(&next, at)).or_default().changed.push(each);
     }
     groups.into_values().filter(|group| !group.changed.is_empty()).collect()
+}
+
+/// A group for each author's own files, and the files that are left to the `exporter`. A decision or an undo brings in
+/// others' lines, so its files are nobody's own.
+fn by_author<'s>(
+    authors: &Authors,
+    ops: &'s [Summary],
+    changed: &[Changed],
+    exporter: &str,
+) -> (Vec<Group<'s>>, Vec<Changed>) {
+    let mut owners = BTreeMap::from_iter(traders(changed).into_iter().map(|file| (file, None)));
+    for op in ops {
+        let author = Some(name(authors, op)).filter(|name| name != exporter && !may_hold_or_release(op));
+        for (file, _) in &op.files {
+            owners.entry(*file).or_insert(author.clone()).take_if(|owner| author.as_ref() != Some(owner));
+        }
+    }
+    let (mut groups, mut rest) = (BTreeMap::<_, Group>::new(), Vec::new());
+    let mut owned = BTreeMap::new();
+    for each in changed {
+        match owners.get(&each.file).and_then(Option::as_ref) {
+            Some(owner) => {
+                owned.insert(each.file, owner);
+                groups.entry(owner).or_default().changed.push(each.clone());
+            }
+            None => rest.push(each.clone()),
+        }
+    }
+    for op in ops {
+        if let Some(owner) = op.files.iter().find_map(|(file, _)| owned.get(file)) {
+            groups.entry(owner).or_default().ops.push(op);
+        }
+    }
+    (groups.into_values().collect(), rest)
 }
 
 /// The files that take a path, or a directory's, which another leaves, and those others.

@@ -22,7 +22,9 @@ const MOST_CREDITED: usize = 2_000_000;
 /// More packs than this are taken several at a time, so that the branch can catch up.
 const MOST_STEPS: usize = 20_000;
 /// A branch that lacks no more operations than this is not behind.
-const FEW: usize = 500;
+pub const FEW: usize = 500;
+/// A step with more files is not fetched ahead, and is one commit.
+pub const MOST_FILES: usize = 2000;
 /// A rush has more operations than this in three seconds, by their stamps.
 const RUSH: usize = 300;
 
@@ -31,6 +33,8 @@ pub struct Step {
     pub ops: Vec<Summary>,
     pub cut: Token,
     pub kind: Kind,
+    /// Whether `ops` tell who has changed each file.
+    pub has_all: bool,
 }
 
 impl Step {
@@ -48,7 +52,7 @@ pub fn is_imported(op: &Summary) -> bool {
 pub enum Kind {
     /// Each gets a commit, as far as they can be told apart.
     Changes,
-    /// They get one commit, which names their authors.
+    /// Each author's own files get one commit, and then the rest do, in one that names all authors.
     Rush,
     /// It brings commits that the Git repository has.
     Import,
@@ -84,21 +88,33 @@ pub async fn backlog(exact: &Client, git: &Git, since: Token, was_rushed: bool) 
     let calm = ops.iter().filter(|op| !rushed.contains(&op.position)).count();
     let is_one_rush = !rushed.is_empty() && calm <= if was_rushed { ops.len() / 2 } else { 0 };
     if is_one_rush && ops.iter().chain(&older).all(|op| op.vouched.is_none()) {
+        let has_all = !is_cut_short && has_few_files(&ops);
+        let step = |ops| vec![Step { ops, cut: exact.token(), kind: Kind::Rush, has_all }];
+        if has_all {
+            put_claims_at_their_steps(exact, &mut ops).await?;
+            ops.reverse();
+            return Ok(Backlog { steps: step(ops), has_tags });
+        }
         // Only the steps of earlier claims have authors to add.
         let (mut ended, work): (Vec<_>, Vec<_>) = ops.into_iter().partition(|op| op.kind == OpKind::Step);
         let known = FxHashSet::from_iter(work.iter().map(|op| op.id));
         ended.retain(|step| !step.parents.iter().all(|parent| known.contains(parent)));
         put_claims_at_their_steps(exact, &mut ended).await?;
         let ops = older.into_iter().chain(ended).chain(work).collect();
-        return Ok(Backlog { steps: vec![Step { ops, cut: exact.token(), kind: Kind::Rush }], has_tags });
+        return Ok(Backlog { steps: step(ops), has_tags });
     }
     put_claims_at_their_steps(exact, &mut ops).await?;
     let mut steps = by_packs(exact, git, since, ops, &rushed).await?;
     if let Some(first) = steps.first_mut().filter(|first| is_cut_short && first.kind != Kind::Import) {
-        first.kind = Kind::Rush;
+        (first.kind, first.has_all) = (Kind::Rush, false);
         first.ops.extend(older);
     }
     Ok(Backlog { steps, has_tags })
+}
+
+pub fn has_few_files(ops: &[Summary]) -> bool {
+    let mut files = FxHashSet::default();
+    ops.iter().flat_map(|op| &op.files).all(|(file, _)| !files.insert(*file) || files.len() <= MOST_FILES)
 }
 
 /// None, unless the branch is behind.
@@ -152,12 +168,12 @@ async fn by_packs(
                 last.ops.extend(ops);
                 last.cut = cut.clone();
             }
-            _ => steps.push(Step { ops, cut: cut.clone(), kind }),
+            _ => steps.push(Step { ops, cut: cut.clone(), kind, has_all: true }),
         }
     }
     match steps.last_mut() {
         Some(last) => last.cut = exact.token(),
-        None => steps.push(Step { ops: Vec::new(), cut: exact.token(), kind: Kind::Changes }),
+        None => steps.push(Step { ops: Vec::new(), cut: exact.token(), kind: Kind::Changes, has_all: true }),
     }
     Ok(steps)
 }

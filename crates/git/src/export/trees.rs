@@ -106,13 +106,7 @@ impl<'a> Trees<'a> {
         mut progress: impl FnMut(u64, u64),
     ) -> Result<ObjectId> {
         let changed = match earlier {
-            Some((tree, cut))
-                if let Some((_, changed)) =
-                    self.foreseen.take_if(|(cuts, _)| *cuts == [cut.clone(), exact.token()]) =>
-            {
-                Some((tree, changed))
-            }
-            Some((tree, cut)) => Some((tree, remote::changed(exact, cut).await?)),
+            Some((tree, cut)) => Some((tree, self.changed(exact, cut).await?)),
             None => None,
         };
         let (mut making, files) = match changed.as_ref().filter(|(_, changed)| !changes_attributes(changed)) {
@@ -149,6 +143,13 @@ impl<'a> Trees<'a> {
             progress(making.written.len() as u64, total);
         }
         self.finish(making, true)
+    }
+
+    pub async fn changed(&mut self, exact: &Client, since: &Token) -> Result<Vec<Changed>> {
+        match self.foreseen.take_if(|(cuts, _)| *cuts == [since.clone(), exact.token()]) {
+            Some((_, changed)) => Ok(changed),
+            None => remote::changed(exact, since).await,
+        }
     }
 
     /// `start` with changes that touch no attribute file. `files` is what they bring.

@@ -1,0 +1,15 @@
+# A mirror keeps line authors after a restart
+
+Area: Git
+
+**Found by** a tester of the Git connector. A mirror that was 600 quick edits behind gave all their lines to the exporter.
+
+**Cause.** A rush was one commit.
+
+**Fix.** Each author of a rush gets one commit, with their messages, for the files that only they have changed. That takes no read of the past. A last commit has the other files, names everyone and carries the token.
+
+**What was weighed.** A higher limit for a first round only moves the fault, and a commit for each change cannot keep up with a rush that lasts.
+
+**Test.** `checks/bugs/tests/git/mirror-keeps-line-authors-after-a-restart.py`.
+
+**Cost.** Up to 500 more commits in a round. A file that several have changed in one rush still goes to the exporter, and so does a rush of over 500 authors or 2,000 files.

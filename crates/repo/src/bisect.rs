@@ -1,12 +1,15 @@
 //! Finding where along the log a test begins to fail.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use futures::TryStreamExt;
 use ogv_core::api::LogFilter;
 use ogv_core::{OpId, RepoPath, Result, Token, fail};
 
+use crate::TreeToTest;
 use crate::snapshot::Snapshot;
+use crate::stepwise::Stepwise;
 
 /// Two cuts of main. The tree of the first passes a test, and that of the second, which has more, fails it.
 pub struct Bisection {
@@ -16,6 +19,35 @@ pub struct Bisection {
     pub bad: Snapshot,
     /// The cuts that could not be tested.
     skipped: Vec<Token>,
+}
+
+/// The places in a list, newest first, that may yet pass or fail.
+struct Halving {
+    rest: Range<usize>,
+    untestable: BTreeSet<usize>,
+}
+
+impl Halving {
+    fn of(length: usize) -> Self {
+        Self { rest: 0..length, untestable: BTreeSet::new() }
+    }
+
+    /// What cannot be tested tends to come in stretches, so it tries the place that is furthest from all known.
+    fn next(&self) -> Option<usize> {
+        let Self { rest, untestable } = self;
+        let starts = [rest.start].into_iter().chain(untestable.range(rest.clone()).map(|place| place + 1));
+        let ends = untestable.range(rest.clone()).copied().chain([rest.end]);
+        let widest = starts.zip(ends).map(|(start, end)| start..end).max_by_key(|gap| gap.len());
+        widest.filter(|gap| !gap.is_empty()).map(|gap| gap.start + gap.len() / 2)
+    }
+
+    fn learn(&mut self, place: usize, passes: Option<bool>) {
+        match passes {
+            Some(true) => self.rest.end = place,
+            Some(false) => self.rest.start = place + 1,
+            None => _ = self.untestable.insert(place),
+        }
+    }
 }
 
 impl Bisection {
@@ -51,37 +83,44 @@ impl Bisection {
         let log =
             self.bad.indexed(LogFilter { scope, since: Some(self.good.token()), ..LogFilter::default() });
         let newest_first: Vec<OpId> = log.map_ok(|op| op.id).try_collect().await?;
-        let (mut rest, mut untestable) = (0..newest_first.len(), BTreeSet::new());
-        loop {
-            // What cannot be tested tends to come in stretches, so it tries the place that is furthest from all known.
-            let starts =
-                [rest.start].into_iter().chain(untestable.range(rest.clone()).map(|place| place + 1));
-            let ends = untestable.range(rest.clone()).copied().chain([rest.end]);
-            let widest = starts.zip(ends).map(|(start, end)| start..end).max_by_key(|gap| gap.len());
-            let Some(gap) = widest.filter(|gap| !gap.is_empty()) else { return Ok(()) };
-            let middle = gap.start + gap.len() / 2;
+        let mut halving = Halving::of(newest_first.len());
+        while let Some(middle) = halving.next() {
             let tree = self.just_after(newest_first[middle]).await?;
             let verdict = match () {
-                () if self.skipped.contains(&tree.token()) => None,
+                () if self.skipped.contains(&tree.token()) || tree.is_on_a_visit().await? => None,
                 () if have_same_files(&self.good, &tree).await? => Some(true),
                 () if have_same_files(&tree, &self.bad).await? => Some(false),
                 () => passes(&tree).await?,
             };
+            halving.learn(middle, verdict);
             match verdict {
-                Some(true) => {
-                    rest.end = middle;
-                    self.good = tree;
-                }
-                Some(false) => {
-                    rest.start = middle + 1;
-                    self.bad = tree;
-                }
-                None => {
-                    untestable.insert(middle);
-                    self.skipped.push(tree.token());
-                }
+                Some(true) => self.good = tree,
+                Some(false) => self.bad = tree,
+                None => self.skipped.push(tree.token()),
             }
         }
+        Ok(())
+    }
+
+    /// Goes on between operations that no cut parts, as far as it can work out their trees. Gives those that are not to
+    /// blame.
+    pub async fn acquit(
+        &self,
+        mut passes: impl AsyncFnMut(TreeToTest) -> Result<Option<bool>>,
+    ) -> Result<BTreeSet<OpId>> {
+        let Some(steps) = Stepwise::between(&self.good, &self.bad).await? else { return Ok(BTreeSet::new()) };
+        let newest_first = Vec::from_iter(steps.operations().rev());
+        let mut halving = Halving::of(newest_first.len());
+        halving.learn(0, Some(false));
+        while let Some(middle) = halving.next() {
+            let verdict = match steps.tree_after(newest_first.len() - middle) {
+                Some(tree) => passes(tree).await?,
+                None => None,
+            };
+            halving.learn(middle, verdict);
+        }
+        let Range { start, end } = halving.rest;
+        Ok(newest_first[..start - 1].iter().chain(&newest_first[end..]).copied().collect())
     }
 
     /// It has all of the good cut, and nothing that the bad one lacks.

@@ -66,6 +66,7 @@ mod signing;
 mod snapshot;
 mod spent_lines;
 mod stale;
+mod stepwise;
 mod tags;
 mod told;
 mod trace;

@@ -47,6 +47,14 @@ impl Snapshot {
         Ok(log.try_filter(move |op| future::ready(!own.has(op))).boxed())
     }
 
+    /// Whether the tree is that of such a tag, or is on its way there or back.
+    pub(crate) async fn is_on_a_visit(&self) -> Result<bool> {
+        let labels = BTreeMap::from([("git.import".into(), "1".into())]);
+        let imported = self.indexed(LogFilter { labels, ..LogFilter::default() });
+        let last = imported.try_filter(|op| future::ready(op.vouched.is_some())).try_next().await?;
+        Ok(last.is_some_and(|op| op.labels.get("git.visit").is_some_and(|step| step != "back")))
+    }
+
     async fn lacked(&self) -> Result<Lacked> {
         let labels = BTreeMap::from([("git.visit".into(), "there".into())]);
         let visit = self.indexed(LogFilter { labels, ..LogFilter::default() }).try_next().await?;

@@ -43,19 +43,22 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         (cx.connect_latest().await?, Tester::new(&args.run, 1, Vec::new())?, 0);
     args.on.require("bisect", cx)?;
     tester.echoes = true;
-    let passes = async |tree: &Snapshot| {
+    let mut passes = async |tree| {
         tests += 1;
-        Ok(match tester.test(0, TreeToTest { base: tree.clone(), changes: Default::default() }).await? {
+        Ok(match tester.test(0, tree).await? {
             Some(Failure { status: Some(SKIP), .. }) => None,
             failure => Some(failure.is_none()),
         })
     };
     let (good, bad) = (at_cut(&client, &args.good).await?, at_cut(&client, &args.bad).await?);
-    let Bisection { good, bad, .. } =
-        Bisection::between([&good, &bad], &cx.paths(&args.paths)?, passes).await?;
+    let cut_passes =
+        async |cut: &Snapshot| passes(TreeToTest { base: cut.clone(), changes: Default::default() }).await;
+    let ends = Bisection::between([&good, &bad], &cx.paths(&args.paths)?, cut_passes).await?;
+    let (acquitted, Bisection { good, bad, .. }) = (ends.acquit(passes).await?, ends);
     let between = bad.search_log(Search { since: Some(good.token()), ..Search::default() });
     let mut suspects: Vec<Logged> = between.try_collect().await?;
     suspects.retain(|op| !op.withdrawn && (!op.files.is_empty() || op.kind == OpKind::Publish));
+    suspects.retain(|op| !acquitted.contains(&op.credit.op));
     let (good, bad) = (good.token().to_string(), bad.token().to_string());
     let operations = Vec::from_iter(suspects.iter().map(log::as_json));
     cx.print(&json!({"operations": operations, "good": good, "bad": bad, "tests": tests}), |out| {

@@ -87,6 +87,10 @@ pub(crate) fn about(commit: &Commit, number: u64, exact: bool) -> About {
     }
 }
 
+pub(crate) fn label_import() -> (String, String) {
+    (IMPORT.into(), VERSION.into())
+}
+
 pub(crate) fn label_since(commit: ObjectId) -> (String, String) {
     (SINCE.into(), commit.to_string())
 }
@@ -209,7 +213,7 @@ impl Record {
 
 /// Shows `visit` each stream's records, newest first, until it says that it has seen enough of that stream.
 async fn search(client: &Client, mut visit: impl FnMut(&Record) -> bool) -> Result<()> {
-    let filter = Filter { labels: [(IMPORT.into(), VERSION.into())].into(), ..Filter::default() };
+    let filter = Filter { labels: [label_import()].into(), ..Filter::default() };
     remote::scan(client, filter, async |summary| match Record::of(summary) {
         Some(record) if visit(&record) => Ok(!is_late_copy(client, &record.summary).await?),
         _ => Ok(false),

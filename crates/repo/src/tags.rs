@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use ogv_core::api::{Ack, Call, Tagged};
-use ogv_core::{Body, OpId, Position, Result, Signed, Step, Tag, Token, fail};
+use ogv_core::{Body, NodeId, OpId, Position, Result, Signed, Step, Tag, Token, fail};
 use ogv_edit::Sealed;
 use serde::Serialize;
 use tokio::time::Instant;
@@ -58,18 +58,38 @@ impl Client {
         Ok((Ack { op: signed.id, receipt }, Token { cluster: self.token().cluster, packs: tag.cut }))
     }
 
-    /// A node takes tags one at a time, so they meet at the cluster's first node. Without that one, those of one region meet
-    /// at the first of its nodes that can save them.
+    /// A node takes tags and imported commits one at a time, so they meet at the cluster's first node. Without that one,
+    /// those of one region meet at the first of its nodes that can save them. Each comes with whether it is in another region.
+    fn meeting_places(&self) -> Vec<(NodeId, bool)> {
+        let (layout, region) = (self.cluster().layout(), self.region());
+        let far = layout.layout.members().next().filter(|&first| layout.layout.node(first).region != region);
+        far.into_iter()
+            .chain(layout.layout.in_region(&region))
+            .map(|node| (node, far == Some(node)))
+            .collect()
+    }
+
+    /// A client that tries once, at the node where rival imports meet.
+    #[doc(hidden)]
+    pub async fn at_meeting_place(&self) -> Option<Client> {
+        for (node, _) in self.meeting_places() {
+            let there = self.on_node(node).without_retries();
+            if there.with_timeout(SILENCE).welcome().await.is_ok() {
+                return Some(there);
+            }
+        }
+        None
+    }
+
     async fn tag_at_first_node<F: Future<Output = Result<Body>>>(
         &self,
         request: &impl Serialize,
         body: impl Fn() -> F,
     ) -> Result<Option<Signed>> {
-        let (layout, region, began) = (self.cluster().layout(), self.region(), Instant::now());
-        let far = layout.layout.members().next().filter(|&first| layout.layout.node(first).region != region);
-        for node in far.into_iter().chain(layout.layout.in_region(&region)) {
+        let began = Instant::now();
+        for (node, is_far) in self.meeting_places() {
             // Its region may be cut off, so it must leave time for the others.
-            let left = self.timeout().saturating_sub(began.elapsed()) / if far == Some(node) { 3 } else { 1 };
+            let left = self.timeout().saturating_sub(began.elapsed()) / if is_far { 3 } else { 1 };
             let there = self.on_node(node).without_retries();
             // One that is only slow may yet save the tag, so it gets more time than one that is silent.
             if left.is_zero() || there.with_timeout(SILENCE.min(left)).welcome().await.is_err() {

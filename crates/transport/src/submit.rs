@@ -106,7 +106,12 @@ fn part_of(saving: &Saving, places: &[usize]) -> Saving {
     let ops = places.iter().map(|&place| saving.ops[place].clone()).collect();
     let moved =
         |&end: &u32| Some(places.partition_point(|&place| place <= end as usize).checked_sub(1)? as u32);
-    Saving { ops, pack_ends: saving.pack_ends.iter().filter_map(moved).collect(), ..*saving }
+    Saving {
+        ops,
+        pack_ends: saving.pack_ends.iter().filter_map(moved).collect(),
+        terms: saving.terms.clone(),
+        ..*saving
+    }
 }
 
 fn not_confirmed(cause: Error) -> Error {

@@ -8,8 +8,6 @@ Right: each change is in the tree whole, or not at all.
 CONTROL=1 does not protect it, so the import ends.
 """
 
-# Known issue: A `bundle import` that stops at a protected path can leave a clashing change half in the tree. Finish it with `--override-rules`. [wrong answer]
-
 from rescue import *
 
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::api::Hindrance;
-use crate::{FileId, OpId, Receipt, Step, codec, fail, limits};
+use crate::{FileId, OpId, Receipt, Step, Token, codec, fail, limits};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
@@ -32,12 +32,34 @@ pub struct Saving {
     pub if_stale: IfStale,
     /// With [`IfStale::Ignore`]: the history is taken even where it changes protected paths.
     pub overrides_rules: bool,
+    pub terms: Option<Box<ImportTerms>>,
     /// The places in `ops` after which a pack ends, so that the state after each has a token.
     pub pack_ends: Vec<u32>,
     /// Given if it ends in a claim, which the node sees to its end before it answers.
     pub driving: Option<Driving>,
     /// Another copy of this very call may have been saved.
     pub is_repeat: bool,
+}
+
+/// What an import asks of a node, besides saving.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ImportTerms {
+    /// With [`IfStale::Ignore`].
+    History {
+        /// The rules that the history itself brings. They were kept where it was made, and do not bind it here.
+        #[serde(deserialize_with = "codec::cut_short::<{ limits::SUBMISSIONS }, _, _, _>")]
+        own_rules: Vec<OpId>,
+        /// Nothing is saved. What a rule would stop is refused, and the rest is [`Saved::Stale`].
+        is_trial: bool,
+    },
+    /// The operations go on with a series of vouched ones that have this label. All are [`Saved::Stale`] if the series
+    /// has one that is neither in the cut `since` nor among `own`. A node takes such calls one at a time.
+    Series {
+        label: (String, String),
+        since: Token,
+        #[serde(deserialize_with = "codec::cut_short::<{ limits::SUBMISSIONS }, _, _, _>")]
+        own: Vec<OpId>,
+    },
 }
 
 /// What the sender of a change asks of the node that drives it.

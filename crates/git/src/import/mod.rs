@@ -81,7 +81,8 @@ pub async fn import(
         );
     }
     client.everything().await?;
-    let found = record::progress(client).await?;
+    let (_, known) = client.cut().await?;
+    let found = record::progress(&client.at(known.clone())).await?;
     let steps = order::plan(git, found.last.as_ref().map(|last| last.commit), what.tip)?;
     let (tags, not_tagged) =
         if what.tags { tags::wanted(client, git, what.tip).await? } else { Default::default() };
@@ -92,8 +93,8 @@ pub async fn import(
         client.confirm_seen().await?;
     }
     let record::Progress { last, unfinished } = found;
-    let mut outbox =
-        Outbox::new(client, last.iter().chain(&unfinished).map(|record| record.summary.id).collect());
+    let heads = last.iter().chain(&unfinished).map(|record| record.summary.id).collect();
+    let mut outbox = Outbox::new(client, known, heads).await;
     outbox.notes = client.all_notes().await?;
     let left_over = resume::take_back(client, &mut outbox, &unfinished, &caller.grant.name).await?;
     let earlier = Run::ending_with(client, git, last.as_ref())?;
@@ -125,7 +126,7 @@ pub async fn import(
     Ok(Imported { token: client.token(), ..report })
 }
 
-/// There are no locks, but a running import shows: its record grows.
+/// Gives way to an import whose record grows. Otherwise the nodes would stop whichever saves second.
 async fn require_no_other(client: &Client, found: &record::Progress) -> Result<()> {
     let ops = |progress: &record::Progress| {
         BTreeSet::from_iter(progress.last.iter().chain(&progress.unfinished).map(|record| record.summary.id))
@@ -134,10 +135,7 @@ async fn require_no_other(client: &Client, found: &record::Progress) -> Result<(
         tokio::time::sleep(SIGN_OF_LIFE).await;
         client.everything().await?;
         if ops(&record::progress(client).await?) != ops(found) {
-            fail!(
-                Unavailable,
-                "another import is running, and the two would contend; try again when it ends"
-            );
+            return Err(outbox::another_import());
         }
     }
     Ok(())

@@ -1,11 +1,13 @@
 //! Chains an import's operations, and sends one batch while the next is being made.
 
 use ogv_client::Client;
-use ogv_core::api::{Ack, Saved, Saving};
-use ogv_core::{Body, Level, OpId, Receipt, Result, Signed, limits};
+use ogv_core::api::{Ack, ImportTerms, Saved, Saving};
+use ogv_core::{Body, Error, Level, OpId, Receipt, Result, Signed, Token, error, limits};
 use ogv_edit::{About, Draft, Outgoing, Sealed, Signer};
 use rustc_hash::FxHashMap;
 use tokio::task::JoinHandle;
+
+use crate::record;
 
 /// A stretch that is larger than this goes in several batches.
 const BATCH_BYTES: usize = 8 << 20;
@@ -14,8 +16,15 @@ const BATCH_OPERATIONS: usize = limits::SUBMISSIONS / 4;
 /// A receipt only spares the node a look-up, so old ones may be forgotten.
 const RECEIPTS: usize = 1 << 19;
 
+/// The meeting place, unless it has failed, and what became of a batch.
+type Sent = (Option<Client>, Result<Vec<Saved>>);
+
 pub(super) struct Outbox {
     client: Client,
+    /// Until that node fails.
+    meeting_place: Option<Client>,
+    /// What imports had brought when this one began, and what it has saved. Anything more is another import's.
+    known: Token,
     pub signer: Signer,
     pub level: Level,
     /// An import passes every note, as its paths are those of Git.
@@ -27,14 +36,16 @@ pub(super) struct Outbox {
     batch_bytes: usize,
     /// The places in the batch after which a pack must end.
     pack_ends: Vec<u32>,
-    in_flight: Option<JoinHandle<Result<Vec<Saved>>>>,
+    in_flight: Option<JoinHandle<Sent>>,
     receipts: FxHashMap<OpId, Receipt>,
 }
 
 impl Outbox {
-    pub fn new(client: &Client, heads: Vec<OpId>) -> Self {
+    pub async fn new(client: &Client, known: Token, heads: Vec<OpId>) -> Self {
         Self {
             client: client.clone(),
+            meeting_place: client.at_meeting_place().await,
+            known,
             signer: client.signer().clone(),
             level: Level::SUPPORTED,
             notes: Default::default(),
@@ -142,27 +153,36 @@ impl Outbox {
             }
         }
         if !batch.is_empty() {
+            let own = batch.iter().map(|it| it.signed.id).collect();
+            let series =
+                ImportTerms::Series { label: record::label_import(), since: self.known.clone(), own };
             // The node compares each edit with the tree, and holds one that would displace someone's.
             let saving = Saving {
                 ops: batch.iter().map(Outgoing::submission).collect(),
                 pack_ends,
+                terms: Some(Box::new(series)),
                 ..Saving::default()
             };
-            self.in_flight =
-                Some(tokio::spawn(async move { client.save(saving).await.into_iter().collect() }));
+            self.in_flight = Some(tokio::spawn(save(client, self.meeting_place.take(), saving)));
         }
         Ok(())
     }
 
     async fn wait(&mut self) -> Result<()> {
         let Some(sending) = self.in_flight.take() else { return Ok(()) };
-        let saved = sending.await.expect("sending does not panic")?;
+        let (meeting_place, saved) = sending.await.expect("sending does not panic");
+        self.meeting_place = meeting_place;
+        let saved = saved?;
+        if saved.iter().any(|it| matches!(it, Saved::Stale(_))) {
+            return Err(another_import());
+        }
         if self.receipts.len() > RECEIPTS {
             self.receipts.clear();
         }
         for ack in saved.iter().map(Saved::acked) {
             let Ack { op, receipt } = ack?;
             self.receipts.insert(op, receipt);
+            self.known.packs.add(receipt.position);
         }
         Ok(())
     }
@@ -184,6 +204,21 @@ impl Outbox {
         let after = self.heads.iter().map(|&op| Ack { op, receipt: Receipt::default() }).collect();
         About { after, ..about.clone() }
     }
+}
+
+async fn save(client: Client, meeting_place: Option<Client>, saving: Saving) -> Sent {
+    if let Some(there) = &meeting_place {
+        let saved = Result::from_iter(there.save(saving.clone()).await);
+        if !saved.as_ref().is_err_and(Error::retryable) {
+            return (meeting_place, saved);
+        }
+    }
+    let saving = Saving { is_repeat: meeting_place.is_some(), ..saving };
+    (None, client.save(saving).await.into_iter().collect())
+}
+
+pub(super) fn another_import() -> Error {
+    error!(Unavailable, "another import is running, and the two would contend"; "try again when it ends")
 }
 
 /// A claim would take several round trips for each commit, and would land after the commit's own pack.

@@ -5,6 +5,7 @@
 mod batch;
 mod catalog;
 mod driving;
+mod imports;
 mod lineage;
 mod repeats;
 mod vetting;
@@ -13,7 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use ogv_core::api::{Ack, IfStale, Reply, Response, Saved, Saving, Submission};
+use ogv_core::api::{Ack, IfStale, ImportTerms, Reply, Response, Saved, Saving, Submission};
 use ogv_core::branch::{Act, Review};
 use ogv_core::periods::FRESH_CHECK;
 use ogv_core::{Body, Code, Cut, OpId, Placement, Position, PublicKey, Receipt};
@@ -56,6 +57,7 @@ impl Admission {
             repository: signer.repository,
             receipts: query.receipts,
             tagging: Mutex::default(),
+            extending: Mutex::default(),
             checker: Checker { signer, query: query.clone(), feeds: feeds.clone(), claims: claims.clone() },
             claims,
             packer,
@@ -112,6 +114,19 @@ impl Admission {
             return Ok(response);
         }
         let batch = Batch::new(live, (sender, caller.is_ok()), saving, &decoded, token);
+        let unsaved = |outcomes| Ok(Response { token: token.clone(), reply: Reply::Save(outcomes) });
+        let extending = match saving.terms.as_deref() {
+            Some(ImportTerms::History { is_trial: true, .. }) if batch.is_import() => {
+                return unsaved(Box::pin(self.try_history(&batch, &decoded)).await);
+            }
+            Some(ImportTerms::Series { label, since, own }) if imports::may_vouch(live, &caller) => {
+                match Box::pin(self.begin_extending(live, label, since, own)).await? {
+                    None => return unsaved(vec![Ok(Saved::Stale(Vec::new())); decoded.len()]),
+                    turn => turn,
+                }
+            }
+            _ => None,
+        };
         let tagging = self.begin_tagging(&batch).await;
 
         let mut candidates = Vec::with_capacity(decoded.len());
@@ -122,6 +137,9 @@ impl Admission {
             });
         }
         self.prepare(&batch, &mut candidates).await;
+        if batch.guard.is_some() {
+            Box::pin(self.stop_at_a_rule(&batch, &decoded, &mut candidates)).await;
+        }
         let pack_ends = BTreeSet::from_iter(saving.pack_ends.iter().map(|&end| end as usize));
         let entering = candidates.into_iter().enumerate();
         let mut outcomes = join_all(
@@ -154,7 +172,7 @@ impl Admission {
         if outcomes.iter().any(|it| matches!(it, Ok(Saved::Driven(..)))) {
             token.packs.join(&live.view.now()?.token.packs);
         }
-        if tagging.is_some() {
+        if tagging.is_some() || extending.is_some() {
             live.reach(&token.packs).await.ok();
         }
         self.vitals.acknowledged.add(saved.clone().count());

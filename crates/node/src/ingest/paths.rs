@@ -21,6 +21,7 @@ use crate::query::Query;
 pub struct Bounds {
     limits: Limits,
     guard: Option<Arc<Guard>>,
+    is_trial: bool,
 }
 
 struct PathCheck<'a> {
@@ -44,13 +45,21 @@ impl Bounds {
         Self {
             limits: catalog.limits(signed.op.author),
             guard: catalog.guard().filter(|_| writes_main).cloned(),
+            is_trial: false,
         }
     }
 
     /// For history. No gate has seen its merges here, and no driver its steps.
-    pub fn of_imported(catalog: &Catalog, signed: &Signed, overrides_rules: bool) -> Self {
-        let is_free = overrides_rules || matches!(signed.op.body, Body::Part(_) | Body::Branch(_));
-        Self { limits: Limits::default(), guard: catalog.guard().filter(|_| !is_free).cloned() }
+    pub fn of_imported(guard: Option<&Arc<Guard>>, signed: &Signed) -> Self {
+        let is_free = matches!(signed.op.body, Body::Part(_) | Body::Branch(_));
+        Self { limits: Limits::default(), guard: guard.filter(|_| !is_free).cloned(), is_trial: false }
+    }
+
+    /// For history whose earlier operations are not saved either. So a part answers for itself, and so does the creation
+    /// of a file that is unknown here.
+    pub fn on_trial(guard: Option<&Arc<Guard>>, signed: &Signed) -> Self {
+        let is_free = matches!(signed.op.body, Body::Branch(_));
+        Self { limits: Limits::default(), guard: guard.filter(|_| !is_free).cloned(), is_trial: true }
     }
 
     pub fn are_none(&self) -> bool {
@@ -111,6 +120,10 @@ impl PathCheck<'_> {
         for id in beside {
             self.named(signed, &self.context.beside[&id]).await?;
         }
+        if self.bounds.is_trial {
+            let mut found = self.query.locate(&stored, &self.now.token, false).await.into_iter();
+            stored.retain(|_| matches!(found.next(), Some(Ok(Some(_)))));
+        }
         while !stored.is_empty() {
             let fetched = Box::pin(fetch(self.query, &stored, self.context)).await?;
             stored.drain(..fetched.len());
@@ -136,6 +149,7 @@ impl PathCheck<'_> {
             let id = EditId { op: signed.id, index };
             if counts(id)
                 && let Err(refusal) = self.edit(edit.file(id), edit)
+                && !(refusal.code == Code::Behind && self.bounds.is_trial)
                 && !(refusal.code == Code::Forbidden
                     && Box::pin(self.is_an_admins_drop(edit.file(id), edit)).await?)
             {

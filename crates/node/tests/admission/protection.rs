@@ -175,3 +175,15 @@ async fn a_key_for_branches_writes_nothing_else_and_grants_no_wider_one() {
     land(&agent, Body::Branch(Box::new(Branch { name: "draft".into(), number: 0, act }))).await.unwrap();
     assert_eq!(agent.read_path("f").await.unwrap_err().code, Code::NotFound);
 }
+
+#[tokio::test(start_paused = true)]
+async fn history_stops_at_its_first_protected_path() {
+    let cluster = Cluster::at(Level::SUPPORTED).await;
+    let admin = &cluster.admin;
+    let ops = ["safe/old", "a", "safe/new", "b"].map(|path| sign(admin, Body::Edits(vec![creation(path)])));
+    import(admin, &ops[0], false).await.unwrap();
+    cluster.protect(one_approval("safe")).await;
+    let all = Vec::from_iter(ops.iter().flat_map(|op| saving(op).ops));
+    let saved = admin.save(Saving { if_stale: IfStale::Ignore, ..all.into() }).await;
+    assert_eq!(Vec::from_iter(saved.iter().map(Result::is_ok)), [true, true, false, false]);
+}

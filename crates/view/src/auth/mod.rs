@@ -138,6 +138,11 @@ impl Catalog {
         self.rules.guard()
     }
 
+    /// The same, as if these rules were not in force.
+    pub fn guard_without(&self, rules: &[OpId]) -> Option<Arc<Guard>> {
+        if rules.is_empty() { self.guard().cloned() } else { self.rules.guard_without(rules) }
+    }
+
     /// A grant as it stands at the time `now`.
     pub fn signatory(&self, grant: OpId, now: u64) -> Option<Signatory> {
         let granted = self.grants.get(grant)?;

@@ -43,17 +43,16 @@ impl Rules {
     }
 
     pub fn guard(&self) -> Option<&Arc<Guard>> {
-        let make = || {
-            let paths = Vec::from_iter(self.in_force(|_| true).into_iter().flat_map(|it| &it.rule.paths));
-            let above = paths
-                .iter()
-                .flat_map(|&path| path.directories().map(|above| (above, path.clone())))
-                .collect();
-            let guard =
-                Guard { above, paths: paths.into_iter().cloned().collect(), clear: RwLock::default() };
-            (!guard.paths.is_empty()).then(|| Arc::new(guard))
-        };
-        self.guard.get_or_init(make).as_ref()
+        self.guard.get_or_init(|| self.guard_without(&[])).as_ref()
+    }
+
+    pub fn guard_without(&self, rules: &[OpId]) -> Option<Arc<Guard>> {
+        let binding = self.in_force(|_| true).into_iter().filter(|it| !rules.contains(&it.op));
+        let paths = Vec::from_iter(binding.flat_map(|it| &it.rule.paths));
+        let above =
+            paths.iter().flat_map(|&path| path.directories().map(|above| (above, path.clone()))).collect();
+        let guard = Guard { above, paths: paths.into_iter().cloned().collect(), clear: RwLock::default() };
+        (!guard.paths.is_empty()).then(|| Arc::new(guard))
     }
 }
 

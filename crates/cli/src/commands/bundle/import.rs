@@ -12,11 +12,14 @@ use anyhow::Result;
 use ogv_bundle::Reader;
 use ogv_client::Client;
 use ogv_core::api::{Call, KeyFacts, Reply, Response, Whose};
-use ogv_core::branch::scope_in_words;
-use ogv_core::{Body, Code, Cut, Grant, Kind, Level, OpId, Pack, Position, PublicKey, Signed, Tag, fail};
+use ogv_core::branch::Protect;
+use ogv_core::{
+    Body, Code, Cut, Error, Grant, Kind, Level, OpId, Pack, Position, PublicKey, Signed, Tag, fail,
+};
 use serde_json::json;
 
 use super::Sender;
+use super::rules::Rules;
 use crate::commands::replay;
 use crate::context::Context;
 use crate::output;
@@ -32,11 +35,17 @@ pub async fn run(client: &Client, files: &[PathBuf], overrides_rules: bool, cx: 
     let own_nodes = node_keys(client).await?;
     let (present, _) = client.cut().await?;
     let survey = survey(packs, &present)?;
-    let sent = send(client, files, overrides_rules, &present, &survey).await;
+    let mut sender = Sender::new(client, overrides_rules).await?;
+    let rules = Rules::of(client, &survey.brought, &survey.rules).await?;
+    rules.check_endings(&survey.rules, overrides_rules)?;
+    sender.own_rules.clone_from(&rules.own);
+    if !overrides_rules && !rules.binding.is_empty() {
+        sender.try_rules(new_packs(files, &present)?).await?;
+    }
+    rules.begin();
+    let sent = send(client, files, sender, &present, &survey).await;
     // The rest of the bundle may end a clash.
-    let can_be_passed =
-        |it: &ogv_core::Error| it.retryable() || it.code == Code::Forbidden && !overrides_rules;
-    let may_go_on = sent.as_ref().is_err_and(|cause| cause.downcast_ref().is_some_and(can_be_passed));
+    let may_go_on = sent.as_ref().is_err_and(|cause| cause.downcast_ref().is_some_and(Error::retryable));
     if may_go_on || sent.is_err() && !client.welcome().await?.caller.grant.admin {
         return sent.map(drop);
     }
@@ -44,6 +53,7 @@ pub async fn run(client: &Client, files: &[PathBuf], overrides_rules: bool, cx: 
     revoke_foreign_nodes(client, &own_nodes, &survey).await?;
     let held = client.hold_what_an_import_splits(None, |ops| among(ops, files)).await?;
     let sent = sent.inspect_err(|_| held.iter().for_each(|claim| output::warn(&is_held(claim))))?;
+    rules.end();
     let token = client.token().to_string();
     for Found { tag, .. } in &survey.tags {
         match client.at_named(&tag.name).await {
@@ -59,25 +69,27 @@ pub async fn run(client: &Client, files: &[PathBuf], overrides_rules: bool, cx: 
     })
 }
 
+fn new_packs<'a>(
+    files: &[PathBuf],
+    present: &'a Cut,
+) -> Result<impl Iterator<Item = ogv_core::Result<Pack>> + use<'a>> {
+    let packs = ogv_bundle::in_log_order(replay::readers(files)?)?;
+    Ok(packs.filter(|pack| !pack.as_ref().is_ok_and(|pack| present.contains(pack.position))))
+}
+
 /// Gives how many operations it has sent.
 async fn send(
     client: &Client,
     files: &[PathBuf],
-    overrides_rules: bool,
+    mut sender: Sender<'_>,
     present: &Cut,
     survey: &Survey,
 ) -> Result<u64> {
     let (Survey { cut, tags, grants, revoked, .. }, mut raises) = (survey, survey.raises.clone());
-    let packs = ogv_bundle::in_log_order(replay::readers(files)?)?;
-    let is_new =
-        |pack: &ogv_core::Result<Pack>| !pack.as_ref().is_ok_and(|pack| present.contains(pack.position));
-    let rules = client.protections().await?;
-    // The rules that a bundle brings were kept where it was made.
-    let mut sender = Sender::new(client, overrides_rules || rules.is_empty()).await?;
     let (barred, own) =
         (barred(client.keys(Whose::All).await?, grants.clone(), revoked), once_saved(client).await);
     let mut level = client.level();
-    let (mut stops, mut packs) = (stops(tags, cut), packs.filter(is_new));
+    let (mut stops, mut packs) = (stops(tags, cut), new_packs(files, present)?);
     let bar = output::progress("Sending operations");
     let (mut sent, mut waiting, mut later, mut held) = (present.clone(), VecDeque::new(), VecDeque::new(), 0);
     loop {
@@ -110,20 +122,6 @@ async fn send(
                     sender.save([&raise].into_iter(), Vec::new()).await;
                     level = raised;
                 }
-            }
-            if let Body::Protect(new) = &signed.op.body
-                && let Some(old) = rules.iter().find(|it| new.replaces.contains(&it.op))
-            {
-                let paths = Vec::from_iter(old.rule.paths.iter().map(scope_in_words)).join(", ");
-                if !overrides_rules {
-                    sender.flush().await?;
-                    fail!(
-                        Forbidden,
-                        "the import stopped at operation {}, which ends or replaces the rule that protects {paths}", signed.id.short();
-                        "to take that too, give --override-rules"
-                    );
-                }
-                output::warn(&format!("the bundle ends or replaces the rule that protects {paths}"));
             }
             if let Some(name) = barred.get(&signed.op.author).filter(|_| !own.contains(pack.position)) {
                 sender.flush().await?;
@@ -228,20 +226,26 @@ struct Survey {
     grants: Vec<(OpId, Grant, OpId)>,
     /// The keys that any pack revokes.
     revoked: HashSet<PublicKey>,
+    rules: Vec<(OpId, Protect)>,
+    /// The bundles' packs alone.
+    brought: Cut,
 }
 
 fn survey(packs: impl Iterator<Item = ogv_core::Result<Pack>>, present: &Cut) -> Result<Survey> {
-    let Survey { mut tags, mut raises, mut grants, mut revoked, .. } = Survey::default();
+    let Survey { mut tags, mut raises, mut grants, mut revoked, mut rules, mut brought, .. } =
+        Survey::default();
     let mut cut = present.clone();
     for pack in packs {
         let Pack { position, ops, .. } = pack?;
         cut.add(position);
+        brought.add(position);
         for signed in ops.into_iter().map(Signed::decode) {
             let signed = signed?;
             match &signed.op.body {
                 Body::Revoke(key) => _ = revoked.insert(*key),
                 _ if present.contains(position) => {}
                 Body::Tag(tag) => tags.push(Found { tag: tag.clone(), signed, position }),
+                Body::Protect(rule) => rules.push((signed.id, Protect::clone(rule))),
                 Body::Level(raise) => raises.push_back((raise.level, signed)),
                 Body::Grant(grant) | Body::LimitedGrant(grant, _) => {
                     grants.push((signed.id, grant.clone(), signed.op.author))
@@ -251,7 +255,7 @@ fn survey(packs: impl Iterator<Item = ogv_core::Result<Pack>>, present: &Cut) ->
         }
     }
     tags.sort_by_cached_key(|found| found.tag.cut.iter().map(|last| u128::from(last.number)).sum::<u128>());
-    Ok(Survey { cut, tags, raises, grants, revoked })
+    Ok(Survey { cut, tags, raises, grants, revoked, rules, brought })
 }
 
 /// The grants that this cluster has stopped and the bundles have not, with their names. The key of the bundles' nodes

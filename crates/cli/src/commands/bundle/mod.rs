@@ -1,5 +1,6 @@
 mod export;
 mod import;
+mod rules;
 mod sender;
 
 use std::path::PathBuf;

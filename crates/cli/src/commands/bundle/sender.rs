@@ -3,9 +3,10 @@
 use std::collections::HashSet;
 
 use anyhow::{Context as _, Result};
+use bytes::Bytes;
 use ogv_client::Client;
-use ogv_core::api::{IfStale, Saving, Submission};
-use ogv_core::{Body, Code, Grant, OpId, Signed, fail};
+use ogv_core::api::{IfStale, ImportTerms, Saving, Submission};
+use ogv_core::{Body, Code, Grant, OpId, Pack, Signed, fail};
 
 use crate::output;
 
@@ -18,6 +19,8 @@ const BATCH_PACKS: usize = 32;
 pub struct Sender<'a> {
     client: &'a Client,
     overrides_rules: bool,
+    /// The rules that do not bind it, as it brings them.
+    pub own_rules: Vec<OpId>,
     batch: Vec<Signed>,
     bytes: usize,
     /// The places in the batch after which a pack must end.
@@ -34,8 +37,8 @@ impl<'a> Sender<'a> {
         if !client.welcome().await?.caller.grant.admin {
             fail!(Forbidden, "only an admin may bring in history"; "use an admin's key");
         }
-        let (batch, bytes, pack_ends, refused, orphans) = Default::default();
-        Ok(Self { client, overrides_rules, batch, bytes, pack_ends, refused, orphans })
+        let (own_rules, batch, bytes, pack_ends, refused, orphans) = Default::default();
+        Ok(Self { client, overrides_rules, own_rules, batch, bytes, pack_ends, refused, orphans })
     }
 
     /// Whether `op` was added, and cannot be saved.
@@ -90,24 +93,51 @@ impl<'a> Sender<'a> {
         Ok(())
     }
 
+    /// Fails if a rule would stop any of these. It saves none.
+    pub async fn try_rules(&self, packs: impl Iterator<Item = ogv_core::Result<Pack>>) -> Result<()> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        for pack in packs {
+            for op in pack?.ops {
+                if batch.len() >= BATCH_OPERATIONS || bytes >= BATCH_BYTES {
+                    self.try_batch(std::mem::take(&mut batch)).await?;
+                    bytes = 0;
+                }
+                bytes += op.len();
+                batch.push(op);
+            }
+        }
+        self.try_batch(batch).await
+    }
+
+    async fn try_batch(&self, batch: Vec<Bytes>) -> Result<()> {
+        let answers = self.client.save(self.saving(batch.iter().cloned(), true)).await;
+        for (op, answer) in batch.into_iter().zip(answers) {
+            if let Err(refusal) = answer {
+                let id = Signed::decode(op)?.id.short();
+                return Err(refusal).context(format!("nothing is imported, because of operation {id}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn saving(&self, operations: impl Iterator<Item = Bytes>, is_trial: bool) -> Saving {
+        Saving {
+            ops: operations.map(|op| Submission { op, receipts: Vec::new() }).collect(),
+            if_stale: IfStale::Ignore,
+            overrides_rules: self.overrides_rules,
+            terms: Some(Box::new(ImportTerms::History { own_rules: self.own_rules.clone(), is_trial })),
+            ..Saving::default()
+        }
+    }
+
     /// Sends these now, ahead of the batch.
     pub async fn save(
         &self,
         operations: impl Iterator<Item = &Signed>,
         pack_ends: Vec<u32>,
     ) -> Vec<ogv_core::Result<()>> {
-        let ops =
-            operations.map(|signed| Submission { op: signed.bytes.clone(), receipts: Vec::new() }).collect();
-        let answers = self
-            .client
-            .save(Saving {
-                ops,
-                if_stale: IfStale::Ignore,
-                overrides_rules: self.overrides_rules,
-                pack_ends,
-                ..Saving::default()
-            })
-            .await;
+        let saving = self.saving(operations.map(|signed| signed.bytes.clone()), false);
+        let answers = self.client.save(Saving { pack_ends, ..saving }).await;
         answers.into_iter().map(|answer| answer.map(drop)).collect()
     }
 }

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::api::{Driving, IfStale, Saving};
+use ogv_core::api::{Driving, IfStale, ImportTerms, Saving};
 use ogv_core::periods::FRESH_CHECK;
 use ogv_core::{Cut, NodeId, OpId, PublicKey, ReceiptKey, Result, Signed, Token};
+use ogv_view::Guard;
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::Instant;
 
@@ -36,6 +37,8 @@ pub struct Admission {
     pub(super) claims: Arc<Claims>,
     /// Held from the check of a tag's name until the view has the tag.
     pub(super) tagging: Mutex<()>,
+    /// Likewise from the check of a series.
+    pub(super) extending: Mutex<()>,
     pub(super) vitals: Arc<Vitals>,
 }
 
@@ -55,7 +58,8 @@ pub(super) struct Batch<'a> {
     pub ops: BTreeMap<OpId, Arc<Signed>>,
     pub token: &'a Token,
     pub if_stale: IfStale,
-    pub overrides_rules: bool,
+    /// The protected paths that bind it, if it is history.
+    pub guard: Option<Arc<Guard>>,
     /// The packs by which its files are outside protected paths.
     pub rests_on: parking_lot::Mutex<Cut>,
     pub is_checked: bool,
@@ -82,13 +86,18 @@ impl<'a> Batch<'a> {
         driving.pauses &= is_in_force;
         driving.remakes &= is_in_force;
         driving.is_new &= !saving.is_repeat;
+        let is_bound = saving.if_stale == IfStale::Ignore && !saving.overrides_rules;
+        let own_rules = match saving.terms.as_deref() {
+            Some(ImportTerms::History { own_rules, .. }) => &own_rules[..],
+            _ => &[],
+        };
         Self {
             live,
             began: Instant::now(),
             ops: decoded.iter().flatten().map(|signed| (signed.id, signed.clone())).collect(),
             token,
             if_stale: saving.if_stale,
-            overrides_rules: saving.overrides_rules,
+            guard: is_bound.then(|| live.view.catalog().guard_without(own_rules)).flatten(),
             rests_on: Default::default(),
             is_checked: age.is_some_and(|age| age <= FRESH_CHECK),
             checked_until: age.map(|age| Instant::now() + FRESH_CHECK.saturating_sub(age)),

@@ -70,7 +70,7 @@ impl Admission {
         let mut looks = Vec::new();
         for (Candidate { signed, .. }, finding) in candidates.iter().zip(&mut findings) {
             let bounds = match context.is_import {
-                true => Bounds::of_imported(&live.view.catalog(), signed, batch.overrides_rules),
+                true => Bounds::of_imported(batch.guard.as_ref(), signed),
                 false => Bounds::of(&live.view.catalog(), signed),
             };
             if Rights::must_look(signed)

@@ -6,8 +6,6 @@ Right: the branch is merged.
 CONTROL=1 lands an unrelated file once the service is back.
 """
 
-# Known issue: If main has failed its test for a cause outside the tree, the queue retests no waiting branch until main changes. [broken promise]
-
 from clusterlab import *
 
 c = Cluster(*ONE).as_default()

@@ -6,7 +6,6 @@ Right: the branch is merged.
 CONTROL=1 listens on port 8080.
 """
 
-# Known issue: A test that runs as root cannot listen on a port below 1024, or make a network namespace, so the queue fails sound branches. [wrong answer]
 # Needs root: it listens on port 80.
 
 from clusterlab import *

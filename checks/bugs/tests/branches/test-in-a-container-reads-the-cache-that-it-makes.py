@@ -1,4 +1,4 @@
-"""The queue runs in a new container, where user namespaces are forbidden. Its key is in the usual place, `~/.config/ogv`.
+"""The queue runs in a new container, where namespaces are forbidden. Its key is in the usual place, `~/.config/ogv`.
 Its test keeps a build cache outside the tree, as `docs/queue.md` advises: it makes `~/.cache`, and reads what it puts there.
 
 Wrong: Landlock hides the new directory, so the first run fails. The queue then tests main, which passes, as the directory is
@@ -6,8 +6,6 @@ no longer new. So the sound branch is blamed with a signed failure, and is not t
 Right: it is merged.
 CONTROL=1 makes `~/.cache` beforehand.
 """
-
-# Known issue: In a container, a test cannot read the `~/.cache` that it has just made, and the queue blames a sound branch for that. [wrong answer]
 
 from clusterlab import *
 
@@ -21,7 +19,7 @@ home = ROOT / "user"
 (home / ".config/ogv").mkdir(parents=True)
 CONTROL and (home / ".cache").mkdir()
 key = shutil.copy(ROOT / "ci.key", home / ".config/ogv/key.json")
-forbid = 'echo 0 > /proc/sys/user/max_user_namespaces && exec "$@"'
+forbid = 'echo 0 > /proc/sys/user/max_user_namespaces && exec setpriv --bounding-set=-sys_admin "$@"'
 container = "unshare", "--map-root-user", "sh", "-c", forbid, "sh", "env", f"HOME={home}"
 subprocess.run([*container, "true"], check=False).returncode and unset("no container")
 test = "mkdir -p ~/.cache/build && cp src/app ~/.cache/build && cat ~/.cache/build/app"

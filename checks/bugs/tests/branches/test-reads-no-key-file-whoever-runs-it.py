@@ -24,7 +24,10 @@ WAYS = {
     "powerless": (0, ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]),
     "user": (12345, ["setpriv", "--reuid=12345", "--regid=12345", "--clear-groups"]),
     "no-namespaces": (0, ["unshare", "--map-root-user", "sh", "-c", FORBID, "sh"]),
+    "heir": (0, ["setpriv", "--inh-caps=+sys_admin,+sys_ptrace", "--ambient-caps=+sys_admin"]),
 }
+WAYS["container"] = 0, [*WAYS["no-namespaces"][1], "setpriv", "--bounding-set=-sys_admin"]
+spawn(*WAYS["powerless"][1], "sleep", "600")  # Root needs no power to look through this one's `/proc`.
 ROOT.chmod(0o755)
 program, wrong = shutil.copy(OGV, ROOT / "ogv"), {}
 for name, (user, prefix) in WAYS.items():

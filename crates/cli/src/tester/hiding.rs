@@ -1,5 +1,6 @@
 //! Keeps key files from a test, which runs as the user who owns them. See `journal/hiding-keys-from-tests.md`.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -8,11 +9,26 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use landlock::{AccessFs, CompatLevel, Compatible, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr};
+use landlock::{
+    AccessFs, BitFlags, CompatLevel, Compatible, PathBeneath, Ruleset, RulesetAttr, RulesetCreated,
+    RulesetCreatedAttr, Scope,
+};
 use rustix::fs::{Mode, OFlags};
+use rustix::mount::MountPropagationFlags;
 use rustix::process::{getegid, geteuid};
 use rustix::thread::{CapabilitySet, UnshareFlags, remove_capability_from_bounding_set};
 use serde::{Deserialize, Serialize};
+
+/// The powers of root with which a test could get behind a mount, or read the memory of the kernel or of its keeper.
+const PRYING: CapabilitySet = CapabilitySet::SYS_ADMIN
+    .union(CapabilitySet::SYS_PTRACE)
+    .union(CapabilitySet::DAC_READ_SEARCH)
+    .union(CapabilitySet::MKNOD)
+    .union(CapabilitySet::SYS_RAWIO)
+    .union(CapabilitySet::SYS_MODULE)
+    .union(CapabilitySet::SYS_BOOT)
+    .union(CapabilitySet::BPF)
+    .union(CapabilitySet::PERFMON);
 
 /// The files to hide. They are held open, so that a test which renames their directory uncovers none for the next.
 pub struct KeyFiles {
@@ -27,8 +43,11 @@ pub struct Secret {
     identity: (u64, u64),
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// In the order in which they are tried.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Means {
+    /// As `Mounts`, for root. With no user namespace, the test keeps its powers over the network and priorities.
+    RootsMounts,
     /// An empty file is mounted over each, in namespaces of the test's own.
     Mounts,
     /// For where those are forbidden, as in most containers. It also hides what a test makes in the directories above a key.
@@ -46,7 +65,7 @@ impl KeyFiles {
     /// A pipe is none, and nor is a file that has been removed.
     pub fn locate(&self) -> Vec<Secret> {
         let paths = self.paths.iter().cloned().chain(self.held.iter().map(link_to));
-        let paths = std::collections::BTreeSet::from_iter(paths.filter_map(|path| path.canonicalize().ok()));
+        let paths = BTreeSet::from_iter(paths.filter_map(|path| path.canonicalize().ok()));
         let secret = |path: PathBuf| {
             let found = path.metadata().ok().filter(Metadata::is_file)?;
             Some(Secret { path: path.into(), identity: identity(&found) })
@@ -79,22 +98,65 @@ impl Secret {
 pub fn hide(secrets: &[Secret], means: Means, map_users: impl FnOnce() -> io::Result<()>) -> Result<()> {
     match means {
         _ if secrets.is_empty() => Ok(()),
-        Means::Mounts => cover(secrets, map_users),
+        Means::RootsMounts => {
+            unshare(UnshareFlags::NEWNS)?;
+            cover(secrets)?;
+            shut_off_other_processes()?;
+            withhold_powers()
+        }
+        Means::Mounts => {
+            unshare(UnshareFlags::NEWUSER | UnshareFlags::NEWNS)?;
+            map_users()?;
+            cover(secrets)?;
+            withhold_powers()
+        }
         Means::Landlock => allow_all_else(secrets),
     }
 }
 
-fn cover(secrets: &[Secret], map_users: impl FnOnce() -> io::Result<()>) -> Result<()> {
+fn unshare(namespaces: UnshareFlags) -> Result<()> {
     // SAFETY: only unsharing the table of open files is unsafe.
     #[allow(unsafe_code)]
-    unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWUSER | UnshareFlags::NEWNS) }?;
-    map_users()?;
+    Ok(unsafe { rustix::thread::unshare_unsafe(namespaces) }?)
+}
+
+fn cover(secrets: &[Secret]) -> Result<()> {
+    // Otherwise root's mounts would spread to the whole machine.
+    rustix::mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
     for secret in secrets {
         rustix::mount::mount_bind("/dev/null", link_to(&secret.open()?))?;
     }
-    // With these, a test that runs as root could undo the mounts, or make its keeper do so.
-    let powers = [CapabilitySet::SYS_ADMIN, CapabilitySet::SYS_PTRACE];
-    Ok(powers.into_iter().try_for_each(remove_capability_from_bounding_set)?)
+    Ok(())
+}
+
+fn withhold_powers() -> Result<()> {
+    let mut powers = rustix::thread::capabilities(None)?;
+    powers.inheritable -= PRYING;
+    rustix::thread::set_capabilities(None, powers)?;
+    PRYING.iter().try_for_each(|power| match remove_capability_from_bounding_set(power) {
+        // An older kernel lacks it.
+        Err(rustix::io::Errno::INVAL) => Ok(()),
+        removed => Ok(removed?),
+    })
+}
+
+/// Their `/proc/PID/root` has no covers. Any rules of Landlock bar that, so these are the mildest that the kernel has.
+fn shut_off_other_processes() -> Result<()> {
+    let rules = match strict_rules().scope(Scope::Signal) {
+        Ok(rules) => rules.create()?,
+        Err(_) => rules_for(AccessFs::Refer.into())?,
+    };
+    Ok(rules.set_no_new_privs(false).restrict_self().map(drop)?)
+}
+
+fn strict_rules() -> Ruleset {
+    Ruleset::default().set_compatibility(CompatLevel::HardRequirement)
+}
+
+/// A file may move anywhere, unless it would gain `access` by that.
+fn rules_for(access: BitFlags<AccessFs>) -> Result<RulesetCreated> {
+    let rules = strict_rules().handle_access(access | AccessFs::Refer)?.create()?;
+    Ok(rules.add_rule(PathBeneath::new(handle("/".as_ref())?, AccessFs::Refer))?)
 }
 
 /// Gives users and groups their usual numbers in a keeper's namespace: all of them for root, and otherwise its own.
@@ -114,22 +176,26 @@ pub fn map_users(keeper: u32) {
     }
 }
 
+fn directories_above(secrets: &[Secret]) -> impl Iterator<Item = &Path> {
+    secrets.iter().flat_map(|secret| Path::new(&secret.path).ancestors().skip(1))
+}
+
+/// All that stands in the directories above the secrets. Landlock hides what is added to these while a test runs.
+pub fn neighbours(secrets: &[Secret]) -> BTreeSet<PathBuf> {
+    directories_above(secrets).flat_map(fs::read_dir).flatten().flatten().map(|it| it.path()).collect()
+}
+
 /// Landlock can only allow. So this allows reading all that stands beside the way to each secret.
 fn allow_all_else(secrets: &[Secret]) -> Result<()> {
-    let (mut barred, mut above) = (Vec::new(), Vec::new());
+    let mut barred = Vec::new();
+    for directory in directories_above(secrets) {
+        barred.push(identity(&directory.metadata()?));
+    }
     for secret in secrets {
-        for directory in Path::new(&secret.path).ancestors().skip(1) {
-            barred.push(identity(&directory.metadata()?));
-            above.push(directory);
-        }
         barred.push(identity(&secret.open()?.metadata()?));
     }
-    let rules = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
-    let rules = rules.handle_access(AccessFs::ReadFile | AccessFs::Refer)?.create()?;
-    // A file may move anywhere, unless that would make it readable.
-    let mut rules = rules.add_rule(PathBeneath::new(handle("/".as_ref())?, AccessFs::Refer))?;
-    let entries = above.into_iter().flat_map(fs::read_dir).flatten().flatten();
-    for file in entries.flat_map(|entry| handle(&entry.path())) {
+    let mut rules = rules_for(AccessFs::ReadFile.into())?;
+    for file in neighbours(secrets).iter().flat_map(|path| handle(path)) {
         if file.metadata().is_ok_and(|it| !it.is_symlink() && !barred.contains(&identity(&it))) {
             rules = rules.add_rule(PathBeneath::new(file, AccessFs::ReadFile))?;
         }

@@ -33,6 +33,8 @@ use crate::output;
 const TAIL_BYTES: usize = 2000;
 /// How long output is still read once the command has ended. Something that could not be killed may hold the pipe open.
 const DRAINING: Duration = Duration::from_secs(1);
+/// The most runs of one tree. A test may make a directory of a new name each time.
+const RUNS: usize = 5;
 
 #[derive(clap::Args)]
 pub struct TestArgs {
@@ -70,6 +72,14 @@ pub struct Failure {
     pub why: String,
     /// If the command has exited.
     pub status: Option<i32>,
+    /// Something was made during the run that it could not read, and that the next can.
+    was_hindered: bool,
+}
+
+impl Failure {
+    fn before_running(why: String) -> Self {
+        Self { why, status: None, was_hindered: false }
+    }
 }
 
 pub struct Tester<'a> {
@@ -155,13 +165,23 @@ impl<'a> Tester<'a> {
     }
 
     /// Why the tree fails, if it does.
-    pub async fn test(&self, job: usize, mut tree: TreeToTest) -> Result<Option<Failure>> {
+    pub async fn test(&self, job: usize, tree: TreeToTest) -> Result<Option<Failure>> {
+        for _ in 1..RUNS {
+            match self.test_once(job, tree.clone()).await? {
+                Some(failure) if failure.was_hindered => {}
+                outcome => return Ok(outcome),
+            }
+        }
+        self.test_once(job, tree).await
+    }
+
+    async fn test_once(&self, job: usize, mut tree: TreeToTest) -> Result<Option<Failure>> {
         let mut scratch = self.scratches[job].lock().await;
         match scratch.fill(&tree).await {
             // If main can be written, a branch has a file that this disk cannot hold.
             Err(error) if error.code == Code::Io && !tree.changes.is_empty() => {
                 tree.changes.clear();
-                scratch.fill(&tree).await.map(|_| Some(Failure { why: error.message, status: None }))
+                scratch.fill(&tree).await.map(|_| Some(Failure::before_running(error.message)))
             }
             Err(error) => Err(error),
             Ok(left_out) => {
@@ -169,10 +189,7 @@ impl<'a> Tester<'a> {
                     let at = tree.base.branch_at().await?;
                     let changed = at.laid().await.map(|(base, laid)| laid.paths(base))?;
                     if let Some((path, why)) = left_out.iter().find(|(path, _)| changed.contains(path)) {
-                        return Ok(Some(Failure {
-                            why: format!("cannot write {path:?}: {why}"),
-                            status: None,
-                        }));
+                        return Ok(Some(Failure::before_running(format!("cannot write {path:?}: {why}"))));
                     }
                 }
                 for (path, why) in left_out {
@@ -185,8 +202,13 @@ impl<'a> Tester<'a> {
 
     async fn run(&self, job: usize, root: &Path) -> Result<Option<Failure>> {
         let (RunArgs { command, time_limit }, secrets) = (self.args, self.keys.locate());
-        let mut order =
-            Order { command: command.clone(), secrets, means: Means::Mounts, open_files: self.open_files };
+        let neighbours = hiding::neighbours(&secrets);
+        let mut order = Order {
+            command: command.clone(),
+            secrets,
+            means: Means::RootsMounts,
+            open_files: self.open_files,
+        };
         let mut tail = VecDeque::new();
         let (why, status) = loop {
             let (output, input) = io::pipe()?;
@@ -215,6 +237,7 @@ impl<'a> Tester<'a> {
                 (Some(Report::NotStarted(cause)), _) => {
                     break (format!("{:?} could not be started: {cause}", command[0]), None);
                 }
+                (Some(Report::NotHidden(_)), Means::RootsMounts) => order.means = Means::Mounts,
                 (Some(Report::NotHidden(_)), Means::Mounts) => order.means = Means::Landlock,
                 (Some(Report::NotHidden(cause)), Means::Landlock) => fail!(
                     Forbidden, "no test is run, as neither a user namespace nor Landlock can hide the key file {:?} from it: {cause}",
@@ -228,7 +251,9 @@ impl<'a> Tester<'a> {
             }
         };
         let why = format!("{why}\n\n{}", String::from_utf8_lossy(tail.make_contiguous())).trim_end().into();
-        Ok(Some(Failure { why, status }))
+        let was_hindered =
+            order.means == Means::Landlock && !hiding::neighbours(&order.secrets).is_subset(&neighbours);
+        Ok(Some(Failure { why, status, was_hindered }))
     }
 
     fn start_keeper(&self, job: usize, root: &Path, output: PipeWriter) -> io::Result<(Child, UnixStream)> {

@@ -1,7 +1,10 @@
 //! Tells a branch that is at fault from one that fails only because main does.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
-use ogv_core::{RepoPath, Result};
+use ogv_core::{RepoPath, Result, Token};
+use tokio::time::Instant;
 
 use super::{Queue, TreeToTest};
 use crate::Snapshot;
@@ -9,8 +12,19 @@ use crate::Snapshot;
 /// How the message of such a failure starts. Any queue knows by this that the branch is to be tested again.
 pub(super) const MAIN_FAILS: &str = "main fails too, so it is tested again once main passes: ";
 
+/// Main may fail for a cause outside the tree, so it is tested again after a pause. That doubles between these.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+
+/// The last failure of main by itself.
+pub(super) struct MainFailed {
+    at: Token,
+    when: Instant,
+    pause: Duration,
+}
+
 impl Queue {
-    /// Tests main by itself, unless it has failed and not changed since.
+    /// Tests main by itself, unless it has just failed and not changed since.
     pub(super) async fn main_passes<F>(
         &mut self,
         main: &Snapshot,
@@ -19,8 +33,9 @@ impl Queue {
     where
         F: Future<Output = Result<Option<String>>>,
     {
-        if let Some(since) = self.main_failed.clone()
-            && Box::pin(main.changed(since, RepoPath::default())).try_next().await?.is_none()
+        if let Some(failed) = &self.main_failed
+            && failed.when.elapsed() < failed.pause
+            && Box::pin(main.changed(failed.at.clone(), RepoPath::default())).try_next().await?.is_none()
         {
             return Ok(false);
         }
@@ -28,7 +43,9 @@ impl Queue {
         if passes {
             self.forgive();
         } else {
-            self.main_failed = Some(main.token());
+            let pause =
+                self.main_failed.as_ref().map_or(SHORTEST_PAUSE, |it| LONGEST_PAUSE.min(2 * it.pause));
+            self.main_failed = Some(MainFailed { at: main.token(), when: Instant::now(), pause });
         }
         Ok(passes)
     }

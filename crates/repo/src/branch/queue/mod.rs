@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use ogv_core::branch::{Act, Branch, Protect, Test};
-use ogv_core::{Basis, Body, Code, Hash, OpId, RepoPath, Result, Token};
+use ogv_core::{Basis, Body, Code, Hash, OpId, RepoPath, Result};
 use ogv_edit::Outgoing;
 
 pub use self::batch::TreeToTest;
@@ -52,8 +52,8 @@ pub struct Queue {
     aside: BTreeMap<String, Aside>,
     /// The rules under which those were set aside.
     rules: Vec<Protect>,
-    /// Where main has failed by itself, unless it has passed since.
-    main_failed: Option<Token>,
+    /// Unless main has passed since.
+    main_failed: Option<blame::MainFailed>,
     /// The failed tests that no longer hold their branches back.
     forgiven: BTreeSet<OpId>,
 }

@@ -10,6 +10,13 @@ A test runs a branch's code as the user who signs its result. A tester showed th
 
 A run tries the mount, then Landlock, and is refused if neither works. Both stop `sudo`, which is why [neither was built at first](the-gate-and-the-queue.md). A user with no key file needs neither, so the recipe with a pipe works as before.
 
+## Root
+
+A user namespace also [took away root's power over the network](bugs/roots-test-may-listen-on-a-low-port.md). So root first tries a mount namespace alone, and must then bar by other means what the user namespace did:
+
+- It drops every power that gets behind a mount or into the kernel's memory, such as to open a file by its handle.
+- Another process of root's that has no powers shows the key under `/proc/PID/root`. Any rules of Landlock bar that, so the test gets the mildest.
+
 ## Details that matter
 
 - Root keeps its powers in its namespace, and could unmount the cover. So the powers to mount and to trace are dropped.

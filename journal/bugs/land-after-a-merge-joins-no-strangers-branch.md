@@ -6,7 +6,7 @@ Area: Working copies
 
 **Cause.** A copy keeps only the name.
 
-**Fix.** A land or a sync is refused if the branch was started after all that the copy has seen, and has no work of its key. A switch joins it. A program's `on(name)` still means whatever is open under the name.
+**Fix.** A land or a sync is refused if the branch was started after all that the copy has seen, and has no work of its key. A switch joins it. [Programs](program-joins-no-strangers-branch.md) came later.
 
 **Test.** `checks/bugs/tests/branches/land-after-a-merge-joins-no-strangers-branch.py`.
 

@@ -10,4 +10,4 @@ Area: Watches and history
 
 **Test.** `checks/bugs/tests/watches/log-has-each-branch-of-a-batch.py`.
 
-**What is left.** `--author` and `--label` go by the merge, and not by the works in it.
+**A suspicion that proved false.** `--author` and `--label` do find the works of a batch, since [the fix for merged work](log-by-author-lists-merged-work.md). `checks/bugs/tests/branches/log-by-author-lists-the-works-of-a-batch.py` tries twenty such logs.

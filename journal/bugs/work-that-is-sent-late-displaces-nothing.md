@@ -10,4 +10,4 @@ Area: Branches and review
 
 **Test.** `checks/bugs/tests/branches/work-that-is-sent-late-displaces-nothing.py`, `checks/bugs/tests/branches/second-signed-change-opens-no-closed-branch.py`.
 
-**Cost.** One more small read for each work. A change of several works, or one at a node that has not heard of its rival or of the close, is still taken.
+**Cost.** One more small read for each work. [A change of several works](large-late-change-displaces-nothing.md) and [a node that has not heard of the rival](far-node-heeds-a-close-and-a-rival.md) came later.

@@ -166,6 +166,20 @@ pub struct Token {
 const TOKEN_PREFIX: &str = "ogv1_";
 
 impl Token {
+    /// As text that also names a branch, for a tag's tree. Where only a cut is wanted, the name is passed over.
+    pub fn text_on(&self, branch: Option<&str>) -> String {
+        format!(
+            "{self}{}",
+            String::from_iter(branch.map(|name| format!("~{}", URL_SAFE_NO_PAD.encode(name))))
+        )
+    }
+
+    /// Parts such text into the token's own, and the branch.
+    pub fn split_branch(text: &str) -> (&str, Option<String>) {
+        let name = |encoded| String::from_utf8(URL_SAFE_NO_PAD.decode(encoded).ok()?).ok();
+        text.split_once('~').and_then(|(own, rest)| Some((own, Some(name(rest)?)))).unwrap_or((text, None))
+    }
+
     /// Takes in `reply`, which a node gave for a request that carried `sent`, and which therefore stands
     /// for all of `sent`. Entries that the node dropped are dropped here too.
     pub fn advance(&mut self, sent: &Token, reply: &Token) {
@@ -184,7 +198,10 @@ impl fmt::Display for Token {
 impl std::str::FromStr for Token {
     type Err = crate::Error;
     fn from_str(text: &str) -> crate::Result<Self> {
-        let bytes = text.strip_prefix(TOKEN_PREFIX).and_then(|rest| URL_SAFE_NO_PAD.decode(rest).ok());
+        let bytes = Token::split_branch(text)
+            .0
+            .strip_prefix(TOKEN_PREFIX)
+            .and_then(|rest| URL_SAFE_NO_PAD.decode(rest).ok());
         match bytes.and_then(|bytes| codec::decode(&bytes).ok()) {
             Some(token) => Ok(token),
             None => {

@@ -3,13 +3,14 @@
 use axum::Json;
 use futures::{StreamExt, TryStreamExt, future};
 use ogv_client::{Client, Listing, report};
-use ogv_core::{ConflictId, OpId, Result, Wanted};
+use ogv_core::api::Target;
+use ogv_core::{ConflictId, OpId, Result, Wanted, WantedConflicts};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::error::Answer;
 use crate::json::{Credit, Page, Place, Text, word};
-use crate::query::{Caller, Paging, Params, Scope, When, Which, next_on};
+use crate::query::{Caller, Paging, Params, Scope, When, Which, Within, next_on};
 
 #[derive(Serialize, ToSchema)]
 pub struct Conflict {
@@ -112,6 +113,22 @@ impl Whose {
     }
 }
 
+/// Those of the conflicts that were found by the path which are meant. `client` is at their cut.
+pub async fn conflicts_within(
+    client: &Client,
+    within: &Within,
+    found: &[report::Conflict],
+) -> Result<Vec<Conflict>> {
+    let mut own = Vec::new();
+    // A held change names only one of its files by id.
+    if let Some(file) = within.file.filter(|&file| found.iter().any(|it| it.files > 1 && it.file != file)) {
+        let wanted = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
+        own = client.read(Target::File(file), wanted).await?.conflicts;
+    }
+    let is_meant = |it: &&report::Conflict| within.has(it.file) || own.iter().any(|own| own.id == it.id);
+    Ok(found.iter().filter(is_meant).map(Conflict::from).collect())
+}
+
 /// Open conflicts, in outline.
 #[utoipa::path(get, path = "/v1/conflicts", params(Scope, Whose, Paging, When), responses((status = OK, body = Page<Conflict>)))]
 pub async fn conflicts(
@@ -120,10 +137,11 @@ pub async fn conflicts(
     Params(whose): Params<Whose>,
     Params(paging): Params<Paging>,
 ) -> Answer<Page<Conflict>> {
-    let listing = Listing { scope: scope.path(), author: whose.author(&client).await? };
+    let (client, within) = scope.find(&client).await?;
+    let listing = Listing { scope: within.path.clone(), author: whose.author(&client).await? };
     let after = paging.cursor(|cursor| Some(cursor.to_owned()))?;
     let page = client.conflict_page(&listing, after.as_deref(), paging.limit()).await?;
-    let items = page.conflicts.iter().map(Conflict::from).collect();
+    let items = conflicts_within(&client, &within, &page.conflicts).await?;
     Ok(Json(Page { items, next: next_on(&client, page.next), token: page.token.to_string() }))
 }
 

@@ -149,8 +149,12 @@ pub async fn list(
     Params(paging): Params<Paging>,
 ) -> Answer<Page<Item>> {
     let after = paging.cursor(|cursor| hex::decode(cursor).ok().map(RepoPath::new))?;
+    let (client, within) = scope.find(&client).await?;
+    if within.is_gone {
+        return Ok(Json(Page { items: Vec::new(), next: None, token: client.token().to_string() }));
+    }
     let response =
-        client.call(Call::List { scope: scope.path(), recursive, after, limit: paging.limit() }).await?;
+        client.call(Call::List { scope: within.path, recursive, after, limit: paging.limit() }).await?;
     let page = reply!(response.reply, List);
     let items = page.items.iter().map(|listed| Item {
         path: Text::of(&listed.path.0),
@@ -203,10 +207,12 @@ pub async fn changes(
     if wait && after.is_none() {
         client.wait().await?;
     }
-    let response =
-        client.call(Call::Changed { since, scope: scope.path(), after, limit: paging.limit() }).await?;
+    let (client, within) = scope.find_since(&client, &since).await?;
+    let response = client
+        .call(Call::Changed { since, scope: within.path.clone(), after, limit: paging.limit() })
+        .await?;
     let page = reply!(response.reply, Changed);
-    let items = page.items.iter().map(ChangedFile::from);
+    let items = page.items.iter().filter(|it| within.has(it.file)).map(ChangedFile::from);
     let next = page.items.last().filter(|_| page.more).map(|last| last.file.to_string());
     Ok(Json(Page { items: items.collect(), next: next_on(&client, next), token: response.token.to_string() }))
 }

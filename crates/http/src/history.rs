@@ -12,7 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::error::{Answer, malformed};
 use crate::json::{Page, Text, strings, to_base64};
-use crate::query::{Caller, Paging, Params, Scope, When, next_on};
+use crate::query::{Caller, Paging, Params, Scope, When, Within, next_on};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -30,7 +30,7 @@ pub struct Conditions {
 }
 
 impl Conditions {
-    async fn search(self, client: &Client, scope: RepoPath, after: Option<OpId>) -> Result<Search> {
+    async fn search(self, client: &Client, within: Within, after: Option<OpId>) -> Result<Search> {
         let label = self
             .label
             .as_deref()
@@ -39,7 +39,8 @@ impl Conditions {
             labels: label.transpose()?.into_iter().map(|(key, value)| (key.into(), value.into())).collect(),
             author: self.author,
             stamps: Search::between(self.from, self.until),
-            scope,
+            scope: if within.file.is_some() { RepoPath::default() } else { within.path },
+            file: within.file,
             after,
             with_carriers: true,
             ..client.search_since(self.since.as_deref()).await?
@@ -96,8 +97,9 @@ pub async fn log(
     Params(conditions): Params<Conditions>,
     Params(paging): Params<Paging>,
 ) -> Answer<Page<Logged>> {
-    let search =
-        conditions.search(&client, scope.path(), paging.cursor(|cursor| cursor.parse().ok())?).await?;
+    let search = conditions
+        .search(&client, scope.find(&client).await?.1, paging.cursor(|cursor| cursor.parse().ok())?)
+        .await?;
     let (exact, limit) = (client.snapshot().await?, paging.limit() as usize);
     let logged = |ogv_client::Logged { credit, kind, message, labels, parents, files, withdrawn }| {
         let (op, vouched) =

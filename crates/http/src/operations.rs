@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use crate::error::{Failure, Problem, malformed, refusal};
 use crate::json::{from_base64, to_base64};
 use crate::outcomes::Outcome;
-use crate::query::{Caller, When, parse_body};
+use crate::query::{Caller, QUICK_BYTES, When, parse_body};
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Envelope {
@@ -102,7 +102,15 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
     } else {
         client
     };
-    let saved = client.live().save(saving).await;
+    let mut saved = client.live().save(saving).await;
+    for (bytes, result) in sent.iter().zip(&mut saved) {
+        if let Ok(api::Saved::Acked(_)) = result
+            && let Body::Branch(act) = decode(bytes.clone()).await?.op.body
+            && let Err(error) = Box::pin(client.require_in_time(&act)).await
+        {
+            *result = Err(error);
+        }
+    }
     // A change whose condition has failed is not saved, and its outcome says so.
     let has_refusal = saved.iter().flatten().any(|it| it.clone().acked().is_err());
     let own = if has_refusal { of_last_change(&sent) } else { vec![None; sent.len()] };
@@ -144,6 +152,13 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
         Some(error) => refusal(error.code, saved),
         None => Json(saved).into_response(),
     })
+}
+
+async fn decode(bytes: Bytes) -> Result<Signed> {
+    match bytes.len() > QUICK_BYTES {
+        true => ogv_disk::blocking(move || Signed::decode(bytes)).await,
+        false => Signed::decode(bytes),
+    }
 }
 
 /// For each operation, its id if it belongs to the change that they end with.

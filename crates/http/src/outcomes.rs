@@ -7,11 +7,11 @@ use ogv_client::{Landed, Watching};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::conflicts::{Conflict, Whose};
+use crate::conflicts::{Conflict, Whose, conflicts_within};
 use crate::error::Answer;
 use crate::files::{ChangedFile, Since};
 use crate::json::{Credit, Text, strings, word};
-use crate::query::{Caller, Params, Scope, When};
+use crate::query::{Caller, Params, Scope, When, Within};
 
 /// Shorter than the time for which clients and proxies commonly wait for an answer.
 const WAIT: Duration = Duration::from_secs(20);
@@ -147,23 +147,32 @@ pub async fn watch(
 ) -> Answer<Update> {
     let since = client.at_named(&since).await?.token();
     client.observe(&since)?;
-    let watching = Watching { scope: scope.path(), author: whose.author(&client).await? };
-    let update = match wait {
-        true => client.news_within(since, &watching, WAIT).await?,
-        false => client.update_since(since, &watching).await?,
+    let ((now, mut within), author) =
+        (scope.find_since(&client, &since).await?, whose.author(&client).await?);
+    let watching = |within: &Within| Watching { scope: within.path.clone(), author };
+    let mut update = match wait {
+        true => client.news_within(since.clone(), &watching(&within), WAIT).await?,
+        false => now.update_since(since.clone(), &watching(&within)).await?,
     };
-    let changes = update.changed.iter().map(|changed| {
+    let now = client.at(update.token.clone());
+    // The file may have moved meanwhile.
+    if wait && within.file.is_some() {
+        within = scope.find_since(&now, &since).await?.1;
+        update = now.update_since(since, &watching(&within)).await?;
+    }
+    let conflicts = conflicts_within(&now, &within, &update.opened).await?;
+    let changes = update.changed.iter().filter(|it| within.has(it.file)).map(|changed| {
         let mut file = ChangedFile::from(changed);
         file.ops.extend(update.ops.get(&changed.file).into_iter().flatten().map(Credit::from));
         file
     });
-    let notices = update.notices.iter().map(|it| Notice {
+    let notices = update.notices.iter().filter(|it| within.has(it.file)).map(|it| Notice {
         op: it.op.to_string(),
         path: Text::of(&it.path.0),
         happened: word(it.happened),
         conflict: it.conflict.map(|id| id.to_string()),
         by: it.by.as_ref().map(Credit::from),
     });
-    let (conflicts, token) = (update.opened.iter().map(Conflict::from).collect(), update.token.to_string());
+    let token = update.token.to_string();
     Ok(Json(Update { changes: changes.collect(), conflicts, notices: notices.collect(), token }))
 }

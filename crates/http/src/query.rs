@@ -10,7 +10,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use ogv_client::Client;
 use ogv_core::api::Target;
-use ogv_core::{FileId, RepoPath, Result};
+use ogv_core::{Code, FileId, RepoPath, Result, Token, Wanted};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use utoipa::IntoParams;
@@ -174,11 +174,55 @@ pub fn target(path: Option<&str>, file: Option<&str>) -> Result<Target> {
 pub struct Scope {
     /// A directory or a file. The default is the whole tree.
     path: Option<String>,
+    /// Or a file's id, which also finds a file that is deleted or whose path is not UTF-8.
+    file: Option<String>,
+}
+
+/// A [`Scope`] at one cut.
+pub struct Within {
+    /// Of a file that is given by its id, the last that it had.
+    pub path: RepoPath,
+    pub file: Option<FileId>,
+    /// That file is not in the tree, so another may have its path.
+    pub is_gone: bool,
 }
 
 impl Scope {
-    pub fn path(&self) -> RepoPath {
-        RepoPath::as_typed(self.path.as_deref().unwrap_or_default())
+    /// Also gives the client for the rest of the call, which must find a file at the same path.
+    pub async fn find(&self, client: &Client) -> Result<(Client, Within)> {
+        if self.file.is_none() {
+            let path = RepoPath::as_typed(self.path.as_deref().unwrap_or_default());
+            return Ok((client.clone(), Within { path, file: None, is_gone: false }));
+        }
+        Within::of_file(client, target(self.path.as_deref(), self.file.as_deref())?).await
+    }
+
+    /// The same for what has happened since a cut. A file that has left the tree is found where it was.
+    pub async fn find_since(&self, client: &Client, since: &Token) -> Result<(Client, Within)> {
+        let (client, now) = self.find(client).await?;
+        if !now.is_gone {
+            return Ok((client, now));
+        }
+        match self.find(&client.at(since.clone())).await {
+            Err(error) if error.code == Code::NotFound => Ok((client, now)),
+            then => Ok((client, then?.1)),
+        }
+    }
+}
+
+impl Within {
+    pub async fn of_file(client: &Client, target: Target) -> Result<(Client, Self)> {
+        let (view, token) =
+            client.read_with_token(target, Wanted { lines: Some(0..0), ..Wanted::default() }).await?;
+        Ok((
+            client.at(token),
+            Self { path: view.last_entry.path, file: Some(view.file), is_gone: !view.in_tree },
+        ))
+    }
+
+    /// Whether a file that was found by the path is meant.
+    pub fn has(&self, file: FileId) -> bool {
+        self.file.is_none_or(|own| own == file)
     }
 }
 

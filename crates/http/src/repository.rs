@@ -102,12 +102,12 @@ pub struct Tag {
 /// Every tag, oldest first.
 #[utoipa::path(get, path = "/v1/tags", params(When), responses((status = OK, body = Page<Tag>)))]
 pub async fn tags(Caller(client): Caller) -> Answer<Page<Tag>> {
-    let items = client.tags().await?.into_iter().map(|tagged| Tag {
+    let items = client.tags_with_tokens().await?.into_iter().map(|(tagged, token)| Tag {
         name: tagged.tag.name,
         op: tagged.op.to_string(),
         stamp: tagged.stamp,
         frontier: tagged.tag.frontier.to_string(),
-        token: tagged.is_here.then(|| tagged.token.to_string()),
+        token,
     });
     Ok(Json(Page { items: items.collect(), next: None, token: client.token().to_string() }))
 }

@@ -54,7 +54,7 @@ impl Sought {
     }
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Default, Serialize, ToSchema)]
 pub struct Found {
     /// By path. A file whose matches go on past a page comes again.
     items: Vec<FoundFile>,
@@ -103,8 +103,12 @@ pub async fn search(
     Params(paging): Params<Paging>,
 ) -> Answer<Found> {
     let from: SearchCursor = paging.cursor(|cursor| cursor.parse().ok())?.unwrap_or_default();
-    let found =
-        client.search(&sought.searching(scope.path())?, from, paging.limit() as usize, PATIENCE).await?;
+    let (client, within) = scope.find(&client).await?;
+    let searching = sought.searching(within.path)?;
+    if within.is_gone {
+        return Ok(Json(Found { token: client.token().to_string(), ..Found::default() }));
+    }
+    let found = client.search(&searching, from, paging.limit() as usize, PATIENCE).await?;
     let items = found.files.iter().map(|file| {
         let matches = file.hits.iter().map(|hit| {
             let [text, above, below] = [&hit.text, &hit.above, &hit.below].map(|bytes| Text::of(bytes));

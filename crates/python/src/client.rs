@@ -255,7 +255,7 @@ impl Client {
                 .tag(&name)
                 .await?
                 .1
-                .to_string())
+                .text_on(client.branch_name()))
         };
         self.job(work, plain)
     }

@@ -159,7 +159,7 @@ pub fn update(py: Python<'_>, client: &Py<Client>, update: Update) -> Made {
     let conflicted = std::collections::BTreeSet::from_iter(update.opened.iter().flat_map(|it| &it.paths));
     let conflicted = Vec::from_iter(conflicted.into_iter().map(Text::from));
     let opened = each(py, &update.opened, |it| conflicts::lazy(py, client, it))?;
-    let notices = each(py, &update.notices, |Notice { op, path, happened, conflict, by }| {
+    let notices = each(py, &update.notices, |Notice { op, path, happened, conflict, by, .. }| {
         let (conflict, by) =
             (conflict.map(|id| id.to_string()), by.as_ref().map(|it| one_credit(py, it)).transpose()?);
         record!(py, Notice, op.to_string(), Text::from(path), word(json!(happened)), conflict, by)

@@ -28,6 +28,8 @@ const AHEAD: usize = 32;
 pub struct Search {
     /// It changes a file that is or was within this. A file is followed across its renames.
     pub scope: RepoPath,
+    /// In place of a scope: it changes this file.
+    pub file: Option<FileId>,
     /// A name, `SPONSOR/NAME` or a public key.
     pub author: Option<String>,
     /// It has all of these labels.
@@ -100,6 +102,7 @@ impl Snapshot {
     async fn start_search(self, search: Search) -> Result<Stream<Logged>> {
         let Search {
             scope,
+            file,
             mut author,
             labels,
             stamps,
@@ -127,12 +130,13 @@ impl Snapshot {
             Some(name) if grants.is_empty() => Some(self.by_name(name).await?),
             _ => (!grants.is_empty()).then(|| By { grants: grants.into_iter().collect(), vouched: None }),
         };
-        let file = if since.is_none() { self.file_at(scope.as_ref()).await? } else { None };
+        let file = if since.is_none() && file.is_none() { self.file_at(scope.as_ref()).await? } else { file };
         let up_to =
             OptionFuture::from(after.map(|op| self.entry_of(op))).await.transpose()?.unwrap_or_default();
         // A large change is found by what publishes it or, within a path, by its parts.
-        let folds = scope.is_some() && !with_carriers;
-        let carrier = if scope.is_some() { OpKind::Publish } else { OpKind::Staged };
+        let is_within = scope.is_some() || file.is_some();
+        let folds = is_within && !with_carriers;
+        let carrier = if is_within { OpKind::Publish } else { OpKind::Staged };
         let filter = LogFilter {
             on_branches: false,
             by,

@@ -70,13 +70,13 @@ impl Snapshot {
             Some(outlines) => self.as_outlined(outlines).await?,
             None => Box::pin(self.waited_in(&notices)).await?,
         };
-        for api::Notice { path, edit, before, fate, holder, decision, are_whole, .. } in notices {
+        for api::Notice { file, path, edit, before, fate, holder, decision, are_whole, .. } in notices {
             let named = [Some(edit.edit.op), holder.map(|(edit, _)| edit.op)].into_iter().zip(are_whole);
             wholes.extend(named.filter_map(|(op, is_whole)| op.filter(|_| is_whole)).map(|op| (op, op)));
             let (op, is_own) = (edit.edit.op, own.contains(&edit.author));
             let by = decision.map(|decision| Credit::of(&decision.0, &authors));
             let mut tell = |op, happened, conflict, by| {
-                update.notices.push(Notice { op, path: path.clone(), happened, conflict, by })
+                update.notices.push(Notice { op, file, path: path.clone(), happened, conflict, by })
             };
             match (before, fate, holder) {
                 (None, Fate::Open(id), _) if is_own => tell(op, Happened::Held, Some(id), None),
@@ -166,6 +166,7 @@ fn contested(conflict: &Conflict, own: BTreeSet<OpId>) -> impl Iterator<Item = N
     conflict.contenders.iter().filter(move |each| each.in_tree && own.contains(&each.credit.grant)).map(
         |each| Notice {
             op: each.credit.op,
+            file: conflict.file,
             path: conflict.path.clone(),
             happened: Happened::Contested,
             conflict: Some(conflict.id),

@@ -15,6 +15,7 @@ use crate::{BRANCH_LABEL, Client, MAIN, Snapshot, reply, wrong_reply};
 
 /// A shorter start of an id is more likely a misspelt tag.
 const OP_DIGITS: usize = 6;
+const TAGS_AT_ONCE: usize = 256;
 /// A node that says nothing for this long is passed over.
 const SILENCE: Duration = Duration::from_secs(2);
 
@@ -143,6 +144,19 @@ impl Snapshot {
         self.tags_named(None).await
     }
 
+    /// The same, each with the token that reads its tree, if the cut that was read has that.
+    pub async fn tags_with_tokens(&self) -> Result<Vec<(Tagged, Option<String>)>> {
+        let mut all = Vec::new();
+        for some in self.tags().await?.chunks(TAGS_AT_ONCE) {
+            let signed = self.live().by_id(some.iter().map(|it| it.op).collect()).await?;
+            all.extend(some.iter().map(|it| {
+                let branch = signed[&it.op].op.labels.get(BRANCH_LABEL).map(String::as_str);
+                (it.clone(), it.is_here.then(|| it.token.text_on(branch)))
+            }));
+        }
+        Ok(all)
+    }
+
     async fn tags_named(&self, name: Option<String>) -> Result<Vec<Tagged>> {
         let call = move |last: Option<&Tagged>, _| Call::Tags {
             name: name.clone(),
@@ -155,7 +169,8 @@ impl Snapshot {
     /// operation, to read just after it, or a time with its offset, as in `2026-01-31T09:00Z`.
     pub async fn at_named(&self, token_or_tag: &str) -> Result<Snapshot> {
         if let Ok(token) = token_or_tag.parse() {
-            return Ok(self.at(token));
+            let exact = self.at(token);
+            return Token::split_branch(token_or_tag).1.map_or(Ok(exact.clone()), |it| exact.following(&it));
         }
         let named = self.live().tags_named(Some(token_or_tag.into())).await?;
         if named.is_empty() {

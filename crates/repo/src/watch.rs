@@ -45,6 +45,8 @@ pub struct Update {
 pub struct Notice {
     /// The edit's operation.
     pub op: OpId,
+    /// Its file's id.
+    pub file: FileId,
     /// Its file.
     pub path: RepoPath,
     /// What happened.

@@ -73,12 +73,7 @@ impl WorkingCopy {
     }
 
     async fn is_namesake(&self, client: &Client) -> Result<bool> {
-        let (at, key) = (client.branch_at().await?, client.signer().key.public());
-        let is_others = at.facts().open.iter().flat_map(|it| &it.authors).all(|it| it.key != key);
-        match at.branch().works().first().filter(|it| is_others && it.op.body.written().is_empty()) {
-            Some(start) => Ok(!client.at(self.state.frontier.clone()).counts(&[start.id]).await?[0]),
-            None => Ok(false),
-        }
+        client.branch_at().await?.is_namesake(client.signer().key.public(), self.state.frontier.clone()).await
     }
 
     /// A switch brings all files or none.

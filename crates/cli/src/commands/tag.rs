@@ -33,7 +33,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             client.tag(&name).await
         })
         .await?;
-    cx.print(&json!({"name": name, "op": ack.op, "token": token.to_string()}), |out| {
+    let token = token.text_on(client.branch_name());
+    cx.print(&json!({"name": name, "op": ack.op, "token": token}), |out| {
         Ok(writeln!(out, "Tagged {} at {token}", Safe::new(&name))?)
     })
 }
@@ -45,8 +46,10 @@ async fn cut_to_name(name: &str, on: &BranchArgs, cut: &ReadArgs, cx: &Context) 
         if on.branch.is_some() { cx.read_everything(cut).await? } else { cx.read_whole_tree(cut).await? };
     // Another tag says itself whose tree it is.
     if let Some(at) = &cut.at
-        && at.parse::<Token>().is_err()
-        && client.has_tag(at).await?
+        && match at.parse::<Token>() {
+            Ok(_) => Token::split_branch(at).1.is_some(),
+            Err(_) => client.has_tag(at).await?,
+        }
     {
         return Ok(client);
     }
@@ -95,15 +98,15 @@ async fn cut_to_name(name: &str, on: &BranchArgs, cut: &ReadArgs, cx: &Context) 
 }
 
 async fn list(client: &Client, cx: &Context) -> Result<()> {
-    let tags = client.tags().await?;
-    let authors = client.authors(Vec::from_iter(tags.iter().map(|tagged| tagged.author))).await?;
+    let tags = client.tags_with_tokens().await?;
+    let authors = client.authors(Vec::from_iter(tags.iter().map(|(tagged, _)| tagged.author))).await?;
     let who = |tagged: &Tagged| Credit::new(tagged.op, authors.get(tagged.author), None, tagged.stamp);
-    let as_json = |each: &Tagged| {
-        let (author, token) = (who(each).author, each.is_here.then(|| each.token.to_string()));
+    let as_json = |(each, token): &(Tagged, Option<String>)| {
+        let author = who(each).author;
         json!({"name": each.tag.name, "op": each.op, "author": author, "stamp": each.stamp, "token": token})
     };
     cx.print(&json!({"tags": Vec::from_iter(tags.iter().map(as_json))}), |out| {
-        for tagged in &tags {
+        for (tagged, _) in &tags {
             let name = out.palette.paint(style::BOLD, Safe::new(&tagged.tag.name));
             writeln!(out, "{name:20} {} {}", describe::time(tagged.stamp), Who(&who(tagged)))?;
         }

@@ -77,7 +77,7 @@ fn write(out: &mut Out, update: &Update, as_json: bool) -> Result<()> {
             let contenders = each.contenders.iter().map(|it| Who(&it.credit).json(json!({"in_tree": it.in_tree})));
             json!({"id": each.id, "path": each.path.to_string(), "kind": each.kind.name(), "contenders": Vec::from_iter(contenders)})
         });
-        let notices = update.notices.iter().map(|Notice { op, path, happened, conflict, by: decider }| {
+        let notices = update.notices.iter().map(|Notice { op, path, happened, conflict, by: decider, .. }| {
             json!({"op": op, "path": path.to_string(), "happened": happened, "conflict": conflict, "by": decider.as_ref().map(by)})
         });
         return out.json(&json!({

@@ -146,7 +146,7 @@ fn shut_off_other_processes() -> Result<()> {
         Ok(rules) => rules.create()?,
         Err(_) => rules_for(AccessFs::Refer.into())?,
     };
-    Ok(rules.set_no_new_privs(false).restrict_self().map(drop)?)
+    Ok(rules.no_new_privs(false).restrict_self().map(drop)?)
 }
 
 fn strict_rules() -> Ruleset {

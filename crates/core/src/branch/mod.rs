@@ -2,6 +2,7 @@
 
 mod checks;
 mod needs;
+mod refusals;
 mod series;
 mod settling;
 
@@ -10,6 +11,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 pub use checks::check_name;
 pub use needs::*;
+pub use refusals::{displacing, namesake};
 use serde::{Deserialize, Serialize};
 pub use series::{incomplete, series_nonce};
 pub use settling::Settling;

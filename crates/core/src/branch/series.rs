@@ -14,6 +14,13 @@ impl Operation {
     pub fn series(&self) -> Option<usize> {
         self.nonce.as_ref()?.split_once('/')?.0.parse().ok()
     }
+
+    /// Whether both are works of one change.
+    pub fn is_fellow_of(&self, other: &Operation) -> bool {
+        self.nonce.is_some()
+            && (self.author, self.stamp, &self.nonce) == (other.author, other.stamp, &other.nonce)
+            && self.work().and(other.work()).is_some()
+    }
 }
 
 /// Those of some works whose change has more than are among them.

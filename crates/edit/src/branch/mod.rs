@@ -8,6 +8,7 @@
 //! | `fit` | Which edits of one file fit |
 //! | `lay` | All files, with the moves of directories and the paths that clash |
 //! | `work` | Signing a draft as work |
+//! | `late` | Whether work that is sent late would displace newer work |
 //! | `effect` | What a merge's edits do to each file, however they are cut into parts |
 //! | `marks` | What keeps an edit in its record when like records change places |
 //! | `net` | A laid branch as edits of main, and the check that they are just that |
@@ -17,6 +18,7 @@
 mod base;
 mod effect;
 mod fit;
+mod late;
 mod lay;
 mod marks;
 mod net;
@@ -28,6 +30,7 @@ mod work;
 
 pub use base::{Base, Needs};
 pub use fit::LaidFile;
+pub use late::{displaces, is_late};
 pub use lay::{Laid, conflict_id};
 pub use net::{Netted, is_outdated};
 pub use sides::{OnClash, Sides};

@@ -33,7 +33,7 @@ pub struct WorkEdit<'a> {
     pub anchor: &'a Anchor,
 }
 
-fn order(work: &Signed) -> (u64, OpId) {
+pub(super) fn order(work: &Signed) -> (u64, OpId) {
     (work.op.branch().map_or(0, |it| it.number), work.id)
 }
 

@@ -53,7 +53,7 @@ impl Admission {
         let (packer, peers, vitals) = (signer.packer.clone(), query.peers.clone(), signer.vitals.clone());
         Self {
             finder: Finder { packer: packer.clone(), query: query.clone(), vitals: vitals.clone() },
-            rights: Rights { keys, query: query.clone(), peers: peers.clone() },
+            rights: Rights { keys, query: query.clone(), feeds: feeds.clone(), peers: peers.clone() },
             repository: signer.repository,
             receipts: query.receipts,
             tagging: Mutex::default(),

@@ -1,23 +1,30 @@
 //! Changes that were made from a read of a branch, and that no longer have a place where they are sent.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use ogv_core::api::BranchReading;
-use ogv_core::branch::{Branch, Settling};
-use ogv_core::{OpId, Result, Signed, fail};
-use ogv_edit::branch::WorkEdit;
+use ogv_core::api::{BranchReading, OpenBranch};
+use ogv_core::branch::{Branch, displacing, namesake};
+use ogv_core::{Result, Signed, fail};
+use ogv_edit::branch::{displaces, is_late};
 
+use crate::feed::{Feeds, Wait};
 use crate::ingest::rights::{Context, fetch};
 use crate::query::Query;
 
-/// Work that is older than this when it arrives displaces nothing. In milliseconds.
-const LATE: u64 = 2_000;
-
-/// Refuses work that would open a closed branch again, give one another base, or displace newer work. Work that a merge has
-/// overtaken is taken.
-pub async fn check_opening(query: &Query, signed: &Signed, context: Context<'_>) -> Result<()> {
+/// Refuses work that would open a closed branch again, give one another base, join a namesake, or displace newer work. Work
+/// that a merge has overtaken is taken.
+pub async fn check_opening(
+    query: &Query,
+    feeds: &Feeds,
+    signed: &Signed,
+    context: Context<'_>,
+) -> Result<()> {
     let Some((branch, work)) = signed.op.branch().zip(signed.op.work()) else { return Ok(()) };
     let (name, mut token) = (&branch.name, context.token.clone());
+    let is_late = is_late(signed, query.clock.now());
+    if is_late {
+        context.live.reach(&feeds.latest(Wait::InReach).await.cut).await.ok();
+    }
     token.packs.join(&context.live.view.now()?.token.packs);
     let read = async |all_merges, state, known| {
         let reading = BranchReading { name: name.clone(), known, all_merges };
@@ -34,6 +41,9 @@ pub async fn check_opening(query: &Query, signed: &Signed, context: Context<'_>)
         return Ok(());
     }
     let facts = read(false, None, Vec::new()).await?;
+    let key = context.live.view.catalog().author(signed.op.author).map(|it| it.grant.key);
+    let is_others =
+        |open: &OpenBranch| !work.edits.is_empty() && open.authors.iter().all(|it| Some(it.key) != key);
     match (facts.open, facts.last_work) {
         (Some(open), _) if open.tag != work.tag => fail!(
             Invalid, "nothing is saved, as the branch {name} has been started from another base since this was made";
@@ -51,12 +61,7 @@ pub async fn check_opening(query: &Query, signed: &Signed, context: Context<'_>)
                 "start it again with `ogv branch {name} --new`, or use another"
             )
         }
-        // To refuse one work of several would leave half a change.
-        (Some(open), _)
-            if signed.op.stamp.saturating_add(LATE) < query.clock.now()
-                && signed.op.series() == Some(1)
-                && !open.works.contains(&signed.id) =>
-        {
+        (Some(open), _) if !open.works.contains(&signed.id) && (is_late || is_others(&open)) => {
             let (mut page, mut works) = (facts.works, BTreeMap::new());
             loop {
                 for stored in page.items {
@@ -68,31 +73,27 @@ pub async fn check_opening(query: &Query, signed: &Signed, context: Context<'_>)
                 }
                 page = read(false, None, works.keys().copied().collect()).await?.works;
             }
-            if displaces(signed, &works) {
-                fail!(
-                    Invalid, "nothing is saved, as the branch {name} has had other work in the same place since this was signed";
-                    "land it again, and it will wait in a conflict"
-                );
+            // To refuse the rest of a change would leave half of it.
+            if works.values().any(|it| it.op.is_fellow_of(&signed.op)) {
+                return Ok(());
+            }
+            let fellows = context.beside.values().map(|it| &**it).filter(|it| it.op.is_fellow_of(&signed.op));
+            let change = Vec::from_iter(fellows.filter(|it| it.id != signed.id).chain([signed]));
+            let start =
+                open.works.first().and_then(|it| works.get(it)).filter(|it| it.op.body.written().is_empty());
+            let number = |it: &Signed| it.op.branch().map(|it| it.number);
+            if is_others(&open)
+                && start.is_some_and(|start| change.iter().any(|it| number(it) <= number(start)))
+            {
+                return Err(namesake(name));
+            }
+            if is_late && change.iter().any(|it| displaces(it, works.values())) {
+                return Err(displacing(name));
             }
             Ok(())
         }
         _ => Ok(()),
     }
-}
-
-/// Whether a work is laid before an edit of the others that would then no longer fit.
-fn displaces(late: &Signed, others: &BTreeMap<OpId, Signed>) -> bool {
-    let order = |it: &Signed| (it.op.branch().map(|it| it.number), it.id);
-    let edits = |work| (0..).map_while(move |index| WorkEdit::of(work, index));
-    let settled = Settling::outcome(others.values().flat_map(Settling::of));
-    let mut own = BTreeMap::<_, Vec<_>>::new();
-    edits(late).for_each(|it| own.entry(it.edit.file(it.id)).or_default().push(it));
-    let paths = BTreeSet::from_iter(edits(late).filter_map(|it| Some(&it.edit.entry()?.path)));
-    let later = others.values().filter(|it| order(it) > order(late)).flat_map(edits);
-    later.filter(|it| !settled.contains_key(&it.id)).any(|other| {
-        other.edit.entry().is_some_and(|it| paths.contains(&it.path))
-            || own.get(&other.edit.file(other.id)).into_iter().flatten().any(|it| it.clashes_with(&other))
-    })
 }
 
 /// Refuses an edit of main that names a file by its id on a branch. A merge gives that file another, so the edit would be

@@ -11,6 +11,7 @@ use ogv_core::{Age, Body, ClaimKind, Claimant, Code, Credited, Error, Level, OpI
 use ogv_core::{PublicKey, Raise, Result, Signed, Step, Token, error, fail};
 
 use crate::cluster::{PeerCall, Peers};
+use crate::feed::Feeds;
 use crate::ingest::adoption::AdoptionCheck;
 use crate::ingest::copies::check_copies;
 use crate::ingest::keys::Keys;
@@ -26,6 +27,7 @@ const SUPPORTED_LEVEL: &str = "supported_level";
 pub struct Rights {
     pub keys: Arc<Keys>,
     pub query: Arc<Query>,
+    pub feeds: Arc<Feeds>,
     pub peers: Arc<Peers>,
 }
 
@@ -102,7 +104,7 @@ impl Rights {
                     self.check_own_work(&branch.name, works, author.grant.key, context).await?;
                 }
                 if !context.is_import {
-                    Box::pin(check_opening(&self.query, signed, context)).await?;
+                    Box::pin(check_opening(&self.query, &self.feeds, signed, context)).await?;
                 }
             }
             Body::Tag(tag) => {

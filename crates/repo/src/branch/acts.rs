@@ -245,25 +245,36 @@ impl Client {
     ) -> Result<Acted> {
         let acted =
             self.carry_out(name, Deed::Review { approves, state: state.map(Into::into) }, message).await?;
-        if approves { Ok(acted) } else { Box::pin(self.unless_merged(name, acted, &[])).await }
+        if !approves {
+            Box::pin(self.refuse_merged(name, acted.state, &[])).await?;
+        }
+        Ok(Acted { token: self.live().token(), ..acted })
+    }
+
+    /// Fails if a saved act is a close or a rejection, and a merge has beaten it.
+    pub async fn require_in_time(&self, Branch { name, act, .. }: &Branch) -> Result<()> {
+        match act {
+            Act::Close(works) => self.refuse_merged(name, hash_of_state(works.iter().copied()), works).await,
+            Act::Review(Review { state, approves: false }) => self.refuse_merged(name, *state, &[]).await,
+            _ => Ok(()),
+        }
     }
 
     /// A merge that had passed the gate has ended by the time that an act is acknowledged.
-    async fn unless_merged(&self, name: &str, acted: Acted, closed: &[OpId]) -> Result<Acted> {
+    async fn refuse_merged(&self, name: &str, state: Hash, closed: &[OpId]) -> Result<()> {
         let main = self.live().on_main();
         main.latest().await?;
         let merges = main
             .facts_of(BranchReading { name: name.into(), known: Vec::new(), all_merges: true })
             .await?
             .merges;
-        let has_it = |it: &Merge| {
-            it.state() == acted.state || it.works.iter().any(|it| closed.binary_search(it).is_ok())
-        };
+        let has_it =
+            |it: &Merge| it.state() == state || it.works.iter().any(|it| closed.binary_search(it).is_ok());
         match merges.iter().find(|it| has_it(&it.merge)).map(|it| it.change.short()) {
             Some(op) => {
                 fail!(Invalid, "the branch {name} was merged, as {op}, a moment before that"; "to take that back, run `ogv undo {op}`")
             }
-            None => Ok(Acted { token: self.live().token(), ..acted }),
+            None => Ok(()),
         }
     }
 
@@ -283,11 +294,10 @@ impl Client {
     pub async fn close_branch(&self, name: &str, state: Option<&str>, message: &str) -> Result<Acted> {
         let deed = Deed::Close { state: state.map(Into::into) };
         let op = self.carry_out_once(&("close", name, state), name, deed, message).await?;
-        match self.live().operation(op).await?.op.branch().map(|it| &it.act) {
-            Some(Act::Close(works)) => {
-                let acted =
-                    Acted { op, state: hash_of_state(works.iter().copied()), token: self.live().token() };
-                Box::pin(self.unless_merged(name, acted, works)).await
+        match self.live().operation(op).await?.op.branch() {
+            Some(close @ Branch { act: Act::Close(works), .. }) => {
+                Box::pin(self.require_in_time(close)).await?;
+                Ok(Acted { op, state: hash_of_state(works.iter().copied()), token: self.live().token() })
             }
             _ => Err(wrong_reply()),
         }

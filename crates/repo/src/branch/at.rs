@@ -7,7 +7,8 @@ use futures::TryStreamExt;
 use ogv_core::api::{BranchFacts, BranchReading, Call, Listed, OpenBranch, Query, Response, Target};
 use ogv_core::branch::check_name;
 use ogv_core::{
-    Code, Edit, EditId, Error, FileId, FileView, OpId, Receipt, Result, Signed, Token, Wanted, error,
+    Code, Edit, EditId, Error, FileId, FileView, OpId, PublicKey, Receipt, Result, Signed, Token, Wanted,
+    error,
 };
 use ogv_edit::branch::{Base, Branch, Laid, LaidFile, Needs};
 use ogv_transport::answer;
@@ -151,6 +152,15 @@ impl BranchAt {
         Ok(
             error!(NotFound, "the branch {name} has been {end}"; "start it again with `ogv branch {name} --new`, or use another"),
         )
+    }
+
+    /// Whether it was started after the cut `seen`, and has no work of `key`. It is then not the branch that was known there.
+    pub async fn is_namesake(&self, key: PublicKey, seen: Token) -> Result<bool> {
+        let is_others = self.facts().open.iter().flat_map(|it| &it.authors).all(|it| it.key != key);
+        match self.branch().works().first().filter(|it| is_others && it.op.body.written().is_empty()) {
+            Some(start) => Ok(!self.base.at(seen).counts(&[start.id]).await?[0]),
+            None => Ok(false),
+        }
     }
 
     /// The merge that has ended it, unless it is open or was closed.

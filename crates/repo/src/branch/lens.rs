@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use ogv_core::api::{Answer, Call, FileAnswer, Query, Reply, Request, Response};
-use ogv_core::{Body, FileId, FileView, Result, Signed, Token, Wanted, WantedConflicts, fail};
+use ogv_core::branch::namesake;
+use ogv_core::{Body, FileId, FileView, PublicKey, Result, Signed, Token, Wanted, WantedConflicts, fail};
 use ogv_transport::{Lens, answer};
 use parking_lot::Mutex;
 
@@ -28,14 +29,16 @@ pub(super) struct Overlay {
     states: Mutex<VecDeque<Arc<State>>>,
     /// The last that was not read exactly at a cut.
     present: Mutex<Option<Arc<State>>>,
+    /// What the session had seen when this first found the branch open, or last planned work for it.
+    joined: Mutex<Option<Token>>,
     /// Where files were read, newest first. An edit says that, and a view does not.
     reads: Mutex<VecDeque<(Arc<FileView>, Token)>>,
 }
 
 impl Overlay {
     pub fn new(name: &str, must_be_open: bool, known: Arc<Known>) -> Self {
-        let (states, present, reads) = Default::default();
-        Self { name: name.into(), must_be_open, known, states, present, reads }
+        let (states, present, joined, reads) = Default::default();
+        Self { name: name.into(), must_be_open, known, states, present, joined, reads }
     }
 
     /// The branch at the cut of `main`, which has no lens.
@@ -76,6 +79,13 @@ impl Overlay {
             Some(earlier) if earlier.token == response.token => earlier,
             _ => main.at(response.token).state_of(&self.name, facts, earlier.as_deref()).await?,
         };
+        if state.facts.open.is_some() {
+            self.joined.lock().get_or_insert_with(|| {
+                let mut seen = state.token.clone();
+                seen.packs.join(&main.live().token().packs);
+                seen
+            });
+        }
         if !main.is_exact() {
             *self.present.lock() = Some(state.clone());
         }
@@ -93,6 +103,18 @@ impl Overlay {
             Some(state) => Ok(state.read_by(&main)),
             None => self.at(&main).await,
         }
+    }
+
+    /// Refuses work for a branch that others have started under the name of the one which this was on.
+    pub async fn stay_on(&self, now: &BranchAt, key: PublicKey) -> Result<()> {
+        let (name, joined) = (&self.name, self.joined.lock().clone());
+        if let Some(seen) = joined.filter(|it| self.must_be_open && !it.packs.covers(&now.token().packs))
+            && now.is_namesake(key, seen).await?
+        {
+            return Err(namesake(name));
+        }
+        *self.joined.lock() = Some(now.token().clone());
+        Ok(())
     }
 
     pub fn reads_of(&self, file: FileId) -> Vec<(Arc<FileView>, Token)> {

@@ -13,7 +13,7 @@ use super::at::{edits_of, if_found};
 use super::decide::by_tool;
 use crate::{Client, Landed, Plan, Snapshot, Tool};
 
-/// What an operation did to each of its files.
+/// What an operation did to each of its files and notes.
 pub(super) type Changes = BTreeMap<FileId, Sides>;
 
 impl Snapshot {
@@ -32,9 +32,8 @@ impl Snapshot {
             }
             None => self.on_main().changes_on_main(op).await?,
         };
-        let is_note = |it: &Sides| it.ours.iter().any(|view| view.last_entry.is_note());
-        changes.retain(|_, it| (it.changes_lines() || it.changes_name()) && !is_note(it));
-        if changes.is_empty() {
+        changes.retain(|_, it| it.changes_lines() || it.changes_name());
+        if changes.values().all(is_note) {
             fail!(Invalid, "{} has changed no file", op.short(); "`ogv log` lists the changes");
         }
         Ok(changes)
@@ -194,6 +193,10 @@ pub(super) fn paths_of(sides: &Sides) -> impl Iterator<Item = &RepoPath> {
     [&sides.base, &sides.ours].into_iter().filter_map(|view| Some(&view.as_ref()?.entry.as_ref()?.path))
 }
 
+pub(super) fn is_note(sides: &Sides) -> bool {
+    sides.base.iter().chain(&sides.ours).any(|view| view.last_entry.is_note())
+}
+
 fn unknown_version<T>(op: OpId) -> Result<T> {
     fail!(Invalid, "no version of the files has just the change {}", op.short(); "make it by hand, from `ogv show`")
 }
@@ -235,6 +238,7 @@ impl Client {
         };
         let (exact, op) = (self.snapshot().await?, self.find(op).await?);
         let mut changes = exact.changes_of(op).await?;
+        changes.retain(|_, it| !is_note(it));
         let unplaced = Box::pin(exact.place_beside(op, &mut changes)).await?;
         let plan = exact.plan_changes(changes, Grain::Apart, tool.as_ref()).await;
         let mut plan = plan.map_err(|error| match (error.code, &error.hint) {

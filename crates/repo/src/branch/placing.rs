@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt};
 use ogv_core::api::{Listed, Target};
-use ogv_core::{OpId, RepoPath, Result};
-use ogv_edit::branch::WorkEdit;
+use ogv_core::{FileView, OpId, RepoPath, Result};
+use ogv_edit::branch::{Sides, WorkEdit};
 
 use super::at::if_found;
 use super::pick::Changes;
@@ -23,33 +23,52 @@ impl Snapshot {
             return Ok(left);
         }
         let Some(source) = self.tree_before(op).await? else { return Ok(left) };
-        for sides in changes.values_mut() {
-            let Some(view) = sides.ours.as_mut().filter(|it| it.entry.is_some()) else { continue };
-            let path = view.last_entry.path.clone();
-            if sides.base.is_some() {
+        let reads = Vec::from_iter(changes.keys().map(|file| (Target::File(*file), no_lines())));
+        for (Sides { base, ours }, here) in changes.values_mut().zip(self.read_each(reads).await?) {
+            let here = if_found(here)?.and_then(|it| it.entry);
+            let is_here = |path: &RepoPath| here.as_ref().is_some_and(|it| it.path == *path);
+            let Some(new) = ours.as_mut().filter(|it| it.entry.is_some()) else { continue };
+            let path = new.last_entry.path.clone();
+            if is_here(&path)
+                || base.as_ref().is_some_and(|old| old.entry.is_some() && old.last_entry.path == path)
+            {
                 continue;
             }
-            for directory in Vec::from_iter(path.directories()).into_iter().rev() {
-                if !homes.contains_key(&directory) {
-                    homes.insert(directory.clone(), self.homes_of(&directory, &source).await?);
-                }
-                match &homes[&directory][..] {
-                    [] => continue,
-                    [home] => {
-                        view.last_entry.path = path.moved(&directory, home);
-                        view.entry = Some(view.last_entry.clone());
-                    }
-                    _ => {
-                        let reason = format!(
-                            "the other files of {directory:?} are in several directories here; move it to one"
-                        );
-                        left.push(Left { path, line: None, reason });
-                    }
-                }
-                break;
+            if let Some(directory) = self.put_in_home(new, &source, &mut homes).await? {
+                let reason = format!(
+                    "the other files of {directory:?} are in several directories here; move it to one"
+                );
+                left.push(Left { path, line: None, reason });
+            }
+            // A move starts from where the file is here, if that differs only by its directory's name.
+            if let Some(old) = base.as_mut().filter(|it| it.entry.is_some() && !is_here(&it.last_entry.path))
+            {
+                self.put_in_home(old, &source, &mut homes).await?;
             }
         }
         Ok(left)
+    }
+
+    /// Gives a file of `source` its path in this tree, or else gives the directory whose files are apart here.
+    async fn put_in_home(
+        &self,
+        view: &mut FileView,
+        source: &Snapshot,
+        homes: &mut BTreeMap<RepoPath, Vec<RepoPath>>,
+    ) -> Result<Option<RepoPath>> {
+        for directory in Vec::from_iter(view.last_entry.path.directories()).into_iter().rev() {
+            if !homes.contains_key(&directory) {
+                homes.insert(directory.clone(), self.homes_of(&directory, source).await?);
+            }
+            match &homes[&directory][..] {
+                [] => continue,
+                [home] => view.last_entry.path = view.last_entry.path.moved(&directory, home),
+                _ => return Ok(Some(directory)),
+            }
+            view.entry = Some(view.last_entry.clone());
+            break;
+        }
+        Ok(None)
     }
 
     /// Main, or a release line's tag, as the change was made on it.

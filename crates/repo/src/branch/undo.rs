@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
-use ogv_core::api::{BranchReading, By, Filter, LogFilter, Merged, Summary};
-use ogv_core::{Code, Error, FileId, OpId, RepoPath, Result, Signed, fail};
+use ogv_core::api::{BranchReading, By, Filter, LogFilter, Merged, Summary, Target};
+use ogv_core::{Code, Error, FileId, OpId, RepoPath, Result, Signed, Wanted, fail};
 use ogv_edit::Grain;
 use ogv_edit::branch::{Base, Branch, Laid, Sides, Undoing, WorkEdit};
 
 use super::at::if_found;
 use super::conflicts::is_idle;
-use super::pick::{Changes, add_later, paths_of};
+use super::pick::{Changes, add_later, is_note, paths_of};
 use crate::whole::Whole;
 use crate::{Client, Left, Plan, Snapshot, wrong_reply};
 
@@ -41,10 +41,6 @@ fn has_edits(work: &Signed) -> bool {
 
 fn is_named(paths: &[RepoPath], path: &RepoPath) -> bool {
     paths.is_empty() || paths.iter().any(|scope| path.is_within(scope))
-}
-
-fn is_note(sides: &Sides) -> bool {
-    sides.base.iter().chain(&sides.ours).any(|view| view.last_entry.is_note())
 }
 
 /// Whether nothing has given up an edit of these works.
@@ -99,8 +95,7 @@ impl Snapshot {
     /// Says that the branch which this part has merged stays, and why.
     pub(crate) async fn left_merged(&self, part: OpId, name: &str, why: &str) -> Result<Option<Left>> {
         let Some(&file) = self.operation(part).await?.op.files(part).first() else { return Ok(None) };
-        let path =
-            self.read(ogv_core::api::Target::File(file), crate::log::no_lines()).await?.last_entry.path;
+        let path = self.read(Target::File(file), crate::log::no_lines()).await?.last_entry.path;
         let reason = format!("the branch {name} {why}; `ogv undo {}` takes back all of it", part.short());
         Ok(Some(Left { path, line: None, reason }))
     }
@@ -169,12 +164,15 @@ impl Snapshot {
         let among = Vec::from_iter(among.iter().map(|it| it.id));
         Ok(then.sides(edit, &among).await?.map(|it| it.0))
     }
+}
 
+impl Client {
     /// The reverse of some changes, within `paths`. This is exact.
     async fn plan_reverse(&self, mut changes: Changes, paths: &[RepoPath], what: &str) -> Result<Plan> {
+        let notes = Changes::from_iter(changes.extract_if(.., |_, it| is_note(it)));
         changes.retain(|_, sides| paths_of(sides).any(|path| is_named(paths, path)));
         let reverse = changes.into_iter().map(|(file, sides)| (file, sides.reversed())).collect();
-        let plan =
+        let mut plan =
             self.plan_changes(reverse, Grain::Lines, None).await.map_err(|error| match error.code {
                 Code::Ambiguous => {
                     let message = format!(
@@ -186,14 +184,24 @@ impl Snapshot {
                 _ => error,
             })?;
         if plan.is_empty() {
-            Err(nothing_left())
-        } else {
-            Ok(Plan { summary: format!("Undo {what}"), ..plan })
+            return Err(nothing_left());
         }
+        for file in Vec::from_iter(
+            notes.iter().filter(|it| it.1.ours.iter().any(|it| it.entry.is_some())).map(|it| *it.0),
+        ) {
+            let note = if_found(self.read(Target::File(file), Wanted::default()).await)?;
+            let Some(note) = note.filter(|it| it.entry.is_some()) else { continue };
+            let (from, to) = (&note.last_entry.path, &RepoPath(note.lines.text.clone()));
+            if (is_named(paths, from) || is_named(paths, to))
+                && plan.draft.paths().any(|it| it.is_within(from))
+            {
+                plan.draft.delete(&note)?;
+            }
+        }
+        Box::pin(self.move_back(&mut plan.draft, &BTreeMap::new())).await?;
+        Ok(Plan { summary: format!("Undo {what}"), ..plan })
     }
-}
 
-impl Client {
     /// The grants that a filter's author stands for.
     async fn grants_in(&self, filter: &Filter) -> Result<Option<Vec<OpId>>> {
         let Some(who) = &filter.author else { return Ok(None) };
@@ -268,7 +276,6 @@ impl Client {
         let mut plan = exact.plan_reverse(changes, paths, &id).await?;
         // So that no later undo of a removal brings the work's lines back.
         plan.draft.targets.extend(files.into_iter().map(|file| (file, (ids.clone(), true))));
-        exact.move_back(&mut plan.draft, &BTreeMap::new()).await?;
         Ok(Err(plan))
     }
 
@@ -308,7 +315,6 @@ impl Client {
                 add_later(&mut changes, file, sides);
             }
         }
-        changes.retain(|_, it| !is_note(it));
         exact.plan_reverse(changes, paths, &what).await
     }
 
@@ -376,7 +382,7 @@ impl Trial {
         let all = BTreeSet::from_iter(self.before.files.keys().chain(self.after.files.keys()))
             .into_iter()
             .map(sides);
-        all.filter(|(_, it)| (it.changes_lines() || it.changes_name()) && !is_note(it))
+        all.filter(|(_, it)| it.changes_lines() || it.changes_name())
     }
 
     /// The undo as work on the branch.

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::api::{Response, Saving, Target};
+use ogv_core::branch::displacing;
 use ogv_core::{Cut, Edit, EditId, FileId, FileView, OpId, Result, Signed, Wanted, fail};
-use ogv_edit::branch::{Onto, conflict_id};
+use ogv_edit::branch::{Onto, conflict_id, displaces, is_late};
 use ogv_edit::{About, Sealed, Why, predict};
 
 use super::BranchAt;
@@ -25,6 +26,7 @@ impl Client {
         // The branch may have gained work, ended or started anew since this session last read it.
         let at = overlay.at(&self.on_main().live()).await?;
         let tag = at.open().await?.tag;
+        overlay.stay_on(&at, self.signer().key.public()).await?;
         let number =
             at.facts().next_number.max(self.known.next_numbers.lock().get(at.name()).copied().unwrap_or(0));
         plan.onto = Some(Box::new(Onto { name: at.name().into(), number, tag }));
@@ -195,12 +197,28 @@ impl Client {
         Ok((Landed { held, files, ..self.accounted(&plan.draft.account).await? }, Some(plan)))
     }
 
+    /// A node gets the works of a large change one at a time, so it cannot refuse the first for what the last would do.
+    async fn refuse_displacing(&self, name: &str, sealed: &Sealed) -> Result<()> {
+        let works = Vec::from_iter(sealed.operations().filter(|it| it.op.work().is_some()));
+        if works.len() < 2 || !is_late(works[0], self.cluster().now()) {
+            return Ok(());
+        }
+        let at = self.latest_of(name).await?;
+        if works.iter().any(|it| displaces(it, at.branch().works().iter().map(|it| &**it)))
+            && !at.main().counts(&[works[0].id]).await?[0]
+        {
+            return Err(displacing(name));
+        }
+        Ok(())
+    }
+
     /// Saves what was signed for the branch `name`, and reads back its outcome.
     pub(crate) async fn send_work(&self, name: &str, sealed: &Sealed, notes: &Notes) -> Result<Landed> {
         let client =
             if self.branch_name() == Some(name) { self.live() } else { self.live().following(name)? };
         let (overlay, (last, earlier)) =
             client.overlay().zip(sealed.stages.split_last()).ok_or_else(wrong_reply)?;
+        Box::pin(client.refuse_displacing(name, sealed)).await?;
         let receipts = client.save_stages(earlier).await?;
         let saving = Saving::from(Vec::from_iter(last.iter().map(|it| with_receipts(it, &receipts))));
         let (main, (call, known)) = (client.on_main(), overlay.next_call());
@@ -321,12 +339,7 @@ impl Snapshot {
     /// The works that were signed together with this one, as a large change is, and itself. In the order of laying.
     pub(super) async fn works_of_change(&self, work: &Signed) -> Result<Vec<Arc<Signed>>> {
         let (main, Some(of)) = (self.live().on_main(), work.op.branch()) else { return Err(wrong_reply()) };
-        let is_fellow = |Signed { id, op, .. }: &Signed| {
-            *id == work.id
-                || op.nonce.is_some()
-                    && (op.author, op.stamp, &op.nonce) == (work.op.author, work.op.stamp, &work.op.nonce)
-                    && op.work().is_some()
-        };
+        let is_fellow = |it: &Signed| it.id == work.id || it.op.is_fellow_of(&work.op);
         let mut works = main.works_beside(&main.branch_over_main(&of.name).await?, work.id).await?;
         works.retain(|it| is_fellow(it));
         // A closed branch lists none, but each has the one before it as a parent.

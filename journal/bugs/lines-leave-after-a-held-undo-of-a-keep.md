@@ -2,15 +2,19 @@
 
 Area: Undo
 
-**Found by** `checks.real_input`, once, with `global` placement and seed 1, on the history of [Click](https://github.com/pallets/click). It reported two of 1,917 required lines as lost. This bug is open.
-
-**What the log shows.**
+**Found by** `checks.real_input`, once, with `global` placement and seed 1, on the history of [Click](https://github.com/pallets/click). It reported two of 1,917 required lines as lost.
 
 1. A change that adds lines to two files was held, and then kept.
-2. That keep was undone. The undo's removal was itself held, while its other operation held the change again.
-3. One decision settled the change that was held again.
-4. Another dropped the undo's removal in one file, and took it in the other. That removed the two lines.
+2. That keep was undone. The undo's removal lost to an edit in one file, while its other operation held the change again.
+3. A decision kept the change again. Its lines had never left, so that changed nothing.
+4. A decision kept all of the held removal. It left the change's lines in the contested file, and took them out of the other.
 
-**Cause.** Not found. It is not known whether 0.4.0 does the same, or whether the check's account is wrong about step 4.
+**Cause.** Combining a lost undo with the tree spares the lines that were kept meanwhile. But a held change was combined only in its contested files. The others were taken as they were.
 
-**Test.** None yet.
+**Fix.** Whether those lines stay is now asked once for the whole change. They stay under `--all`, a merge and a tool, and they go from every file if a merged file has none of them.
+
+The first guess was a race between the two deciders. All four orders of that race were right. The same seed also passed when it was run again, as timing decides the story. Playing the log's four steps by hand showed it at once.
+
+**Test.** `crates/client/tests/lines/lost_undos.rs`.
+
+**Cost.** A merge by hand of a held change now fetches its operations if they remove standing lines, as `--all` did.

@@ -227,6 +227,7 @@ impl Draft {
             }
             _ => true,
         };
+        let spares = self.spares_what_was_kept(case, decision)?;
         // A joined file's edits come first, as the change's own edit of its heir may spend all the gaps that are left.
         let mut files = Vec::from_iter(case.files());
         files.sort_by_key(|(view, _)| view.gaps.is_empty() || case.heir(view).is_none());
@@ -238,7 +239,7 @@ impl Draft {
                 fail!(Invalid, "more waits with the change than was shown"; "look at the conflict, then decide again");
             }
             if takes {
-                self.take_file(case, &contest, conflict, &held, decision)?;
+                self.take_file(case, &contest, conflict, &held, decision, spares)?;
                 let names = held.iter().copied().filter(|each| matches!(each.proposal, Proposal::Name(_)));
                 let remade =
                     BTreeSet::from_iter(held.iter().flat_map(|each| &each.settles).map(|(it, _)| *it));
@@ -253,7 +254,7 @@ impl Draft {
         Ok(())
     }
 
-    /// One file's part of a held change.
+    /// One file's part of a held change. `spares` is [`Draft::spares_what_was_kept`].
     fn take_file<'a>(
         &mut self,
         case: &Case<'a>,
@@ -261,6 +262,7 @@ impl Draft {
         conflict: &'a Conflict,
         held: &[&'a Contender],
         decision: &'a Decision,
+        spares: bool,
     ) -> Result<()> {
         let (view, name) = (contest.view, held_name(contest.view, case.id));
         let (implied, merged) = (case.implied(view), case.merged(view, decision)?);
@@ -298,6 +300,7 @@ impl Draft {
         if is_new && conflict.behind.iter().any(|each| each.source == 0) {
             fail!(Ambiguous, "another held change creates {:?}", view.last_entry.path; "decide that one first");
         }
+        let has_spared_lines = spares && !self.kept_despite(view, conflict).is_empty();
         let taking = || match decision {
             // What a lost decision removed, it chose against, and that is not to keep all.
             Decision::All if has_rivals(view, conflict) || current.iter().any(|it| is_decision(view, it)) => {
@@ -306,6 +309,7 @@ impl Draft {
             Decision::Merge(grain) if has_rivals(view, conflict) => {
                 Treatment::Combine { grain: Some(*grain), revives: false }
             }
+            _ if has_spared_lines => Treatment::Combine { grain: None, revives: true },
             // A list keeps every entry, so one takes no other's place.
             Decision::Keep(_)
                 if has_rivals(view, conflict)

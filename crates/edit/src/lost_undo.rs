@@ -5,13 +5,14 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::iter::successors;
 
-use ogv_core::{Contender, Edit, EditId, FileView, Manner, OpId, Piece};
+use ogv_core::{Conflict, Contender, Edit, EditId, FileView, Manner, OpId, Piece, Result, split_lines};
 use rustc_hash::FxHashSet;
 
-use crate::contest::{contenders, copied_lines, in_tree, lines_by, sides};
-use crate::line::{LineId, line_ids};
+use crate::contest::{contenders, copied_lines, ends, in_tree, lines_by, sides};
+use crate::decision::Treatment;
+use crate::line::{LineId, line_ids, lines_of};
 use crate::version::Version;
-use crate::{Draft, UNDO_LABEL};
+use crate::{Case, Decision, Draft, UNDO_LABEL};
 
 /// The held operations that may be such undos: they contend with a decision, or remove a line that still stands.
 pub fn may_be_lost_undos(view: &FileView) -> impl Iterator<Item = OpId> {
@@ -52,6 +53,37 @@ fn copied<'a>(edits: impl Iterator<Item = &'a Edit>) -> FxHashSet<LineId> {
 }
 
 impl Draft {
+    /// Whether a merge of a held change leaves the lines that were kept meanwhile. That goes for all of its files,
+    /// contested or not, since those lines are one change too.
+    pub(crate) fn spares_what_was_kept(&self, case: &Case, decision: &Decision) -> Result<bool> {
+        if self.undos.is_empty() || matches!(decision, Decision::Keep(_) | Decision::Drop) {
+            return Ok(false);
+        }
+        let mut is_given = false;
+        for (view, conflict) in case.files() {
+            let Some(Treatment::Write { merged, .. }) = case.merged(view, decision)? else { continue };
+            let (kept, written) =
+                (self.kept_despite(view, conflict), FxHashSet::from_iter(split_lines(merged)));
+            for line in
+                lines_of(view, &view.lines).iter().filter(|it| it.id().is_some_and(|id| kept.contains(&id)))
+            {
+                if written.contains(&line.text[..]) {
+                    return Ok(true);
+                }
+                is_given = true;
+            }
+        }
+        Ok(!is_given)
+    }
+
+    /// The lines that a conflict's held edits remove, and that were [kept meanwhile](Draft::kept_meanwhile).
+    pub(crate) fn kept_despite(&self, view: &FileView, conflict: &Conflict) -> FxHashSet<LineId> {
+        let (rivals, held): (Vec<_>, Vec<_>) = conflict.contenders.iter().partition(|it| it.in_tree);
+        let kept = self.kept_meanwhile(view, &ends(&held), &rivals);
+        let sides = held.iter().filter(|_| !kept.is_empty()).flat_map(|each| sides(each));
+        sides.flat_map(|side| &Version::of(view, side).difference()[1] & &kept).collect()
+    }
+
     /// The lines that an undo among `edits` holds again, and that a decision which it has not seen has put in the tree:
     /// a rival, or one that has closed their conflict. None of the others removes them.
     pub(crate) fn kept_meanwhile(

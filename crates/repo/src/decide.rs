@@ -110,7 +110,13 @@ impl Client {
 
     /// The operations of the held undos that a decision would combine with the tree.
     async fn lost_undos(&self, reading: &Reading, decision: &Decision) -> Result<BTreeMap<OpId, Signed>> {
-        if !matches!(decision, Decision::All | Decision::Merge(_)) {
+        let combines = match decision {
+            Decision::All | Decision::Merge(_) => true,
+            Decision::Keep(_) | Decision::Drop => false,
+            // Some files of a change may not be among those that are given.
+            Decision::File(_) | Decision::Files(_) | Decision::Amend(..) => !reading.others.is_empty(),
+        };
+        if !combines {
             return Ok(BTreeMap::new());
         }
         let held = reading.case().files().flat_map(|(view, _)| ogv_edit::may_be_lost_undos(view));

@@ -8,6 +8,7 @@ mod decisions;
 mod evictions;
 mod guards;
 mod lists;
+mod lost_undos;
 mod model;
 mod moved;
 mod notes;

@@ -13,6 +13,8 @@ Area: Undo
 
 **Fix.** Whether those lines stay is now asked once for the whole change. They stay under `--all`, a merge and a tool, and they go from every file if a merged file has none of them.
 
+That alone failed an older test, and so showed a second cause. A decision reads only its own conflict, and so took a change that still waited in another for one that had been kept. It now reads the file's other conflicts.
+
 The first guess was a race between the two deciders. All four orders of that race were right. The same seed also passed when it was run again, as timing decides the story. Playing the log's four steps by hand showed it at once.
 
 **Test.** `crates/client/tests/lines/lost_undos.rs`.

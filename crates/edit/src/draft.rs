@@ -50,6 +50,8 @@ pub struct Draft {
     pub keys: FxHashMap<OpId, PublicKey>,
     /// Of a decision, the held undos that [may have lost to another](crate::may_be_lost_undos), with all their operations.
     pub undos: BTreeMap<OpId, ogv_core::Signed>,
+    /// Of a decision that has such undos, the lines that held edits would bring back.
+    pub(crate) waiting: rustc_hash::FxHashSet<crate::line::LineId>,
     /// Of a decision, the lines that its [later writers](crate::later_writers) have moved, and those that its rivals have
     /// moved from other files.
     pub moved: MovedLines,
@@ -327,6 +329,7 @@ impl Draft {
         let mut other = Draft {
             keys: self.keys.clone(),
             undos: self.undos.clone(),
+            waiting: self.waiting.clone(),
             moved: self.moved.clone(),
             replaces: self.replaces.clone(),
             ..Draft::new()

@@ -53,6 +53,12 @@ fn copied<'a>(edits: impl Iterator<Item = &'a Edit>) -> FxHashSet<LineId> {
 }
 
 impl Draft {
+    /// Notes what is still held again in a file. The view must have all of the file's conflicts.
+    pub fn note_waiting(&mut self, view: &FileView) {
+        let held = contenders(view).filter(|each| !each.in_tree);
+        self.waiting.extend(held.flat_map(|each| copied_lines(view, each)));
+    }
+
     /// Whether a merge of a held change leaves the lines that were kept meanwhile. That goes for all of its files,
     /// contested or not, since those lines are one change too.
     pub(crate) fn spares_what_was_kept(&self, case: &Case, decision: &Decision) -> Result<bool> {
@@ -106,9 +112,7 @@ impl Draft {
                 let apart =
                     self.undos.values().filter(|it| mark.is_some() && it.op.labels.get(UNDO_LABEL) == mark);
                 again.extend(copied(apart.flat_map(|it| it.op.edits()).filter(|it| holds_again(it))));
-                let held = contenders(view).filter(|each| !each.in_tree);
-                let waiting = FxHashSet::from_iter(held.flat_map(|each| copied_lines(view, each)));
-                kept.extend(again.difference(&waiting));
+                kept.extend(again.difference(&self.waiting));
             }
             let unseen =
                 rivals.iter().filter(|it| !it.settles.is_empty() && !undo.op.parents.contains(&op(it)));

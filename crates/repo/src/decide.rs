@@ -102,7 +102,19 @@ impl Client {
     async fn inform(&self, draft: &mut Draft, reading: &Reading, decision: &Decision) -> Result<()> {
         let known = self.draft_for(reading.case().files().map(|(view, _)| view)).await?;
         draft.keys.extend(known.keys);
-        draft.undos.extend(self.lost_undos(reading, decision).await?);
+        let undos = self.lost_undos(reading, decision).await?;
+        if !undos.is_empty() {
+            // What they hold again may wait in another conflict.
+            let sides = || Wanted { lines: Some(0..0), conflicts: WantedConflicts::All, ..Wanted::default() };
+            let reads = reading.case().files().map(|(view, _)| (Target::File(view.file), sides())).collect();
+            self.at(reading.cut.clone())
+                .read_all(reads)
+                .await?
+                .iter()
+                .for_each(|view| draft.note_waiting(view));
+            reading.case().files().for_each(|(view, _)| draft.note_waiting(view));
+        }
+        draft.undos.extend(undos);
         draft.replaces.extend(self.replaces_around(reading).await?);
         draft.moved.extend(self.moved_lines(reading, decision).await?);
         Ok(())

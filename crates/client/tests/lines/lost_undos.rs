@@ -10,6 +10,7 @@ use crate::story::*;
 use crate::world::World;
 
 const KEPT: &str = "f: 1 b@B 2 | g: 1 a@A b@B c@C 2";
+const KEPT_LAST: &str = "f: 1 b@B 2 | g: 1 a@A c@C b@B 2";
 
 async fn lose_the_undo(world: &World) {
     let [f, g] = world.start_with([("f", "1 2"), ("g", "1 2")]).await;
@@ -51,6 +52,17 @@ fn a_merge_of_the_undo_spares_all_files_of_a_change_that_was_kept_again() {
 }
 
 #[test]
+fn keeping_all_of_the_undo_takes_a_change_that_still_waits_out_of_all_files() {
+    run(async |world| {
+        lose_the_undo(&world).await;
+        world.by('D').choose(&conflicts(&world).await.1[0].seen, Choice::All, "").await.unwrap();
+        assert_eq!(world.tree().await, "f: 1 2 | g: 1 a@A c@C 2");
+        world.decide('D', Choice::All).await;
+        assert_eq!(world.tree().await, KEPT_LAST);
+    })
+}
+
+#[test]
 fn a_merge_that_takes_the_change_out_of_one_file_takes_it_out_of_all() {
     run(async |world| {
         lose_the_undo(&world).await;
@@ -77,7 +89,9 @@ fn two_who_keep_all_of_the_change_and_of_its_undo_at_once_lose_no_line() {
             while let Some(open) = world.open().await.first() {
                 world.by('D').choose(&open.seen, Choice::All, "").await.unwrap();
             }
-            assert_eq!(world.tree().await, KEPT, "{is_undo_first} {races}");
+            // A block that has left comes back after those in the tree.
+            let tree = world.tree().await;
+            assert!(tree == KEPT || is_undo_first && tree == KEPT_LAST, "{is_undo_first} {races}: {tree}");
         })
     }
 }

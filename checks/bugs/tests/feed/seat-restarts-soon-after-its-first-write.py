@@ -7,8 +7,6 @@ Right: it serves.
 CONTROL=1 waits 3 s before the kill.
 """
 
-# Known issue: A seat that is killed within a second of first being ready does not start again while its copy is down. [crash or hang, race]
-
 from storelab import *
 
 c = Cluster(regions=("east", "west"), placement="regional")

@@ -80,13 +80,23 @@ impl Replica {
 
     /// For a group that was opened while this node served, and so has had no packs before.
     pub fn note_new_group(&mut self) {
-        self.is_blank &= !self.is_seated();
+        if self.is_seated() {
+            self.end_blankness();
+        }
+    }
+
+    fn end_blankness(&mut self) {
+        if std::mem::take(&mut self.is_blank) {
+            self.awaits_catalog = true;
+            self.outputs.push(Output::Catalogue);
+        }
     }
 
     /// Whether this copy lacks what was acknowledged before it started. One that is cut off goes by its disk.
     pub fn is_copy_behind(&self, now: Duration) -> bool {
         let in_reach = self.links.iter().filter(|link| link.seated && link.is_reachable(now)).count();
-        !self.is_seated() && !self.has_been_current() && (self.is_blank || in_reach >= self.majority)
+        let lacks = !self.has_been_current() && (self.is_blank || in_reach >= self.majority);
+        !self.is_seated() && (lacks || self.awaits_catalog)
     }
 
     pub fn fenced_since(&self) -> Option<Duration> {
@@ -144,8 +154,8 @@ impl Replica {
     }
 
     pub(super) fn review_standing(&mut self) {
-        if self.is_blank && !self.is_seated() {
-            self.is_blank = !self.has_been_current();
+        if self.is_blank && !self.is_seated() && self.has_been_current() {
+            self.end_blankness();
         }
         if self.standing.ready || self.is_fenced() || !self.is_seated() {
             return;
@@ -176,8 +186,12 @@ impl Replica {
             self.standing.unconfirmed.pop();
         }
         if self.standing.voting && self.standing.unconfirmed.is_empty() && !self.awaits_copies() {
-            (self.standing.serving, self.standing.ready) = (true, self.standing.complete);
-            self.is_blank &= !self.standing.ready;
+            if self.standing.complete {
+                self.end_blankness();
+            }
+            if !self.awaits_catalog {
+                (self.standing.serving, self.standing.ready) = (true, self.standing.complete);
+            }
         }
     }
 }

@@ -71,6 +71,8 @@ pub enum Input {
         stream: StreamId,
         synced: bool,
     },
+    /// A catalog with [`Replica::incarnations`] in it has been synced, or the disk has refused it.
+    Catalogued,
     /// The record at `at` fails its checksum.
     Damaged {
         stream: StreamId,
@@ -99,6 +101,8 @@ pub enum Output {
     /// An [`Input::Tick`] is due at this time too.
     TickAt(Duration),
     Reconnect(NodeId),
+    /// The catalog is due now.
+    Catalogue,
     /// At most one at a time for a stream. `live` records came just now from another writer.
     Write {
         stream: StreamId,
@@ -130,6 +134,8 @@ pub struct Replica {
     standing: Standing,
     /// This disk has never been level with the group: one of the two is new.
     is_blank: bool,
+    /// It is no longer blank, but the next start would not know.
+    awaits_catalog: bool,
 
     streams: BTreeMap<StreamId, Stream>,
     /// Each stream, by the `clock` of its last change, so that dead streams cost a report nothing.
@@ -176,6 +182,7 @@ impl Replica {
             seats: group.seats.len(),
             majority: group.majority(),
             is_blank: incarnations.is_empty(),
+            awaits_catalog: false,
             incarnations,
             links: Vec::new(),
             standing: Standing::default(),
@@ -236,6 +243,7 @@ impl Replica {
             Input::Arriving { stream, first } => self.arriving(stream, first),
             Input::Fetched { stream, first, records } => self.fetched(stream, first, records),
             Input::Written { stream, synced } => self.written(stream, synced),
+            Input::Catalogued => self.awaits_catalog = false,
             Input::Damaged { stream, at } => self.damaged(stream, at),
         }
         self.review_standing();

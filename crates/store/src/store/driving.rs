@@ -98,6 +98,7 @@ impl Store {
                 sleep_until(self.started + time).await;
                 self.step(group, Input::Tick);
             }
+            Output::Catalogue => self.catalog_due.notify_one(),
             Output::Reconnect(to) => self.peers.reconnect(to),
             Output::Saved(_) | Output::Reply { .. } | Output::Witnessed => {
                 unreachable!("done within the step")

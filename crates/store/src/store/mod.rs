@@ -58,6 +58,7 @@ pub struct Store {
     room: Notify,
     /// A write to any log ended.
     written: Notify,
+    catalog_due: Arc<Notify>,
     /// The newest version of the layout that any peer has named.
     newest_layout: AtomicU64,
     is_replaced: AtomicBool,
@@ -192,6 +193,7 @@ impl Store {
             changed: Notify::new(),
             room: Notify::new(),
             written: Notify::new(),
+            catalog_due: Arc::default(),
             newest_layout: AtomicU64::new(0),
             is_replaced: AtomicBool::new(false),
             has_been_current: AtomicBool::new(false),

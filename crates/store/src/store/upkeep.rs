@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ogv_core::{Cut, Position, Result, StreamId};
 use ogv_disk::blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{OpenLog, Store, Trouble, count};
 use crate::catalog::Catalog;
@@ -44,14 +44,19 @@ pub async fn run(store: Weak<Store>, mut catalog: Catalog) {
 
 async fn keep_catalog(store: Weak<Store>) {
     let mut written = Catalog::default();
-    while let Some(period) = store.upgrade().map(|store| store.tuning.catalog_period) {
-        sleep(period).await;
+    while let Some((period, due)) =
+        store.upgrade().map(|it| (it.tuning.catalog_period, it.catalog_due.clone()))
+    {
+        timeout(period, due.notified()).await.ok();
         let Some(store) = store.upgrade() else { return };
         let catalog = store.catalog();
         if catalog != written {
             store.uncache(&catalog).await;
             let outcome = store.write_catalog(catalog.clone()).await;
             store.watch(Trouble::Catalog, &outcome);
+            for (&group, _) in catalog.incarnations.iter().filter(|(_, known)| !known.is_empty()) {
+                store.step(group, Input::Catalogued);
+            }
             written = outcome.map_or_else(|_| Catalog::default(), |()| catalog);
         }
     }

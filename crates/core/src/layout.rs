@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::api::Protection;
 use crate::{ClusterId, FileId, OpId, Position, PublicKey, Purpose, Result, SecretKey, Signature, StreamId};
 use crate::{codec, fail};
 
@@ -14,6 +15,8 @@ const REMOVED: &str = "removed";
 const LOST: &str = "lost ";
 /// The same for the beginning or the end of a rescue.
 const RESCUE: &str = "rescue ";
+/// The same for the rules that were in force when a rescue began.
+const RULES: &str = "rules ";
 
 /// An index into [`Layout::nodes`]. Permanent: a replaced machine keeps it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -188,6 +191,18 @@ impl Layout {
 
     pub fn rescuer(&self) -> Option<PublicKey> {
         self.rescuers().first().copied()
+    }
+
+    /// Notes the rules for whoever finishes the rescue, since the views will drop those that are lost.
+    pub fn set_rules_to_rescue(&mut self, rules: &[Protection]) {
+        if self.rules_to_rescue() != rules {
+            self.note(format!("{RULES}{} {}", self.nodes.len(), hex::encode(codec::encode(&rules))));
+        }
+    }
+
+    pub fn rules_to_rescue(&self) -> Vec<Protection> {
+        let last = self.nodes.iter().rev().find_map(|node| node.name.strip_prefix(RULES)?.split_once(' '));
+        last.and_then(|(_, rules)| codec::decode(&hex::decode(rules).ok()?).ok()).unwrap_or_default()
     }
 
     pub(crate) fn note(&mut self, name: String) {

@@ -66,11 +66,16 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     }
     let is_accepted = args.yes && !firsts.is_empty();
     let is_closed = is_accepted || args.yes && layout.layout.rescuer().is_some();
-    let rules = if is_accepted { client.protections().await? } else { Vec::new() };
+    let rules = match layout.layout.rules_to_rescue() {
+        none if none.is_empty() && is_accepted => client.protections().await?,
+        noted if args.yes || args.reopen => noted,
+        _ => Vec::new(),
+    };
     if is_closed {
         let rescuers = rescuers(&client).await?;
         change(&client, args.force, |layout| {
             layout.set_rescuers(&rescuers);
+            layout.set_rules_to_rescue(&rules);
             firsts.iter().for_each(|(&stream, &number)| layout.accept_loss(Position { stream, number }));
             Ok(())
         })
@@ -81,9 +86,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         false => Ok(Rescue::default()),
     };
     let rescue = rescue.context(UNFINISHED)?;
-    let protected = protect_again(&fresh(&client), rules).await.context(UNFINISHED)?;
-    if is_closed || args.reopen {
-        reopen(&client, args.force).await.context(STILL_CLOSED)?;
+    let (protected, owed) = match protect_again(&fresh(&client), &rules).await {
+        Err(_) if args.reopen => (Vec::new(), &rules[..]),
+        made => (made.context(UNFINISHED)?, &[][..]),
+    };
+    if is_closed || args.reopen || !rules.is_empty() {
+        reopen(&client, args.force, owed).await.context(STILL_CLOSED)?;
     }
     let lost =
         firsts.iter().map(|(stream, first)| json!({"stream": format!("{stream:?}"), "from_pack": first}));
@@ -120,6 +128,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         for path in &protected {
             writeln!(out, "The rule that protects {} was lost, and is made again.", scope_in_words(path))?;
         }
+        if !owed.is_empty() {
+            output::hint("lost rules are not made again yet; run this again with --yes");
+        }
         if is_closed || args.reopen {
             output::hint("revocations and rules can be lost too, so check `ogv key list` and `ogv protect`");
         }
@@ -151,12 +162,17 @@ async fn rescuers(admin: &Client) -> Result<Vec<PublicKey>> {
 }
 
 /// Makes again each of the `rules` from before the loss that is gone with it, and gives their paths.
-async fn protect_again(admin: &Client, rules: Vec<Protection>) -> Result<Vec<RepoPath>> {
+async fn protect_again(admin: &Client, rules: &[Protection]) -> Result<Vec<RepoPath>> {
     let mut paths = Vec::new();
     if !rules.is_empty() {
         admin.latest().await?;
         let (kept, mut sender) = (admin.protections().await?, Sender::new(admin, true).await?);
-        for mut lost in rules.iter().filter(|rule| kept.iter().all(|it| it.op != rule.op)).cloned() {
+        // An interrupted run may have made it again already.
+        let stands_for = |it: &Protection, rule: &Protection| {
+            let is_new = rules.iter().all(|old| old.op != it.op) && it.stamp > rule.stamp;
+            it.op == rule.op || is_new && it.rule.paths == rule.rule.paths
+        };
+        for mut lost in rules.iter().filter(|rule| !kept.iter().any(|it| stands_for(it, rule))).cloned() {
             paths.extend(lost.rule.paths.clone());
             lost.rule.replaces.retain(|&old| kept.iter().any(|it| it.op == old));
             // An older rule is back in force if the one that replaced it is lost too.
@@ -186,12 +202,14 @@ fn code_of(failure: &anyhow::Error) -> Option<Code> {
     failure.downcast_ref().map(|error: &Error| error.code)
 }
 
-async fn reopen(admin: &Client, force: Force) -> Result<()> {
+/// The `owed` rules are left for a later run to make again.
+async fn reopen(admin: &Client, force: Force, owed: &[Protection]) -> Result<()> {
     // The nodes may have changed the layout meanwhile.
     let admin = fresh(admin);
     admin.welcome().await?;
     let opened = change(&admin, force, |layout| {
         layout.set_rescuers(&[]);
+        layout.set_rules_to_rescue(owed);
         Ok(())
     });
     opened.await.map(drop)

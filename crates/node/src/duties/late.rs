@@ -12,9 +12,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::Target;
 use ogv_core::{
     Body, Code, Conflict, ConflictKind, Contender, Cut, Edit, Fate, FileId, FileView, Held, Level, OpId,
-    Position,
+    Position, codec,
 };
 use ogv_core::{RepoPath, Result, Shard, StreamId, Terms, Token, TrackKind, Wanted, WantedConflicts};
+use ogv_disk::blocking;
 use ogv_repo::Client;
 use ogv_view::Snapshot;
 use parking_lot::Mutex;
@@ -22,11 +23,17 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::PeerCall;
 use crate::duties::Duties;
-use crate::duties::tuning::{GLANCE, LATELY, MENDED_AT_ONCE, MOMENTS, ROUND, SAVED_KEPT, STOOD};
+use crate::duties::tuning::{
+    GLANCE, LATELY, MENDED_AT_ONCE, MOMENTS, PAST_KEPT_EVERY, ROUND, SAVED_KEPT, STOOD,
+};
 use crate::views::LiveView;
 
 /// Recent moments, oldest first.
 type Past = Mutex<VecDeque<Moment>>;
+
+/// The file that has two [`Moment`]s for the next start, the older of which had stood by the time of the newer.
+const KEPT_PAST: &str = "stood";
+type KeptPast = [(Token, Vec<usize>); 2];
 
 /// What the view had when that was all that an edit would be checked against.
 struct Moment {
@@ -59,7 +66,8 @@ type Mended = Vec<(FileId, Arc<Late>, Instant)>;
 
 impl Duties {
     pub(super) async fn keep_holding_late_edits(self: Arc<Self>) {
-        let past = Past::default();
+        let past = Past::new(self.recall_past().await.unwrap_or_default());
+        let recalled = past.lock().back().map(|it| it.token.clone());
         let noting = async {
             let mut away = BTreeMap::new();
             loop {
@@ -68,7 +76,7 @@ impl Duties {
             }
         };
         let holding = async {
-            let (mut seen, mut streams) = (Arc::<Token>::default(), BTreeSet::new());
+            let (mut seen, mut streams) = (recalled.unwrap_or_default(), BTreeSet::new());
             let mut mended = Mended::new();
             loop {
                 sleep(GLANCE).await;
@@ -86,7 +94,40 @@ impl Duties {
                 self.note_saved();
             }
         };
-        tokio::join!(noting, holding, saving);
+        tokio::join!(noting, holding, saving, self.keep_past(&past));
+    }
+
+    /// With these moments from before the start, a restart is only an outage.
+    async fn recall_past(&self) -> Option<VecDeque<Moment>> {
+        let kept: KeptPast = codec::decode(&self.disk.read(KEPT_PAST).ok()??).ok()?;
+        let live = loop {
+            match self.views.any() {
+                Ok(live) => break live,
+                Err(_) => sleep(GLANCE).await,
+            }
+        };
+        let recall = |((token, apart), age)| {
+            let Snapshot { cut, token, .. } = live.view.at(&token).ok()?;
+            Some(Moment { at: Instant::now().checked_sub(age)?, cut, token, apart })
+        };
+        kept.into_iter().zip([LATELY + STOOD, LATELY]).map(recall).collect()
+    }
+
+    async fn keep_past(&self, past: &Past) {
+        let newest = || {
+            let past = past.lock();
+            let last = past.back()?;
+            let stood = past.iter().rev().find(|it| it.at + STOOD <= last.at)?;
+            Some(codec::encode(&[stood, last].map(|it| (&*it.token, &it.apart))))
+        };
+        let mut written = newest();
+        loop {
+            sleep(PAST_KEPT_EVERY).await;
+            if let Some(bytes) = newest().filter(|it| written.as_ref() != Some(it)) {
+                let disk = self.disk.clone();
+                written = blocking(move || disk.replace(KEPT_PAST, &bytes).ok().map(|()| bytes)).await;
+            }
+        }
     }
 
     fn note_saved(&self) {

@@ -16,5 +16,7 @@ pub const MENDED_AT_ONCE: usize = 8;
 pub const GLANCE: Duration = Duration::from_millis(40);
 /// So many rounds' cuts are remembered. They do not age while nothing can be saved.
 pub const MOMENTS: usize = 240;
+/// How often the newest of them go to the disk, if they have changed.
+pub const PAST_KEPT_EVERY: Duration = Duration::from_secs(1);
 /// For so long a node knows when each of its packs was saved.
 pub const SAVED_KEPT: Duration = Duration::from_secs(120);

@@ -110,7 +110,7 @@ impl Admission {
             let (op, repository) = (op.clone(), self.repository);
             decoded.push(sized(op.len(), move || decode(op, repository)).await);
         }
-        if let Some(response) = self.pass_home(sender, saving, &decoded, token).await? {
+        if let Some(response) = self.pass_home(live, sender, saving, &decoded, token).await? {
             return Ok(response);
         }
         let batch = Batch::new(live, (sender, caller.is_ok()), saving, &decoded, token);
@@ -127,6 +127,10 @@ impl Admission {
             }
             _ => None,
         };
+        // Its sender's word spares it the check for staleness, but not the newest rules.
+        if batch.is_checked {
+            live.reach(&*self.feeds.news().await?).await?;
+        }
         let tagging = self.begin_tagging(&batch).await;
 
         let mut candidates = Vec::with_capacity(decoded.len());

@@ -2,8 +2,9 @@
 
 use futures::future::join_all;
 use ogv_core::api::BranchReading;
+use ogv_core::periods::FRESH;
 use ogv_core::{Cut, Result, fail};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{PeerCall, Peers};
 use crate::feed::{Feeds, Wait};
@@ -32,8 +33,13 @@ pub async fn await_binding(peers: &Peers, packs: Cut) -> Result<()> {
     let (topology, call) = (peers.topology(), PeerCall::Applies(packs));
     let (layout, members) = (topology.layout(), Vec::from_iter(topology.layout().members()));
     let asked = Vec::from_iter(members.iter().map(|&id| peers.call_within::<bool>(BINDING_WAIT, id, &call)));
+    let (began, answers) = (Instant::now(), join_all(asked).await);
+    // A silent node goes by its last news for a moment, and must then ask a majority.
+    if answers.iter().any(Result::is_err) {
+        sleep_until(began + FRESH).await;
+    }
     let mut silent = vec![0; layout.groups.len()];
-    for (id, answer) in members.into_iter().zip(join_all(asked).await) {
+    for (id, answer) in members.into_iter().zip(answers) {
         let is_bound = match (answer, layout.seat_of(id).filter(|_| layout.takes_writes(id))) {
             (Ok(has_applied), _) => has_applied,
             (Err(_), None) => true,

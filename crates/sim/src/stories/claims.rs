@@ -378,8 +378,6 @@ fn a_delete_with_no_claim_needs_the_home_too() {
         })
     };
     assert_eq!(delete(&mut world, "g"), None);
-    // The home's answer may overtake its pack, and the client reads nothing where its own write is lacking.
-    world.converge().unwrap();
     world.cut_off("r1");
     world.run_for(8000);
     let change = world.sign(0, &clients[0], &["f", "h"], "new");
@@ -387,6 +385,21 @@ fn a_delete_with_no_claim_needs_the_home_too() {
     assert_eq!(delete(&mut world, "f"), Some(Code::NoMajority));
     world.come_back();
     assert_eq!((world.conflicts(1, &clients[1]), &*world.text(1, &clients[1], "f")), (vec![], "new\n"));
+}
+
+/// The home's answer is quicker than its pack, which the region's copy must sync.
+#[test]
+fn a_client_works_on_if_its_region_is_cut_off_just_as_its_change_has_landed() {
+    let (mut world, clients) = start(6, 2, Placement::Regional);
+    let change = world.sign(1, &clients[1], &["f", "h"], "new");
+    let client = clients[1].clone();
+    let copy = world.layout().groups[0].copies[0];
+    let slow = ogv_disk::DiskFaults { slowest_sync: Duration::from_millis(300), ..world.sound_disk };
+    world.machine(copy).disk.set_faults(slow);
+    world.wait(1, async move { Ok(client.send(&change.sealed).await?) });
+    world.cut_off("r1");
+    assert_eq!(world.text(1, &clients[1], "f"), "new\n");
+    world.create(1, &clients[1], "next");
 }
 
 /// The driver is cut off after its look, and is back before the witnesses have given it up.

@@ -17,6 +17,7 @@ impl Admission {
     /// The answer of the home region, if the call has operations that are to be saved there.
     pub(super) async fn pass_home(
         &self,
+        live: &LiveView,
         sender: PublicKey,
         saving: &Saving,
         decoded: &[Result<Arc<Signed>>],
@@ -27,7 +28,7 @@ impl Admission {
             return Ok(None);
         }
         let may_drive = ops().any(|op| matches!(op.body, Body::Claim(_) | Body::Step { .. }));
-        Box::pin(self.claims.pass_home(sender, (saving, may_drive), token)).await
+        Box::pin(self.claims.pass_home(live, sender, (saving, may_drive), token)).await
     }
 
     /// What to ask of the driver, if `signed` is a change that is to land now.

@@ -73,6 +73,7 @@ impl Claims {
     /// home with `global` placement.
     pub async fn pass_home(
         &self,
+        live: &LiveView,
         key: PublicKey,
         (saving, may_drive): (&Saving, bool),
         token: &Token,
@@ -138,6 +139,15 @@ impl Claims {
             }
             (Ok(answer) | Err(answer), _) => answer,
         };
+        // A token that is ahead of this region would stop all its client's calls here, if a partition came now.
+        if let Ok(response) = &answer
+            && !is_at_home
+            && live.reach(&response.token.packs).await.is_err()
+        {
+            let unheard = error!(NotConfirmed, "what the home region has saved has not reached this one"; "send it again");
+            let reply = Reply::Save(vec![Err(unheard); saving.ops.len()]);
+            return Ok(Some(Response { token: token.clone(), reply }));
+        }
         answer.map(Some).map_err(|cause| match cause.code {
             Code::Unavailable if !is_at_home => {
                 error!(NoMajority, "the home region did not take the claim: {}", cause.message; "try again")

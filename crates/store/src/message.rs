@@ -39,6 +39,10 @@ pub enum Word {
     /// They do since it started, but it may have lost what came before.
     Recovering,
     Ready,
+    /// And its group is retired, and all that it has sealed is saved.
+    Last,
+    /// It has all that each seat had at its last word, so the group will never save more.
+    Closed,
 }
 
 /// New records of the sender's own stream, which it has synced.
@@ -76,6 +80,12 @@ pub struct Report {
     pub voting: bool,
     /// Whether the sender's disk has never been level with the group.
     pub is_blank: bool,
+    /// Whether the sender's disk refuses packs that it is to hold.
+    pub is_full: bool,
+    /// Whether the sender's layout has the group retired.
+    pub is_retired: bool,
+    /// Whether the sender is sure that the seats are not all on old disks.
+    pub is_assured: bool,
     /// Whether all of the sender's own unsaved packs have [stalled](ogv_core::periods::PACK_STALLED).
     pub has_stalled: bool,
     /// Counts the changes to the sender's streams.

@@ -149,6 +149,13 @@ impl Feeds {
         self.look(Instant::now() + Duration::from_nanos(1), wait).await
     }
 
+    /// The same for a client, who is also told if some group's seats may all be on old disks. Writes go on despite that.
+    pub async fn latest_for_client(&self) -> Latest {
+        let latest = self.latest(Wait::WhileAlive).await;
+        let failure = latest.require_complete().and(self.machine.lock().check_assured()).err();
+        Latest { is_complete: failure.is_none(), failure, ..latest }
+    }
+
     pub(super) async fn look(&self, before: Instant, wait: Wait) -> Latest {
         let (answer, answered) = oneshot::channel();
         self.ask(Request::Look(Look { before, began: Instant::now(), wait, answer }));

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
-use ogv_core::api::Health;
 use ogv_core::{Pack, Position, Result, ShardSet, StreamId, fail};
 use ogv_disk::blocking;
 use parking_lot::Mutex;
@@ -113,7 +112,7 @@ impl Feeds {
 
     /// The last pack of each stream in which this node's store has something for `request`.
     pub(super) fn on_offer(&self, request: &FeedRequest) -> Result<Vec<Position>> {
-        if !self.holds(request.group) || self.store.health() == Health::Starting {
+        if !self.holds(request.group) || !self.store.is_readable() {
             fail!(Unavailable, "this node has not caught up with that group");
         }
         let topology = self.peers.topology();

@@ -7,7 +7,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use ogv_core::api::Health;
 use ogv_core::{Cut, NodeId, Position, Result, ShardSet, error, fail};
 use ogv_net::{HEDGE_DELAY, hedged_by};
 use ogv_view::Slice;
@@ -150,7 +149,7 @@ impl Feeds {
         let (opened_at, started, live) = (feed.live.view.cut(), Instant::now(), &feed.live);
         loop {
             let (before, began) = (live.view.cut(), Instant::now());
-            if self.store.health() != Health::Starting {
+            if self.store.is_readable() {
                 let (latest, known) = (self.latest(Wait::Briefly).await, self.known());
                 if latest.is_complete {
                     self.store.note_current();

@@ -54,6 +54,7 @@ impl Status {
             (.., Health::Ready) if self.agreement.is_recovering() || self.store.has_copy_behind() => {
                 Health::Recovering
             }
+            (.., Health::Starting) if self.store.is_readable() => Health::Recovering,
             (.., of_store) => of_store,
         };
         let mut alarms = self.store.alarms();

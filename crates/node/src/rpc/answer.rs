@@ -206,7 +206,7 @@ impl Service {
     }
 
     async fn answer_latest(&self, live: &Arc<LiveView>, request: &Request) -> Result<Response> {
-        let (latest, mut token) = (self.feeds.latest(Wait::WhileAlive).await, request.token.clone());
+        let (latest, mut token) = (self.feeds.latest_for_client().await, request.token.clone());
         if !matches!(request.call, Call::Latest) {
             latest.require_complete()?;
         }

@@ -138,6 +138,11 @@ impl Replica {
         queue[queue.partition_point(|record| record.number < first)..].to_vec()
     }
 
+    /// Whether the disk refuses some packs.
+    pub(super) fn is_full(&self) -> bool {
+        self.busy.iter().any(|stream| self.streams[stream].write_again_at.is_some())
+    }
+
     /// Packs that a peer holds and this node does not.
     pub fn packs_behind(&self) -> u64 {
         self.busy.iter().map(|&stream| self.on_offer(stream).saturating_sub(self.held(stream))).sum()

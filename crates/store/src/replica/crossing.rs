@@ -46,7 +46,7 @@ impl Replica {
 
     /// Takes an answer of the current session.
     pub(super) fn note_answer(&mut self, link: usize, report: &Report, word: Word) {
-        let own = report.claims.iter().find(|it| it.stream == self.own.stream && word == Word::Ready);
+        let own = report.claims.iter().find(|it| it.stream == self.own.stream && word >= Word::Ready);
         let session = &mut self.links[link].session;
         session.vouched_for = session.vouched_for.max(own.map_or(0, |claim| claim.held));
     }

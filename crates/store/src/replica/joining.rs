@@ -6,7 +6,7 @@ use ogv_core::api::Health;
 use ogv_core::{Position, StreamId};
 
 use super::link::Link;
-use super::{Replica, needed};
+use super::{Output, Replica, needed};
 use crate::message::Incarnation;
 use crate::record::Mark;
 
@@ -28,6 +28,8 @@ pub struct Standing {
     /// What it held when it came that far, and a majority has yet to vote for. Until one has, something
     /// acknowledged could be missing from its frontier.
     unconfirmed: Vec<Position>,
+    /// It has as much as it can get until some full disk has room.
+    held_up: bool,
     serving: bool,
     ready: bool,
 }
@@ -45,11 +47,37 @@ impl Replica {
         }
     }
 
+    /// Whether views may go by its frontier. Full disks stop no read, though it vouches for nothing while they hold it up.
+    pub fn is_readable(&self) -> bool {
+        !self.is_seated() || self.standing.serving || self.standing.held_up
+    }
+
+    fn is_held_up(&self) -> bool {
+        let seats = || self.links.iter().filter(|link| link.seated);
+        let is_out = |link: &Link| link.session.is_full || !link.is_reachable(self.now);
+        let others_are_full = seats().all(is_out) && seats().any(|link| link.session.is_full);
+        match self.standing.voting {
+            true => others_are_full,
+            false => self.is_full() && (others_are_full || seats().any(|link| link.session.voting)),
+        }
+    }
+
+    fn lacks(&self, last: &Position) -> bool {
+        self.held(last.stream) < needed(&self.given_up, *last).number
+    }
+
+    /// A blank copy knows nothing, so it counts only with all the others.
+    pub(super) fn has_all_of_a_copy(&self) -> bool {
+        let mut copies = self.links.iter().filter(|link| !link.seated);
+        let has_all =
+            |link: &Link| link.greeted_with.as_ref().is_some_and(|it| !it.iter().any(|it| self.lacks(it)));
+        copies.clone().all(has_all) || copies.any(|link| has_all(link) && !link.session.was_blank)
+    }
+
     /// Whether a copy had packs at its greeting that this seat has yet to get, or is within reach and has not been greeted.
     pub fn lacks_from_copies(&self, now: Duration) -> bool {
-        let lacks = |&last: &Position| self.held(last.stream) < needed(&self.given_up, last).number;
         self.links.iter().filter(|link| !link.seated).any(|link| match &link.greeted_with {
-            Some(held) => now < link.answered_at + COPY_GONE && held.iter().any(lacks),
+            Some(held) => now < link.answered_at + COPY_GONE && held.iter().any(|it| self.lacks(it)),
             None => link.is_reachable(now) && link.distance == Duration::MAX,
         })
     }
@@ -193,5 +221,6 @@ impl Replica {
                 (self.standing.serving, self.standing.ready) = (true, self.standing.complete);
             }
         }
+        self.standing.held_up |= self.is_held_up() && !self.awaits_copies();
     }
 }

@@ -136,6 +136,11 @@ pub struct Replica {
     is_blank: bool,
     /// It is no longer blank, but the next start would not know.
     awaits_catalog: bool,
+    /// It has all that a copy had since the seats last started together, so their disks are not all old ones.
+    is_assured: bool,
+    is_retired: bool,
+    /// See [`Word::Closed`].
+    is_closed: bool,
 
     streams: BTreeMap<StreamId, Stream>,
     /// Each stream, by the `clock` of its last change, so that dead streams cost a report nothing.
@@ -183,6 +188,9 @@ impl Replica {
             majority: group.majority(),
             is_blank: incarnations.is_empty(),
             awaits_catalog: false,
+            is_assured: group.copies.is_empty() || me >= group.seats.len(),
+            is_retired: false,
+            is_closed: false,
             incarnations,
             links: Vec::new(),
             standing: Standing::default(),
@@ -215,8 +223,9 @@ impl Replica {
         replica
     }
 
-    /// Takes in copies that a new layout added.
+    /// Takes in what a new layout has changed.
     pub fn set_group(&mut self, group: &Group) {
+        self.is_retired = group.retired;
         let known = if self.links.is_empty() { 0 } else { self.links.len() + 1 };
         for (holder, node) in group.holders().enumerate().skip(known).filter(|(holder, _)| *holder != self.me)
         {
@@ -248,12 +257,17 @@ impl Replica {
         }
         self.review_standing();
         self.review_witnesses();
+        self.is_assured = self.is_assured || self.has_all_of_a_copy() || self.has_all_of_an_assured_seat();
         for link in 0..self.links.len() {
             if self.links[link].report_is_due(self.now) {
                 self.tell(link, None);
             }
         }
         std::mem::take(&mut self.outputs)
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.is_retired
     }
 
     pub fn knows(&self, node: NodeId) -> bool {
@@ -327,7 +341,7 @@ impl Replica {
             self.links[link].session.began = self.now;
             self.links[link].report_now();
         }
-        let began_voting = self.links[link].hear(report);
+        let began_voting = self.links[link].hear(report, self.now);
         for claim in &report.claims {
             self.settle(claim.stream, claim.saved);
             if self.streams[&claim.stream].accepted() < claim.held {
@@ -351,6 +365,9 @@ impl Replica {
             confirmed: session.confirmed,
             voting: self.standing.voting,
             is_blank: self.is_blank,
+            is_full: self.is_full(),
+            is_retired: self.is_retired,
+            is_assured: self.is_assured,
             has_stalled: self.has_stalled(),
             clock: self.clock,
             heard: session.heard,

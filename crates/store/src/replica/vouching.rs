@@ -27,11 +27,13 @@ pub struct AsOf<T> {
     /// All that a ready seat of this region had voted for or knew to be saved. With it comes a hash of the incarnations
     /// that this seat knew.
     pub nearby: Option<(T, u64)>,
+    /// The seats that proved `acknowledged` have all restarted since they heard from a copy, so their disks may be old.
+    pub is_doubtful: bool,
 }
 
 impl<T> Default for AsOf<T> {
     fn default() -> Self {
-        Self { acknowledged: None, saved: None, nearby: None }
+        Self { acknowledged: None, saved: None, nearby: None, is_doubtful: false }
     }
 }
 
@@ -41,10 +43,14 @@ impl<T: Copy + Ord> AsOf<T> {
             acknowledged: self.acknowledged.and_then(&convert),
             saved: self.saved.and_then(&convert),
             nearby: self.nearby.and_then(|(time, seats)| Some((convert(time)?, seats))),
+            is_doubtful: self.is_doubtful,
         }
     }
 
     pub fn join(&mut self, other: Self) {
+        if other.acknowledged > self.acknowledged {
+            self.is_doubtful = other.is_doubtful;
+        }
         self.acknowledged = self.acknowledged.max(other.acknowledged);
         self.saved = self.saved.max(other.saved);
         self.nearby = self.nearby.max(other.nearby);
@@ -70,6 +76,8 @@ pub struct Witness {
     /// The last time after which it has answered, with all that it then had being here; and the same while ready.
     serving: Option<Duration>,
     ready: Option<Duration>,
+    /// The best of those answers.
+    best: Option<Word>,
 }
 
 impl Witnesses {
@@ -92,7 +100,8 @@ impl Witness {
         let before = self.awaited.len();
         while let Some((at, word, _)) = self.awaited.pop_front_if(|it| it.2.iter().all(is_here)) {
             self.serving = self.serving.max(Some(at));
-            self.ready = self.ready.max((word == Word::Ready).then_some(at));
+            self.ready = self.ready.max((word >= Word::Ready).then_some(at));
+            self.best = self.best.max(Some(word));
         }
         self.awaited.len() < before
     }
@@ -104,6 +113,13 @@ impl Replica {
     pub fn word(&self) -> Word {
         match self.health() {
             _ if !self.undecided.is_empty() => Word::None,
+            _ if self.is_closed => Word::Closed,
+            // A lone seat that starts on an old disk has nobody to tell it that it has had its last word.
+            Health::Ready
+                if self.is_retired && self.is_assured && self.seats > 1 && self.unsaved_packs() == 0 =>
+            {
+                Word::Last
+            }
             Health::Ready => Word::Ready,
             Health::Recovering => Word::Recovering,
             _ => Word::None,
@@ -117,9 +133,11 @@ impl Replica {
         self.witness.hear(now, word, self.unannounced.iter().map(known));
         self.witness.review(&self.streams, &self.given_up);
         let seats = self.incarnations.iter().fold(0, |all, it| all ^ it.random.wrapping_add(it.generation));
+        let for_good = self.is_closed.then_some(now);
         self.as_of.join(AsOf {
-            acknowledged: self.by_majority(now, |it| &it.acknowledged),
-            saved: self.by_majority(self.unsaved_since().unwrap_or(now), |it| &it.saved),
+            acknowledged: for_good.or(self.by_majority(now, |it| &it.acknowledged)),
+            saved: for_good.or(self.by_majority(self.unsaved_since().unwrap_or(now), |it| &it.saved)),
+            is_doubtful: !self.is_assured,
             nearby: self.witness.ready.map(|time| (time, seats)),
         });
         self.as_of
@@ -135,6 +153,21 @@ impl Replica {
         self.links.iter().any(|link| {
             link.session.was_blank && link.witnesses.acknowledged.ready >= Some(link.session.began)
         })
+    }
+
+    pub(super) fn has_all_of_an_assured_seat(&self) -> bool {
+        self.links.iter().filter(|link| link.seated).any(|link| {
+            link.session.assured_at.is_some()
+                && link.witnesses.acknowledged.serving >= link.session.assured_at
+        })
+    }
+
+    fn has_every_last_word(&self) -> bool {
+        let mut words =
+            self.links.iter().filter(|link| link.seated).map(|link| link.witnesses.acknowledged.best);
+        let has_own = !self.is_seated() || self.word() >= Word::Last;
+        has_own && words.clone().all(|word| word >= Some(Word::Last))
+            || words.any(|word| word == Some(Word::Closed))
     }
 
     /// The last time that enough seats prove. This one proves `own_time`.
@@ -174,6 +207,7 @@ impl Replica {
             moved |= acknowledged.review(&self.streams, &self.given_up)
                 | saved.review(&self.streams, &self.given_up);
         }
+        self.is_closed = self.is_retired && (self.is_closed || self.has_every_last_word());
         if moved {
             self.outputs.push(Output::Witnessed);
         }

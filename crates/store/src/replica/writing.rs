@@ -41,6 +41,10 @@ impl Replica {
                 "this node has not caught up with its replica group; try again, or another node"
             );
         }
+        // After a start on an old disk, its peers may have closed the group on its word.
+        if self.links.iter().any(|link| link.seated && link.session.is_retired) {
+            fail!(Unavailable, "this node's replica group is retired; try another node");
+        }
         let stream = self.streams.get(&self.own.stream);
         let answering = 1 + self.links.iter().filter(|link| link.seated && link.is_reachable(now)).count();
         if answering < self.majority

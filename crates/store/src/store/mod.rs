@@ -91,7 +91,7 @@ struct State {
 #[derive(Clone, Copy, Debug)]
 pub struct Currency {
     pub group: u16,
-    /// Whether it has copied what its group had when it started. A copy has no need to.
+    /// Whether it has copied what its group had when it started, as far as full disks allow. A copy has no need to.
     pub is_started: bool,
     pub as_of: AsOf<Instant>,
 }
@@ -251,6 +251,8 @@ impl Store {
     }
 
     pub fn set_layout(&self, layout: Arc<Layout>) {
+        // No pack is being sealed as its group is retired.
+        let _packer = self.packer.lock();
         let mut state = self.state.lock();
         (state.abroad, state.layout) = (layout.awaited_holders(), layout);
         self.join_groups(&mut state);
@@ -304,6 +306,12 @@ impl Store {
             Err(_) if state.unclaimed.is_none() => Health::Starting,
             Err(_) => Health::Ready,
         }
+    }
+
+    /// Whether views may start. They may while the seat is `starting`, if only full disks hold that up.
+    pub fn is_readable(&self) -> bool {
+        let state = self.state.lock();
+        state.unclaimed.is_some() && state.replicas.values().all(Replica::is_readable)
     }
 
     /// Whether this node's seat is still getting packs back from a copy, as after all the seats have lost their disks.
@@ -430,8 +438,11 @@ impl Store {
         time: Option<u64>,
         label: Bytes,
     ) -> Result<Position> {
-        let (group, _) = self.state.lock().seat()?;
         let mut packer = self.packer.lock();
+        let (group, is_retired) = self.state.lock().seat().map(|(group, it)| (group, it.is_retired()))?;
+        if is_retired {
+            fail!(Unavailable, "this node's replica group is retired; try another node");
+        }
         let (record, pack) = packer.pack(&rests_on, &ops, time)?;
         let position = pack.position;
         self.recent.lock().add(pack);
@@ -510,7 +521,7 @@ impl Store {
             let as_of = replica.as_of(now).and_then(|time| Some(self.started + time));
             Currency {
                 group,
-                is_started: !replica.is_seated() || replica.health() != Health::Starting,
+                is_started: replica.is_readable(),
                 as_of: AsOf { nearby: as_of.nearby.filter(|_| knows_all_groups), ..as_of },
             }
         };

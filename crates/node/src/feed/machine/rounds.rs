@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use ogv_core::{Cut, Error, Result, error};
+use ogv_core::{Cut, Error, Result, error, fail};
 use tokio::time::Instant;
 
 use super::group::Group;
@@ -85,6 +85,18 @@ impl Machine {
         let is_unheard =
             |&group: &usize| self.groups[group].as_of.acknowledged.is_none_or(|at| at.elapsed() >= time);
         (0..self.routes.groups.len()).filter(is_unheard).collect()
+    }
+
+    /// Fails if the seats of some group may all be on old disks.
+    pub fn check_assured(&self) -> Result<()> {
+        if let Some(group) = self.listed_groups().iter().position(|it| it.as_of.is_doubtful) {
+            fail!(
+                Unavailable,
+                "the seats of replica group {group} have all restarted, and none has heard from a copy of its packs since";
+                "start or replace the nodes that are down"
+            );
+        }
+        Ok(())
     }
 
     /// Whether a caller that began to wait at `began`, for all that was acknowledged `before`, is to be answered.

@@ -22,8 +22,7 @@ impl Feeds {
             return Ok(Arc::default());
         }
         let began = Instant::now();
-        let at_hand =
-            || self.news.lock().iter().find(|(at, _)| began < *at + FRESH).map(|(_, cut)| cut.clone());
+        let at_hand = || self.news_at_hand(began);
         if let Some(cut) = at_hand() {
             return Ok(cut);
         }
@@ -42,6 +41,18 @@ impl Feeds {
         news.retain(|(at, _)| began < *at + FRESH);
         news.push_back((began, cut.clone()));
         Ok(cut)
+    }
+
+    fn news_at_hand(&self, now: Instant) -> Option<Arc<Cut>> {
+        self.news.lock().iter().find(|(at, _)| now < *at + FRESH).map(|(_, cut)| cut.clone())
+    }
+
+    /// A cut with every confirmed rule. Most seats of each group have applied those.
+    pub async fn news_of_rules(&self) -> Result<Arc<Cut>> {
+        match self.news_at_hand(Instant::now()) {
+            Some(cut) => Ok(cut),
+            None => Ok(self.losses.without_void(Box::pin(self.ask_seats()).await?).into()),
+        }
     }
 
     pub async fn ask_seats(&self) -> Result<Cut> {

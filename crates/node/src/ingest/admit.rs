@@ -129,7 +129,7 @@ impl Admission {
         };
         // Its sender's word spares it the check for staleness, but not the newest rules.
         if batch.is_checked {
-            live.reach(&*self.feeds.news().await?).await?;
+            live.reach(&*self.feeds.news_of_rules().await?).await?;
         }
         let tagging = self.begin_tagging(&batch).await;
 

@@ -387,15 +387,15 @@ fn a_delete_with_no_claim_needs_the_home_too() {
     assert_eq!((world.conflicts(1, &clients[1]), &*world.text(1, &clients[1], "f")), (vec![], "new\n"));
 }
 
-/// The home's answer is quicker than its pack, which the region's copy must sync.
+/// The partition begins at the region's copy, so the home's answer is quicker than its pack.
 #[test]
 fn a_client_works_on_if_its_region_is_cut_off_just_as_its_change_has_landed() {
     let (mut world, clients) = start(6, 2, Placement::Regional);
     let change = world.sign(1, &clients[1], &["f", "h"], "new");
-    let client = clients[1].clone();
-    let copy = world.layout().groups[0].copies[0];
-    let slow = ogv_disk::DiskFaults { slowest_sync: Duration::from_millis(300), ..world.sound_disk };
-    world.machine(copy).disk.set_faults(slow);
+    let home = world.layout().groups[0].clone();
+    let client = clients[1]
+        .on_node(world.layout().in_region("r1").filter(|it| !home.copies.contains(it)).last().unwrap());
+    home.seats.iter().for_each(|&seat| world.separate(seat, home.copies[0]));
     world.wait(1, async move { Ok(client.send(&change.sealed).await?) });
     world.cut_off("r1");
     assert_eq!(world.text(1, &clients[1], "f"), "new\n");

@@ -46,6 +46,8 @@ fn ready() -> Replica {
             replica.step(TICK, Input::Answered { call, report: Some(report(CURRENT, 0)), word: Word::Ready });
         }
     }
+    assert_eq!(replica.health(), ogv_core::api::Health::Starting);
+    replica.step(TICK, Input::Catalogued);
     assert_eq!(replica.health(), ogv_core::api::Health::Ready);
     replica
 }

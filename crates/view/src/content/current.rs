@@ -121,9 +121,9 @@ impl Contents {
         }
         let names = self.chains.name_track(id, &file.names, names)?;
         for links in links.chunks(PATCHES_PER_VERSION as usize) {
-            if names.progress.patches >= PATCHES_PER_VERSION {
+            if names.progress.patches >= PATCHES_PER_VERSION || earlier_names.is_some() {
                 let earlier = earlier_names.get_or_insert_default();
-                if earlier.is_due(names) {
+                if earlier.is_due(names) || earlier.has_lost_count(names) {
                     earlier.keep(names.clone(), (self.images.shard_capacity() / VERSIONS_SHARE) as usize);
                 }
             }

@@ -100,6 +100,12 @@ impl Versions {
             && self.last.is_none_or(|(last, _)| last.through < now.progress.through)
     }
 
+    /// Whether a checkpoint has come since the last of those. Patches are counted from that.
+    pub fn has_lost_count(&self, now: &Reduced) -> bool {
+        self.last
+            .is_some_and(|(last, _)| last.head != now.progress.head && last.through < now.progress.through)
+    }
+
     fn patches_since_last(&self, Reduced { progress: now, .. }: &Reduced) -> u32 {
         now.patches
             .saturating_sub(self.last.filter(|(it, _)| it.head == now.head).map_or(0, |(it, _)| it.patches))

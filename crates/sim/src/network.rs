@@ -127,6 +127,11 @@ impl Network {
         self.pipes.retain(|pipe| !broken.contains(&pipe.connection));
     }
 
+    /// Breaks the connections of one site in the same way.
+    pub fn reset_at(&mut self, site: Site) {
+        self.pipes.retain(|pipe| pipe.sites.0 != site && pipe.sites.1 != site);
+    }
+
     /// Takes what has been sent, and delivers what has arrived by `now`.
     pub fn step(&mut self, now: Time, processes: &BTreeMap<Pid, Process>) {
         self.clock.store(now, Relaxed);

@@ -142,6 +142,8 @@ fn cut_with_a_view_behind(
     assert!(world.run_until(20_000, |world| world.has(ahead, &far)));
     if world.process(copy).is_some() {
         world.kill(copy).unwrap();
+        // The pack may be waiting in its connection.
+        world.network.reset_at(world.machines[usize::from(copy.0)].site);
     }
     world.network.blocked.clear();
     world.cut_off("r0");
@@ -170,6 +172,29 @@ fn a_stand_in_gets_a_pack_from_a_later_one_in_a_cut() {
     world.run_for(6000);
     let far = cut_with_a_view_behind(&mut world, &clients, nodes);
     assert!(world.run_until(5000, |world| world.has(behind, &far)));
+}
+
+/// Each stand-in gets a pack, and is told to fetch the next, since its sources have restarted.
+#[test]
+fn a_copy_that_starts_in_a_cut_gets_what_its_stand_ins_had_before_a_gap() {
+    let (mut world, clients, [copy, ..]) = with_stand_ins();
+    world.cut_power(copy).unwrap();
+    world.run_for(2000);
+    world.create(1, &clients[1], "before");
+    world.converge().unwrap();
+    world.cut_off("r0");
+    let saved = world.create(1, &clients[1], "missed");
+    for seat in world.layout().groups[1].seats.clone() {
+        world.kill(seat).unwrap();
+        world.start(seat).unwrap();
+    }
+    world.run_for(2000);
+    world.network.reset(2.0);
+    world.network.blocked.clear();
+    world.converge().unwrap();
+    world.cut_off("r0");
+    world.start(copy).unwrap();
+    assert!(world.run_until(4000, |world| world.has(copy, &saved)));
 }
 
 #[test]

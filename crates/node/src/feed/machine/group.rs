@@ -54,6 +54,8 @@ struct Run {
     /// The pack before the first of them.
     floor: u64,
     parcels: VecDeque<Parcel>,
+    /// Those from before a gap, by number. No reader is sent them, but a region that is cut off may have them nowhere else.
+    earlier: BTreeMap<u64, Parcel>,
     /// The last pack that is known to be saved.
     known: u64,
 }
@@ -75,7 +77,12 @@ impl Run {
     }
 
     fn restart_after(&mut self, number: u64) {
-        (self.floor, self.parcels) = (number, VecDeque::new());
+        self.floor = number;
+        self.earlier.extend(std::mem::take(&mut self.parcels).into_iter().map(|it| (it.position.number, it)));
+    }
+
+    fn get(&self, number: u64) -> Option<&Parcel> {
+        self.after(number - 1).next().or_else(|| self.earlier.get(&number))
     }
 
     fn after(&self, number: u64) -> impl Iterator<Item = &Parcel> {
@@ -129,6 +136,7 @@ impl Group {
             let cursors = || self.readers.values().map(|it| it.cursor.get(stream));
             let newest = cursors().fold(run.known, u64::max);
             run.restart_after(cursors().filter(|number| number + FAR_BEHIND > newest).fold(newest, u64::min));
+            run.earlier.clear();
         }
         self.readers.values_mut().for_each(|it| it.changed.extend(self.runs.keys()));
     }
@@ -172,6 +180,7 @@ impl Group {
     /// Frees the parcels of a stream up to this one.
     pub fn forget(&mut self, last: Position) {
         let Some(run) = self.runs.get_mut(&last.stream) else { return };
+        run.earlier.remove(&last.number);
         while run.parcels.pop_front_if(|it| it.position.number <= last.number).is_some() {
             run.floor += 1;
         }
@@ -226,7 +235,7 @@ impl Group {
     pub fn cached(&self, first: Position, shards: ShardSet) -> Vec<Parcel> {
         let run = self.runs.get(&first.stream).filter(|_| self.shards.covers(&shards));
         let (mut found, mut bytes) = (Vec::new(), 0);
-        for parcel in run.into_iter().flat_map(|run| run.after(first.number - 1)) {
+        for parcel in (first.number..).map_while(|number| run?.get(number)) {
             if bytes >= FETCH_BYTES / 4 {
                 break;
             }

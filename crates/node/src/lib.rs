@@ -16,6 +16,7 @@
 //! | `health` | Status and self-audit |
 //! | `rpc` | Takes calls from connections to the part that answers them |
 
+mod bell;
 mod census;
 mod clock;
 mod cluster;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ogv_core::{ConflictId, ConflictKind, EditId, FileId, FileView};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::Seen;
@@ -46,7 +46,8 @@ fn contenders(id: ConflictId, files: &[&FileView]) -> Option<BTreeSet<(EditId, b
 pub(crate) struct Met {
     places: Mutex<VecDeque<(ConflictId, FileId)>>,
     pub read: Mutex<VecDeque<Seen>>,
-    held: watch::Sender<Option<Held>>,
+    held: Mutex<Option<Held>>,
+    outlined: Notify,
     has_landed: AtomicBool,
 }
 
@@ -64,19 +65,26 @@ impl Met {
         if let Some(contenders) = contenders(outline.id, files) {
             let mut outline = outline.clone();
             outline.seen.reading = None;
-            self.held.send_replace(Some(Held { outline, contenders, outlined_at: now }));
+            *self.held.lock() = Some(Held { outline, contenders, outlined_at: now });
+            self.outlined.notify_waiters();
         }
     }
 
     /// Waits a moment for that outline.
     pub async fn expect_held(&self, id: ConflictId) {
-        let is_it = |held: &Option<Held>| held.as_ref().is_some_and(|it| it.outline.id == id);
-        timeout(OUTLINING, self.held.subscribe().wait_for(is_it)).await.ok();
+        let until_it_is = async {
+            let mut outlined = self.outlined.notified();
+            while self.held.lock().as_ref().is_none_or(|it| it.outline.id != id) {
+                outlined.await;
+                outlined = self.outlined.notified();
+            }
+        };
+        timeout(OUTLINING, until_it_is).await.ok();
     }
 
     /// That outline, if it is recent and has every contender that `files` show.
     pub fn held(&self, id: ConflictId, files: &[&FileView], now: u64) -> Option<Conflict> {
-        let held = self.held.borrow();
+        let held = self.held.lock();
         let held = held.as_ref().filter(|it| it.outline.id == id)?;
         let is_true = now < held.outlined_at + HELD_MS && contenders(id, files)?.is_subset(&held.contenders);
         is_true.then(|| held.outline.clone())

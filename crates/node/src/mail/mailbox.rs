@@ -8,7 +8,8 @@ use ogv_core::{Cut, EditId, Fate, OpId, PublicKey, RepoPath, Shard, ShardSet, To
 use ogv_view::Snapshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::watch::{Receiver, Sender};
+
+use crate::bell::{Bell, Listener};
 
 /// One answer has at most so many.
 const NOTICES_PER_ANSWER: usize = 4096;
@@ -72,7 +73,7 @@ struct Addressee {
     numbers: VecDeque<u64>,
     /// The number of its last notice that was dropped for want of room, and a cut that has the causes of all those.
     dropped: Option<(u64, Cut)>,
-    bell: Sender<()>,
+    bell: Bell,
 }
 
 #[derive(Default)]
@@ -97,7 +98,7 @@ pub struct Mailbox {
     room: usize,
     contents: Mutex<Contents>,
     /// For those who read a scope.
-    bell: Sender<()>,
+    bell: Bell,
 }
 
 impl Contents {
@@ -125,7 +126,7 @@ impl Contents {
 
 impl Mailbox {
     pub fn new(id: u64, homes: ShardSet, room: usize) -> Self {
-        Self { id, homes, room, contents: Mutex::default(), bell: Sender::default() }
+        Self { id, homes, room, contents: Mutex::default(), bell: Bell::default() }
     }
 
     /// `key_of` gives a grant's key.
@@ -146,10 +147,10 @@ impl Mailbox {
             for key in to.into_iter().flatten() {
                 let addressee = contents.addressees.entry(key).or_default();
                 addressee.numbers.push_back(number);
-                addressee.bell.send(()).ok();
+                addressee.bell.ring();
             }
         }
-        self.bell.send(()).ok();
+        self.bell.ring();
     }
 
     pub(super) fn note_gap(&self, shards: ShardSet, causes: Cut) {
@@ -181,23 +182,18 @@ impl Mailbox {
     }
 
     fn wake_all(&self, contents: &Contents) {
-        contents
-            .addressees
-            .values()
-            .map(|it| &it.bell)
-            .chain([&self.bell])
-            .for_each(|bell| _ = bell.send(()));
+        contents.addressees.values().map(|it| &it.bell).chain([&self.bell]).for_each(Bell::ring);
     }
 
-    /// What changes when there may be mail for a reader, and when this closes.
-    pub fn listen(&self, reader: &Reader) -> Receiver<()> {
+    /// What rings when there may be mail for a reader, and when this closes.
+    pub fn listen(&self, reader: &Reader) -> Listener {
         let contents = &mut *self.contents.lock();
         contents.was_used = true;
         match reader {
             Reader::Key(key) | Reader::Changes(key) => {
-                contents.addressees.entry(*key).or_default().bell.subscribe()
+                contents.addressees.entry(*key).or_default().bell.listen()
             }
-            Reader::Scope(_) => self.bell.subscribe(),
+            Reader::Scope(_) => self.bell.listen(),
         }
     }
 

@@ -91,7 +91,7 @@ pub async fn hand_over(
         }
         next = Some(number);
         if is_all {
-            timeout_at(deadline, listener.changed()).await.ok();
+            timeout_at(deadline, listener.rung()).await.ok();
         }
     }
 }

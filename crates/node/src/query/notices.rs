@@ -92,7 +92,7 @@ impl Query {
                 return Ok(Some((mailbox.id, mail)));
             }
             start = mail.next;
-            timeout_at(deadline, bell.changed()).await.ok();
+            timeout_at(deadline, bell.rung()).await.ok();
         }
         Ok(None)
     }

@@ -128,6 +128,7 @@ impl Network {
     }
 
     /// Breaks the connections of one site in the same way.
+    #[cfg(test)]
     pub fn reset_at(&mut self, site: Site) {
         self.pipes.retain(|pipe| pipe.sites.0 != site && pipe.sites.1 != site);
     }

@@ -1,13 +1,13 @@
-# An author does not hear that a decision gave his path away
+# An author hears that a decision gave his path away
 
 Area: Watches and history
 
-**Found by** a tester of clients. Keeping a held new file deletes the one that had the path. Its authors get no notice. This is still open.
+**Found by** a tester of clients. Keeping a held new file deleted the one that had the path, and its authors got no notice.
 
-**Cause.** A notice of a removal comes only from an edit that settles another.
+**Cause.** A notice of a removal came only from an edit that settles another. A decision over a path settles nothing: it deletes one file and names the other again.
 
-**A failed attempt.** Views noted each file that an operation deletes while it settles or adopts an edit elsewhere, and told that file's authors. The script still failed. The guess was wrong: a decision over a path settles nothing in either file. It deletes one and names the other again, so a view cannot tell it from a move onto that path.
+**Fix.** The decision names such files in a label, and views tell their authors. A first attempt had views look for an edit that settles or adopts in another file, and failed, as there is none. Decisions that 0.4.0 made have no label, and make no notice.
 
-**Left to try.** Give such a decision a label, and have views go by that.
+**Test.** `checks/bugs/tests/watches/author-hears-that-a-decision-gave-his-path-away.py`.
 
-**Test.** `checks/bugs/tests/watches/author-hears-that-a-decision-gave-his-path-away.py`, which is marked.
+**Cost.** A label, and a row in each view.

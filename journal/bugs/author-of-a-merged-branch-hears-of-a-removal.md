@@ -1,15 +1,13 @@
-# The author of a merged branch hears of a removal
+# The author of a merged branch hears what becomes of it
 
 Area: Watches and history
 
-**Found by** a tester of clients. A reviewer merged Bob's line, and a decision removed it. His watch said nothing, and the conflict was never among his.
+**Found by** a tester of clients. A reviewer merged Bob's line, and a decision removed it. His watch said nothing, and the conflict was never among his. Nor did he hear of an undo.
 
-**Cause.** A file and a conflict counted as an author's only by who had signed the edit.
+**Cause.** A file, a conflict and an undone edit counted as an author's only by who had signed the edit.
 
-**Fix.** A file also counts for everyone whom the edit credits with a line, so the author hears of the removal. The same for a conflict was taken out again: undos and moves credit lines too, and the account of lines found conflicts listed for authors who had no part in them. So the script is still marked.
+**Fix.** An edit of a merge also counts for those whom it credits with lines. A first attempt counted every credit, and so listed conflicts for authors whose lines an undo or a move had only carried. Views now note which parts are a merge's. A merged edit that writes no line credits nobody, so it is still its submitter's.
 
-**Test.** `checks/bugs/tests/watches/author-of-a-merged-branch-hears-of-a-removal.py`.
+**Test.** `checks/bugs/tests/watches/author-of-a-merged-branch-hears-of-a-removal.py`, and `author-of-a-merged-branch-hears-of-a-rival-and-an-undo.py` beside it.
 
-**Cost.** Views are rebuilt.
-
-**What is left.** The conflict under `--mine`, the notice `contested`, and the news of an undone merge, still go only to whoever submitted it.
+**Cost.** A row in each view for each part of a merge. Views are rebuilt.

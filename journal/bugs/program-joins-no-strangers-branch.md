@@ -6,7 +6,7 @@ Area: Branches and review
 
 **Cause.** A client kept only the name, and a node took work for whatever was open under it.
 
-**Fix.** A client remembers where it found the branch open, and puts the same question as a working copy. A node refuses a stranger's work whose number shows that it has not seen the branch's start. Stamps would also catch the second of two signed changes, but would refuse sound work from a slow clock.
+**Fix.** A client remembers where it found the branch open, and puts the same question as a working copy. A node refuses a stranger's work whose number shows that it has not seen the branch's start. The second of two signed changes has a higher number, so the client asks again before it sends one that is over two seconds old. Going by stamps would refuse sound work from a slow clock.
 
 **Test.** `checks/bugs/tests/branches/program-joins-no-strangers-branch.py`.
 

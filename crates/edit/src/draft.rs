@@ -46,6 +46,8 @@ pub struct Draft {
     pub spared: BTreeSet<ogv_core::EditId>,
     /// Files that may end up in a conflict over their path, because the draft means them to.
     pub tolerant: BTreeSet<FileId>,
+    /// Of a decision, the files that it takes out of the tree without settling an edit there.
+    pub(crate) ousted: BTreeSet<FileId>,
     /// Of a decision, the key of each grant that has written in its files.
     pub keys: FxHashMap<OpId, PublicKey>,
     /// Of a decision, the held undos that [may have lost to another](crate::may_be_lost_undos), with all their operations.
@@ -348,6 +350,7 @@ impl Draft {
         self.receipts.extend(other.receipts);
         self.copied.join(&other.copied);
         self.tolerant.extend(other.tolerant);
+        self.ousted.extend(other.ousted);
         self.not_before = self.not_before.max(other.not_before);
         self.account.join(other.account);
         Ok(())

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{self, Notices, OpenConflict, Subject};
-use ogv_core::{Fate, FileView, OpId, RepoPath, Result, Shard, Token};
+use ogv_core::{Body, EditId, Fate, FileView, OpId, RepoPath, Result, Shard, Signed, Token};
 use ogv_transport::in_order;
 
-use crate::report::{Conflict, Credit};
+use crate::report::{Conflict, Contender, Credit};
 use crate::{Happened, Notice, Snapshot, Stream, Update};
 
 /// Some conflicts with all their files, and the cut at which they are so.
@@ -93,14 +93,57 @@ impl Snapshot {
             }
         }
         for conflict in opened {
-            let own = self
-                .of_same_key(author, conflict.contenders.iter().map(|it| it.credit.grant).collect())
-                .await?;
-            update.notices.extend(contested(&conflict, own));
+            let own = self.contenders_of(author, &conflict).await?;
+            update.notices.extend(own.iter().filter(|it| it.in_tree).map(|each| Notice {
+                op: each.credit.op,
+                file: conflict.file,
+                path: conflict.path.clone(),
+                happened: Happened::Contested,
+                conflict: Some(conflict.id),
+                by: None,
+            }));
             update.opened.push(conflict);
         }
         update.notices = self.by_change(update.notices, wholes).await?;
         Ok(update)
+    }
+
+    /// The contenders that an author's key has signed. Failing those, the merges of its lines, each as the work that wrote them.
+    pub async fn contenders_of(&self, author: OpId, conflict: &Conflict) -> Result<Vec<Contender>> {
+        let all = conflict.contenders.iter();
+        let own = self.of_same_key(author, all.clone().map(|it| it.credit.grant).collect()).await?;
+        let mut found = Vec::from_iter(all.clone().filter(|it| own.contains(&it.credit.grant)).cloned());
+        if found.is_empty() {
+            for each in all.filter(|it| it.in_tree) {
+                let work = Box::pin(self.work_merged_by(each.edit, author)).await?;
+                found.extend(work.map(|credit| Contender { credit, ..each.clone() }));
+            }
+        }
+        Ok(found)
+    }
+
+    /// A work of the author's key whose lines an edit has merged.
+    async fn work_merged_by(&self, edit: EditId, author: OpId) -> Result<Option<Credit>> {
+        let part = self.operation(edit.op).await?;
+        Ok(self.works_merged_by(&part, author).await?.into_iter().find(|it| it.0 == edit).map(|it| it.1))
+    }
+
+    /// The same for each edit of an operation.
+    pub(crate) async fn works_merged_by(&self, part: &Signed, author: OpId) -> Result<Vec<(EditId, Credit)>> {
+        let mut credited = Vec::new();
+        for (index, edit) in (0..).zip(part.op.edits()).filter(|_| matches!(part.op.body, Body::Part(_))) {
+            credited
+                .extend(edit.terms().credits.iter().map(|it| (EditId { op: part.id, index }, it.source())));
+        }
+        let own = self.of_same_key(author, credited.iter().map(|it| it.1.author).collect()).await?;
+        credited.retain(|it| own.contains(&it.1.author));
+        if credited.is_empty()
+            || self.operation(self.whole_of_edits(part.id).await?).await?.op.merging().is_none()
+        {
+            return Ok(Vec::new());
+        }
+        let authors = self.authors(own).await?;
+        Ok(credited.into_iter().map(|(edit, work)| (edit, Credit::of(&work, &authors))).collect())
     }
 
     async fn as_outlined(&self, (conflicts, token): Outlines) -> Result<Vec<Conflict>> {
@@ -159,18 +202,4 @@ impl Snapshot {
         });
         Ok(notices)
     }
-}
-
-/// The author's edits that are in the tree in a conflict.
-fn contested(conflict: &Conflict, own: BTreeSet<OpId>) -> impl Iterator<Item = Notice> {
-    conflict.contenders.iter().filter(move |each| each.in_tree && own.contains(&each.credit.grant)).map(
-        |each| Notice {
-            op: each.credit.op,
-            file: conflict.file,
-            path: conflict.path.clone(),
-            happened: Happened::Contested,
-            conflict: Some(conflict.id),
-            by: None,
-        },
-    )
 }

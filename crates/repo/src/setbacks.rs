@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use ogv_core::api::{LogFilter, Summary, Target};
-use ogv_core::{FileId, OpId, RepoPath, Result, Token};
+use ogv_core::{Code, EditId, FileId, OpId, RepoPath, Result, Signed, Token};
 use ogv_edit::{TARGETS_LABEL, TargetPage, UNDO_KIND, Why};
 use serde::Serialize;
 
@@ -100,7 +100,12 @@ impl Client {
             let op = self.whole_of(undo[0].id).await?;
             let by = Some(Credit { op, ..self.credited(undo.swap_remove(0)).await?.credit });
             let reads = targets.iter().map(|(_, file)| (Target::File(*file), no_lines())).collect();
-            for ((op, _), view) in targets.iter().zip(self.read_all(reads).await?) {
+            for ((op, _), view) in targets.iter().zip(self.read_each(reads).await?) {
+                let view = match view {
+                    // The list names work that was never merged.
+                    Err(error) if error.code == Code::NotFound => continue,
+                    view => view?,
+                };
                 found.push(Setback {
                     op: *op,
                     path: view.last_entry.path,
@@ -155,12 +160,26 @@ impl Client {
             };
             let own =
                 self.of_same_key(self.signer().author, ops.iter().map(|it| it.0.op.author).collect()).await?;
-            for (signed, _) in ops.iter().filter(|it| own.contains(&it.0.op.author)) {
-                let change = self.whole_of(signed.id).await?;
-                let edited = &files[&signed.id] & &signed.op.files(signed.id);
-                found.extend(edited.into_iter().map(|file| (change, file)));
+            for (signed, _) in &ops {
+                let edited = self.own_work_in(signed, own.contains(&signed.op.author)).await?;
+                found.extend(edited.into_iter().filter(|(_, file)| files[&signed.id].contains(file)));
             }
         }
         Ok(found)
+    }
+
+    /// This key's changes that an operation holds or has merged, each with a file of main.
+    async fn own_work_in(&self, signed: &Signed, is_own: bool) -> Result<Vec<(OpId, FileId)>> {
+        let (op, edits) = (signed.id, signed.op.body.written());
+        if !is_own {
+            let works = self.works_merged_by(signed, self.signer().author).await?.into_iter();
+            return Ok(works.map(|(id, work)| (work.op, edits[id.index as usize].file(id))).collect());
+        }
+        let (change, made) = match signed.op.branch() {
+            Some(branch) => (op, self.files_made_by(&branch.name).await?),
+            None => (self.whole_of(op).await?, BTreeMap::new()),
+        };
+        let files = (0..).zip(edits).map(|(index, edit)| edit.file(EditId { op, index }));
+        Ok(files.map(|file| (change, *made.get(&file).unwrap_or(&file))).collect())
     }
 }

@@ -235,6 +235,7 @@ impl<'a> Batch<'a> {
             is_staged,
             is_plain_create,
             claimed,
+            ousts,
             credited,
             head,
             edits,
@@ -255,6 +256,9 @@ impl<'a> Batch<'a> {
         }
         let mut effect = if is_plain_create { Effect::Creates(Place::Unknown) } else { Effect::Unknown };
         if track == TrackKind::Name {
+            if ousts {
+                self.view.conflicts.purposes.add_ousting(ix, op);
+            }
             let patch = with_edits(head.clone(), &storage.compressor.expand(&edits)?)?;
             let edits = || patch.edits.iter().map(|(_, edit)| edit);
             for note in edits().filter(|edit| edit.leads_to().is_some()).filter_map(Edit::entry) {
@@ -322,6 +326,7 @@ impl<'a> Batch<'a> {
 
     /// Tells the tracks of the edits that a claim lists of other operations, and notes its set.
     fn add_claim(&mut self, claim: ClaimOutline) -> Result<()> {
+        claim.driver.merging().inspect(|it| self.view.conflicts.purposes.add_merge(it));
         let change = claim.attempt().map(|it| it.change);
         let mut members = self.gathered.remove(&claim.id).unwrap_or_default();
         let mut of_change = std::mem::replace(&mut self.last_members, members.clone());

@@ -81,6 +81,8 @@ pub(crate) struct TrackPatch {
     pub is_plain_create: bool,
     /// The indexes of its edits on this track, if they are claimed.
     pub claimed: Vec<u32>,
+    /// Its operation is a decision that deletes the file, and settles nothing there.
+    pub ousts: bool,
     /// The grants that its edits credit with lines.
     pub credited: BTreeSet<OpId>,
     /// The patch without its edits, and those as [`edits_for_sending`] left them.
@@ -142,8 +144,13 @@ pub fn pieces(
         of_last = own;
         for (file, mut patch) in signed.take_patches() {
             patch.role = attempted.clone().unwrap_or(patch.role);
-            let item =
-                |track, patch| Item::Patch(Box::new(TrackPatch::new(file, track, place, is_staged, patch)));
+            let ousts = signed.op.ousts(file);
+            let item = |track, patch| {
+                Item::Patch(Box::new(TrackPatch {
+                    ousts,
+                    ..TrackPatch::new(file, track, place, is_staged, patch)
+                }))
+            };
             let [has_content, has_name] = TrackKind::BOTH.map(|track| patch.touches(track));
             if has_name && !has_content {
                 give(None, item(TrackKind::Name, patch));
@@ -200,6 +207,7 @@ impl TrackPatch {
             is_staged,
             is_plain_create: crate::chain::plain_create(&patch).is_some(),
             claimed: claimed.map(|(_, edit)| edit.index).collect(),
+            ousts: false,
             credited: patch
                 .edits
                 .iter()

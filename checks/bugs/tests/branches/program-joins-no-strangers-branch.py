@@ -1,4 +1,4 @@
-"""Bob's branch `fix` is merged, and Cy starts a new one of that name. Bob's program still has its `on("fix")`, and a change
+"""Bob's branch `fix` is merged, and Cy starts a new one of that name. Bob's program still has its `on("fix")`, and two changes
 that it had signed. His MCP session is still on the branch too. Each lands again.
 Wrong: the edits go to Cy's branch. Right: they are refused, until Bob asks for the branch anew."""
 
@@ -13,10 +13,11 @@ his.land(his.read("a").append("mended\n"), message="Mend")
 need("You are on" in mcp("switch", name="fix"), "the switch")
 need(not mcp.write("first").get("isError"), "the first write")
 bob.latest()
-signed = his.sign(ogv.create("signed", "x\n"), message="Signed")
+one, two = (his.sign(ogv.create(path, "x\n"), message="Signed") for path in ("one", "two"))
 ada.submit("fix"), cy.start_branch("fix")
+time.sleep(2.1)
 
-for land in lambda: his.send(signed), lambda: his.land(ogv.create("landed", "x\n"), message="Landed"):
+for land in lambda: bob.on("fix").send(one), lambda: his.send(two), lambda: his.land(ogv.create("landed", "x\n"), message="Landed"):
     with contextlib.suppress(ogv.Error):
         land()
 mcp.write("written")

@@ -4,8 +4,6 @@ Wrong: Bob's `watch(mine=True)` has no notice at all, and his `conflicts(mine=Tr
 Right: he hears that "an edit of yours was `contested`" or `removed` (python.md).
 `CONTROL=1`: Bob submits the branch himself."""
 
-# Known issue: If someone else submits your branch, a later conflict over its lines is not listed under `--mine`. [broken promise]
-
 from desk import *
 
 ada = up()

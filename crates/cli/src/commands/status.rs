@@ -139,18 +139,11 @@ async fn fates(client: Client, synced: Token, scopes: &[RepoPath]) -> Result<Fat
     let listing = client.list_conflicts(Listing { author: Some(me), ..Listing::default() });
     let (conflicts, mut removed): (Vec<Conflict>, _) =
         futures::try_join!(listing.try_collect(), client.setbacks_since(synced))?;
-    let grants = conflicts.iter().flat_map(|it| &it.contenders).map(|it| it.credit.grant);
-    let mine = client.of_same_key(me, grants.collect()).await?;
-    let with_own = |conflict: Conflict| {
-        let own = conflict
-            .contenders
-            .iter()
-            .filter(|it| mine.contains(&it.credit.grant))
-            .min_by_key(|it| it.in_tree)?
-            .clone();
-        conflict.paths.iter().any(is_wanted).then_some((conflict, own))
-    };
-    let mut contested = Vec::from_iter(conflicts.into_iter().filter_map(with_own));
+    let mut contested = Vec::new();
+    for conflict in conflicts.into_iter().filter(|it| it.paths.iter().any(is_wanted)) {
+        let own = client.contenders_of(me, &conflict).await?.into_iter().min_by_key(|it| it.in_tree);
+        contested.extend(own.map(|own| (conflict, own)));
+    }
     contested.sort_by(|a, b| a.0.path.cmp(&b.0.path));
     removed.retain(|notice| is_wanted(&notice.path));
     Ok(Fates { client: Some(client), contested, removed, end: "" })

@@ -111,7 +111,8 @@ impl World {
             let mut own = reader.list_conflicts(Listing { author: Some(grant), ..Listing::default() });
             while let Some(it) = own.try_next().await.unwrap() {
                 let is_whole = it.contenders.len() == it.total as usize;
-                assert!(it.names(grant) || !is_whole, "{} is not in {it:#?}", self.name(grant));
+                let is_named = it.names(grant) || !reader.contenders_of(grant, &it).await.unwrap().is_empty();
+                assert!(is_named || !is_whole, "{} is not in {it:#?}", self.name(grant));
             }
         }
         let mut reports = Vec::new();

@@ -128,6 +128,12 @@ impl Track {
         rivals.into_iter().map(|rival| Ok(reader.header(rival)?.source.clone())).collect()
     }
 
+    /// The grants that an edit credits with lines, with repeats.
+    pub fn credited_by(&self, edit: EditId, archive: &dyn Archive) -> Result<Vec<ogv_core::OpId>> {
+        let Some(edit) = self.records.find(edit, archive)? else { return Ok(Vec::new()) };
+        Ok(Reader::new(self, archive).header(edit)?.credits.iter().map(|it| it.author).collect())
+    }
+
     /// The applied edits that need this one, directly or not. `None` if any of them is firm.
     pub fn ordinary_dependents(&self, edit: EditId, archive: &dyn Archive) -> Result<Option<Vec<EditId>>> {
         let (mut reader, mut todo) =

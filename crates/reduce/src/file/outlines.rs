@@ -11,7 +11,7 @@ use ogv_core::{ConflictId, ConflictKind, OpId, Result, WantedConflicts};
 use super::FileState;
 use super::reader::{Reader, Sources};
 use crate::track::Lookup;
-use crate::track::ledger::{Open, Place};
+use crate::track::ledger::{Open, Parties, Place};
 use crate::track::record::Ref;
 use crate::{Archive, Track};
 
@@ -60,10 +60,16 @@ impl Track {
     /// The grants of the edits that wait in a conflict of this track, and of the applied ones in their way, ascending.
     /// Those whom a claim would meet are not sought out while it is pending.
     pub fn authors_in(&self, id: ConflictId, archive: &dyn Archive) -> Result<&[OpId]> {
-        self.ledger.conflicts.get(&id).map_or(Ok(&[]), |open| self.authors_of(open, archive))
+        self.ledger.conflicts.get(&id).map_or(Ok(&[]), |open| Ok(&self.parties_of(open, archive)?.authors))
     }
 
-    /// The conflicts from `first` on that are of a change, or that have this grant among their [authors](Self::authors_in).
+    /// The grants that those edits credit with lines, each with the edit's operation.
+    pub fn credited_in(&self, id: ConflictId, archive: &dyn Archive) -> Result<&[(OpId, OpId)]> {
+        self.ledger.conflicts.get(&id).map_or(Ok(&[]), |open| Ok(&self.parties_of(open, archive)?.credited))
+    }
+
+    /// The conflicts from `first` on that are of a change, or that have this grant among their [authors](Self::authors_in)
+    /// or the [credited](Self::credited_in).
     pub fn conflicts_of_changes_or<'a>(
         &'a self,
         author: OpId,
@@ -73,13 +79,16 @@ impl Track {
         self.ledger.conflicts.range(first..).filter_map(move |(&id, open)| match open.place {
             Place::Change(_) => Some(Ok(id)),
             Place::Slot(..) => self
-                .authors_of(open, archive)
-                .map(|authors| authors.contains(&author).then_some(id))
+                .parties_of(open, archive)
+                .map(|it| {
+                    (it.authors.contains(&author) || it.credited.iter().any(|it| it.0 == author))
+                        .then_some(id)
+                })
                 .transpose(),
         })
     }
 
-    fn authors_of<'a>(&self, open: &'a Open, archive: &dyn Archive) -> Result<&'a [OpId]> {
+    fn parties_of<'a>(&self, open: &'a Open, archive: &dyn Archive) -> Result<&'a Parties> {
         if let Some(known) = open.memo.authors.get() {
             return Ok(known);
         }
@@ -94,9 +103,14 @@ impl Track {
                 reader.spenders(record.shape.others_slots(), &mut edits)?;
             }
         }
-        let authors = edits.into_iter().map(|edit| Ok(reader.header(edit)?.source.author));
-        let authors = authors.collect::<Result<BTreeSet<_>>>()?;
-        Ok(open.memo.authors.get_or_init(|| authors.into_iter().collect()))
+        let (mut authors, mut credited) = (BTreeSet::new(), BTreeSet::new());
+        for edit in edits {
+            let header = reader.header(edit)?;
+            authors.insert(header.source.author);
+            credited.extend(header.credits.iter().map(|it| (it.author, header.source.edit.op)));
+        }
+        let (authors, credited) = (authors.into_iter().collect(), credited.into_iter().collect());
+        Ok(open.memo.authors.get_or_init(|| Parties { authors, credited }))
     }
 
     /// The stamp of the first attempt, if this is the conflict of a change that is still landing.

@@ -13,24 +13,28 @@ use crate::track::record::{CREATE, Class, Line, Ref};
 /// An applied decision, as far as it is in one file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settlement {
-    /// The first of its edits that settles another.
+    /// The first of its edits that settles another, or else its delete.
     pub by: Source,
-    /// The edits that it settles, less those that are quiet copies of an applied one. Never empty.
+    /// The edits that it settles, less those that are quiet copies of an applied one.
     pub settled: Vec<Source>,
     /// The edits whose lines it took out of the tree, one for each operation.
     pub removed: Vec<Source>,
 }
 
 impl FileState<'_> {
-    /// Those of `ops` that are applied decisions in this file.
-    pub fn settlements(&self, ops: impl IntoIterator<Item = OpId>) -> Result<Vec<Settlement>> {
+    /// Those of `ops` that are applied decisions in this file. One that only deletes it is one if it `ousts` it.
+    pub fn settlements(
+        &self,
+        ops: impl IntoIterator<Item = OpId>,
+        ousts: impl Fn(OpId) -> Result<bool>,
+    ) -> Result<Vec<Settlement>> {
         let Some(mut reading) = self.reading()? else { return Ok(Vec::new()) };
-        ops.into_iter().filter_map(|op| reading.settlement(op).transpose()).collect()
+        ops.into_iter().filter_map(|op| reading.settlement(op, &ousts).transpose()).collect()
     }
 }
 
 impl Reading<'_> {
-    fn settlement(&mut self, op: OpId) -> Result<Option<Settlement>> {
+    fn settlement(&mut self, op: OpId, ousts: impl Fn(OpId) -> Result<bool>) -> Result<Option<Settlement>> {
         let (mut by, mut settled) = (None, BTreeMap::new());
         for kind in TrackKind::BOTH {
             let reader = self.reader(kind);
@@ -44,6 +48,9 @@ impl Reading<'_> {
                     }
                 }
             }
+        }
+        if by.is_none() && self.is_deleted_by(op)? && ousts(op)? {
+            by = Some(self.naming.header.source.clone());
         }
         let Some(by) = by else { return Ok(None) };
         let mut removed = BTreeMap::new();

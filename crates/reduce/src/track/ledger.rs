@@ -67,7 +67,16 @@ pub struct Open {
 #[derive(Clone, Debug, Default)]
 pub struct Memo {
     pub outline: OnceLock<Bytes>,
-    pub authors: OnceLock<Box<[OpId]>>,
+    pub authors: OnceLock<Parties>,
+}
+
+/// Who has a part in a conflict.
+#[derive(Clone, Debug, Default)]
+pub struct Parties {
+    /// Ascending.
+    pub authors: Box<[OpId]>,
+    /// Each grant that one of the edits credits with lines, and that edit's operation. Ascending.
+    pub credited: Box<[(OpId, OpId)]>,
 }
 
 impl Open {

@@ -107,14 +107,20 @@ impl Overlay {
 
     /// Refuses work for a branch that others have started under the name of the one which this was on.
     pub async fn stay_on(&self, now: &BranchAt, key: PublicKey) -> Result<()> {
-        let (name, joined) = (&self.name, self.joined.lock().clone());
-        if let Some(seen) = joined.filter(|it| self.must_be_open && !it.packs.covers(&now.token().packs))
+        if let Some(seen) = self.joined().filter(|it| !it.packs.covers(&now.token().packs))
             && now.is_namesake(key, seen).await?
         {
-            return Err(namesake(name));
+            return Err(namesake(&self.name));
         }
-        *self.joined.lock() = Some(now.token().clone());
+        if now.facts().open.is_some() {
+            *self.joined.lock() = Some(now.token().clone());
+        }
         Ok(())
+    }
+
+    /// One that only follows the name is bound to no branch.
+    pub fn joined(&self) -> Option<Token> {
+        self.joined.lock().clone().filter(|_| self.must_be_open)
     }
 
     pub fn reads_of(&self, file: FileId) -> Vec<(Arc<FileView>, Token)> {

@@ -197,17 +197,20 @@ impl Client {
         Ok((Landed { held, files, ..self.accounted(&plan.draft.account).await? }, Some(plan)))
     }
 
-    /// A node gets the works of a large change one at a time, so it cannot refuse the first for what the last would do.
-    async fn refuse_displacing(&self, name: &str, sealed: &Sealed) -> Result<()> {
+    /// What no node can see of late work. It gets a large change one work at a time, and does not know which branch of
+    /// that name a work was meant for.
+    async fn refuse_late(&self, overlay: &Overlay, sealed: &Sealed) -> Result<()> {
         let works = Vec::from_iter(sealed.operations().filter(|it| it.op.work().is_some()));
-        if works.len() < 2 || !is_late(works[0], self.cluster().now()) {
+        if works.len() < 2 && overlay.joined().is_none() || !is_late(works[0], self.cluster().now()) {
             return Ok(());
         }
-        let at = self.latest_of(name).await?;
-        if works.iter().any(|it| displaces(it, at.branch().works().iter().map(|it| &**it)))
-            && !at.main().counts(&[works[0].id]).await?[0]
-        {
-            return Err(displacing(name));
+        let at = self.latest_of(&overlay.name).await?;
+        if at.main().counts(&[works[0].id]).await?[0] {
+            return Ok(());
+        }
+        overlay.stay_on(&at, self.signer().key.public()).await?;
+        if works.iter().any(|it| displaces(it, at.branch().works().iter().map(|it| &**it))) {
+            return Err(displacing(&overlay.name));
         }
         Ok(())
     }
@@ -218,7 +221,7 @@ impl Client {
             if self.branch_name() == Some(name) { self.live() } else { self.live().following(name)? };
         let (overlay, (last, earlier)) =
             client.overlay().zip(sealed.stages.split_last()).ok_or_else(wrong_reply)?;
-        Box::pin(client.refuse_displacing(name, sealed)).await?;
+        Box::pin(client.refuse_late(overlay, sealed)).await?;
         let receipts = client.save_stages(earlier).await?;
         let saving = Saving::from(Vec::from_iter(last.iter().map(|it| with_receipts(it, &receipts))));
         let (main, (call, known)) = (client.on_main(), overlay.next_call());

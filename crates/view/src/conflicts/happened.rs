@@ -88,14 +88,22 @@ impl Conflicts {
             if told.insert((id, [before, after])) {
                 tell(edit.clone(), before, fate, holder)?;
             }
-            let Some((track, archive)) =
-                track.filter(|_| before.is_none() && after.is_some()).map(|kind| seen.track(kind))
-            else {
+            if before.is_some() || after.is_none() {
                 continue;
-            };
+            }
+            let rivals =
+                track.map(|kind| seen.track(kind)).map(|(track, archive)| track.rivals_of(id, archive));
+            let mut rivals = rivals.transpose()?.unwrap_or_default();
+            if let Some(conflict) = after.filter(|_| track.is_some()) {
+                rivals.extend(self.hinderers(seen, conflict)?);
+            }
+            let rivals = rivals.into_iter().map(|it| (it.edit, it.author));
             let mut authors = BTreeSet::from_iter(holder.map(|(_, author)| author));
-            for rival in track.rivals_of(id, archive)?.into_iter().filter(|it| authors.insert(it.author)) {
-                tell(edit.clone(), after, fate, Some((rival.edit, rival.author)))?;
+            for (rival, signer) in holder.into_iter().chain(rivals.filter(|it| Some(*it) != holder)) {
+                let all = self.purposes.merged_authors(seen, rival)?.into_iter().chain([signer]);
+                for author in all.filter(|&it| authors.insert(it)) {
+                    tell(edit.clone(), after, fate, Some((rival, author)))?;
+                }
             }
         }
         for Settlement { by, settled, removed } in settlements {
@@ -106,7 +114,7 @@ impl Conflicts {
                 tell(edit.clone(), conflict, fate, None)?;
             }
             for writer in removed.into_iter().filter(|writer| writer.author != by.author) {
-                tell(settled[0].clone(), None, fate, Some((writer.edit, writer.author)))?;
+                tell(settled.first().unwrap_or(&by).clone(), None, fate, Some((writer.edit, writer.author)))?;
             }
         }
         for (_, edit) in released.into_iter().filter(|(id, _)| fates.get(id) == Some(&Fate::Applied)) {
@@ -174,12 +182,13 @@ impl Conflicts {
         let mut operations = self.operations_after(ix, since.lower, is_between)?;
         // A decision that was held may have been applied since.
         operations.extend(before.keys().map(|(_, edit)| edit.op));
-        let mut settlements = seen.state().settlements(operations)?;
+        let ousts = |op| self.purposes.ousts(ix, op);
+        let mut settlements = seen.state().settlements(operations, ousts)?;
         settlements.retain(|it| it.settled.iter().chain(&it.removed).any(|edit| is_meant(edit.author)));
         if !settlements.is_empty() {
             // A retry stores a decision again.
             let then = then.map_or_else(|| self.contents.visit(ix, since), Ok)?;
-            let known = then.state().settlements(settlements.iter().map(|it| it.by.edit.op))?;
+            let known = then.state().settlements(settlements.iter().map(|it| it.by.edit.op), ousts)?;
             let known = BTreeSet::from_iter(known.iter().map(|it| it.by.edit.op));
             settlements.retain(|it| !known.contains(&it.by.edit.op));
         }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use ogv_core::api::{ConflictFilter, Conflicted, LISTED_FILES, ListedConflict, Page};
 use ogv_core::{
-    ConflictId, ConflictKind, FileId, OpId, RepoPath, Result, Shard, ShardSet, TrackKind, Wanted,
+    ConflictId, ConflictKind, FileId, OpId, RepoPath, Result, Shard, ShardSet, Source, TrackKind, Wanted,
     WantedConflicts, codec, limits,
 };
 use ogv_reduce::Hindering;
@@ -94,9 +94,8 @@ impl Conflicts {
             return Ok(false);
         }
         if let Some(clash) = look.clash.as_ref().filter(|clash| clash.id == id) {
-            let names =
-                |author| clash.waiting.iter().chain([&clash.holder]).any(|edit| edit.author == author);
-            return Ok(filter.author.is_none_or(names));
+            let edits = clash.waiting.iter().chain([&clash.holder]);
+            return filter.author.map_or(Ok(true), |author| self.has_edit_of(author, &look.seen, edits));
         }
         let tracks = TrackKind::BOTH.map(|kind| look.seen.track(kind));
         let pending_since = tracks.iter().filter_map(|(track, _)| track.pending_since(id)).max();
@@ -108,21 +107,42 @@ impl Conflicts {
             if track.authors_in(id, archive)?.binary_search(&author).is_ok() {
                 return Ok(true);
             }
+            for &(_, op) in track.credited_in(id, archive)?.iter().filter(|it| it.0 == author) {
+                if self.purposes.merges(op)? {
+                    return Ok(true);
+                }
+            }
         }
-        Ok(pending_since.is_none() && self.is_hindered_by(author, &look.seen, id)?)
+        Ok(pending_since.is_none()
+            && self.has_edit_of(author, &look.seen, self.hinderers(&look.seen, id)?.iter())?)
     }
 
-    /// Whether the author has an edit that is in a conflict's way from the file's other track, or from another file.
-    fn is_hindered_by(&self, author: OpId, seen: &Seen, id: ConflictId) -> Result<bool> {
+    /// Whether the author has signed one of some edits, or has had lines merged by one.
+    fn has_edit_of<'a>(
+        &self,
+        author: OpId,
+        seen: &Seen,
+        edits: impl Iterator<Item = &'a Source>,
+    ) -> Result<bool> {
+        for edit in edits {
+            if edit.author == author || self.purposes.merged_authors(seen, edit.edit)?.contains(&author) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The edits that are in a conflict's way from the file's other track, or from another file.
+    pub(super) fn hinderers(&self, seen: &Seen, id: ConflictId) -> Result<Vec<Source>> {
         let snapshot = &seen.snapshot;
         let Hindering { edits, path, passes } = seen.state().hindering(id)?;
-        let Some(path) = path else { return Ok(edits.iter().any(|edit| edit.author == author)) };
-        self.has_path(author, self.namespace.offered(path, &passes, snapshot)?, id, snapshot)
+        let Some(path) = path else { return Ok(edits) };
+        self.namers_in_the_way(self.namespace.offered(path, &passes, snapshot)?, id, snapshot)
     }
 
-    /// Whether the author has named a file that is in the way of a path which a held change wants.
-    fn has_path(&self, author: OpId, path: RepoPath, id: ConflictId, snapshot: &Snapshot) -> Result<bool> {
-        let (namespace, mut holders) = (&self.namespace, Vec::new());
+    /// The edits that have named the files in the way of a path which a held change wants.
+    fn namers_in_the_way(&self, path: RepoPath, id: ConflictId, snapshot: &Snapshot) -> Result<Vec<Source>> {
+        let (namespace, mut holders, mut namers) = (&self.namespace, Vec::new(), Vec::new());
         for path in path.directories().chain([path.clone()]) {
             holders.extend(namespace.at_path(&path, snapshot)?.map(|(ix, _)| ix));
         }
@@ -132,15 +152,15 @@ impl Conflicts {
         for ix in holders {
             let named = namespace.named(ix, snapshot)?;
             let clashes = |other: &RepoPath| other.is_within(&path) || path.is_within(other);
-            if named.claim.as_ref().is_some_and(|it| it.source.author == author && clashes(&it.entry.path))
+            if let Some(claim) = named.claim.as_ref().filter(|it| clashes(&it.entry.path))
             && namespace.rival(ix, snapshot)?.is_none()
             // The change may take that file away itself.
             && namespace.track(ix, snapshot)?.track.conflict_ids_from(id).next() != Some(id)
             {
-                return Ok(true);
+                namers.push(claim.source.clone());
             }
         }
-        Ok(false)
+        Ok(namers)
     }
 
     /// Up to `most` of each track's conflicts from `first` on that pass a filter, and the clash if that does.

@@ -7,6 +7,7 @@ mod index;
 mod list;
 mod look;
 mod notices;
+mod purposes;
 mod queue;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,8 +18,9 @@ pub use index::Index;
 use index::{Party, Update};
 pub use list::{Listing, Pending, Sought};
 pub use notices::{From, Heard, Making, Notices};
-use ogv_core::{ConflictId, ConflictKind, OpId, Result, Source, TrackKind};
+use ogv_core::{ConflictId, ConflictKind, Edit, EditId, OpId, Result, Role, Source, Step, TrackKind};
 use parking_lot::{Mutex, RwLock};
+pub use purposes::Purposes;
 pub use queue::Stir;
 
 use crate::chain::{Chains, Changes};
@@ -41,6 +43,7 @@ pub struct Conflicts {
     pub index: Mutex<Index>,
     pub notices: Mutex<Notices>,
     pub outlines: Outlines,
+    pub purposes: Purposes,
     /// Shared by those who are looking at a file.
     pub looking: RwLock<()>,
 }
@@ -153,18 +156,28 @@ impl Conflicts {
         Ok(())
     }
 
-    /// Whether an edit after `since` settles another on the name track, which leaves no conflict to show for it.
+    /// Whether an edit after `since` settles another on the name track or ousts the file, which leaves no conflict to show for it.
     fn has_name_decision(&self, ix: FileIx, since: Tick) -> Result<bool> {
         let file = self.files.get(ix);
         let id = file.track(ix, TrackKind::Name);
         let mut decoder = self.chains.decoder(id);
         for link in self.chains.links_after(id, file.names, if file.has_renames { since } else { Tick::MAX })
         {
-            if decoder.patch(&link?)?.edits.iter().any(|(_, edit)| !edit.settles().is_empty()) {
+            let patch = decoder.patch(&link?)?;
+            let deletes =
+                |edit: &Edit| matches!(edit, Edit::Name { change: Some(it), .. } if it.entry.is_none());
+            if patch.edits.iter().any(|(_, edit)| !edit.settles().is_empty())
+                || patch.edits.iter().any(|(_, edit)| deletes(edit)) && self.purposes.ousts(ix, patch.op)?
+                || matches!(&patch.role, Role::Step(Step::Publish, edits) if self.publishes_ousting(ix, edits)?)
+            {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    fn publishes_ousting(&self, ix: FileIx, edits: &[(TrackKind, EditId)]) -> Result<bool> {
+        edits.iter().try_fold(false, |found, (_, edit)| Ok(found || self.purposes.ousts(ix, edit.op)?))
     }
 
     /// The tick as of which a file is known to have no conflict, if that can be told without loading its content.
@@ -201,7 +214,7 @@ impl Conflicts {
         let update = update_for(seen, changes)?;
         let moves = self.index.lock().update(ix, tick, update);
         waited.values().for_each(|&id| self.index.lock().note_passed(id, ix));
-        let settlements = state.settlements(decisions)?;
+        let settlements = state.settlements(decisions, |op| self.purposes.ousts(ix, op))?;
         let made = self.tell_of(self.files.get(ix).id, seen, moves, settlements, &waited, released)?;
         made.into_iter().for_each(|notice| self.notices.lock().push(notice, after, &seen.snapshot));
         Ok(!state.names.has_path() && state.open_conflicts()? == 0)

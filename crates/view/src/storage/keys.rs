@@ -55,6 +55,8 @@ pub enum Key<'a> {
     Manifest,
     /// What a change would merge of a branch.
     Merge(OpId, BranchKey),
+    /// That this part is of a merge.
+    MergedPart(OpId),
     /// That a note is, or has been, at this path.
     Note(&'a RepoPath, FileIx),
     /// The number of an author or a stream, by the kind of its other row.
@@ -63,6 +65,8 @@ pub enum Key<'a> {
     OpenBranch(&'a str),
     /// Where an operation of this view's shards is stored.
     Operation(OpId),
+    /// That an operation's delete of a file is a decision's.
+    Ousted(FileIx, OpId),
     /// That a file has claimed this path at some time.
     Path(&'a [u8], FileIx),
     /// That some key is revoked.
@@ -91,6 +95,8 @@ impl Key<'_> {
             Key::Branch(branch) => join(&[b"B", &branch]),
             Key::ClosedBranch(tick, branch) => join(&[b"X", &tick.to_be_bytes(), &branch]),
             Key::Merge(change, branch) => join(&[b"M", &change.0[..SET_ID], &branch]),
+            Key::MergedPart(op) => join(&[b"P", &op.0[..SET_ID]]),
+            Key::Ousted(ix, op) => join(&[b"Q", &ix.to_be_bytes(), &op.0[..SET_ID]]),
             Key::OpenBranch(name) => join(&[b"O", name.as_bytes()]),
             Key::Work(branch, op) => join(&[b"W", &op.0[..SET_ID], &branch]),
             Key::Author(number) => join(&[b"a", &number.to_be_bytes()]),

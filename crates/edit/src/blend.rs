@@ -75,12 +75,29 @@ impl<'a> Blend<'a> {
     ) -> Result<()> {
         let mut versions = open_versions(self.view, taken, carried)?;
         draft.use_twins(&mut versions, &self.rewrite.standing, |_| true);
-        self.replace(versions.clone(), rivals)?;
+        let is_lost_decision = carried.iter().any(|each| is_decision(self.view, each));
+        let mut contending = rivals.to_vec();
+        contending.retain(|rival| is_lost_decision || !self.only_guards(rival, &versions, rivals));
+        self.replace(versions.clone(), &contending)?;
         if require_whole(self.view).is_ok() {
             self.take_back_moves(&versions, rivals)?;
         }
         self.remove_elsewhere(&versions);
         Ok(())
+    }
+
+    /// Whether a decision has kept another edit against one of `rivals`, and has changed no line that `versions` change.
+    /// It contends with them only because it guards the lines around a copy.
+    fn only_guards(&self, decision: &Contender, versions: &[Version], rivals: &[&Contender]) -> bool {
+        if !is_decision(self.view, decision) || sides(decision).is_empty() {
+            return false;
+        }
+        let own = Vec::from_iter(sides(decision).iter().map(|side| Version::of(self.view, side)));
+        let removed = FxHashSet::from_iter(own.iter().flat_map(|it| it.difference()[1].clone()));
+        let beaten = rivals.iter().filter(|it| it.settles.is_empty()).flat_map(|it| sides(it));
+        let mut beaten = beaten.map(|side| Version::of(self.view, side));
+        beaten.any(|rival| own.iter().any(|it| it.touches(&rival)))
+            && versions.iter().all(|it| it.difference()[1].is_disjoint(&removed))
     }
 
     /// Takes out the lines that `versions` remove, and that an undo or a decision has put back outside their stretches.

@@ -76,7 +76,10 @@ fn original(view: &FileView, held: &Traced, operations: &BTreeMap<OpId, Signed>)
 /// The operations that the copies among these stand for, and that are not among them. They may be copies too.
 pub fn lacking_originals(operations: &BTreeMap<OpId, Signed>) -> BTreeSet<OpId> {
     let undos = operations.values().filter(|it| it.op.labels.contains_key(crate::UNDO_KIND.0));
-    let named = undos.flat_map(|it| it.op.edits()).filter_map(crate::held_again);
+    let named = undos.flat_map(|it| it.op.edits()).flat_map(|edit| {
+        let nearest = first_original(edit).and_then(|_| reopen::original(edit));
+        crate::held_again(edit).into_iter().chain(nearest)
+    });
     named.map(|it| it.op).filter(|op| !operations.contains_key(op)).collect()
 }
 
@@ -248,15 +251,21 @@ impl Draft {
             undo.voids.is_undo(id.op)
                 && edit.is_some_and(|it| it.keeps().is_empty() && it.terms().after.len() < 2)
         };
-        let twins = trace.edits.iter().flat_map(|edit| &edit.twins).map(|it| view.source(it.source).edit);
+        let twins = trace.edits.iter().flat_map(|edit| &edit.twins);
         let mut closed = Cow::Borrowed(chosen);
-        twins.filter(is_its_own).for_each(|id| _ = closed.to_mut().insert(id.op, id.op));
+        let own = twins.clone().map(|it| view.source(it.source).edit).filter(is_its_own);
+        own.for_each(|id| _ = closed.to_mut().insert(id.op, id.op));
+        // If its drop stands undone, an equal edit has been held again already.
+        let stands_undone =
+            |op| before.undone_at(op).is_some() && undo.voids.undone_at(op).is_some() && !is_dropped(&op);
+        let copied = twins.filter(|it| stands_undone(view.source(it.by).edit.op));
+        let copied = BTreeSet::from_iter(copied.map(|it| view.source(it.source).edit));
         let mut due = Undone::from_iter(standing.map(|op| (*op, undone[op])));
         if let Some(whole) = adopter.and_then(|op| due.get(&op).copied()) {
             let adoption = due.extract_if(.., |_, it| *it == whole).collect();
             self.open_again(&as_never_created(view), &closed, &adoption, |_| true, operations)?;
         }
-        self.open_again(view, &closed, &due, |_| true, operations)?;
+        self.open_again(view, &closed, &due, |edit| !copied.contains(edit), operations)?;
         // The copies of others are not dropped: they made the same change, and have not taken it back.
         for &(applied, copy) in view.quiet_copies.iter().filter(|(_, copy)| undo.is_undone(*copy)) {
             let track = if applied == view.named_by { TrackKind::Name } else { TrackKind::Content };
@@ -279,8 +288,10 @@ impl Draft {
             is_whole || !is_of_an_undo(&view.source(each.source).edit.op) || is_replaced(each.source)
         }));
         let redone = settled_anew(view, earlier, chosen);
-        let is_redone =
-            |source| undo.signed(source).and_then(first_original).is_some_and(|it| redone.contains(it));
+        let is_redone = |source| {
+            undo.signed(source).and_then(first_original).is_some_and(|it| redone.contains(it))
+                || undo.descends_from_an_undone_copy(source)
+        };
         let copies = contest.all().map(|(each, _)| each).filter(|each| {
             !each.claimed && (undo.is_held_again(each.source) || is_whole && is_redone(each.source))
         });
@@ -518,6 +529,14 @@ impl<'a> Undo<'a> {
         let Some(copy) = self.signed(source).filter(|_| !self.is_undone(source)) else { return false };
         settled(self.view, self.undone)
             .any(|(id, _)| self.edit(id).is_some_and(|original| is_copy(copy, id, original)))
+    }
+
+    /// Whether a held edit stands for a copy that an undone undo made, and that was decided and held again since.
+    fn descends_from_an_undone_copy(&self, source: SourceIx) -> bool {
+        let copied =
+            |id: &EditId| self.edit(*id).filter(|it| first_original(it).is_some()).and_then(reopen::original);
+        let mut lineage = std::iter::successors(copied(&self.view.source(source).edit), copied);
+        !self.is_undone(source) && lineage.any(|id| self.undone.contains_key(&id.op) && copied(&id).is_some())
     }
 
     /// What stays of the undone edits that a decision settled without changing a line. The trace lacks those.

@@ -211,6 +211,7 @@ impl Play {
             let files = self.states.last().into_iter().flat_map(|it| &it.files).map(|view| view.file);
             record.deleted = files.filter(|file| state.files.iter().all(|it| it.file != *file)).collect();
         }
+        require!(!state.is_side_doubled, "a side has a line twice");
         self.seen = self.model.records.len();
         self.model.observe(&state);
         self.states.push(state.clone());
@@ -423,6 +424,22 @@ impl Play {
         self.last = Some((changes, record));
         let held = |state: &State| BTreeSet::from_iter(state.held().map(|each| each.credit.op));
         let (was_held, mut apart) = (held(&self.state()), held(&*self.look().await?));
+        // A new line whose neighbours have stood in that order ever since its author read them is between the two.
+        let record = self.model.records.last().unwrap();
+        let since = &self.states[self.states.len().saturating_sub(2 + step.age)..];
+        let is_asked = !matches!(step.action, Action::Repeat) && record.gone.is_empty();
+        for three in record.meant.iter().flat_map(|it| it.windows(3)).filter(|_| is_asked) {
+            let of = |state: &State, among: &[&String]| {
+                let all = state.files.iter().flat_map(|it| words(&it.lines.text));
+                Vec::from_iter(all.filter(|it| among.contains(&it)))
+            };
+            let [a, new, b] = three else { unreachable!() };
+            let (now, is_unique) =
+                (of(&self.state(), &[a, new, b]), three.iter().all(|it| self.model.writers[it].len() == 1));
+            let have_stood = since.iter().all(|it| of(it, &[a, b]) == [a.clone(), b.clone()]);
+            let is_asked = is_unique && record.wrote.contains(new) && have_stood && now.len() == 3;
+            require!(!is_asked || now == three, "a new line is not between its neighbours: {three:?}");
+        }
         apart.retain(|op| {
             each_file && !was_held.contains(op) && self.model.records.iter().all(|it| it.op != *op)
         });

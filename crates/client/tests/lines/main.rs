@@ -5,6 +5,7 @@ mod actions;
 mod adoption;
 mod calls;
 mod decisions;
+mod detours;
 mod evictions;
 mod guards;
 mod lists;

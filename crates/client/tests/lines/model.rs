@@ -107,6 +107,8 @@ pub struct State {
     pub deleted: Vec<FileView>,
     /// The very lines that held edits would add, and that their files do not have.
     pub offered: BTreeSet<Line>,
+    /// Whether the base or the text of some side has one line twice.
+    pub is_side_doubled: bool,
 }
 
 pub fn words(text: &[u8]) -> Vec<String> {
@@ -160,10 +162,18 @@ impl State {
         let sided = || Wanted { conflicts: WantedConflicts::All, ..Wanted::default() };
         let contested = BTreeSet::from_iter(open.iter().flat_map(|it| &it.files).map(|view| view.file));
         let reads = contested.into_iter().map(|file| (api::Target::File(file), sided())).collect();
-        let offered = reader.read_all(reads).await.unwrap().iter().flat_map(offered).collect();
+        let contested = reader.read_all(reads).await.unwrap();
+        let offered = contested.iter().flat_map(offered).collect();
+        let is_side_doubled = contested.iter().any(|view| {
+            let all = view.conflicts.iter().flat_map(|it| &it.contenders);
+            let sides =
+                all.flat_map(|it| if let Proposal::Hunks(sides) = &it.proposal { &sides[..] } else { &[] });
+            let mut texts = sides.flat_map(|it| [&it.base, &it.lines]).map(|it| lines_in(view, it));
+            texts.any(|lines| BTreeSet::from_iter(&lines).len() < lines.len())
+        });
         let mut files = world.files(&reader).await;
         files.retain(|view| view.last_entry.path != ".ogvrules".into());
-        Self { token, offered, files, conflicts: world.conflicts(&reader).await, deleted }
+        Self { token, offered, is_side_doubled, files, conflicts: world.conflicts(&reader).await, deleted }
     }
 
     /// As it is once the last lines of some files have been ended, each like the line above it. An only line

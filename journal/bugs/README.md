@@ -136,6 +136,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An interrupted merge and a path that is used again](an-interrupted-merge-and-a-reused-path.md)
 - [An interrupted merge under people's work](an-interrupted-merge-under-peoples-work.md)
 - [Git's revert spares what others wrote inside its block](bot-spares-lines-inside-a-block-that-git-reverts.md)
+- [An edit finds its exported file beside one that was signed earlier](edit-finds-its-exported-file-beside-one-signed-earlier.md)
 - [Git's edit of its dropped file is held with all of that file](edit-of-a-dropped-file-is-held-whole.md)
 - [Git's edit of dropped lines spares another's equal ones](edit-of-dropped-lines-spares-equal-ones.md)
 - [An entry outlives a round trip through Git](entry-outlives-a-round-trip-through-git.md)
@@ -169,12 +170,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An import repeats no line that lacked its newline](import-repeats-no-unfinished-line.md)
 - [An import that a rule stopped loses no commit](import-that-a-rule-stopped-loses-no-commit.md)
 - [An import that resumes after an export loses no commit](import-that-resumes-after-an-export-loses-no-commit.md)
+- [Imports from two machines write each commit once](imports-from-two-machines-write-each-commit-once.md)
 - [Keeping all of Git's held commits doubles no line](keep-all-of-gits-held-commits.md)
 - [Keeping Git's last held commit keeps its earlier ones](keeping-gits-last-commit.md)
 - [Keeping Git's delete removes Git's lines](kept-delete-removes-gits-lines.md)
 - [A killed export blocks no later one](killed-export-blocks-no-later-one.md)
 - [A line that Git moves in a list is not lost](line-that-git-moves-in-a-list-is-not-lost.md)
 - [A line that Git moves twice outlives a merged export](line-that-git-moves-twice-outlives-a-merged-export.md)
+- [A merge takes no credit for a large file](merge-takes-no-credit-for-a-large-file.md)
 - [A merged export brings back no removed entry](merged-export-brings-back-no-removed-entry.md)
 - [A mirror beside `git gc` lacks no object](mirror-beside-gc-lacks-no-object.md)
 - [A mirror credits a change that lands during an import](mirror-credits-a-change-that-lands-during-an-import.md)
@@ -182,6 +185,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A mirror joins packs after a killed gc](mirror-joins-packs-after-a-killed-gc.md)
 - [A mirror joins packs beside `git maintenance`](mirror-joins-packs-beside-git-maintenance.md)
 - [A mirror keeps a filtered file that moves](mirror-keeps-a-filtered-file-that-moves.md)
+- [A mirror keeps line authors after a restart](mirror-keeps-line-authors-after-a-restart.md)
 - [A mirror keeps one author's merged change in one commit](mirror-keeps-one-authors-merged-change-in-one-commit.md)
 - [A new file follows a directory that Git moves and rewrites](new-file-follows-a-directory-that-git-moves-and-rewrites.md)
 - [New rules for files that are exported already](new-rules-for-exported-files.md)
@@ -324,6 +328,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 
 ### Undo
 
+- [A decision and its undo change what later steps do](a-detour-changes-a-later-decision.md)
 - [A saved undo is not reported as too large](a-saved-undo-is-not-too-large.md)
 - [An earlier undo counts whenever it stands](an-earlier-undo-counts-whenever-it-stands.md)
 - [Any undo moves a directory back](any-undo-moves-a-directory-back.md)
@@ -461,6 +466,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An entry in a list holds no change that is drafted over HTTP](http-list-entry-holds-nothing.md)
 - [HTTP's log ignores no `file`](http-log-of-a-file-id-has-only-that-file.md)
 - [HTTP's pages at a release line's tag stay on that line](http-pages-at-a-release-tag-stay-on-its-line.md)
+- [HTTP takes a file's id for any path](http-takes-a-files-id-for-any-path.md)
 - [An undo of no paths takes nothing back by HTTP](http-undo-of-no-paths-takes-nothing-back.md)
 - [A land of a shared client is saved once](land-of-a-shared-client-is-saved-once.md)
 - [MCP does not book a change to another conversation's version](mcp-books-a-change-to-its-own-reader.md)
@@ -633,7 +639,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An import passes a raise that was made under load](import-passes-a-raise-under-load.md)
 - [An import passes a sponsor's prompt revocation](import-passes-a-sponsors-prompt-revocation.md)
 - [An import passes the old cluster's holds](import-passes-the-old-clusters-hold.md)
+- [An import that a rule stops splits no change](import-stopped-by-a-rule-splits-no-change.md)
 - [An import stops at a revoked key that was renewed](import-stops-at-a-revoked-key-that-was-renewed.md)
+- [An interrupted import passes its own rule](interrupted-import-passes-its-own-rule.md)
 - [A kept file follows an older move after an import](kept-file-follows-an-older-move-after-an-import.md)
 - [A change from before a loss lands or is refused](key-lands-after-an-undo-during-a-loss.md)
 - [A landed change waits for its rescue](landed-change-waits-for-its-rescue.md)
@@ -693,7 +701,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Any sound neighbour takes a search](any-sound-neighbour-takes-a-search.md)
 - [Binary files land when old clients are refused](binary-files-land-when-old-clients-are-refused.md)
 - [A busy node waits only once for the other side of a cut](busy-node-waits-once-in-a-cut.md)
+- [Changes land while a retired group has no majority](changes-land-while-a-retired-group-has-no-majority.md)
 - [Copies of a change took turns at random](copies-of-a-change-took-turns-at-random.md)
+- [A copy that starts in a partition draws level with its stand-ins](copy-that-starts-in-a-cut-draws-level.md)
 - [Copying back fits in memory](copying-back-fits-in-memory.md)
 - [A cut-off region writes with a stranded pack](cut-off-region-writes-with-a-stranded-pack.md)
 - [Edits go on while a node's own group is down](edits-go-on-while-the-own-group-is-down.md)
@@ -712,12 +722,15 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A node that restarts in a cut serves](node-restarted-in-a-cut-serves.md)
 - [A node restarts with a stranded pack](node-restarts-with-a-stranded-pack.md)
 - [One broken link stops no search](one-broken-link-stops-no-search.md)
+- [Reads go on after a restart with two full disks](reads-go-on-after-a-restart-with-two-full-disks.md)
 - [A seat is ready before it can vote on a layout](ready-seat-cannot-vote-yet.md)
 - [A rebalance opens no group of one seat](rebalance-opens-no-group-of-one-seat.md)
 - [A region catches up on a slow link](region-catches-up-on-a-slow-link.md)
 - [A repeated Git import waits for the second region](repeated-git-import-waits-for-the-second-region.md)
 - [A retired hub knows saved parents](retired-hub-knows-saved-parents.md)
 - [A running client tags while its region is down](running-client-tags-while-its-region-is-down.md)
+- [A seat notes that it is no longer blank before it serves](seat-restarts-soon-after-its-first-write.md)
+- [Seats on old disks claim no complete answer](seats-on-old-disks-claim-no-complete-answer.md)
 - [Shards outlive their replica group](shards-are-served-with-a-node-down-in-each-region.md)
 - [Shards move when all their nodes are down](shards-move-when-all-their-nodes-are-down.md)
 - [The smaller of two regions can be replaced](smaller-of-two-regions-can-be-replaced.md)
@@ -770,6 +783,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A change with no home is refused, whoever is asked](change-with-no-home-is-refused-whoever-is-asked.md)
 - [Changes land beside a full seat and a dead one](changes-land-beside-a-full-seat-and-a-dead-one.md)
 - [Changes land while one seat of the home is cut off or starting](changes-land-while-one-home-seat-is-cut-off-or-starting.md)
+- [A client works on in a partition after a change that the home saved](client-works-on-after-a-change-that-the-home-saved.md)
 - [A conditional change lands when its region stops answering](conditional-change-lands-when-its-region-stops-answering.md)
 - [A cut-off claim blocks nothing](cut-off-claim-blocks-nothing.md)
 - [A dead claim blocks nothing in a cut](dead-claim-blocks-nothing-in-a-cut.md)
@@ -804,6 +818,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A kept undo adds a held list entry](kept-undo-adds-a-held-list-entry.md)
 - [A landed change can be sent again](landed-change-can-be-sent-again.md)
 - [A large edit behind uploads displaces nothing](large-edit-behind-uploads-displaces-nothing.md)
+- [A late edit gives way after a restart](late-edit-gives-way-after-a-restart.md)
 - [A late edit gives way after an outage](late-edit-gives-way-after-an-outage.md)
 - [A late edit gives way while a region is down](late-edit-gives-way-while-a-region-is-down.md)
 - [An edit that is saved late gives way](late-edit-gives-way.md)
@@ -864,6 +879,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A branch that was closed is not merged](branch-that-was-closed-is-not-merged.md)
 - [A branch could not use a moved directory's name again](branch-uses-a-moved-directorys-name-again.md)
 - [A confirmed rule binds every region](confirmed-rule-binds-a-cut-off-region.md)
+- [A cut-off region opens a closed branch again](cut-off-region-opens-no-closed-branch.md)
 - [A keep on a branch did not name the file that it deleted](decision-on-a-branch-names-the-file-that-it-deletes.md)
 - [Dropping a move on a branch deleted the file](dropped-move-on-a-branch-keeps-the-file.md)
 - [A dry run knows of protected paths and limits](dry-run-knows-of-a-protected-path.md)
@@ -872,9 +888,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Main lost an edit of a file that was read on its branch](edit-of-a-file-read-on-its-branch-is-not-lost-on-main.md)
 - [An edit stays in its record when a branch meets a swap](edit-stays-in-its-record-when-a-branch-meets-a-swap.md)
 - [A failed merge tool emptied a file on a branch](failed-merge-tool-empties-no-file-on-a-branch.md)
+- [A far node heeds a close and a rival](far-node-heeds-a-close-and-a-rival.md)
+- [A close over HTTP that loses to a merge fails](http-close-that-loses-to-a-merge-fails.md)
 - [A keep of a swap spares an edit between its records](keep-of-a-swap-spares-an-edit-between-its-records.md)
 - [A late land opened a closed branch again](land-on-a-closed-branch-is-refused.md)
 - [Undo and pick took only part of a large land on a branch](large-land-on-a-branch-is-one-change.md)
+- [A large late change displaces nothing](large-late-change-displaces-nothing.md)
 - [Large text from a branch has lines](large-text-from-a-branch-has-lines.md)
 - [A log by author lists merged work](log-by-author-lists-merged-work.md)
 - [No edit follows a merge's new file into a protected path](merge-brings-no-edit-into-its-new-file.md)
@@ -882,12 +901,15 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A merge publishes all the edits that the gate checked](merge-lists-every-edit-that-the-gate-checked.md)
 - [A move beside a protected path can be merged](move-beside-a-protected-path-can-be-merged.md)
 - [A new file follows main's move and then its branch's](new-file-follows-mains-move-and-then-its-branchs.md)
+- [A pick moves a file within its directory's old place](pick-moves-a-file-within-its-directorys-old-place.md)
 - [A pick puts a new file in its directory's old place](pick-puts-a-new-file-in-its-directorys-old-place.md)
 - [A pick takes an entry of a list](pick-takes-an-entry-of-a-list.md)
 - [A picked entry is merged once](picked-entry-is-merged-once.md)
+- [A program joins no stranger's branch](program-joins-no-strangers-branch.md)
 - [`protect` refuses a pattern](protect-refuses-a-pattern.md)
 - [The queue merges an entry of a busy protected list](queue-merges-an-entry-of-a-busy-protected-list.md)
 - [The queue merges beside thousands of protected paths](queue-merges-beside-thousands-of-protected-paths.md)
+- [The queue tests again once an outage is over](queue-tests-again-once-an-outage-is-over.md)
 - [Two people's agents of one name are two reviewers](rejection-counts-from-anothers-agent-of-the-same-name.md)
 - [A rejection in a cut-off region takes an approval back](rejection-in-a-cut-off-region-takes-an-approval-back.md)
 - [A rejection outlasts its reviewer's key](rejection-outlasts-its-reviewers-key.md)
@@ -895,12 +917,16 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A rename does not end a rule](rename-of-a-protected-directory-is-not-silent.md)
 - [A review file by file approves no unseen change](review-by-files-approves-no-unseen-change.md)
 - [A reviewer with a new key lifts their rejection](reviewer-with-a-new-key-lifts-their-rejection.md)
+- [Root's test may listen on a low port](roots-test-may-listen-on-a-low-port.md)
 - [A rule that is called saved binds its own side](rule-that-is-called-saved-binds-its-own-side.md)
 - [A stale edit displaced later ones on a branch](stale-edit-displaces-nothing-on-a-branch.md)
+- [A test in a container reads the cache that it makes](test-in-a-container-reads-the-cache-that-it-makes.md)
+- [The token of a branch's tag reads that branch](token-of-a-branchs-tag-reads-that-branch.md)
 - [An undo by label spares a branch that its run only submitted](undo-by-label-spares-a-branch-that-it-only-submitted.md)
 - [The undo of a new file on a branch was called held](undo-of-a-new-file-on-a-branch-is-not-called-held.md)
 - [An undo on a branch spares a decider's own lines](undo-on-a-branch-spares-a-deciders-own-lines.md)
 - [An undo of work on a branch knows what was decided there](undo-on-a-branch-takes-back-a-kept-edit-too.md)
+- [An undone move of main leads no file astray](undone-move-of-main-leads-no-file-astray.md)
 - [Work that is sent late displaces nothing](work-that-is-sent-late-displaces-nothing.md)
 
 ### Watches and history
@@ -916,9 +942,11 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A time has the commits that were rebased](a-time-has-rebased-commits.md)
 - [An exact list of conflicts stays the same](an-exact-list-stays-the-same.md)
 - [The start of an id is not taken for an age](an-id-is-not-taken-for-an-age.md)
-- [An author does not hear that a decision gave his path away](author-hears-that-a-decision-gave-his-path-away.md)
-- [The author of a merged branch hears of a removal](author-of-a-merged-branch-hears-of-a-removal.md)
+- [An author does not hear of a hold that only another region had](author-hears-of-a-hold-that-only-another-region-had.md)
+- [An author hears that a decision gave his path away](author-hears-that-a-decision-gave-his-path-away.md)
+- [The author of a merged branch hears what becomes of it](author-of-a-merged-branch-hears-of-a-removal.md)
 - [A bisection is not misled by a cache of bytecode](bisection-is-not-misled-by-a-bytecode-cache.md)
+- [A bisection names the commit of imported history](bisection-names-one-commit-of-a-merged-branch.md)
 - [A bisection steps out of a stretch that cannot be tested](bisection-steps-out-of-an-untestable-stretch.md)
 - [Clients without retries wait their turn](clients-without-retries-wait-their-turn.md)
 - [A cluster stays slow after a burst](cluster-stays-slow-after-a-burst.md)
@@ -931,6 +959,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An HTTP watch fails during an upgrade](http-watch-fails-during-an-upgrade.md)
 - [A list names each rival of a held change](list-names-each-rival-of-a-held-change.md)
 - [Lists and notices that were put together from two looks](lists-and-notices-between-two-looks.md)
+- [A log by author lists no commit that they only imported](log-by-author-lists-no-commit-that-they-only-imported.md)
 - [A log from a release line's tag has main's work](log-from-a-release-lines-tag-has-mains-work.md)
 - [The log has the title of each branch of a batch](log-has-each-branch-of-a-batch.md)
 - [The log marks a withdrawn change](log-marks-a-withdrawn-change.md)
@@ -960,6 +989,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A watch tells of a removal that was decided at once](watch-tells-of-a-quick-removal.md)
 - [A watch tells of an edit that was displaced and dropped unseen](watch-tells-of-displaced-and-dropped.md)
 - [A watch tells of every held edit in a crowded conflict](watch-tells-of-every-held-edit.md)
+- [A watcher hears of a held change that wants his path](watcher-hears-that-a-kept-change-took-his-path.md)
 - [Watchers catch up without bringing the cluster down](watchers-catch-up-cheaply.md)
 - [The widest held change is listed under its contested file](widest-held-change-is-listed-under-its-contested-file.md)
 
@@ -989,6 +1019,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [The scripts keep clients on their own side of a cut](scripts-keep-clients-on-their-side.md)
 - [The scripts share their plumbing](scripts-share-their-plumbing.md)
 - [The simulator, once it excused less](simulator-after-narrowing-its-excuses.md)
+- [Two stories failed in some builds](stories-that-failed-in-some-builds.md)
 - [A withdrawn decision is read back after its refusal](withdrawn-decision-is-read-back-after-its-refusal.md)
 
 <!-- End of what it made. -->

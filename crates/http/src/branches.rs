@@ -60,7 +60,7 @@ pub async fn branches(
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Branch {
     name: String,
-    /// `open`, `merged` or `closed`. Unless it is open, the lists are empty.
+    /// `open`, `merged`, `closed` or `held`. Unless it is open, the lists are empty.
     status: String,
     /// The change that has merged it.
     merged_as: Option<String>,

@@ -82,8 +82,7 @@ impl Agent {
         };
         let report = client.branch(name).await?;
         let Some(state) = report.state else {
-            let merge = String::from_iter(report.merged_as.map(|op| format!(", as {}", op.short())));
-            return Ok(format!("The branch {name} has been {}{merge}.", word(report.status)));
+            return Ok(format!("The branch {name} has been {}.", report.status.in_words(report.merged_as)));
         };
         let mut rows = standing(&report);
         let differences = client.on_branch(name)?.branch_differences(args::path(&asked.path)).await?;

@@ -11,7 +11,7 @@ use ogv_core::{
 use ogv_core::{Result, Step, Token, Wanted, WantedConflicts};
 use ogv_edit::About;
 
-use crate::Client;
+use crate::{Client, Snapshot};
 
 type Set = BTreeSet<OpId>;
 
@@ -37,7 +37,7 @@ struct Split {
     endings: Set,
 }
 
-impl Client {
+impl Snapshot {
     /// The published claims that have edits of `ops`.
     pub async fn published_claims(&self, ops: BTreeSet<OpId>) -> Result<Vec<Published>> {
         let (mut claims, mut published) = (ops.clone(), Vec::new());
@@ -55,7 +55,9 @@ impl Client {
         }
         Ok(published)
     }
+}
 
+impl Client {
     /// For an admin who has saved history. `imported` says which of some operations are part of that. Gives the claims
     /// that it has voided. A change that is split within the history, or without it, stays as it is.
     ///

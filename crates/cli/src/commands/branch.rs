@@ -108,7 +108,7 @@ fn as_json(report: &BranchReport) -> Value {
 fn write(out: &mut Out, report: &BranchReport) -> Result<()> {
     let (palette, name) = (out.palette, &report.name);
     let Some(state) = report.state.filter(|_| report.status == BranchStatus::Open) else {
-        let end = report.merged_as.map_or("closed".into(), |op| format!("merged, as {}", op.short()));
+        let end = report.status.in_words(report.merged_as);
         return Ok(writeln!(
             out,
             "The branch {name} has been {end}. `ogv branch {name} --new` starts it again"

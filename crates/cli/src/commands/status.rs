@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::TryStreamExt;
 use ogv_client::report::{Conflict, Contender};
-use ogv_client::{Client, Listing, MAIN, Setback, Taken};
+use ogv_client::{BranchStatus, Client, Listing, MAIN, Setback, Taken};
 use ogv_core::{RepoPath, Token};
 use ogv_workdir::Change;
 use serde_json::{Value, json};
@@ -154,8 +154,11 @@ async fn fates_on_branch(client: Client, is_wanted: impl Fn(&RepoPath) -> bool) 
     let at = client.branch_at().await?;
     let end = match at.facts().open {
         Some(_) => "",
-        None if at.merged_as().await?.is_some() => ", which has been merged",
-        None => ", which has been closed",
+        None => match at.ending().await?.0 {
+            BranchStatus::Merged => ", which has been merged",
+            BranchStatus::Held => ", whose merge is held in a conflict on main",
+            _ => ", which has been closed",
+        },
     };
     let mut all: Vec<Conflict> =
         client.at(at.token().clone()).list_conflicts(Listing::default()).try_collect().await?;

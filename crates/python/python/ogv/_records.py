@@ -368,7 +368,7 @@ class Branch:
     """A branch at one cut. Unless it is open, its lists are empty."""
 
     name: str
-    status: Literal["open", "merged", "closed"]
+    status: Literal["open", "merged", "closed", "held"]
     merged_as: str | None
     title: str
     """The first line of its first message."""

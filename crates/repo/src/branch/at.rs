@@ -148,7 +148,8 @@ impl BranchAt {
                 error!(NotFound, "there is no branch {name}"; "check its spelling, or start it with `ogv branch {name}`"),
             );
         }
-        let end = self.merged_as().await?.map_or("closed".into(), |op| format!("merged, as {}", op.short()));
+        let (status, merge) = Box::pin(self.ending()).await?;
+        let end = status.in_words(merge);
         Ok(
             error!(NotFound, "the branch {name} has been {end}"; "start it again with `ogv branch {name} --new`, or use another"),
         )

@@ -6,8 +6,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{BranchFilter, BranchReading, Call, ConflictFilter, OpenBranch, Protection, Query};
 use ogv_core::branch::{Need, Protect};
 use ogv_core::{
-    Body, ConflictId, ConflictKind, Entry, Error, FileId, FileView, Hash, OpId, RepoPath, Result, Token,
-    error,
+    Body, ConflictId, ConflictKind, Edit, Entry, Error, Fate, FileId, FileView, Hash, OpId, RepoPath, Result,
+    Token, error,
 };
 use ogv_edit::branch::conflict_id;
 use ogv_transport::answer;
@@ -51,8 +51,21 @@ pub enum BranchStatus {
     Open,
     /// Main has its last work.
     Merged,
+    /// Its merge came with a bundle or a rescue, and waits in a conflict on main.
+    Held,
     /// Its last work was given up.
     Closed,
+}
+
+impl BranchStatus {
+    /// Goes on from "the branch has been".
+    pub fn in_words(self, merge: Option<OpId>) -> String {
+        match (self, merge.map(|op| op.short())) {
+            (Self::Held, Some(op)) => format!("held in a conflict on main, as {op}"),
+            (_, Some(op)) => format!("merged, as {op}"),
+            (_, None) => "closed".into(),
+        }
+    }
 }
 
 /// A branch at one cut. Unless it is open, its lists are empty.
@@ -321,12 +334,40 @@ impl BranchAt {
         Ok(true)
     }
 
+    /// How it has ended, unless it is open, and by which merge.
+    pub async fn ending(&self) -> Result<(BranchStatus, Option<OpId>)> {
+        let (main, Some(merge)) = (self.main(), self.merged_as().await?) else {
+            return Ok((BranchStatus::Closed, None));
+        };
+        if !main.published_claims([merge].into()).await?.is_empty() {
+            return Ok((BranchStatus::Merged, Some(merge)));
+        }
+        let edits = main.tell(&merge.to_string(), crate::Telling::whole(false)).await?.edits;
+        let mut decisions = BTreeSet::new();
+        for edit in &edits {
+            match edit.fate {
+                Some(Fate::Open(_) | Fate::Pending(_)) => return Ok((BranchStatus::Held, Some(merge))),
+                Some(Fate::Settled(by)) => _ = decisions.insert(by.op),
+                _ => {}
+            }
+        }
+        let decisions = main.operations(&Vec::from_iter(decisions)).await?;
+        let is_drop = |edit: &Edit| match edit {
+            Edit::Content { hunks, .. } => hunks.is_empty(),
+            Edit::Name { change, .. } => change.is_none(),
+            Edit::Create { .. } => false,
+        };
+        let is_dropped = edits.iter().all(|it| it.fate != Some(Fate::Applied))
+            && decisions.iter().flat_map(|(it, _)| it.op.edits()).all(is_drop);
+        Ok(if is_dropped { (BranchStatus::Closed, None) } else { (BranchStatus::Merged, Some(merge)) })
+    }
+
     /// It fails for a name that has never been used.
     pub async fn report(&self) -> Result<BranchReport> {
-        let merged_as = self.merged_as().await?;
+        let (status, merged_as) = Box::pin(self.ending()).await?;
         let ended = BranchReport {
             name: self.name().into(),
-            status: if merged_as.is_some() { BranchStatus::Merged } else { BranchStatus::Closed },
+            status,
             merged_as,
             title: String::new(),
             base: MAIN.into(),

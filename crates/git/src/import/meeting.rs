@@ -4,10 +4,11 @@
 //! Git's newest. Each later commit replaces it, so nothing is ever built on a held commit.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
-use ogv_core::{EditId, FileId, FileView, Mode, Result, TrackKind, split_lines};
-use ogv_edit::{About, Change, Draft, predict};
+use ogv_core::{Edit, FileId, FileView, Mode, Result, Source, Span, TrackKind, split_lines};
+use ogv_edit::{About, Change, Draft, diff_lines, predict};
 
 use super::blame::{Blame, Line, Text, has_text, is_text};
 use super::combine::converted_like;
@@ -15,7 +16,7 @@ use super::files::Known;
 use super::identify::Identities;
 use super::importer::Importer;
 use super::past::Past;
-use super::regions::{Comparison, Unique, bare, without_doubles};
+use super::regions::{Comparison, Region, Unique, bare, without_doubles};
 use super::{lines, rival};
 use crate::held::Held;
 use crate::record;
@@ -198,9 +199,11 @@ impl Importer<'_> {
         let clashing =
             places.iter().zip(&found.taken).filter(|(_, region)| found.texts.is_changed_here(region));
         let clashing = Vec::from_iter(clashing.map(|(place, _)| place.clone()));
-        if !clashing.is_empty() {
-            let rival = match last_writer(&file.start.view, &clashing, past) {
-                Some(writer) => writer,
+        let rivals = rivals(&file.start.view, &clashing, past);
+        let on_older = self.side_before(&rivals, &found, (&base, &places), past).await?;
+        if !clashing.is_empty() && on_older.is_none() {
+            let rival = match rivals.last() {
+                Some(writer) => writer.edit,
                 None => past.last_word().await?.unwrap_or(id.0),
             };
             let mut scaffold = Draft::new();
@@ -224,19 +227,12 @@ impl Importer<'_> {
             }
         }
 
-        let (mut side, mut changes, mut draft) = (Vec::new(), Vec::new(), Draft::new());
-        for (region, Change { after: at, .. }) in found.taken.iter().zip(places) {
-            let (first, lines) = (side.len(), found.side_of(region));
-            let mut own = lines::differences(&base[at.clone()], &lines);
-            // A side has only the regions in which it spends a gap.
-            own.extend(own.is_empty().then_some(Change { before: 0..0, after: 0..0 }));
-            changes.extend(own.into_iter().map(|Change { before, after }| Change {
-                before: at.start + before.start..at.start + before.end,
-                after: first + after.start..first + after.end,
-            }));
-            side.extend(lines);
-        }
-        lines::splice(&mut draft, &view, &side, changes)?;
+        let mut draft = match on_older {
+            Some(draft) => draft,
+            None => {
+                side_on(&found, &view, &base, places.iter().map(|it| (it.after.clone(), it.after.start)))?
+            }
+        };
         draft.wait(id);
         earlier.inspect(|held| held.drop_in(&mut draft, TrackKind::Content));
         let mut about = about.clone();
@@ -251,6 +247,41 @@ impl Importer<'_> {
         Ok(true)
     }
 
+    /// A scaffold has one rival. Against several authors, Git's side is made on the file as it was before their edits, like
+    /// any stale edit. `None` unless that had the lines which Git changes, and the side then meets more than one of them.
+    async fn side_before(
+        &self,
+        rivals: &[&Source],
+        found: &Identities<'_>,
+        (base, places): (&[(&[u8], Line)], &[Change]),
+        past: &Past<'_>,
+    ) -> Result<Option<Draft>> {
+        let (rivals, texts) = (Vec::from_iter(rivals.iter().filter(|it| !past.is_shared(it))), found.texts);
+        if rivals.iter().all(|it| it.author == rivals[0].author) || texts.has_moves() {
+            return Ok(None);
+        }
+        let ops = Vec::from_iter(rivals.iter().map(|it| it.edit.op));
+        let Some(view) = past.before_all(&ops).await? else { return Ok(None) };
+        let (unlike, mut starts) = (diff_lines(&texts.base.concat(), &view.lines.text), Vec::new());
+        for (Region { base: at, .. }, place) in found.taken.iter().zip(places) {
+            let (above, rest) = unlike.split_at(unlike.partition_point(|it| it.before.end < at.start));
+            if rest.first().is_some_and(|it| it.before.start <= at.end) || place.after.len() != at.len() {
+                return Ok(None);
+            }
+            let start = above.last().map_or(at.start, |it| it.after.end + at.start - it.before.end);
+            starts.push((place.after.clone(), start));
+        }
+        let draft = side_on(found, &view, base, starts.into_iter())?;
+        let overlap = |a: &Span, b: &Span| {
+            a.edit == b.edit && a.start < b.start + b.count && b.start < a.start + a.count
+        };
+        let is_spent = |gaps: &Span| draft.edits().flat_map(Edit::spends).any(|own| overlap(own, gaps));
+        let ops = self.client.operations(&ops).await?;
+        let met = ops.iter().filter(|(it, _)| it.op.edits().iter().flat_map(Edit::spends).any(is_spent));
+        let has_several = BTreeSet::from_iter(met.map(|(it, _)| it.op.author)).len() > 1;
+        Ok(has_several.then_some(draft))
+    }
+
     /// The change of a merge is held whole, so the file goes back to how its side commits found it.
     async fn take_out_side_commits(&mut self, id: FileId, about: &About) -> Result<()> {
         let (file, mut draft) = (&self.stretch.files[&id], Draft::new());
@@ -261,13 +292,39 @@ impl Importer<'_> {
     }
 }
 
-/// The edit of people's that a clash at these lines is with: one that Git has not had, if possible, and whose lines stand.
-fn last_writer(view: &FileView, clashing: &[Change], past: &Past) -> Option<EditId> {
+/// Drafts Git's side. Each taken region is given by its lines in `base`, and by where those start in `view`.
+fn side_on(
+    found: &Identities,
+    view: &FileView,
+    base: &[(&[u8], Line)],
+    places: impl Iterator<Item = (Range<usize>, usize)>,
+) -> Result<Draft> {
+    let (mut side, mut changes, mut draft) = (Vec::new(), Vec::new(), Draft::new());
+    for (region, (at, start)) in found.taken.iter().zip(places) {
+        let (first, lines) = (side.len(), found.side_of(region));
+        let mut own = lines::differences(&base[at], &lines);
+        // A side has only the regions in which it spends a gap.
+        own.extend(own.is_empty().then_some(Change { before: 0..0, after: 0..0 }));
+        changes.extend(own.into_iter().map(|Change { before, after }| Change {
+            before: start + before.start..start + before.end,
+            after: first + after.start..first + after.end,
+        }));
+        side.extend(lines);
+    }
+    lines::splice(&mut draft, view, &side, changes).map(|()| draft)
+}
+
+/// The edits of people's that a clash at these lines is with. The last is one that Git has not had, if possible, and whose
+/// lines stand.
+fn rivals<'v>(view: &'v FileView, clashing: &[Change], past: &Past) -> Vec<&'v Source> {
     let makers = Vec::from_iter(predict::items(&view.gaps).map(|(maker, _)| view.source(maker)));
     let writers = Vec::from_iter(view.authors(&view.lines));
     let standing =
         BTreeSet::from_iter(clashing.iter().flat_map(|it| &writers[it.before.clone()]).map(|it| it.edit));
     let near = clashing.iter().flat_map(|it| &makers[it.before.start..=it.before.end]);
     let peoples = near.filter(|it| it.vouched.is_none() && it.edit != view.file.0);
-    peoples.max_by_key(|it| (!past.is_shared(it), standing.contains(&it.edit), it.stamp)).map(|it| it.edit)
+    let mut rivals = Vec::from_iter(peoples.copied());
+    rivals.sort_by_key(|it| (!past.is_shared(it), standing.contains(&it.edit), it.stamp, it.edit));
+    rivals.dedup_by_key(|it| it.edit);
+    rivals
 }

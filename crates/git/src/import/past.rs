@@ -88,6 +88,14 @@ impl<'a> Past<'a> {
         self.view_at(token).await
     }
 
+    /// The file's lines as the first of these operations found them.
+    pub async fn before_all(&self, ops: &[OpId]) -> Result<Option<FileView>> {
+        match self.history().await?.iter().rfind(|it| ops.contains(&it.id)) {
+            Some(first) => Ok(self.before(first.id).await?.filter(has_text)),
+            None => Ok(None),
+        }
+    }
+
     /// The last version before an operation that Git has had, or has brought something to.
     pub async fn shared_before(&self, op: OpId) -> Result<Option<FileView>> {
         let mut older = self.history().await?.iter().skip_while(|it| it.id != op);

@@ -113,6 +113,12 @@ impl<'a> Comparison<'a> {
         Some(Vec::from_iter(finished.chain(last)).concat())
     }
 
+    /// Whether either side has taken a line from one region to another.
+    pub fn has_moves(&self) -> bool {
+        let ends = |line| self.regions_of(line).into_iter().flatten();
+        self.unique.iter().any(|line| ends(line).min() != ends(line).max())
+    }
+
     pub fn clashes(&self) -> bool {
         self.taken().iter().any(|region| self.is_changed_here(region))
     }

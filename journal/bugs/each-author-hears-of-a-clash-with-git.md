@@ -1,0 +1,15 @@
+# Each author hears of a clash with Git
+
+Area: Git
+
+**Found by** a tester of the Git connector. A commit clashed with Ada's line and Bob's, and the conflict named only Bob.
+
+**Cause.** Git's held edit is built on a scaffold, which reduction sets against one edit.
+
+**Fix.** Against several authors, the held edit is made on the file as it was before their edits, like any stale edit. Reduction then names all who have spent its gaps. The scaffold remains where no such view has Git's base, or where lines have moved.
+
+**What was weighed.** A held edit for each author would be several decisions, and the next commit could not be measured from a version that was decided.
+
+**Test.** `checks/bugs/tests/git/each-author-hears-of-a-clash-with-git.py`, `checks/bugs/tests/git/clash-with-two-authors-is-one-decision.py`.
+
+**Cost.** A few more reads for such a clash.

@@ -87,6 +87,9 @@ impl<'a> Mirror<'a> {
         }
         let exact = &exact.at(token);
         let mut writer = Writer::begin(exact, branch, self.to.message).await?;
+        if writer.cut.is_none() {
+            Imports::refuse_if_lost(exact, branch).await?;
+        }
         let empty = Token { cluster: exact.token().cluster, ..Token::default() };
         writer.cut = writer.cut.take().or(branch.tip.is_none().then_some(empty));
         let mut imports = self.imports.take().filter(|known| known.held.is_none());

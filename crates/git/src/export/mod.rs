@@ -62,6 +62,7 @@ pub async fn export(client: &Client, to: &Export<'_>, progress: impl FnMut(u64, 
     let imports = Imports::find(client, &branch.git).await?;
     let mut writer = Writer::begin(client, &branch, to.message).await?;
     if writer.cut.is_none() {
+        Imports::refuse_if_lost(client, &branch).await?;
         imports.refuse_if_behind(client, &branch).await?;
     }
     writer.commit_whole(client, &imports, "", progress).await?;

@@ -10,9 +10,9 @@ use ogv_client::{Client, Listing};
 use ogv_core::{OpId, RepoPath, Result, fail};
 
 use super::branch::Branch;
-use super::trailers::{cut_of_export, exported_cut};
+use super::trailers::{cut_of_export, exported_cut, operations_of};
 use crate::source::Git;
-use crate::{held, record};
+use crate::{held, record, remote};
 
 /// What imports have brought, of the commits that one Git repository has.
 #[derive(Default)]
@@ -50,6 +50,27 @@ impl Imports {
             fail!(
                 Invalid, "the branch {:?} has the commit {shared}, which was imported after this cut", branch.name();
                 "export to another `--branch`, or this export would undo that commit in Git"
+            );
+        }
+        Ok(())
+    }
+
+    /// After a restore or a loss, the branch may have the only copy of some work.
+    pub async fn refuse_if_lost(client: &Client, branch: &Branch) -> Result<()> {
+        let (git, Some(tip)) = (&branch.git, branch.tip) else { return Ok(()) };
+        let (commit, live) = (git.commit(tip)?, client.live());
+        let Some((cut, _)) = cut_of_export(&commit, client.signer().repository, || Ok(true))? else {
+            return Ok(());
+        };
+        live.everything().await?;
+        if !live.cut().await?.0.covers(&cut.packs)
+            && !remote::has_all(&live, operations_of(&commit)).await?
+            && !Self::find(&live, git).await?.last.map_or(Ok(false), |last| git.is_ancestor(tip, last))?
+        {
+            let name = branch.name();
+            fail!(
+                Invalid, "the branch {name:?} has exported work that this cluster lacks, as after a restore";
+                "bring it back with `ogv git import --rev {name}`, or export to another `--branch`"
             );
         }
         Ok(())

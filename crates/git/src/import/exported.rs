@@ -5,11 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::try_join_all;
 use gix::ObjectId;
 use ogv_client::Client;
 use ogv_core::api::Target;
-use ogv_core::{Code, FileView, OpId, RepoPath, Result, Token, Wanted, split_lines};
+use ogv_core::{Code, FileView, RepoPath, Result, Token, Wanted, split_lines};
 use ogv_edit::{Grain, diff_lines, is_binary, merge};
 
 use super::combine::{Snapshot, is_exported_as, pick};
@@ -36,7 +35,7 @@ impl Importer<'_> {
         let Some((cut, _)) = cut_of_export(commit, repository, is_listed)? else { return Ok(false) };
         let cut = self.cut_here(cut);
         // Operations that came in a bundle are in other packs.
-        if cut.is_none() && !self.has_all(operations_of(commit)).await? {
+        if cut.is_none() && !remote::has_all(self.client, operations_of(commit)).await? {
             return Ok(false);
         }
         for (earlier, cut) in std::mem::take(&mut self.passed) {
@@ -46,12 +45,6 @@ impl Importer<'_> {
         self.export = cut.clone().or(self.export.take());
         self.passed.push((commit.id, cut));
         Ok(true)
-    }
-
-    /// False if there are none.
-    async fn has_all(&self, ops: Vec<OpId>) -> Result<bool> {
-        let found = try_join_all(ops.iter().map(|&op| remote::has(self.client, op))).await?;
-        Ok(!found.is_empty() && !found.contains(&false))
     }
 
     /// A cluster that was restored from a backup has the same packs.

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
 use ogv_client::Client;
-use ogv_core::{Cut, RepoPath, Token};
+use ogv_core::{Cut, EditId, FileId, RepoPath, Token};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::blames::{Ancestry, Tracing};
-use super::files::Files;
+use super::files::{Files, Known};
 use super::outbox::Outbox;
 use super::report::Imported;
 use super::touched::Stretch;
@@ -46,6 +46,8 @@ pub(super) struct Importer<'a> {
     pub unmerged: Unmerged,
     pub files: Files,
     pub stretch: Stretch,
+    /// While the tree visits tags and will retract that: each file without the visits' edits of its lines, and those edits.
+    pub unvisited: Option<BTreeMap<FileId, (Known, Vec<EditId>)>>,
     pub ancestry: Ancestry,
     pub tracing: Tracing,
     pub outbox: Outbox,

@@ -2,7 +2,9 @@
 
 use ogv_client::Client;
 use ogv_core::api::{Ack, ImportTerms, Saved, Saving};
-use ogv_core::{Body, Error, Level, OpId, Receipt, Result, Signed, Token, error, limits};
+use ogv_core::{
+    Body, Edit, EditId, Error, FileId, Level, OpId, Receipt, Result, Signed, Token, error, limits,
+};
 use ogv_edit::{About, Draft, Outgoing, Sealed, Signer};
 use rustc_hash::FxHashMap;
 use tokio::task::JoinHandle;
@@ -15,6 +17,7 @@ const BATCH_BYTES: usize = 8 << 20;
 const BATCH_OPERATIONS: usize = limits::SUBMISSIONS / 4;
 /// A receipt only spares the node a look-up, so old ones may be forgotten.
 const RECEIPTS: usize = 1 << 19;
+const RETRACTED_AT_ONCE: usize = 4096;
 
 /// The meeting place, unless it has failed, and what became of a batch.
 type Sent = (Option<Client>, Result<Vec<Saved>>);
@@ -36,6 +39,8 @@ pub(super) struct Outbox {
     batch_bytes: usize,
     /// The places in the batch after which a pack must end.
     pack_ends: Vec<u32>,
+    /// Those that are not sent yet. See [`ImportTerms::Series`].
+    retractions: Vec<OpId>,
     in_flight: Option<JoinHandle<Sent>>,
     receipts: FxHashMap<OpId, Receipt>,
 }
@@ -54,6 +59,7 @@ impl Outbox {
             batch: Vec::new(),
             batch_bytes: 0,
             pack_ends: Vec::new(),
+            retractions: Vec::new(),
             in_flight: None,
             receipts: FxHashMap::default(),
         }
@@ -91,6 +97,21 @@ impl Outbox {
 
     pub async fn follow(&mut self, sealed: Sealed) -> Result<()> {
         self.heads = self.stage(sealed).await?;
+        Ok(())
+    }
+
+    /// Takes some of its own content edits out of the tree, as if they had never been made.
+    pub async fn retract(&mut self, edits: &[(FileId, EditId)], about: &About) -> Result<()> {
+        let drop = |&(file, edit): &(FileId, EditId)| {
+            let (hunks, keeps, terms) = Default::default();
+            Edit::Content { file: file.0, hunks, settles: vec![edit], keeps, terms }
+        };
+        for some in edits.chunks(RETRACTED_AT_ONCE) {
+            let signed =
+                self.signer.sign(Body::Edits(some.iter().map(drop).collect()), &self.following(about))?;
+            self.retractions.push(signed.signed.id);
+            self.follow(alone(signed)).await?;
+        }
         Ok(())
     }
 
@@ -153,9 +174,14 @@ impl Outbox {
             }
         }
         if !batch.is_empty() {
-            let own = batch.iter().map(|it| it.signed.id).collect();
-            let series =
-                ImportTerms::Series { label: record::label_import(), since: self.known.clone(), own };
+            let own = Vec::from_iter(batch.iter().map(|it| it.signed.id));
+            let retractions = self.retractions.extract_if(.., |op| own.contains(op)).collect();
+            let series = ImportTerms::Series {
+                label: record::label_import(),
+                since: self.known.clone(),
+                own,
+                retractions,
+            };
             // The node compares each edit with the tree, and holds one that would displace someone's.
             let saving = Saving {
                 ops: batch.iter().map(Outgoing::submission).collect(),

@@ -112,6 +112,14 @@ impl Importer<'_> {
                             let text =
                                 file.drafted.as_ref().map(|it| it.text.bytes.clone()).unwrap_or_default();
                             predict::apply(&mut file.known.view, signed, index, &text);
+                            if let Some(unvisited) = &mut self.unvisited {
+                                let start = || (file.start.clone(), Vec::new());
+                                let (known, edits) = unvisited.entry(edit.file(id)).or_insert_with(start);
+                                match edit.hunks() {
+                                    [] => predict::apply(&mut known.view, signed, index, &text),
+                                    _ => edits.push(id),
+                                }
+                            }
                             changed.extend(
                                 matches!(edit, Edit::Content { hunks, .. } if !hunks.is_empty())
                                     .then(|| edit.file(id)),

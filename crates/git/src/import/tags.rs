@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gix::ObjectId;
 use ogv_client::Client;
 use ogv_core::{Code, Hash, LtHash, Result, Token};
+use ogv_edit::About;
 use rustc_hash::FxHashMap;
 
 use super::blames::Tracing;
@@ -71,6 +72,7 @@ impl Importer<'_> {
         let Some(home) = self.last.filter(|_| !commits.is_empty()) else { return Ok(()) };
         let stamp = record::about(&self.git.commit(home)?, 0, true).stamp;
         self.ancestry.need(home);
+        self.unvisited = self.files.has_a_past.then(BTreeMap::new);
         for &id in commits.iter().chain([&home]) {
             let commit = self.git.commit(id)?;
             self.number += 1;
@@ -85,10 +87,31 @@ impl Importer<'_> {
             });
             about.labels.extend(record::labels_of_lacked(&self.lacked_by(id, home)?));
             self.tracing = Tracing::of(self.ancestry.blames(Some(id)));
+            if id == home {
+                self.retract_visits(&About { message: about.message.clone(), ..part.clone() }).await?;
+            }
             self.exact_commit(&commit, true, &about, &part).await?;
             self.ancestry.release(id);
         }
+        // A node checks a batch against what is saved, where the visits may still have the gaps that the next commit spends.
+        if self.files.has_a_past {
+            self.outbox.drain().await?;
+        }
         Ok(())
+    }
+
+    /// People may be editing what they read before the visits. To write those lines again would make their edits stale.
+    async fn retract_visits(&mut self, about: &About) -> Result<()> {
+        let (mut unvisited, mut retracted) = (self.unvisited.take().unwrap_or_default(), Vec::new());
+        unvisited.retain(|_, (known, edits)| !edits.is_empty() && known.view.open_conflicts == 0);
+        self.touch(unvisited.keys().copied().collect()).await?;
+        for (id, (known, edits)) in unvisited {
+            if let Some(file) = self.stretch.files.get_mut(&id).filter(|file| !file.is_diverged) {
+                (file.start, file.known) = (known.clone(), known);
+                retracted.extend(edits.into_iter().map(|edit| (id, edit)));
+            }
+        }
+        self.outbox.retract(&retracted, about).await
     }
 
     /// The numbers, ascending, of the commits that `home` has and its ancestor `tagged` lacks.

@@ -119,7 +119,7 @@ impl Admission {
             Some(ImportTerms::History { is_trial: true, .. }) if batch.is_import() => {
                 return unsaved(Box::pin(self.try_history(&batch, &decoded)).await);
             }
-            Some(ImportTerms::Series { label, since, own }) if imports::may_vouch(live, &caller) => {
+            Some(ImportTerms::Series { label, since, own, .. }) if imports::may_vouch(live, &caller) => {
                 match Box::pin(self.begin_extending(live, label, since, own)).await? {
                     None => return unsaved(vec![Ok(Saved::Stale(Vec::new())); decoded.len()]),
                     turn => turn,
@@ -179,6 +179,11 @@ impl Admission {
         if tagging.is_some() || extending.is_some() {
             live.reach(&token.packs).await.ok();
         }
+        if extending.is_some()
+            && let Err(error) = Box::pin(self.hold_crossed_deletes(&batch)).await
+        {
+            tracing::debug!(%error, "cannot tell whether an imported delete has crossed a change");
+        }
         self.vitals.acknowledged.add(saved.clone().count());
         self.vitals.refused.add(outcomes.len() - saved.count());
         Ok(Response { token, reply: Reply::Save(outcomes) })
@@ -218,6 +223,9 @@ impl Admission {
         self.keep_nodes_granted(batch, &signed).await?;
         if !earlier.is_empty() {
             finding = finding.with_stale(self.packer.held.dependents_in(&signed), batch.if_stale);
+        }
+        if batch.retractions.contains(&signed.id) {
+            finding = imports::retracted_by(&signed).map_or(finding, Finding::Held);
         }
         let riders = match finding {
             Finding::Current | Finding::Compared => Vec::new(),

@@ -60,6 +60,8 @@ pub(super) struct Batch<'a> {
     pub if_stale: IfStale,
     /// The protected paths that bind it, if it is history.
     pub guard: Option<Arc<Guard>>,
+    /// See [`ImportTerms::Series`].
+    pub retractions: Vec<OpId>,
     /// The packs by which its files are outside protected paths.
     pub rests_on: parking_lot::Mutex<Cut>,
     pub is_checked: bool,
@@ -98,6 +100,10 @@ impl<'a> Batch<'a> {
             token,
             if_stale: saving.if_stale,
             guard: is_bound.then(|| live.view.catalog().guard_without(own_rules)).flatten(),
+            retractions: match saving.terms.as_deref() {
+                Some(ImportTerms::Series { retractions, .. }) => retractions.clone(),
+                _ => Vec::new(),
+            },
             rests_on: Default::default(),
             is_checked: age.is_some_and(|age| age <= FRESH_CHECK),
             checked_until: age.map(|age| Instant::now() + FRESH_CHECK.saturating_sub(age)),

@@ -1,11 +1,17 @@
 //! What imports ask besides saving: see [`ImportTerms`](ogv_core::api::ImportTerms).
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use ogv_core::api::{LogFilter, OpKind, Saved};
-use ogv_core::{Code, Error, OpId, Result, Signed, Token};
+use ogv_core::api::{LogFilter, OpKind, Saved, Target};
+use ogv_core::{
+    Body, Code, ConflictKind, Cut, Edit, EditId, Error, FileId, Held, OpId, Rename, Result, Signed, Token,
+    TrackKind, Wanted, WantedConflicts,
+};
 use rustc_hash::FxHashSet;
 use tokio::sync::MutexGuard;
+use tokio::time::{Instant, sleep};
 
 use super::batch::{Admission, Batch, Candidate};
 use crate::feed::Wait;
@@ -15,9 +21,25 @@ use crate::views::LiveView;
 
 /// Operations of a series that are read at a time.
 const PAGE: u32 = 256;
+/// Longer than a claim stays pending after its driver has failed.
+const CLAIM_WAIT: Duration = Duration::from_secs(3);
+const CLAIM_PAUSE: Duration = Duration::from_millis(20);
 
 pub(super) fn may_vouch(live: &LiveView, caller: &Result<OpId>) -> bool {
     caller.as_ref().is_ok_and(|&grant| live.view.catalog().author(grant).is_some_and(|it| it.grant.vouch))
+}
+
+/// What it drops. `None` unless it is vouched for, and does nothing else.
+pub(super) fn retracted_by(signed: &Signed) -> Option<Vec<Held>> {
+    let dropped = signed.op.edits().iter().map(|edit| match edit {
+        Edit::Content { file, hunks, settles, .. } if hunks.is_empty() && settles.len() == 1 => {
+            Some(Held { file: FileId(*file), track: TrackKind::Content, edit: settles[0] })
+        }
+        _ => None,
+    });
+    let dropped = dropped.collect::<Option<BTreeSet<_>>>()?;
+    let is_plain = signed.op.vouched.is_some() && matches!(signed.op.body, Body::Edits(_));
+    (is_plain && !dropped.is_empty()).then(|| dropped.into_iter().collect())
 }
 
 /// The answer for an operation that is not saved, and may have met this error.
@@ -61,6 +83,48 @@ impl Admission {
         {
             candidates[place..].fill_with(|| Err(refusal.clone()));
         }
+    }
+
+    /// A delete is checked before it is saved, so it can miss a change that misses it. After a look, one has seen the other.
+    pub(super) async fn hold_crossed_deletes(&self, batch: &Batch<'_>) -> Result<()> {
+        let (live, mut deletes) = (batch.live, BTreeMap::new());
+        for signed in batch.ops.values().filter(|it| matches!(it.op.body, Body::Edits(_))) {
+            for (index, edit) in (0..).zip(signed.op.edits()) {
+                if let Edit::Name { file, change: Some(Rename { entry: None, .. }), .. } = edit
+                    && !batch.ops.contains_key(&file.op)
+                {
+                    deletes.insert(EditId { op: signed.id, index }, FileId(*file));
+                }
+            }
+        }
+        let (mut files, began) = (BTreeSet::from_iter(deletes.values().copied()), Instant::now());
+        while !files.is_empty() && began.elapsed() < CLAIM_WAIT {
+            live.reach(&self.feeds.latest(Wait::Briefly).await.cut).await?;
+            let now = live.view.now()?;
+            let client = self.claims.gate.clients.under(live, OpId::default()).at(Token::clone(&now.token));
+            let wanted =
+                Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
+            for view in
+                client.read_all(files.iter().map(|&it| (Target::File(it), wanted.clone())).collect()).await?
+            {
+                let (has, edit) =
+                    (|kind| view.conflicts.iter().any(|it| it.kind == kind), view.source(view.named_by).edit);
+                if deletes.contains_key(&edit) && has(ConflictKind::DeletedAndEdited) {
+                    let (signer, held) =
+                        (&self.checker.signer, Held { file: view.file, track: TrackKind::Name, edit });
+                    let (hold, _) = signer.sign(live, Body::Hold(vec![held]), &[edit.op]).await?;
+                    self.vitals.holds.add(1);
+                    signer.save(live, hold, Cut::clone(&now.cut)).await?;
+                } else if deletes.contains_key(&edit) && has(ConflictKind::PendingChange) {
+                    continue;
+                }
+                files.remove(&view.file);
+            }
+            if !files.is_empty() {
+                sleep(CLAIM_PAUSE).await;
+            }
+        }
+        Ok(())
     }
 
     /// Waits for the calls that are extending a series here, and learns what other nodes have saved. Gives no turn if

@@ -226,7 +226,7 @@ class Wires:
             set(),
             {},
         )
-        self.loop = asyncio.new_event_loop()
+        self.owners, self.loop = {}, asyncio.new_event_loop()
         for node in cluster.names:
             serve = lambda reader, writer, node=node: self.serve(node, reader, writer)
             server = self.loop.run_until_complete(
@@ -251,15 +251,14 @@ class Wires:
                 )
                 + ends
             )
-            sockets = {f"socket:[{int.from_bytes(diag.recv(4096)[84:88], sys.byteorder)}]"}
-        for name, process in list(self.cluster.process.items()):
-            for fd in glob.glob(f"/proc/{process.pid}/fd/*"):
-                try:
-                    if os.readlink(fd) in sockets:
-                        return name
-                except OSError:
-                    pass
-        return "client"
+            inode = int.from_bytes(diag.recv(4096)[84:88], sys.byteorder)
+        # A search for each dial would fall behind for good, as nodes give up and dial again. A closed socket has no inode.
+        if inode and f"socket:[{inode}]" not in self.owners:
+            for name, process in list(self.cluster.process.items()):
+                for fd in glob.glob(f"/proc/{process.pid}/fd/*"):
+                    with contextlib.suppress(OSError):
+                        self.owners[os.readlink(fd)] = name
+        return self.owners.get(f"socket:[{inode}]", "client")
 
     async def serve(self, node, reader, writer):
         source, far = self.caller(writer.get_extra_info("peername")[1], self.cluster.port[node]), None
@@ -406,3 +405,24 @@ def judge_late_copy(meanwhile=lambda cluster: None):
         repr(text()),
         messages[:4],
     )
+
+
+def judge_late_edit_across_a_restart(before, after):
+    """An edit stalls, and all nodes restart. Those many seconds pass before and after its rival lands."""
+    c = Cluster(proxied=True)
+    ada, bot = c.client("ada"), Http(c, "bot", "west-1")
+    ada.land(ogv.create("f", "old\n"), message="start")
+    change = ada.sign(ada.read("f").write("ada\n"), message="edit")
+    time.sleep(1.1)  # Of two rivals, the one that was signed in a later second wins.
+    post = {"operations": bot.draft(change=[{"path": "f", "at": ada.latest(), "text": "bot\n"}])}
+    c.wires.blocked |= {("west-1", "east-1"), ("west-1", "north-1")}
+    "error" in bot("operations", post) or unset("west took a write")
+    time.sleep(before)
+    ada.send(change).held and unset("Ada's edit was held")
+    time.sleep(after)
+    restarted = [] if CONTROL else c.names
+    c.kill(*restarted)
+    c.wires.blocked.clear()
+    c.start(*restarted)
+    until(lambda: ada.latest() and list(ada.conflicts()), 30) or unset("the program's edit was not sealed")
+    verdict(until(lambda: ada.latest() and ada.read("f").text == "ada\n", 15), ada.read("f").text)

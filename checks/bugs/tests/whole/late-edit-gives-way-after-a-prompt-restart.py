@@ -1,0 +1,11 @@
+"""As `late-edit-gives-way-after-a-restart.py`, but all nodes are killed just after Ada's edit has landed.
+
+Wrong: the program's edit, which had stalled for seconds by then, pushes hers into a conflict for good.
+Right: hers is back within moments.
+"""
+
+# Known issue: An edit that stalled in a fault can displace a later one into a conflict, if all nodes stop within three seconds of that landing. [broken promise]
+
+from storelab import *
+
+judge_late_edit_across_a_restart(before=1, after=0)

@@ -1,4 +1,3 @@
-# Known issue: If one branch changes and is approved again during each test, the queue merges none of the sound branches before it. [broken promise]
 """Bob's sound branch is approved first, and never changes. Cy works on another. During each of the queue's tests she lands one more
 file there, and it is approved again.
 Wrong: each round tests both, finds that hers has changed, and starts again with both. Twelve tests pass, and his is not merged.

@@ -1,4 +1,3 @@
-# Known issue: A failure that is recorded during the queue's test stops a branch only if that is the last of its batch. [wrong answer]
 """`src` needs the test `unit`. While the queue tests the branches `first` and `second`, an admin runs `unit` on `first`, and it fails.
 Wrong: `ogv branch first` says that it cannot be submitted, and the queue then merges it.
 Right: it waits until it changes or is approved again, as it does if it is alone in the batch, or the last.

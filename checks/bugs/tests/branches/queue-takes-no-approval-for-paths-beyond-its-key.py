@@ -1,4 +1,3 @@
-# Known issue: If a branch also touches a protected path, the queue merges its other files on the approval of a key that may not write them. [security]
 """`docs` is protected, and a queue runs for the whole tree. An agent that may only work on branches changes `deploy/run` and
 `docs/guide`. An agent that may write only `docs` approves.
 Wrong: the queue merges it, so two keys that may not write `deploy/run` on main have changed it.

@@ -1,4 +1,3 @@
-# Known issue: If a branch gets a review and a pass while the queue tests it, the queue's later failure does not take that pass back. [wrong answer]
 """`src` needs the test `unit`. While the queue tests Bob's branch, Cy approves it too, and the tester records a pass. The queue's
 test then fails, and it prints "Failed".
 Wrong: that failure is numbered as of the start of its test, so it counts as the earlier. The branch is "Ready", and is submitted.

@@ -213,12 +213,7 @@ impl Client {
             }
         };
         let state = at.facts().open.as_ref().map(|open| open.state).unwrap_or_default();
-        // An objection must also come after the acts that are out of reach. Numbers that count up stay below any time.
-        let objects = matches!(
-            act,
-            Act::Review(Review { approves: false, .. }) | Act::Test(Test { passed: false, .. })
-        );
-        let number = at.facts().next_number.max(if objects { self.about(message).stamp } else { 0 });
+        let number = number_of(&act, at.facts().next_number, self.about(message).stamp);
         Ok((Branch { name: name.into(), number, act }, state))
     }
 
@@ -301,5 +296,13 @@ impl Client {
             }
             _ => Err(wrong_reply()),
         }
+    }
+}
+
+/// An objection must also come after the acts that are out of reach. Numbers that count up stay below any time.
+pub(super) fn number_of(act: &Act, next: u64, now: u64) -> u64 {
+    match act {
+        Act::Review(Review { approves: false, .. }) | Act::Test(Test { passed: false, .. }) => next.max(now),
+        _ => next,
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::{Content, OpenBranch};
-use ogv_core::branch::Protect;
+use ogv_core::branch::{Need, Protect};
 use ogv_core::{Hash, Mode, OpId, RepoPath, Result};
 use tokio::time::Instant;
 
@@ -45,8 +45,6 @@ pub(super) struct Member {
     pub state: Hash,
     pub version: Version,
     pub asked: Vec<Asked>,
-    /// The old and new path of each file that it changes.
-    pub paths: BTreeSet<RepoPath>,
     /// For the next act.
     pub number: u64,
     pub share: Share,
@@ -57,6 +55,8 @@ pub(super) struct Member {
 /// A rule that a branch was judged by.
 pub(super) struct Asked {
     pub rule: Arc<Protect>,
+    /// The changed paths that it is asked about.
+    pub paths: Arc<BTreeSet<RepoPath>>,
     /// The credited grants whose lines the branch brings into its paths.
     pub brought: BTreeSet<OpId>,
 }
@@ -77,23 +77,36 @@ impl Member {
     }
 
     fn is_still_ready(&self, now: &OpenBranch) -> bool {
-        let is_met = |Asked { rule, brought }: &Asked| {
-            now.needs([&**rule], &self.paths, |_, _| true, |_, grant| brought.contains(&grant)).is_empty()
-        };
-        now.state == self.state && self.asked.iter().all(is_met)
+        now.state == self.state && self.asked.iter().all(|it| it.needs(now, |_| true).is_empty())
+    }
+}
+
+impl Asked {
+    pub fn needs(&self, open: &OpenBranch, has_passed: impl Fn(&str) -> bool) -> Vec<Need> {
+        open.needs(
+            [&*self.rule],
+            &self.paths,
+            |_, name| has_passed(name),
+            |_, grant| self.brought.contains(&grant),
+        )
     }
 }
 
 impl Batch {
-    /// Cuts it short before the first branch that has changed, ended or lost consent by the cut of `now`.
-    pub async fn look_again(&mut self, now: &Snapshot) -> Result<()> {
+    /// Cuts it short before the first branch that has changed, ended, failed or lost consent by the cut of `now`.
+    pub async fn look_again(
+        &mut self,
+        now: &Snapshot,
+        has_failed: impl Fn(&OpenBranch) -> bool,
+    ) -> Result<()> {
         let names = Vec::from_iter(self.members.iter().map(|it| it.name().to_owned()));
         let mut count = 0;
-        for (member, at) in self.members.iter().zip(now.branches_at(&names).await?) {
+        for (member, at) in self.members.iter_mut().zip(now.branches_at(&names).await?) {
             let facts = at.facts();
-            if !facts.open.as_ref().is_some_and(|it| member.is_still_ready(it)) {
+            if !facts.open.as_ref().is_some_and(|it| member.is_still_ready(it) && !has_failed(it)) {
                 break;
             }
+            member.number = facts.next_number;
             count += 1;
         }
         self.members.truncate(count);

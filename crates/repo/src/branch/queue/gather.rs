@@ -93,7 +93,7 @@ impl Queue {
     }
 
     /// Sets it aside if the last word on its test is a failure that is not forgiven, and nobody has approved it since.
-    fn failure(&self, open: &OpenBranch, rules: &[Protect]) -> Option<Aside> {
+    pub(super) fn failure(&self, open: &OpenBranch, rules: &[Protect]) -> Option<Aside> {
         let own = self.client.signer().key.public();
         let mut tests = open.tests.iter().filter(|it| it.what.name == self.test);
         let last =
@@ -120,9 +120,8 @@ impl Queue {
             return Ok(Err(aside(None)));
         }
         let laid = batch.main.lay(at.branch(), base).await?;
-        let changed = laid.paths(base);
-        // Where no rule asks for an approval, it still takes one to put a branch in the queue.
-        let own = Arc::new(Protect { paths: self.scopes.clone(), approvals: 1, ..Protect::default() });
+        let changed = Arc::new(laid.paths(base));
+        let mut own = Protect { paths: self.scopes.clone(), approvals: 1, ..Protect::default() };
         // One that cannot be merged is reported by the queues whose files it has touched.
         let touched = laid.views().filter(|_| !laid.is_clean() || changed.is_empty());
         if own.met_by(changed.iter().chain(touched.map(|view| &view.last_entry.path))).is_none() {
@@ -133,15 +132,21 @@ impl Queue {
             let until = if at.laid().await?.1.is_clean() { Instant::now() } else { Instant::now() + ASIDE };
             return Ok(Err(Aside { until, ..aside(Some("it has a conflict".into())) }));
         }
-        let met = Vec::from_iter(rules.iter().filter(|rule| rule.met_by(&changed).is_some()));
-        let asked = met.iter().copied().chain(met.iter().all(|rule| rule.approvals == 0).then_some(&own));
+        let met = Vec::from_iter(rules.iter().filter(|rule| rule.met_by(&*changed).is_some()));
+        // Where no rule asks for an approval, the queue does, also for what the branch changes beyond its scopes.
+        own.paths.push(RepoPath::default());
+        let is_unreviewed =
+            |path: &&RepoPath| met.iter().all(|rule| rule.approvals == 0 || !rule.guards(path));
+        let unreviewed = Arc::new(changed.iter().filter(is_unreviewed).cloned().collect());
+        let asked =
+            met.iter().map(|&rule| (rule.clone(), changed.clone())).chain([(Arc::new(own), unreviewed)]);
         let brings = |rule: &Protect, writer| laid.brings(at.branch(), base, rule, writer);
-        let asked = Vec::from_iter(asked.map(|rule| Asked {
-            rule: rule.clone(),
-            brought: open.credited.iter().map(|it| it.grant).filter(|&grant| brings(rule, grant)).collect(),
+        let asked = Vec::from_iter(asked.map(|(rule, paths)| Asked {
+            brought: open.credited.iter().map(|it| it.grant).filter(|&grant| brings(&rule, grant)).collect(),
+            rule,
+            paths,
         }));
-        let mut needs =
-            open.needs(asked.iter().map(|it| &*it.rule), &changed, |_, name| name == self.test, brings);
+        let mut needs = Vec::from_iter(asked.iter().flat_map(|it| it.needs(open, |name| name == self.test)));
         needs.extend(open.rights_needed(&laid.paths_by_author(at.branch(), base)));
         needs.extend(laid.move_refused(base, met.iter().map(|rule| rule.as_ref())));
         if let Some(why) =
@@ -160,7 +165,6 @@ impl Queue {
             state: open.state,
             version: version_of(open),
             asked,
-            paths: changed,
             number: at.facts().next_number,
             share,
             changes,

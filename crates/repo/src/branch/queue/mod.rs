@@ -16,6 +16,7 @@ use ogv_edit::Outgoing;
 
 pub use self::batch::TreeToTest;
 use self::batch::{Aside, Batch};
+use super::acts::number_of;
 use crate::{Client, Snapshot};
 
 /// The most branches in one batch.
@@ -45,7 +46,7 @@ pub struct Queue {
     pub prefix: String,
     /// The states among which the last failure lies.
     suspects: BTreeSet<Hash>,
-    /// Halved whenever a merge does not land, so as to find a branch that the nodes refuse.
+    /// Halved whenever a merge does not land, so as to find a branch that the nodes refuse. A void test lowers it too.
     most: usize,
     /// How often the merge of each state alone has not landed.
     missed: BTreeMap<Hash, u32>,
@@ -106,7 +107,11 @@ impl Queue {
         }
         if !outcomes.is_empty() {
             let now = Snapshot::at(&self.client, self.client.latest().await?);
-            Box::pin(batch.look_again(&now)).await?;
+            Box::pin(batch.look_again(&now, |open| self.failure(open, &self.rules).is_some())).await?;
+            // No test counts. Those before the cut are next tested alone, or one that keeps changing would starve them.
+            if (1..outcomes[0].0).contains(&batch.members.len()) {
+                self.most = batch.members.len();
+            }
         }
         let members = &batch.members;
         outcomes.retain(|(end, _)| *end <= members.len());
@@ -154,10 +159,10 @@ impl Queue {
             cut: batch.main.token().packs,
             passed: failure.is_none(),
         };
-        let branch = Branch { name: last.name().into(), number: last.number, act: Act::Test(test) };
-        self.client
-            .signer()
-            .sign(Body::Branch(Box::new(branch)), &self.client.about(failure.unwrap_or_default()))
+        let (act, about) = (Act::Test(test), self.client.about(failure.unwrap_or_default()));
+        let branch =
+            Branch { name: last.name().into(), number: number_of(&act, last.number, about.stamp), act };
+        self.client.signer().sign(Body::Branch(Box::new(branch)), &about)
     }
 
     /// Gives the change, if that has landed.

@@ -1,5 +1,6 @@
 //! Faults, at random. Any number of nodes may stop, stall or be cut off; a group loses data on one at a time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,8 +11,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tokio::task::JoinHandle;
 
-use crate::process::{Pid, Time};
-use crate::world::{Harm, World, describe};
+use crate::process::Pid;
+use crate::world::{Harm, Machine, World, describe};
 
 const MOST_NODES: usize = 7;
 
@@ -74,8 +75,17 @@ impl World {
         self.block(other, one);
     }
 
-    pub fn begin_fault(&mut self) {
-        self.faulty.push(self.now..Time::MAX);
+    /// Each region with another that cannot hear all of it: a link is cut, or a node does not run.
+    pub fn out_of_touch(&self) -> BTreeSet<(usize, usize)> {
+        let runs =
+            |it: &Machine| it.pid.and_then(|pid| self.processes.get(&pid)).is_some_and(|it| !it.is_paused);
+        let pairs = self.machines.iter().flat_map(|one| self.machines.iter().map(move |other| (one, other)));
+        pairs
+            .filter(|(one, other)| !runs(one) || self.network.blocked.contains(&(one.site, other.site)))
+            .map(|(one, other)| (self.network.regions[one.site], self.network.regions[other.site]))
+            .filter(|(one, other)| one != other)
+            .flat_map(|(one, other)| [(one, other), (other, one)])
+            .collect()
     }
 
     fn partition(&mut self) {
@@ -113,7 +123,6 @@ impl World {
         self.network.blocked =
             pairs.filter(|&(from, to)| (regions[from] == alone) != (regions[to] == alone)).collect();
         self.tell(format!("node {}'s region is cut off for {time} ms", node.0));
-        self.begin_fault();
         self.history.lock().count("long cuts");
         self.run_for(time);
         Ok(())
@@ -157,7 +166,6 @@ impl World {
     /// Starts and wakes every node, and mends the disks and the network.
     pub fn mend(&mut self) -> Result<()> {
         self.tell("all is mended");
-        self.faulty.iter_mut().for_each(|fault| fault.end = fault.end.min(self.now));
         self.network.blocked.clear();
         self.network.stragglers = 0.0;
         self.machines.iter().for_each(|machine| machine.disk.set_faults(self.sound_disk));
@@ -192,7 +200,6 @@ impl Nemesis {
 
     fn any_fault(&mut self, world: &mut World) -> Result<()> {
         let node = world.any_node();
-        world.begin_fault();
         match world.rng.gen_range(0..26) {
             0 | 1 => {
                 world.tell(format!("node {} is killed", node.0));

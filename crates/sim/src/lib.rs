@@ -64,7 +64,9 @@ pub fn placement(seed: u64) -> Placement {
 pub fn run(seed: u64, cast: Cast) -> Run {
     let panics = panics::Watch::new();
     let mut world = World::new(seed);
-    let outcome = catch_unwind(AssertUnwindSafe(|| scenario::play(&mut world, cast)));
+    let outcome = catch_unwind(AssertUnwindSafe(|| {
+        scenario::play(&mut world, cast).and_then(|packs| check::promises(&world, &packs))
+    }));
     let outcome = outcome.unwrap_or_else(|_| Ok(Counts::default()));
     let broken = panics.first().or_else(|| outcome.as_ref().err().map(|cause| format!("{cause:#}")));
     let history = world.history.lock();

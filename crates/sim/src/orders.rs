@@ -49,7 +49,6 @@ impl World {
             return Ok(());
         }
         self.tell(format!("node {}, which keeps its region's copy, loses power", copy.0));
-        self.begin_fault();
         self.cut_power(copy)?;
         self.run_for(2 * WAIT);
         self.run_until_acknowledged_by(&layout.groups[0].seats);

@@ -20,17 +20,18 @@ use tokio::time::Instant;
 
 use crate::agent::{self, Agent, PATHS};
 use crate::faults::Nemesis;
-use crate::history::{Answer, Counts, Read};
+use crate::history::{Answer, Read};
 use crate::process::Time;
 use crate::reviewer::{self, Reviewer};
 use crate::user::{FIRST_FILES, LIST, User};
 use crate::world::{PATIENCE, World};
-use crate::{Cast, check, looking};
+use crate::{Cast, looking};
 
 /// Long enough for the nodes to void every claim whose driver has gone.
 const IDLE: Time = 8000;
 
-pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
+/// Gives the packs that the healed cluster has.
+pub fn play(world: &mut World, cast: Cast) -> Result<Vec<Pack>> {
     // At level 0 nodes hold nothing back and sign nothing, so all that the untidy send contends.
     let (level, nonce) = match cast {
         Cast::Untidy => (Level::FORMAT_1, 0),
@@ -176,7 +177,7 @@ fn hire(world: &mut World, admins: &[Client], cast: Cast) -> Result<Vec<Agent>> 
 }
 
 /// Reads everything from the healed cluster, and checks the whole history against it.
-fn audit(world: &mut World, admin: Client, cast: Cast, looks: &[looking::Look]) -> Result<Counts> {
+fn audit(world: &mut World, admin: Client, cast: Cast, looks: &[looking::Look]) -> Result<Vec<Pack>> {
     let history = world.history.clone();
     let nodes: Vec<_> = world.layout().ids().collect();
     let auditing = world.spawn(0, async move {
@@ -239,5 +240,5 @@ fn audit(world: &mut World, admin: Client, cast: Cast, looks: &[looking::Look]) 
         let alarms = world.status(node).map(|status| status.alarms).unwrap_or_default();
         ensure!(!alarms.iter().any(|it| it.contains("no holder")), "Saved: node {} says {alarms:?}", node.0);
     }
-    check::promises(world, packs)
+    Ok(packs)
 }

@@ -1,7 +1,6 @@
 //! A cluster's machines and their clients, moved through time in step.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +21,7 @@ use crate::process::{Pid, Process, Site, Time};
 
 /// How long anything may take once nothing is wrong.
 pub const PATIENCE: Time = 60_000;
+const APART_NOTED_EVERY: Time = 20;
 /// In one run of this many, one or two leaves have the first node's shards. In half as many, every region has leaves
 /// with shards of their own.
 const WITH_LEAVES: u64 = 4;
@@ -57,8 +57,8 @@ pub struct World {
     pub sound_disk: DiskFaults,
     pub history: Arc<Mutex<History>>,
     pub story: Vec<String>,
-    /// From each fault until all was mended.
-    pub faulty: Vec<Range<Time>>,
+    /// With `regional` placement, the moments at which two regions were out of touch.
+    pub apart: BTreeMap<(usize, usize), Vec<Time>>,
 }
 
 pub struct Machine {
@@ -157,7 +157,7 @@ impl World {
             },
             history,
             story,
-            faulty: Vec::new(),
+            apart: BTreeMap::new(),
         }
     }
 
@@ -281,6 +281,11 @@ impl World {
     }
 
     pub fn step(&mut self) {
+        if self.layout().placement == Placement::Regional && self.now % APART_NOTED_EVERY < self.step {
+            for regions in self.out_of_touch() {
+                self.apart.entry(regions).or_default().push(self.now);
+            }
+        }
         self.network.step(self.now, &self.processes);
         for process in self.processes.values_mut().filter(|process| !process.is_paused) {
             process.run(self.now, self.now + self.step);

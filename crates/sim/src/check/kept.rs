@@ -7,13 +7,13 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use ogv_core::api::Target;
 use ogv_core::{
-    Body, ConflictId, ConflictKind, Edit, EditId, Fate, FileId, FileView, Format, OpId, Placement, Signed,
+    Body, ConflictId, ConflictKind, Edit, EditId, Fate, FileId, FileView, Format, OpId, Position, Signed,
     Step, Wanted, WantedConflicts,
 };
 use ogv_reduce::Repository;
 
+use super::Truth;
 use super::whole::is_drop;
-use super::{Truth, is_decision_or_undo};
 use crate::history::{Counts, History};
 use crate::process::Time;
 use crate::world::World;
@@ -22,11 +22,17 @@ const LATE: Time = 2000;
 const SIGNATURE_BYTES: usize = 64;
 
 /// Reduces the operations in the order in which they were first sent.
-pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Counts) -> Result<()> {
+pub fn check(
+    truth: &Truth,
+    sendings: BTreeMap<Time, Vec<&Signed>>,
+    history: &History,
+    world: &World,
+    counts: &mut Counts,
+) -> Result<()> {
     let mut landings = Vec::from_iter(&history.landings);
     landings.sort_by_key(|landing| std::cmp::Reverse(landing.at));
     let (mut repository, mut standing) = (Repository::default(), Vec::<(FileId, EditId, Time)>::new());
-    for (sent, ops) in by_first_sending(truth, &world.network.from_clients) {
+    for (sent, ops) in sendings {
         while let Some(landing) = landings.pop_if(|landing| landing.at + LATE <= sent) {
             let edits = landing.applied.iter().map(|&(file, edit)| (file, edit, landing.at));
             let before = standing.len();
@@ -52,21 +58,7 @@ pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Count
                     .or_else(|| ops.iter().find_map(exception)),
                 fate(&repository, file, edit),
             );
-            // It was not in the tree, and a decision may delete such a file. The edit must then be in a conflict.
             let is_deleted = outline(&repository, file, Vec::new()).is_some_and(|view| view.entry.is_none());
-            let decides = |signed: &&Signed| {
-                let published = match signed.op.body {
-                    Body::Step { claim, step: Step::Publish } => {
-                        truth.signed(claim).and_then(|it| truth.signed(it.op.attempt()?.change))
-                    }
-                    _ => None,
-                };
-                published.is_some_and(is_decision_or_undo)
-            };
-            let is_decided = is_deleted && ops.iter().any(decides);
-            let kind = kind
-                .or((waiting.contains(&file) && is_decided && matches!(fate, Some(Fate::Open(_))))
-                    .then_some("deleted with a file that waited for its path"));
             let followed = |signed: &Signed| match signed.op.body {
                 Body::Step { claim, .. } => truth.signed(claim).map(|claim| &claim.op),
                 _ => None,
@@ -100,21 +92,27 @@ pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Count
 
 /// With `regional` placement, whether `cause` may come of regions that wrote apart.
 fn were_apart(truth: &Truth, world: &World, landed: OpId, cause: &Signed, between: Range<Time>) -> bool {
-    let layout = world.layout();
-    let regions = |op| truth.places[&op].iter().map(|at| &layout.node(at.stream.writer()).region);
-    let is_abroad = |op| regions(landed).any(|one| regions(op).any(|other| one != other));
-    layout.placement == Placement::Regional
-        && truth.signed(landed).is_some_and(|it| !it.op.is_claimed())
+    let region =
+        |at: &Position| world.network.regions[world.machines[usize::from(at.stream.writer().0)].site];
+    let regions = |op| truth.places[&op].iter().map(region);
+    let is_abroad = |op| {
+        let pairs = regions(landed).flat_map(|one| regions(op).map(move |other| (one, other)));
+        pairs.filter_map(|pair| world.apart.get(&pair)).any(|moments| had_no_time_for_news(moments, &between))
+    };
+    truth.signed(landed).is_some_and(|it| !it.op.is_claimed())
         && match cause.op.body {
             Body::Step { step: Step::Void | Step::Withdraw, .. } => false,
             // Its edits are those of the claim, and were tried where that was saved.
-            Body::Step { step: Step::Publish, claim } => is_abroad(claim) && has_fault(world, between),
-            _ => is_abroad(cause.id) && has_fault(world, between),
+            Body::Step { step: Step::Publish, claim } => is_abroad(claim),
+            _ => is_abroad(cause.id),
         }
 }
 
-fn has_fault(world: &World, times: Range<Time>) -> bool {
-    world.faulty.iter().any(|fault| fault.start <= times.end && times.start <= fault.end.saturating_add(LATE))
+/// Whether regions that were apart at these moments were never in touch for [`LATE`] on end, within `times`.
+fn had_no_time_for_news(moments: &[Time], times: &Range<Time>) -> bool {
+    let within = moments.iter().copied().filter(|it| times.contains(it));
+    let breaks = Vec::from_iter([times.start].into_iter().chain(within).chain([times.end]));
+    breaks.windows(2).all(|pair| pair[1] - pair[0] < LATE)
 }
 
 /// The rule's one other exception that lets an operation take out an edit that landed long ago.
@@ -153,7 +151,10 @@ fn outline(repository: &Repository, file: FileId, fates: Vec<OpId>) -> Option<Fi
 }
 
 /// Parents first. A `Hold` comes together with what it holds, and a node's other operations when its clock says.
-fn by_first_sending<'a>(truth: &Truth<'a>, messages: &[(Time, Bytes)]) -> BTreeMap<Time, Vec<&'a Signed>> {
+pub fn by_first_sending<'a>(
+    truth: &Truth<'a>,
+    messages: &[(Time, Bytes)],
+) -> BTreeMap<Time, Vec<&'a Signed>> {
     let (mut times, mut order) = (BTreeMap::<OpId, Time>::new(), BTreeMap::<Time, Vec<&Signed>>::new());
     for &signed in truth.packs.iter().flat_map(|(_, ops)| ops) {
         let signature = memchr::memmem::Finder::new(&signed.bytes[signed.bytes.len() - SIGNATURE_BYTES..]);

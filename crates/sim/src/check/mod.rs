@@ -1,6 +1,8 @@
 //! Holds what the clients were told against the packs that the healed cluster has, and their replay.
 
 mod kept;
+#[cfg(test)]
+mod planted;
 mod reviewed;
 mod unchanged;
 mod whole;
@@ -11,12 +13,13 @@ use anyhow::{Context, Result, bail, ensure};
 use ogv_core::api::{Content, Target};
 use ogv_core::{
     Body, Cut, Digests, Edit, EditId, Fate, Features, FileId, FileView, Format, Level, Manner, OpId, Pack,
-    Position, Receipt, RepoPath, Signed, Source, Token, Wanted, split_lines,
+    Position, Receipt, Rename, RepoPath, Signed, Source, Token, Wanted, split_lines,
 };
 use ogv_reduce::Repository;
 use ogv_reduce::plain::{Replay, comparable};
 
 use crate::history::{Answer, Counts, History, Landing, Read};
+use crate::process::Time;
 use crate::user::LIST;
 use crate::world::World;
 
@@ -28,16 +31,26 @@ struct Truth<'a> {
     closures: BTreeMap<Position, Cut>,
     /// Where each operation is stored, perhaps more than once.
     places: BTreeMap<OpId, Vec<Position>>,
+    /// When a delete of each file was first sent.
+    deleted: BTreeMap<FileId, Time>,
     /// Reduced cuts, which later reads extend.
     reduced: Vec<(Cut, Repository)>,
     digests: Option<(Cut, Digests)>,
 }
 
 /// Gives how often each case came up.
-pub fn promises(world: &World, packs: Vec<Pack>) -> Result<Counts> {
+pub fn promises(world: &World, packs: &[Pack]) -> Result<Counts> {
     let history = &*world.history.lock();
-    let (mut truth, mut counts) = (Truth::new(&world.genesis, &packs, history)?, history.counts.clone());
+    let (mut truth, mut counts) = (Truth::new(&world.genesis, packs, history)?, history.counts.clone());
     let level = Features::of(&world.genesis).level();
+    let sendings = kept::by_first_sending(&truth, &world.network.from_clients);
+    for (&sent, ops) in &sendings {
+        for edit in ops.iter().flat_map(|it| it.op.edits()) {
+            if let Edit::Name { file, change: Some(Rename { entry: None, .. }), .. } = edit {
+                truth.deleted.entry(FileId(*file)).or_insert(sent);
+            }
+        }
+    }
     for (ack, token) in &history.acks {
         let is_stored =
             truth.places.get(&ack.op).is_some_and(|places| places.contains(&ack.receipt.position));
@@ -80,7 +93,7 @@ pub fn promises(world: &World, packs: Vec<Pack>) -> Result<Counts> {
     unchanged::check(&mut truth, &mut counts)?;
     reviewed::check(&mut truth, &mut counts)?;
     if level >= Level::FORMAT_2 {
-        kept::check(&truth, history, world, &mut counts)?;
+        kept::check(&truth, sendings, history, world, &mut counts)?;
     }
     Ok(counts)
 }
@@ -88,9 +101,9 @@ pub fn promises(world: &World, packs: Vec<Pack>) -> Result<Counts> {
 impl<'a> Truth<'a> {
     fn new(genesis: &'a Signed, packs: &[Pack], history: &'a History) -> Result<Self> {
         let sent: BTreeMap<&[u8], &Signed> = history.sent.values().map(|it| (&it.bytes[..], it)).collect();
-        let (closures, reduced, digests) = Default::default();
+        let (closures, deleted, reduced, digests) = Default::default();
         let places = [(genesis.id, vec![Position::default()])].into();
-        let mut truth = Self { genesis, packs: Vec::new(), closures, places, reduced, digests };
+        let mut truth = Self { genesis, packs: Vec::new(), closures, places, deleted, reduced, digests };
         for Pack { position, rests_on, ops, .. } in packs {
             let before = Position { number: position.number - 1, ..*position };
             let mut stated = truth.closures.get(&before).cloned().unwrap_or_default();
@@ -223,9 +236,13 @@ impl<'a> Truth<'a> {
         self.packs.iter().flat_map(|(_, ops)| ops).copied().find(|signed| signed.id == op)
     }
 
-    fn is_on_hold(&self, edit: EditId) -> bool {
-        let mut ops = self.packs.iter().flat_map(|(_, ops)| ops);
-        ops.any(|it| matches!(&it.op.body, Body::Hold(held) if held.iter().any(|it| it.edit == edit)))
+    /// Whether the cut has a `Hold` of the edit, whose node may have had a delete of its file by then.
+    fn was_held_for_a_delete(&self, edit: EditId, cut: &Cut) -> bool {
+        self.within(cut).values().any(|hold| {
+            let Body::Hold(held) = &hold.op.body else { return false };
+            let files = held.iter().filter(|it| it.edit == edit);
+            files.filter_map(|it| self.deleted.get(&it.file)).any(|&sent| sent <= hold.op.stamp)
+        })
     }
 
     /// A line begins with its writer's name. Only format 1 cannot always keep that credit.
@@ -284,7 +301,7 @@ impl<'a> Truth<'a> {
                 |id| view.conflict(id).is_some_and(|it| it.kind == ogv_core::ConflictKind::DeletedAndEdited);
             let has_met_delete = || {
                 view.entry.is_none()
-                    && matches!(fate, Fate::Open(id) if is_unseen(*id) || self.is_on_hold(*edit))
+                    && matches!(fate, Fate::Open(id) if is_unseen(*id) || self.was_held_for_a_delete(*edit, cut))
             };
             ensure!(
                 !is_entry || *fate == Fate::Applied || has_met_delete(),

@@ -1,4 +1,4 @@
-//! No work is merged twice or in part, protected paths hold only lines that were approved, and their test always passes.
+//! No work is merged twice or in part, protected paths change only as was approved, and their test always passes.
 //!
 //! It goes by the operations and by the text of lines, each of which is written once, and uses nothing of the gate.
 
@@ -13,14 +13,14 @@ use super::Truth;
 use crate::history::Counts;
 use crate::reviewer::{PROTECTED, passes};
 
-fn lines_of(edit: &Edit) -> impl Iterator<Item = &[u8]> {
+pub fn lines_of(edit: &Edit) -> impl Iterator<Item = &[u8]> {
     edit.pieces()
         .filter_map(|piece| if let Piece::Text(text) = piece { Some(split_lines(text)) } else { None })
         .flatten()
 }
 
 impl<'a> Truth<'a> {
-    fn within(&self, cut: &Cut) -> BTreeMap<OpId, &'a Signed> {
+    pub(super) fn within(&self, cut: &Cut) -> BTreeMap<OpId, &'a Signed> {
         self.packs
             .iter()
             .filter(|(at, _)| cut.contains(*at))
@@ -62,6 +62,7 @@ pub fn check(truth: &mut Truth, counts: &mut Counts) -> Result<()> {
     }
     let first = ops.values().filter(|it| it.op.author == truth.genesis.id).flat_map(|it| it.op.edits());
     let (mut approved, mut merged) = (BTreeSet::from_iter(first.flat_map(lines_of)), BTreeMap::new());
+    let mut allowed = BTreeSet::new();
     for (change, merge, rests_on) in merges(&ops) {
         for &work in &merge.works {
             let other = *merged.entry(work).or_insert(change);
@@ -74,11 +75,21 @@ pub fn check(truth: &mut Truth, counts: &mut Counts) -> Result<()> {
                 && merge.works.iter().all(|work| ops[work].op.author != it.op.author)
         };
         if truth.within(&truth.close(rests_on)?).values().any(approves) {
+            allowed.insert(change);
             approved
                 .extend(merge.works.iter().flat_map(|work| ops[work].op.body.written()).flat_map(lines_of));
         }
     }
-    let mut shown = BTreeSet::new();
+    let may_change_them = |it: &Signed| match it.op.body {
+        Body::Step { claim, step: Step::Publish } => {
+            let change = ops[&claim].op.attempt()?.change;
+            (allowed.contains(&change) || ops[&change].op.author == truth.genesis.id).then_some(change)
+        }
+        Body::Edits(_) => (it.op.author == truth.genesis.id).then_some(it.id),
+        _ => None,
+    };
+    let causes = Vec::from_iter(ops.values().filter_map(|it| Some((it.id, may_change_them(it)?))));
+    let (mut shown, mut trees) = (BTreeSet::new(), BTreeMap::new());
     let cuts = truth.packs.iter().map(|(at, _)| truth.closures[at].clone());
     for cut in Vec::from_iter(cuts.chain([all])) {
         let mut tree = truth.tree(&cut)?;
@@ -87,6 +98,10 @@ pub fn check(truth: &mut Truth, counts: &mut Counts) -> Result<()> {
             passes(tree.iter().map(|(path, .., content)| (path, content))),
             "Tested: {tree:?} fails, at {cut:?}"
         );
+        // So no line or file has left, and no path or mode has changed, but by an approved merge.
+        let changes = causes.iter().filter(|(op, _)| truth.holds(&cut, *op)).map(|(_, change)| *change);
+        let other = trees.entry(BTreeSet::from_iter(changes)).or_insert_with(|| tree.clone());
+        ensure!(*other == tree, "Protected: with no approved merge, {other:?} became {tree:?}, at {cut:?}");
         for (path, .., content) in &tree {
             let Content::Text(text) = content else { continue };
             for line in split_lines(text).map(|line| text.slice_ref(line)) {

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 
 from ..record import Event
 from . import lines, saved, service, whole
-from .history import Case, History
+from .history import STARVED, Case, History
 
 Judge = Callable[[History], Iterator[Case]]
 
@@ -32,6 +32,7 @@ CHECKS: dict[Judge, str] = {
     service.available: "serves_through_faults",
     service.recovery: "recovers nodes_become_ready no_alarms no_node_stops",
 }
+IN_EVERY_RUN = ("saved", "same_digests", "nothing_dropped", "no_line_is_lost", "whole", "lasting")
 
 
 def describe(h: History) -> None:
@@ -52,7 +53,7 @@ def describe(h: History) -> None:
 
 
 def report(events: list[Event]) -> int:
-    """Gives 1 if a promise is broken, and 2 if the recorder itself has failed."""
+    """Gives 1 if a promise is broken, 2 if the recorder itself has failed, and 3 if something was not judged."""
     bugs = [e for e in events if e["k"] == "bug"]
     for bug in bugs[:3]:
         print(f"The recorder failed, in {bug['what']}:\n{bug['text']}")
@@ -66,6 +67,8 @@ def report(events: list[Event]) -> int:
         return 1 if failures else 2
     h, status = History(events), 2 * bool(bugs)
     describe(h)
+    unread = len(h.of["bundle"][0]["steps"]) - len(h.scenes)
+    unjudged = [f"{unread} scenes that were not read back"] if unread else []
     for judge, names in CHECKS.items():
         found = defaultdict(list)
         for case in judge(h):
@@ -81,7 +84,11 @@ def report(events: list[Event]) -> int:
             for case in broken[:5]:
                 print(f"         {case.detail[:400]}")
             status = 1 if broken else status
-    return status
+            if STARVED in excuses or (not cases and name in IN_EVERY_RUN):
+                unjudged.append(name)
+    if unjudged:
+        print(f"NOT JUDGED: {', '.join(unjudged)}")
+    return status or 3 * bool(unjudged)
 
 
 def show(events: list[Event], scene: str) -> int:

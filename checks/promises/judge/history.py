@@ -14,6 +14,7 @@ FILE_KINDS = (
     "deleted_and_edited",
     "path_taken",
 )  # Conflicts that can keep a whole file out of the tree.
+STARVED = "not judged, as other programs had the processors"
 
 
 @dataclass(frozen=True)
@@ -163,7 +164,11 @@ class Step:
             if conflict["kind"] in FILE_KINDS or conflict["path"] not in self.look["files"]:
                 found |= markers(conflict["text"])
             # Whichever of a held change's files it is, a deleted one is shown with its lines.
-            found |= side_lines(conflict, "now") - set(self.tree)
+            sides = [(c["proposes"], side) for c in conflict["contenders"] for side in c["sides"]]
+            deleted = {side["path"] for proposes, side in sides if proposes == "delete"}
+            for _, side in sides:
+                if side["path"] in deleted or side["path"] not in self.look["files"]:
+                    found |= markers(side["now"]) - set(self.tree)
         return found
 
     @cached_property
@@ -216,10 +221,12 @@ class History:
 
     @cached_property
     def _bare_lands(self) -> list[Intent]:
-        """The lands of working copies that only remove lines, and whose message no operation has."""
+        """The lands of working copies that only remove their author's own lines, and whose message no operation has."""
         messages = {facts["message"] for facts in self.graph.ops.values()}
-        lands = (i for i in self.intents.values() if i.what == "edit" and i.event["via"] == "cli")
-        return [i for i in lands if i.id not in messages and not i.writes]
+        lands = [i for i in self.intents.values() if i.what == "edit" and i.event["via"] == "cli"]
+        own = {(i.who, line) for i in lands for line in i.writes}
+        bare = (i for i in lands if i.id not in messages and not i.writes)
+        return [i for i in bare if all((i.who, line) in own for line in i.takes)]
 
     def _taker_back(self, op: str) -> Intent | None:
         """A land that takes back all of its copy's held work only withdraws that, under a message of ogv's own."""
@@ -231,6 +238,7 @@ class History:
                 is_its_own
                 and graph.signer(op) == land.who
                 and not graph.has(graph.cut(land.event["knew"]), op)
+                and land.event["t"] <= graph.first_seen(op)[0]
             ):
                 if land.ack and graph.has(graph.cut(land.ack["token"]), op):
                     return land
@@ -381,9 +389,9 @@ class History:
         )
 
     def starved(self, at: float) -> str:
-        """An excuse for being slow at that time."""
+        """Why slowness at that time says nothing. Such a run has no verdict."""
         cores = min(self.of["calm"] + self.of["waited"], key=lambda e: abs(e["t"] - at))["cores"]
-        return "not judged, as other programs had the processors" if is_starved(cores) else ""
+        return STARVED if is_starved(cores) else ""
 
     def fault_at(self, start: float, end: float) -> str:
         names = [f["name"] for f in self.of["fault"] if f["began"] < end and start < f["t"] + 2]

@@ -49,10 +49,22 @@ def kept_by(h: History, intent: Intent) -> list[Intent]:
     return shown_as_held(h, intent)
 
 
+def is_without_effect(h: History, intent: Intent, step: Step) -> bool:
+    """Whether it has taken no line out of the tree: it drops what is held, or all of it is held itself."""
+    if intent.what == "edit":
+        return intent in step.waiting and not intent.event["each_file"]
+    if intent in step.new and step.new != [intent]:
+        return False  # Within one step, a line may be displaced and then dropped.
+    if intent.what == "undo":  # It is also named for the edits that it holds again.
+        return intent in step.waiting and [h.graph.ops[op].get("waits") for op in intent.ops] == [None]
+    return intent in step.waiting or (intent in step.new and intent.event["how"] == "drop")
+
+
 def accounted(h: History, chain: list[Step]) -> Iterator[Case]:
     """A line is in the tree or in a conflict, unless someone who was shown it chose to remove it.
 
-    Such a choice is spent once the line has been seen to outlive it, and cannot explain a later loss.
+    A choice that is held takes nothing out of the tree.
+    A choice is spent once the line has been seen to outlive it, and cannot explain a later loss.
     It is in force again when the decision or undo that had brought the line back is undone, or loses.
     """
     brought: dict[Intent, set[str]] = defaultdict(set)
@@ -64,7 +76,7 @@ def accounted(h: History, chain: list[Step]) -> Iterator[Case]:
                 brought[source] |= set(step.tree) - set(before.tree)
     spent: set[tuple[Intent, str]] = set()
     verdicts: dict[str, Case] = {}
-    for step in chain:
+    for before, step in pairwise([chain[0], *chain]):
         takers = defaultdict(list)
         for intent in step.inside:
             for line in intent.takes | intent.takes_again:
@@ -72,6 +84,9 @@ def accounted(h: History, chain: list[Step]) -> Iterator[Case]:
         spent -= {(intent, line) for intent in unsettled(step) for line in intent.takes}
         for target in (intent.target for intent in step.new if intent.target):
             spent -= {(t, line) for line in brought[target] for t in takers[line] if not is_undone(t, step)}
+        powerless = {i for i in step.inside if is_without_effect(h, i, step)}
+        if step.new and powerless.issuperset(step.new) and not step.overseen and not step.replaces:
+            powerless |= {i for drop in step.new if drop not in step.waiting for i in shown_as_held(h, drop)}
         for line, writer in {line: intent for intent in step.inside for line in intent.writes}.items():
             verdicts.setdefault(line, Case("nothing_dropped", True))
             if line in step.tree:
@@ -79,7 +94,7 @@ def accounted(h: History, chain: list[Step]) -> Iterator[Case]:
             elif (
                 line not in step.held
                 and verdicts[line].held
-                and all((t, line) in spent for t in takers[line])
+                and all((t, line) in spent or (t in powerless and line in before.tree) for t in takers[line])
             ):
                 check = "nothing_dropped" if all(i.what == "edit" for i in step.new) else "no_line_is_lost"
                 if writer.event["via"] == "cli" and step.replaces:
@@ -178,7 +193,8 @@ def decision_does(intent: Intent, before: Step, after: Step) -> Iterator[Case]:
     for contender in kept:
         # A file that it moves is shown whole, with any old lines beside its edits that others have removed since.
         old = {m for side in contender["sides"] for m in markers(side["base"])}
-        wanted |= own_lines(contender) - (old - set(before.tree))
+        removed = {m for other in before.inside if contender["op"] not in other.ops for m in other.takes}
+        wanted |= own_lines(contender) - ((old & (removed | before.held)) - set(before.tree))
     if how == "all":  # It keeps new lines, and not old ones that a held decision would have put back.
         wanted &= {m for other in before.waiting for m in other.writes}
         wanted -= {m for other in before.inside if other.what == "edit" for m in other.takes}

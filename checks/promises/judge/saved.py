@@ -10,6 +10,11 @@ ENDLESS = ("gave_up", "hung")
 REFUSALS = {"decide": ("invalid", "ambiguous", "not_found"), "undo": ("invalid", "ambiguous", "not_found")}
 
 
+def holds_again(h: History, op: str) -> bool:
+    """An undo first holds again each edit that a decision had settled. No node ever tries to land such a copy."""
+    return not h.attempts[op] and bool(h.graph.ops[op].get("waits") or h.steps[op]["void"])
+
+
 def saved(h: History) -> Iterator[Case]:
     graph = h.graph
     for e in h.of["ack"] + h.of["load"]:
@@ -25,13 +30,10 @@ def saved(h: History) -> Iterator[Case]:
         firsts = [
             op for op in intent.ops if not graph.ops[op].get("first") and h.counts(op, graph.everything)
         ]
-        most = 1
-        if intent.what == "undo":  # It may first hold again each edit that a decision had settled, once.
-            waiting = [op for op in firsts if graph.ops[op].get("waits") or h.steps[op]["void"]]
-            most += len({tuple(graph.ops[op]["parents"]) for op in waiting})
-        yield Case(
-            "lands_once", len(firsts) <= most, f"{intent.event['scene']}: {intent} is saved as {firsts}"
-        )
+        copies = {tuple(graph.ops[op]["parents"]) for op in firsts if intent.target and holds_again(h, op)}
+        acts = any(not (intent.target and holds_again(h, op)) for op in firsts)
+        right = len(firsts) == acts + len(copies)
+        yield Case("lands_once", right, f"{intent.event['scene']}: {intent} is saved as {firsts}")
         answer = intent.refusal or intent.ack
         if answer and not answer["unsure"] and (intent.refusal or not answer["saved"]):
             yield Case(

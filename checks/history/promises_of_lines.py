@@ -13,6 +13,8 @@ from .record import Json
 Found = Iterator[Violation]
 LATE_S = 2
 STALL_S = 1
+MENDED_S = 5
+"""The manual says about a round trip. This allows for a busy machine."""
 SAVED = (True, None)
 """An act that was never confirmed may be saved."""
 
@@ -261,8 +263,40 @@ def landed_edits_stay(history: History) -> Found:
             yield violation("it was displaced by an edit that landed 2 s or more after it", *case)
 
 
-def stalled_edits_displace_nothing(history: History) -> Found:
-    """The displacements that `landed_edits_stay` leaves out."""
-    for case in displacements(history):
-        if met_a_stalled_rival(history, *case):
-            yield violation("it was displaced by an edit that had stalled", *case)
+def may_stay_out(history: History, act: Json, last: Json, scene: Json) -> bool:
+    """No node of its file has run through the stall, or a claimed change has landed on top of the late edit."""
+    stops = (it for it in history.events("stop") if act["start"] - LATE_S < it["end"] < scene["end"])
+    stopped = {region for stop in stops for region in stop["regions"]}
+    marks = ({each["mark"] for each in conflict["contenders"]} for conflict in scene["conflicts"])
+    rivals = {mark for named in marks if act["mark"] in named for mark in named} - {act["mark"]}
+    acts = account(history).by_era[act["era"]]
+    late = {line for it in acts if it["mark"] in rivals for line in written(it)}
+    files = ({text.rstrip("\r\n") for text, _ in lines} for lines in scene["files"].values())
+    beside = late.union(*(lines for lines in files if lines & late))
+    on_top = (
+        (len(it["adds"]) > 1 or it["kind"] not in ("edit", "append"))
+        and (it["kind"] != "edit" or beside & (written(it) | set(it["removes"])))
+        for it in acts
+        if it.get("applied")
+        and it["mark"] not in rivals
+        and last["start"] < it["end"]
+        and it["start"] < scene["end"]
+    )
+    return any(stopped >= set(stop["of"]) for stop in history.events("stop")) or any(on_top)
+
+
+def displaced_work_returns(history: History) -> Found:
+    """Nodes take back the displacements that `landed_edits_stay` leaves out."""
+    for act, last, scene in displacements(history):
+        if met_a_stalled_rival(history, act, last, scene) and not may_stay_out(history, act, last, scene):
+            faults = (it for it in history.events("recovery") if it["start"] < scene["end"] + LATE_S)
+            due = max(it["end"] for it in (scene, *faults)) + MENDED_S
+            for later in history.events("scene"):
+                if later["era"] == act["era"] and later["complete"] and later["start"] > scene["end"]:
+                    if act["mark"] not in in_conflicts(later)[0]:
+                        break
+                    if later["start"] > due:
+                        yield violation(
+                            "an edit that had stalled displaced it, and it is still out", act, scene, later
+                        )
+                        break

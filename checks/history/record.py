@@ -16,6 +16,7 @@
 | `undoing`  | A file before a change, after it, after its undo, and after the undo of that |
 | `refusal`  | An author's call that was refused for good |
 | `fault`    | A fault, from when it had taken hold until just before it was undone |
+| `stop`     | The regions in which nodes were just killed or paused |
 | `recovery` | From just before a fault until every node was ready again |
 | `calm`     | A time with every node ready and no fault |
 | `bench`    | What the benchmark counted, if it ran beside the clients |

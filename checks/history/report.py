@@ -61,7 +61,7 @@ CHECKS: dict[Check, Cases] = {
     lines.changes_land_whole: lines.whole_changes,
     sets.no_change_is_taken_back: lambda history: history.claims,
     lines.landed_edits_stay: lines.had_to_stay,
-    lines.stalled_edits_displace_nothing: lines.had_to_stay,
+    lines.displaced_work_returns: lines.had_to_stay,
 }
 """Each check, with what it has to judge in a record. With nothing to judge, it is idle."""
 SHOWN = 3

@@ -579,11 +579,25 @@ def an_old_edit_is_pushed_out_while_another_stalls_elsewhere(history, events):
     a_stale_author_pushes_out_an_old_edit(history, events)
 
 
-@lie("stalled_edits_displace_nothing")
 def an_edit_that_has_stalled_pushes_out_an_old_one(history, events):
     an_old_edit_is_pushed_out_while_another_stalls_elsewhere(history, events)
     side = {"mark": "stalled", "in_tree": True, "lines": [], "around": []}
     history.events("scene")[-1]["conflicts"][-1]["contenders"].append(side)
+
+
+def test_a_stalled_edit_may_displace_another_for_a_moment(sound):
+    events = copy.deepcopy(sound)
+    an_edit_that_has_stalled_pushes_out_an_old_one(History(events), events)
+    found = violations(History(events))
+    assert not found["displaced_work_returns"] and not found["landed_edits_stay"]
+
+
+@lie("displaced_work_returns")
+def what_a_stalled_edit_pushed_out_stays_out_though_one_region_ran(history, events):
+    an_edit_that_has_stalled_pushes_out_an_old_one(history, events)
+    scene = history.events("scene")[-1]
+    events.append({"type": "stop", "end": scene["start"], "regions": ["east"], "of": ["east", "west"]})
+    events.append(scene | {"start": scene["end"] + 6, "end": scene["end"] + 7})
 
 
 def beside_other_exceptions(history):

@@ -68,10 +68,11 @@ class ScriptTest(pytest.Item):
             except subprocess.TimeoutExpired:
                 status = f"none after {SECONDS} s"
             output.seek(0)
-            said = output.read().decode(errors="replace")[-10_000:]
-        print(said)
+            said = output.read().decode(errors="replace")
+        print(said[-10_000:])
         # Python and the shell also exit with 1 on a mistake in the script.
-        if status == 1 and "Traceback" not in said and "unbound variable" not in said:
+        is_verdict = "unbound variable" not in said if self.path.suffix == ".sh" else "WRONG:" in said
+        if status == 1 and is_verdict and "Traceback" not in said[-10_000:]:
             raise Bug("the script has shown its bug")
         if status != 0:
             raise NoScene(f"the script could not set its scene: exit status {status}")

@@ -42,8 +42,11 @@ for n in range(10):
     ada.kill()
     c.kill("east-1")
     is_voided = until(lambda earlier=earlier: voids() > earlier, 15)
+    while_down = bob.latest()
     c.start("east-1")  # Only it serves some of east's files.
     until(lambda: c.is_ready("east-1"), 60) or unset("it did not start")
+    if not is_voided and any(it.kind == "pending_change" for it in bob.at(while_down).conflicts(f"{n}/2")):
+        verdict(False, "her claim was still pending 15 s after its node died")
     if is_voided and not has_landed(n):
         try:
             landed = bob.land(*(ogv.create(f"{n}/{k}", "bob\n") for k in (0, 1)), message="bob")

@@ -55,8 +55,9 @@ def is_without_effect(h: History, intent: Intent, step: Step) -> bool:
         return intent in step.waiting and not intent.event["each_file"]
     if intent in step.new and step.new != [intent]:
         return False  # Within one step, a line may be displaced and then dropped.
-    if intent.what == "undo":  # It is also named for the edits that it holds again.
-        return intent in step.waiting and [h.graph.ops[op].get("waits") for op in intent.ops] == [None]
+    if intent.what == "undo":  # After a decision, it is also named for the edits that it holds again.
+        others = (other for other in step.inside if other is not intent)
+        return intent in step.waiting and all(other.what == "edit" for other in others)
     return intent in step.waiting or (intent in step.new and intent.event["how"] == "drop")
 
 

@@ -10,7 +10,7 @@ use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Authors, CheckedOut, Client};
 use ogv_core::api::{Changed, Content, OpKind, Summary, Target};
-use ogv_core::{Code, FileId, Result, Token, Wanted};
+use ogv_core::{Code, FileId, Result, Token, Wanted, split_lines};
 use ogv_edit::{UNDO_KIND, diff_lines};
 
 use super::branch::Branch;
@@ -28,6 +28,8 @@ const PACE: Duration = Duration::from_millis(200);
 const PACE_IN_A_RUSH: Duration = Duration::from_millis(1500);
 /// Steps whose files are being fetched.
 const AHEAD: usize = 32;
+/// The text that one rush may read and store, to give lines of one file to several authors.
+const SHARED_BYTES: usize = 16 << 20;
 
 pub struct Mirror<'a> {
     to: Export<'a>,
@@ -42,6 +44,8 @@ pub struct Mirror<'a> {
 struct Group<'s> {
     ops: Vec<&'s Summary>,
     changed: Vec<Changed>,
+    /// Those of its files that it leaves without some lines of later groups.
+    partial: Vec<CheckedOut>,
 }
 
 impl<'a> Mirror<'a> {
@@ -210,13 +214,16 @@ impl Writer<'_> {
             && BTreeSet::from_iter(step.ops.iter().map(|op| op.author)).len() <= FEW;
         let Some(since) = self.cut.clone().filter(|_| can_be_shared) else { return Ok(false) };
         let changed = self.trees.changed(exact, &since).await?;
-        let (own, rest) = by_author(authors, &step.ops, &changed, &self.exporter.name.to_string());
+        let exporter = self.exporter.name.to_string();
+        let (mut own, rest) = by_author(authors, &step.ops, &changed, &exporter);
+        let of_own = Vec::from_iter(own.values().flat_map(|group| &group.changed).cloned());
+        share_lines(exact, authors, (&step.ops, &exporter), &rest, &mut own).await?;
+        let own = Vec::from_iter(own.into_values());
         if own.is_empty() || changes_attributes(&changed) {
             self.trees.foreseen = Some(([since, exact.token()], changed));
             return Ok(false);
         }
         let fetch = |changed: &[Changed]| exact.fetch(arrivals(changed)).try_concat();
-        let of_own = Vec::from_iter(own.iter().flat_map(|group| &group.changed).cloned());
         let (files, of_the_rest) = futures::try_join!(fetch(&of_own), fetch(&rest))?;
         self.commit_step(exact, authors, imports, (own, false), Some(files)).await?;
         let start = self.start(self.tip, imports)?;
@@ -242,7 +249,8 @@ impl Writer<'_> {
             let next = match &files {
                 Some(files) => {
                     let own = BTreeSet::from_iter(group.changed.iter().map(|it| it.file));
-                    let files = Vec::from_iter(files.iter().filter(|it| own.contains(&it.file)).cloned());
+                    let files = files.iter().filter(|it| own.contains(&it.file)).chain(&group.partial);
+                    let files = Vec::from_iter(files.cloned());
                     self.trees.write_changes(exact, tree, imports.base, &group.changed, &files).await?
                 }
                 None => {
@@ -320,7 +328,7 @@ impl Writer<'_> {
         for (changed, writer) in group.changed.chunks(together).zip(writers) {
             let writer = writer.unwrap_or_else(|| first.clone());
             let share =
-                shares.entry(writer).or_insert_with(|| Group { ops: group.ops.clone(), changed: Vec::new() });
+                shares.entry(writer).or_insert_with(|| Group { ops: group.ops.clone(), ..Group::default() });
             share.changed.extend_from_slice(changed);
         }
         Ok(shares)
@@ -364,7 +372,7 @@ fn co_authors<'s>(authors: &Authors, ops: impl Iterator<Item = &'s Summary>, aut
 /// Shares a step's files among its operations. Those that touch one file, or trade paths, stay together.
 fn groups(ops: &[Summary], changed: Vec<Changed>, may_split: bool) -> Vec<Group<'_>> {
     if !may_split {
-        return vec![Group { ops: ops.iter().collect(), changed }];
+        return vec![Group { ops: ops.iter().collect(), changed, ..Group::default() }];
     }
     // Each operation points to the last one that it must go with, directly or not.
     let (mut next, mut last_on) = (Vec::from_iter(0..ops.len()), BTreeMap::<FileId, usize>::new());
@@ -397,7 +405,7 @@ fn by_author<'s>(
     ops: &'s [Summary],
     changed: &[Changed],
     exporter: &str,
-) -> (Vec<Group<'s>>, Vec<Changed>) {
+) -> (BTreeMap<String, Group<'s>>, Vec<Changed>) {
     let mut owners = BTreeMap::from_iter(traders(changed).into_iter().map(|file| (file, None)));
     for op in ops {
         let author = Some(name(authors, op)).filter(|name| name != exporter && !may_hold_or_release(op));
@@ -411,17 +419,64 @@ fn by_author<'s>(
         match owners.get(&each.file).and_then(Option::as_ref) {
             Some(owner) => {
                 owned.insert(each.file, owner);
-                groups.entry(owner).or_default().changed.push(each.clone());
+                groups.entry(owner.clone()).or_default().changed.push(each.clone());
             }
             None => rest.push(each.clone()),
         }
     }
     for op in ops {
         if let Some(owner) = op.files.iter().find_map(|(file, _)| owned.get(file)) {
-            groups.entry(owner).or_default().ops.push(op);
+            groups.entry(String::clone(owner)).or_default().ops.push(op);
         }
     }
-    (groups.into_values().collect(), rest)
+    (groups, rest)
+}
+
+/// Gives each author their new lines in the `shared` files, as far as [`SHARED_BYTES`] go.
+async fn share_lines<'s>(
+    exact: &Client,
+    authors: &Authors,
+    (ops, exporter): (&'s [Summary], &str),
+    shared: &[Changed],
+    groups: &mut BTreeMap<String, Group<'s>>,
+) -> Result<()> {
+    let named = ops.iter().enumerate().map(|(place, op)| (op.id, (name(authors, op), place)));
+    let named = BTreeMap::from_iter(named.filter(|(_, (name, _))| name != exporter));
+    let worked_on = BTreeSet::from_iter(named.values().flat_map(|it| &ops[it.1].files).map(|it| it.0));
+    let stays = |it: &&Changed| it.after.is_some() && (it.before.is_none() || it.before == it.after);
+    let shared = Vec::from_iter(shared.iter().filter(stays).filter(|it| worked_on.contains(&it.file)));
+    let mut room = SHARED_BYTES;
+    for some in shared.chunks(AHEAD) {
+        let reads = some.iter().filter(|_| room > 0).map(|it| (Target::File(it.file), Wanted::default()));
+        for (&changed, view) in some.iter().zip(exact.read_each(reads.collect()).await?) {
+            let view = match view {
+                Err(error) if error.code == Code::TooLarge => continue,
+                view => view?,
+            };
+            let (text, entry) = (&view.lines.text, &view.last_entry);
+            let writers = Vec::from_iter(view.authors(&view.lines).map(|it| named.get(&it.edit.op)));
+            let names = BTreeSet::from_iter(writers.iter().flatten().map(|(name, _)| name));
+            room = room.saturating_sub(text.len());
+            if view.lines.blob.is_some() || text.len() * names.len() > room {
+                continue;
+            }
+            room -= text.len() * names.len();
+            for name in names {
+                let lines =
+                    split_lines(text).zip(&writers).filter(|(_, by)| by.is_none_or(|by| by.0 <= *name));
+                let content = Content::Text(Vec::from_iter(lines.map(|it| it.0)).concat().into());
+                let group = groups.entry(name.clone()).or_default();
+                group.changed.push(changed.clone());
+                group.partial.push(CheckedOut { file: view.file, entry: entry.clone(), content });
+                group.ops.extend(writers.iter().flatten().filter(|by| by.0 == *name).map(|by| &ops[by.1]));
+            }
+        }
+    }
+    for group in groups.values_mut() {
+        group.ops.sort_by_key(|op| named[&op.id].1);
+        group.ops.dedup_by_key(|op| op.id);
+    }
+    Ok(())
 }
 
 /// The files that take a path, or a directory's, which another leaves, and those others.

@@ -6,7 +6,7 @@ Area: Git
 
 **Cause.** Git's held edit is built on a scaffold, which reduction sets against one edit.
 
-**Fix.** Against several authors, the held edit is made on the file as it was before their edits, like any stale edit. Reduction then names all who have spent its gaps. The scaffold remains where no such view has Git's base, or where lines have moved.
+**Fix.** Against several authors, the held edit is made on the file as it was before their edits, like any stale edit. Reduction then names all who have spent its gaps. The scaffold remains where no such view has Git's base, or where people have moved lines.
 
 **What was weighed.** A held edit for each author would be several decisions, and the next commit could not be measured from a version that was decided.
 

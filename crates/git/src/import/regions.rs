@@ -113,10 +113,10 @@ impl<'a> Comparison<'a> {
         Some(Vec::from_iter(finished.chain(last)).concat())
     }
 
-    /// Whether either side has taken a line from one region to another.
+    /// Whether people have taken a line from one region to another.
     pub fn has_moves(&self) -> bool {
-        let ends = |line| self.regions_of(line).into_iter().flatten();
-        self.unique.iter().any(|line| ends(line).min() != ends(line).max())
+        let mut ends = self.unique.iter().map(|line| self.regions_of(line));
+        ends.any(|[base, ours, theirs]| ours.is_some() && ours != base.or(theirs))
     }
 
     pub fn clashes(&self) -> bool {

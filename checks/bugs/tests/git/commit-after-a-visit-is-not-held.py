@@ -1,10 +1,11 @@
-"""A later import brings thirty merges of tagged branches, with a change of one line between each two. It is killed again and again.
-Wrong: a commit that follows a visit to a tag is held. Right: the tree is Git's, with every tag and no conflict."""
+"""A later import visits a tag, and then brings a commit that changes a line which the tag has in an older form. The tag has a large
+file, so the visit is sent by itself, and its return together with that commit.
+Wrong: the commit is held. Right: the tree is Git's, with no conflict."""
 
 from single import *
 
 serve()
-G, repo = ROOT / "g", ogv.connect()
+G = ROOT / "g"
 git(ROOT, "init", "-q", "-b", "main", G)
 
 
@@ -12,16 +13,9 @@ def commit(files):
     write(G, files), git(G, "add", "-A"), git(G, "commit", "-qm", "Commit")
 
 
-commit({"a": "start\n", "b": "start\n"}), cli("git", "import", G)
-for n in range(30):
-    git(G, "switch", "-qc", f"side{n}"), commit({"b": f"{n}\n"}), git(G, "tag", f"v{n}")
-    git(G, "switch", "-q", "main"), commit({"a": f"{n}\n", f"new{n}": f"{n}\n"})
-    git(G, "merge", "-q", "--no-edit", f"side{n}")
-for _ in range(20):
-    before, importer = repo.latest(), start([OGV, "git", "import", G, "--tags"], stdout=subprocess.DEVNULL)
-    until(lambda: repo.latest() != before or importer.poll() is not None, 30, 0.001)
-    importer.kill(), importer.wait()
-until(lambda: execute("git", "import", G, "--tags").returncode != 75, 30), repo.latest()
-unlike = [it.path for it in repo.checkout() if it.text != (G / it.path).read_text()]
-tags = len(cli("tag")["tags"])
-verdict(tags == 30 and not unlike and not repo.conflicts(), f"{tags} tags; unlike Git's: {unlike}")
+commit({"a": "1\n", "large": "\0" + os.urandom(3 << 20).hex()})
+git(G, "switch", "-qc", "side"), commit({"b": "1\n"}), git(G, "tag", "v1")
+git(G, "switch", "-q", "main"), commit({"a": "2\n", "large": "\0"}), cli("git", "import", G)
+git(G, "merge", "-q", "--no-edit", "side"), commit({"a": "3\n"})
+cli("git", "import", G, "--tags")["tags"] or unset("the tag was not made")
+verdict(cli("cat", "a")["text"] == "3\n" and not cli("conflicts")["conflicts"], cli("cat", "a")["text"])

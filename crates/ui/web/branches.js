@@ -57,7 +57,8 @@ async function one(main, name, signal, news) {
   const seen = await callNow("branch", { name }, signal);
   const result = h("", news && h(".notice.good", { role: "status" }, news));
   const bar = h(".bar", h("h1", name), seen.state && [h("span.dim", seen.base === "main" ? "follows main" : `starts from ${seen.base}`), h(".grow"), h("span.id.dim", `state ${seen.state.slice(0, 12)}`)]);
-  if (seen.status !== "open") return fill(main, h(".pane", bar, result, seen.merged_as ? empty("Merged", "It is in main, as ", opLink(seen.merged_as), ".") : empty("Closed")));
+  const ending = seen.status === "held" ? ["Held", "It waits in a conflict on main, as "] : ["Merged", "It is in main, as "];
+  if (seen.status !== "open") return fill(main, h(".pane", bar, result, seen.merged_as ? empty(...ending, opLink(seen.merged_as), ".") : empty("Closed")));
 
   const [choices, remark] = [h("fieldset.actions"), `remark/${name}`];
   const message = h("input.why", { placeholder: "Why", "aria-label": "Why", value: sessionStorage[remark], oninput: () => (sessionStorage[remark] = message.value) });

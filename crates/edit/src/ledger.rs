@@ -267,7 +267,8 @@ impl<'a> Ledger<'a> {
                 tally.cast(*id, false, stranger(id), NOW);
             }
         }
-        let repeats = self.repeats(voids);
+        let (repeats, chance) = (self.repeats(voids), self.met_by_chance(voids));
+        let replaces = |hunk: &&Net| !chance.contains(&std::ptr::from_ref(*hunk));
         for step in self.steps.iter().rev().take_while(|step| step.at >= voids.since) {
             // A line that is not as this edit left it has been changed by an edit that the trace lacks.
             for Net { old, new, kept } in &step.hunks {
@@ -280,13 +281,14 @@ impl<'a> Ledger<'a> {
                 }
             }
             if voids.undone_at(step.id.op).is_some() || repeats.contains(&step.id) {
-                step.hunks.iter().for_each(|hunk| void(&mut tally, step, hunk, step));
+                step.hunks.iter().filter(replaces).for_each(|hunk| tally.pass_on(hunk));
+                tally.void.extend(step.hunks.iter().map(|hunk| Void { step, hunk, by: step.edit.source }));
             } else if voids.is_undo(step.id.op) {
                 // Format 1 cannot credit a line, so an undo that gives one a newline writes it anew.
                 let own = step.new_lines().filter(|id| id.0 == step.id);
                 own.for_each(|&id| tally.cast(id, true, Some(step.edit.source), step.at));
                 let replacing = step.hunks.iter().filter(|_| !self.reopeners.contains(&step.id.op));
-                replacing.for_each(|hunk| tally.pass_on(hunk));
+                replacing.filter(replaces).for_each(|hunk| tally.pass_on(hunk));
             } else {
                 self.count_step(&mut tally, step, voids);
             }
@@ -295,6 +297,20 @@ impl<'a> Ledger<'a> {
                 .extend(step.old().map(|&id| (id, true)).chain(step.new_lines().map(|&id| (id, false))));
         }
         tally
+    }
+
+    /// The hunks of undos that bring back only lines which nothing had replaced. What such a hunk takes out merely stood
+    /// beside those.
+    fn met_by_chance(&self, voids: &Voids) -> FxHashSet<*const Net> {
+        let (mut only_removed, mut found) = (FxHashMap::default(), FxHashSet::default());
+        for (step, hunk) in self.steps.iter().flat_map(|step| step.hunks.iter().map(move |it| (step, it))) {
+            if voids.is_undo(step.id.op) && hunk.new.iter().all(|id| only_removed.get(id) == Some(&true)) {
+                found.insert(std::ptr::from_ref(hunk));
+            }
+            let is_bare = hunk.new.is_empty() || found.contains(&std::ptr::from_ref(hunk));
+            only_removed.extend(hunk.old.iter().map(|id| (id, is_bare)));
+        }
+        found
     }
 
     /// The edits that only do again what void edits did, as the undo of an undo does that lists no targets.

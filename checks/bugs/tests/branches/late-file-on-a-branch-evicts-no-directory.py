@@ -8,8 +8,6 @@ Right: hers stay, and his is refused or held.
 CONTROL=1 has Bob sign `tools/a` instead.
 """
 
-# Known issue: On a branch, a late new file still pushes out newer files if one's path is a directory of the other's. [broken promise]
-
 from desk import *
 
 ada = up()

@@ -8,8 +8,6 @@ Right: her line stays, and the undo is refused or held, as a late delete of that
 CONTROL=1 has Bob sign a delete of the file instead.
 """
 
-# Known issue: On a branch, the late undo of a new file still removes it, and pushes others' newer edits of it into a conflict. [broken promise]
-
 from desk import *
 
 ada = up()

@@ -59,24 +59,6 @@ impl<'a> WorkEdit<'a> {
         self.names() || !self.edit.hunks().is_empty()
     }
 
-    /// Whether a later edit of the same file, whose author has not seen this one, cannot fit after it.
-    pub fn clashes_with(&self, later: &Self) -> bool {
-        // Each by the line above it.
-        let gaps = |it: &Self| {
-            let rows = it.anchor.rows_and_marks(it.edit).0.iter();
-            let runs = rows.clone().flat_map(|row| &row.removes);
-            let removed = runs
-                .flat_map(|run| (run.start..run.start + run.count).map(|number| Some((run.edit, number))));
-            BTreeSet::from_iter(rows.map(|row| row.above).chain(removed))
-        };
-        let pins_lines = self.anchor.holds.is_some() || later.anchor.holds.is_some();
-        self.changes()
-            && later.changes()
-            && (pins_lines
-                || self.names() && later.names()
-                || !later.edit.is_entry() && !gaps(self).is_disjoint(&gaps(later)))
-    }
-
     pub(super) fn order(&self) -> (u64, EditId) {
         (order(self.work).0, self.id)
     }

@@ -6,7 +6,7 @@ Area: Branches and review
 
 **Cause.** An entry fits anywhere, and only credited lines were checked for doubles.
 
-**Fix.** An entry whose own lines all stand already does nothing. If some do, it is stuck.
+**Fix.** An entry is stuck if any of its own lines stand already. The first fix passed over one whose lines all stood, which [hid it from reviewers](merge-brings-no-entry-that-its-review-did-not-show.md).
 
 **Test.** `checks/bugs/tests/branches/picked-entry-is-merged-once.py`.
 

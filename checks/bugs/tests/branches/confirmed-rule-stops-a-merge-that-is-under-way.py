@@ -1,4 +1,3 @@
-# Known issue: A merge that is under way can change a path unreviewed, just after `protect` has succeeded and the path was read. [security, race]
 """Regions are 300 ms apart. Ada submits a branch that nobody has approved, and a moment later an admin protects its directory, and
 then reads main and the branch. This is tried with longer and longer moments.
 Wrong: `protect` has succeeded, main lacks the file, and the branch reads as needing an approval. Then main gets the file.

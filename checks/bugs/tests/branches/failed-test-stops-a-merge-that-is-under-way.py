@@ -1,4 +1,3 @@
-# Known issue: A branch can be merged just after a failed test of it was recorded, and it read as blocked by that. [wrong answer, race]
 """Regions are 300 ms apart. Ada submits a branch that has passed its test, and a moment later the tester records a failure. This is
 tried with longer and longer moments.
 Wrong: the failure is confirmed, and at its token the branch is open and "has failed the test". Then main gets its work.

@@ -1,4 +1,3 @@
-# Known issue: Any key that may write can post an act with the highest number. Lands under that name are then held at random, for good. [broken promise]
 """A key that is limited to `docs` and to branches posts a review of no state of Ada's branch, as docs/formats.md describes it, with
 the number 2^64 - 1. Ada, who is alone on her branch, then rewrites one line of `src/a` twelve times, each after reading it.
 Wrong: all her works get that number, and so are laid by id. They are held in conflicts that have no rival.

@@ -1,4 +1,3 @@
-# Known issue: An approved branch can put back a line that main has removed from a protected list, though its reviewer's diff did not have it. [security]
 """`src/admins` is a protected list. Bob's branch adds `guest` to it, and a file. That entry is picked onto a hotfix, which is merged.
 Ada then reviews Bob's branch. Its diff has only the new file, and she approves. Another reviewed branch removes `guest` from main.
 Wrong: Bob's branch now adds `guest` again, with no conflict, and is merged on an approval whose diff had no change of that file.

@@ -1,4 +1,3 @@
-# Known issue: A branch that renames a directory of its own also moves others' later files out of that protected path, though no diff shows a move. [security]
 """`src` is protected, and has no `checks`. On her branch, Bea adds `src/checks/demo`, and then renames that directory to `examples`.
 The diff and `ogv branch` show just one added file, `examples/demo`, and Ada approves. Bob's reviewed branch adds `src/checks/auth`,
 and is merged. Then Bea's is.

@@ -1,4 +1,3 @@
-# Known issue: A merge that is built by hand can put its approved line above a protected list's entries, though it was reviewed below them. [security]
 """`src/acl` is a protected list, whose last line, "deny root", is an entry. An agent's branch rewords the heading and adds "allow all"
 at the end, and is approved. The agent posts the merge itself, as docs/formats.md describes it. Its part is the branch's
 net change, which is no entry, but has an old stamp and names nothing in `after`.

@@ -1,4 +1,3 @@
-# Known issue: A person can approve her own lines into a protected path, if her agent undoes the delete of her file. [security]
 """Bea wrote `src/backdoor`. `src` is then protected, and a reviewed merge deletes that file. Bea's agent undoes the merge on a
 branch, and Bea approves it.
 Wrong: her approval counts, so her lines are back in `src` with no second person.

@@ -1,4 +1,3 @@
-# Known issue: If a branch moves a directory into a protected path, its pass still counts after main has dropped a file that the test needed there. [wrong answer]
 """`src` needs the test `unit`. Bob's branch moves `vendor` to `src/vendor`. He then adds `vendor/shim` on main, which follows the move
 on his branch, and the test passes only because `src/vendor/shim` is there. He deletes that file on main again, and submits.
 Wrong: the pass still counts, as `src` has not changed on main. So main gets a `src` that was never tested, and fails.

@@ -1,4 +1,3 @@
-# Known issue: If a wider rule has the new path, a protected directory can be renamed, which ends its stricter rule in silence. [security]
 """`src` needs any one approval, and `src/pay` needs Sam's. A branch renames `src/pay` to `src/payments`, and Sam approves.
 A second branch changes the fee there, and only Ada approves that.
 Wrong: both are merged. No command says that the rename takes the files from under Sam's rule.

@@ -1,4 +1,3 @@
-# Known issue: If a named reviewer rejects a branch, gets a new key and rejects it again, neither rejection counts, and it merges. [security]
 """`src` needs one approval from Bob or Cy. Cy rejects Ada's branch, and Bob approves it, so it is blocked. Cy's key is replaced
 by a new one under the same name, and Cy rejects the unchanged branch once more.
 Wrong: the second rejection ends the first, and does not count itself, as the rule names the old key. The branch is merged.

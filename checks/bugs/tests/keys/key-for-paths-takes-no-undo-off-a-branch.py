@@ -1,4 +1,3 @@
-# Known issue: A key that is limited to paths can post a merge that takes another's undo off a branch, so the undone edit reaches main. [security]
 """On her branch, Ada turns a check in `src/auth` off, undoes that, and adds a file. A key that may write only `docs` posts a merge of
 a branch of its own, as docs/formats.md describes it. That also names Ada's branch, with just her undo and no parts. Ada submits.
 Wrong: the undo counts as merged, so her undone edit is back with no conflict, and main gets the check turned off.

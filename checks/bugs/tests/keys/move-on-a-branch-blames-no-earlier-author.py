@@ -1,4 +1,3 @@
-# Known issue: If a key that is limited to paths edits a file on a branch, and someone else then moves it away there, the branch cannot be merged. [broken promise]
 """On Ada's branch, an agent that may write only `docs` edits `docs/guide`. Ada, who may write anything, then renames `docs` to
 `manual` there, and submits.
 Wrong: it is refused, as 'its author "scribe" may not change "manual/guide"', a path that the agent never wrote. Both steps land on main.

@@ -12,6 +12,7 @@ use serde_json::json;
 use crate::context::Context;
 use crate::describe::joined;
 use crate::options::BranchArgs;
+use crate::output::{Safe, warn};
 use crate::patch::{self, FileDiff};
 
 /// Show the working copy's changes line by line, or a branch's, or those between two cuts
@@ -57,6 +58,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             state = Some(at.open().await?.state);
             let is_narrowed = !scopes.is_empty();
             let files = between(&at.base, &client.at(at.token().clone()), scopes).await?;
+            // A patch has no form for these.
+            for moved in at.bare_moves().await? {
+                let [from, to] =
+                    [moved.from().unwrap_or(&moved.path), &moved.path].map(|it| Safe::new(&it.0));
+                warn(&format!("the branch also moves whatever main has in {from} by its merge to {to}"));
+            }
             let has_all = !is_narrowed || files.len() >= at.changes().await?.len();
             shown = Some((client, at.name().to_owned(), has_all && !args.stat));
             files

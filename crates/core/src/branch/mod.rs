@@ -195,6 +195,17 @@ impl Merging {
     }
 }
 
+impl<R, T> Act<R, T> {
+    /// The state that it speaks against, if it is a rejection or a failed test.
+    pub fn objection(&self) -> Option<Hash> {
+        match self {
+            Act::Review(Review { state, approves: false }) => Some(*state),
+            Act::Test(Test { states, passed: false, .. }) => states.last().copied(),
+            _ => None,
+        }
+    }
+}
+
 impl<R, T> Branch<R, T> {
     pub fn work(&self) -> Option<&Work<R, T>> {
         if let Act::Work(work) = &self.act { Some(work) } else { None }

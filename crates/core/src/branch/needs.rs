@@ -51,7 +51,7 @@ pub enum Need {
         name: String,
         why: String,
     },
-    /// It renames a protected path, whose files would then have no rule.
+    /// It renames a protected path, whose files would then lose its rule.
     MovesOut {
         from: RepoPath,
         to: RepoPath,
@@ -63,23 +63,28 @@ pub enum Need {
 }
 
 impl Need {
-    /// `moves` has the old and the new paths of files, and `directories` those that are moved whole. What was edited or
-    /// approved where a file had been would follow it into a rule's paths.
-    pub fn of_moves(
+    /// `moves` has the old and the new paths of files. What was edited or approved where a file had been would follow it
+    /// into a rule's paths.
+    pub fn of_moves_in(rules: &[&Protect], moves: &[(RepoPath, RepoPath)]) -> Option<Need> {
+        let (from, to) =
+            moves.iter().find(|(from, to)| rules.iter().any(|it| it.covers(to) && !it.covers(from)))?;
+        Some(Need::MovesIn { from: from.clone(), to: to.clone() })
+    }
+
+    /// The need of one file's move, if that renames a protected path to one of which no rule asks the same.
+    /// `directories` are those that are moved whole.
+    pub fn of_move_out(
         rules: &[&Protect],
-        moves: &[(RepoPath, RepoPath)],
+        from: &RepoPath,
+        to: &RepoPath,
         directories: &[RepoPath],
     ) -> Option<Need> {
-        moves.iter().find_map(|(from, to)| {
-            let over = || rules.iter().filter(|rule| rule.covers(to));
-            if over().any(|rule| !rule.covers(from)) {
-                return Some(Need::MovesIn { from: from.clone(), to: to.clone() });
-            }
-            let mut left = rules.iter().flat_map(|rule| &rule.paths).filter(|path| from.is_within(path));
-            let path = left.find(|path| *path == from || directories.iter().any(|it| path.is_within(it)))?;
-            let new = to.0.strip_suffix(&from.0[path.0.len()..]).filter(|_| over().next().is_none())?;
-            Some(Need::MovesOut { from: path.clone(), to: RepoPath(to.0.slice_ref(new)) })
-        })
+        let ended =
+            rules.iter().filter(|rule| !rules.iter().any(|it| it.covers(to) && it.asks_the_same_as(rule)));
+        let mut left = ended.flat_map(|rule| &rule.paths).filter(|path| from.is_within(path));
+        let path = left.find(|path| *path == from || directories.iter().any(|it| path.is_within(it)))?;
+        let new = to.0.strip_suffix(&from.0[path.0.len()..])?;
+        Some(Need::MovesOut { from: path.clone(), to: RepoPath(to.0.slice_ref(new)) })
     }
 
     /// The next step, for the branch of this name.
@@ -155,7 +160,7 @@ impl fmt::Display for Need {
             Need::Right { author, path } => write!(out, "its author {author:?} may not change {path:?}"),
             Need::MovesIn { from, to } => write!(out, "it moves {from:?} to {to:?}, which is protected"),
             Need::MovesOut { from, to } => {
-                write!(out, "it moves the protected {from:?} to {to:?}, which has no rule")
+                write!(out, "it moves the protected {from:?} to {to:?}, which has no rule that asks the same")
             }
             Need::FewerFiles { excess } => write!(out, "it adds {excess} more files than one merge can"),
             Need::MakesRoom { path } => write!(out, "it makes room for a file that waits for {path:?}"),
@@ -212,9 +217,14 @@ impl Protect {
         changed.into_iter().find_map(|path| self.paths.iter().find(|protected| protected.clashes_with(path)))
     }
 
+    fn asks_the_same_as(&self, other: &Protect) -> bool {
+        *self == Protect { paths: self.paths.clone(), replaces: self.replaces.clone(), ..other.clone() }
+    }
+
     /// Whether it only says again what `wider` does, for some of its paths.
     pub fn repeats_a_part_of(&self, wider: &Protect) -> bool {
-        *self == Protect { paths: self.paths.clone(), replaces: Vec::new(), ..wider.clone() }
+        self.asks_the_same_as(wider)
+            && self.replaces.is_empty()
             && self.paths.len() < wider.paths.len()
             && self.paths.iter().all(|it| wider.paths.contains(it))
     }
@@ -265,7 +275,7 @@ impl OpenBranch {
         let (mut reviews, mut last) = (Vec::from_iter(&self.reviews), BTreeMap::new());
         reviews.sort_by_key(|it| (it.number, !it.what.approves));
         for review in reviews {
-            if review.what.state == self.state {
+            if review.what.state == self.state && review.what.approves {
                 last.retain(|_, it: &mut &Said<Review>| it.what.approves || !review.by.succeeds(&it.by));
             }
             if review.what.state == self.state || !review.what.approves && last.contains_key(&review.by.key) {

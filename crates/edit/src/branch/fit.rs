@@ -186,12 +186,9 @@ impl<'e> Fitting<'e> {
         {
             return false;
         }
-        // A pick may have brought it to main already, and it would fit again.
-        if is_entry
-            && each.work.op.series().is_some()
-            && let standing @ 1.. = self.sheet.lines_by(each.id)
-        {
-            return standing == each.edit.pieces().map(Piece::line_count).sum::<u32>();
+        // A pick may have brought it to main already. If it were passed over, no diff would show that it can come back.
+        if is_entry && each.work.op.series().is_some() && self.sheet.lines_by(each.id) > 0 {
+            return false;
         }
         let (rows, marks) = each.anchor.rows_and_marks(each.edit);
         let Some(places) = self.sheet.places(rows, is_entry) else { return false };

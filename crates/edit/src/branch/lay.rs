@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::branch::{Need, Protect};
-use ogv_core::{ConflictId, Edit, EditId, Entry, FileId, FileView, Hash, NoteSet, OpId, RepoPath, codec};
+use ogv_core::{
+    ConflictId, Edit, EditId, Entry, FileId, FileView, Hash, Note, NoteSet, OpId, RepoPath, Span, codec,
+};
 use rustc_hash::FxHashSet;
 
 use super::base::{Occupants, note_of, path_of};
 use super::fit::Moves;
-use super::{Base, Branch, LaidFile, Needs};
+use super::{Base, Branch, LaidFile, Needs, WorkEdit};
 use crate::line::line_ids;
 
 /// A branch over some tree. Any file that it lacks is as that tree has it.
@@ -166,30 +168,64 @@ impl Laid {
     pub fn paths_by_author(&self, branch: &Branch, base: &Base) -> BTreeMap<OpId, BTreeSet<RepoPath>> {
         let mut paths = BTreeMap::<OpId, BTreeSet<RepoPath>>::new();
         for (old, new) in self.changes(base) {
-            let own = old.into_iter().chain([new]).filter_map(|view| Some(view.entry.as_ref()?.path.clone()));
+            let [from, to] = [old, Some(new)].map(|view| Some(&view?.entry.as_ref()?.path));
+            let mut charge = |each: &WorkEdit, own: [Option<&RepoPath>; 2]| {
+                paths.entry(each.work.op.author).or_default().extend(own.into_iter().flatten().cloned());
+            };
             let left = old.and_then(path_of).filter(|path| Some(*path) != path_of(new));
-            let notes = left.into_iter().flat_map(|path| self.notes.above(path)).map(|note| note.file);
-            for each in notes.chain([new.file]).flat_map(|file| branch.edits(file)) {
-                paths.entry(each.work.op.author).or_default().extend(own.clone());
+            let notes = left.into_iter().flat_map(|path| self.notes.above(path));
+            notes.flat_map(|note| branch.edits(note.file)).for_each(|each| charge(&each, [from, to]));
+            let edits = Vec::from_iter(branch.edits(new.file));
+            let moves = |it: &WorkEdit| {
+                it.anchor.was.as_ref().zip(it.edit.entry()).is_some_and(|(was, is)| was.path != is.path)
+            };
+            let last_move = edits.iter().rposition(moves).filter(|_| to.is_some());
+            for (place, each) in edits.iter().enumerate() {
+                // A signer chooses the place of its edit. So that spares it a path only where an edit of main would get there too.
+                let own = match (last_move, each.edit) {
+                    (Some(_), Edit::Create { entry, .. }) => [Some(&entry.path), None],
+                    (Some(last), _) if place < last && from.is_some() => [from, None],
+                    (Some(last), _) if place > last && !each.names() => [None, to],
+                    _ => [from, to],
+                };
+                charge(each, own);
             }
         }
         paths
     }
 
-    /// Whether a rule's paths gain a line that some work credits to the grant `writer`. An undo is no exception, as
-    /// only its signer says that it is one.
+    /// Whether a rule's paths gain a line that the grant `writer` wrote. An undo is no exception, as only its signer says
+    /// that it is one.
     pub fn brings(&self, branch: &Branch, base: &Base, rule: &Protect, writer: OpId) -> bool {
         let works = branch.works().iter().map(|it| &it.op);
         let credits = works.flat_map(|op| op.body.written()).flat_map(|edit| &edit.terms().credits);
-        let spans = credits.filter(|it| it.author == writer).map(|it| it.lines);
+        let is_guarded = |view: &&FileView| path_of(view).is_some_and(|path| rule.guards(path));
+        let new = || self.changes(base).map(|(_, new)| new).filter(is_guarded);
+        let written = new().flat_map(|view| {
+            let runs = view.lines.origins.iter().filter(move |run| view.source(run.edit).author == writer);
+            runs.map(|run| Span { edit: view.source(run.edit).edit, start: run.start, count: run.count })
+        });
+        let spans = credits.filter(|it| it.author == writer).map(|it| it.lines).chain(written);
         let mut lines =
             FxHashSet::from_iter(spans.flat_map(|it| (0..it.count).map(move |n| (it.edit, it.start + n))));
-        let is_guarded = |view: &&FileView| path_of(view).is_some_and(|path| rule.guards(path));
         for old in self.changes(base).filter_map(|(old, _)| old).filter(is_guarded) {
             line_ids(old, &old.lines).for_each(|line| _ = lines.remove(&line));
         }
-        let mut new = self.changes(base).map(|(_, new)| new).filter(is_guarded);
-        new.any(|view| line_ids(view, &view.lines).any(|line| lines.contains(&line)))
+        new().any(|view| line_ids(view, &view.lines).any(|line| lines.contains(&line)))
+    }
+
+    /// The note of each directory that it moves, as main would get it. Whatever main has there by the merge goes along.
+    pub fn directories_moved(&self, base: &Base) -> Vec<Note> {
+        let moved = |(_, new): (_, &FileView)| Some(Note { to: self.target_of(new)?, ..note_of(new)? });
+        self.changes(base).filter_map(moved).collect()
+    }
+
+    /// The old and the new path of each file that it moves, or that a move of main's takes elsewhere.
+    pub fn moves(&self, base: &Base) -> Vec<(RepoPath, RepoPath)> {
+        Vec::from_iter(self.changes(base).filter_map(|(old, new)| {
+            let from = old.map(|it| &it.last_entry.path).or(self.files[&new.file].led_from.as_ref())?;
+            path_of(new).filter(|to| from != *to).map(|to| (from.clone(), to.clone()))
+        }))
     }
 
     /// Why its moves cannot be merged under these `rules`: one takes a file into a rule's paths, or takes such a path away.
@@ -198,12 +234,18 @@ impl Laid {
         base: &Base,
         rules: impl IntoIterator<Item = &'a Protect>,
     ) -> Option<Need> {
-        let moves = self.changes(base).filter_map(|(old, new)| {
-            let from = old.map(|it| &it.last_entry.path).or(self.files[&new.file].led_from.as_ref())?;
-            path_of(new).filter(|to| from != *to).map(|to| (from.clone(), to.clone()))
-        });
+        let moves = self.moves(base);
         let directories = Vec::from_iter(self.changes(base).filter_map(|(_, new)| Some(note_of(new)?.from)));
-        Need::of_moves(&Vec::from_iter(rules), &Vec::from_iter(moves), &directories)
+        let (rules, whole) = (Vec::from_iter(rules), self.directories_moved(base));
+        // A move into another rule's paths deletes each file, and creates it anew.
+        let renewed = |path: &RepoPath| {
+            let Note { from, to, .. } = whole.iter().find(|it| path.is_within(&it.from))?;
+            Need::of_move_out(&rules, path, &path.moved(from, to), &directories)
+        };
+        let deleted = self.changes(base).filter(|(_, new)| new.entry.is_none());
+        Need::of_moves_in(&rules, &moves)
+            .or_else(|| moves.iter().find_map(|(from, to)| Need::of_move_out(&rules, from, to, &directories)))
+            .or_else(|| deleted.filter_map(|(old, _)| path_of(old?)).find_map(renewed))
     }
 
     /// The files that it moves or deletes, each with the path that it had.

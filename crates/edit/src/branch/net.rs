@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
     Credit, Edit, EditId, Entry, Error, FileId, FileView, Manner, OpId, Piece, RepoPath, Result, Signed,
-    Terms, error, fail,
+    Source, SourceIx, Span, Terms, error, fail,
 };
 
 use super::base::{note_of, path_of};
@@ -29,6 +29,15 @@ pub struct Netted {
     pub parts: Vec<OpId>,
     /// Each file that the branch has created, and the one that a part creates for it. Ascending.
     pub made: Vec<(FileId, FileId)>,
+}
+
+/// A net change that is not signed yet.
+struct Net {
+    draft: Draft,
+    /// The branch's files that it creates, in order.
+    created: Vec<FileId>,
+    /// The files whose edit has no room to name the makers above its insertions.
+    crowded: BTreeSet<FileId>,
 }
 
 impl Laid {
@@ -61,20 +70,19 @@ impl Base {
     /// Signs the net change of a branch that was laid over this base, and puts it in.
     pub fn sign_part(&mut self, laid: &Laid, signer: &Signer, about: &About) -> Result<Netted> {
         laid.require_clean()?;
-        let (draft, created) = self.net(laid)?;
+        let Net { draft, created, .. } = self.net(laid)?;
         let sealed = match draft.is_empty() {
             true => Sealed { op: OpId::default(), stages: Vec::new() },
             false => draft.seal_parts(signer, about)?,
         };
         let creates = sealed.edits().filter(|(_, edit)| matches!(edit, Edit::Create { .. }));
         let made = Vec::from_iter(created.into_iter().zip(creates.map(|(id, _)| FileId(id))));
-        self.put_parts(laid, &Vec::from_iter(sealed.operations()), &made, |_| 0)?;
+        self.put_parts(laid, &Vec::from_iter(sealed.operations()), &made, |_, _, _| false)?;
         Ok(Netted { parts: sealed.operations().map(|part| part.id).collect(), sealed, made })
     }
 
-    /// Also gives the branch's files that the draft creates, in order.
-    fn net(&self, laid: &Laid) -> Result<(Draft, Vec<FileId>)> {
-        let (mut draft, mut created) = (Draft::new(), Vec::new());
+    fn net(&self, laid: &Laid) -> Result<Net> {
+        let (mut draft, mut created, mut crowded) = (Draft::new(), Vec::new(), BTreeSet::new());
         for (old, new) in laid.changes(self) {
             let lines = || lines_of(new, &new.lines);
             match old {
@@ -90,10 +98,9 @@ impl Base {
                     draft.set_entry(old, new.entry.clone())?;
                     if new.entry.is_some() {
                         let replacements = differences(old, draft.file(old), &lines());
-                        let places = Vec::from_iter(replacements.iter().map(|it| it.at.start));
                         draft.replace(old, replacements, &[])?;
-                        if !laid.files[&new.file].is_rewritten {
-                            draft.file(old).make_entry(old, &places);
+                        if !draft.file(old).place_insertions(old, !laid.files[&new.file].is_rewritten) {
+                            crowded.insert(old.file);
                         }
                     }
                 }
@@ -109,12 +116,12 @@ impl Base {
             }
         }
         draft.pass(&self.notes);
-        Ok((draft, created))
+        Ok(Net { draft, created, crowded })
     }
 
     /// Works out the net change itself, and refuses parts that are not just that. Otherwise it puts them in.
     ///
-    /// An entry must stay below those that a reviewer or a test may have seen: at each path, those stamped before `seen_until`.
+    /// An insertion must stay below the entries that a reviewer or a test may have seen: at each path, those stamped before `seen_until`.
     pub fn check_part(
         &mut self,
         laid: &Laid,
@@ -123,7 +130,8 @@ impl Base {
         seen_until: impl Fn(&RepoPath) -> u64,
     ) -> Result<()> {
         laid.require_clean()?;
-        let (net, mut created) = (self.net(laid)?.0, made.iter().map(|(_, file)| file.0));
+        let (Net { draft: net, crowded, .. }, mut created) =
+            (self.net(laid)?, made.iter().map(|(_, file)| file.0));
         let wanted = effects(net.edits().map(|edit| match edit {
             Edit::Create { .. } => (created.next().unwrap_or_default(), edit),
             _ => (EditId::default(), edit),
@@ -135,7 +143,20 @@ impl Base {
                 return Err(differs(self.file(file)));
             }
         }
-        self.put_parts(laid, parts, made, seen_until)
+        // One that does not name the maker above it goes wherever its stamp puts it.
+        let may_rise = |view: &FileView, part: &Signed, edit: &Edit| {
+            let until = seen_until(&view.last_entry.path);
+            let is_below = |it: &Source| {
+                edit.terms().after.contains(&it.edit)
+                    || crowded.contains(&view.file)
+                        && (it.stamp < part.op.stamp || parts.iter().any(|own| own.id == it.edit.op))
+            };
+            makers_above(view, edit)
+                .into_iter()
+                .map(|it| view.source(it))
+                .any(|it| it.stamp < until && !is_below(it))
+        };
+        self.put_parts(laid, parts, made, may_rise)
     }
 
     /// Fails unless they give exactly the laid branch's lines, writers and names.
@@ -144,14 +165,14 @@ impl Base {
         laid: &Laid,
         parts: &[&Signed],
         made: &[(FileId, FileId)],
-        seen_until: impl Fn(&RepoPath) -> u64,
+        may_rise: impl Fn(&FileView, &Signed, &Edit) -> bool,
     ) -> Result<()> {
         let mut after = BTreeMap::<FileId, FileView>::new();
         for part in parts {
             for (index, edit) in (0..).zip(part.op.edits()) {
                 let file = edit.file(EditId { op: part.id, index });
                 let view = after.remove(&file).or_else(|| self.file(file).cloned());
-                if view.as_ref().is_some_and(|it| may_rise(it, edit, seen_until(&it.last_entry.path))) {
+                if view.as_ref().is_some_and(|it| may_rise(it, part, edit)) {
                     return Err(differs(view.as_ref()));
                 }
                 after.insert(file, applied(view, part, index).ok_or_else(|| differs(self.file(file)))?);
@@ -191,14 +212,19 @@ impl Base {
     }
 }
 
-/// Whether it is an entry that does not name the maker of the gap above it, and so goes wherever its stamp puts it.
-fn may_rise(view: &FileView, edit: &Edit, seen_until: u64) -> bool {
-    let spent = edit.hunks().iter().flat_map(|hunk| &hunk.spends);
-    let gaps = BTreeSet::from_iter(spent.map(|run| (run.edit, run.start)));
-    let all = || items(&view.gaps).map(|(maker, number)| (view.source(maker), number));
-    let mut above = all().zip(all().skip(1)).filter(|(_, gap)| gaps.contains(&(gap.0.edit, gap.1)));
-    edit.is_entry()
-        && above.any(|((it, _), _)| it.stamp < seen_until && !edit.terms().after.contains(&it.edit))
+/// For each hunk that writes into just one gap, the maker of the gap above, unless that has made both. It may be an entry
+/// that hangs on the same line, and an edit that names it goes below it, whatever their stamps.
+fn makers_above(view: &FileView, edit: &Edit) -> BTreeSet<SourceIx> {
+    let writing = edit.hunks().iter().filter(|hunk| !hunk.lines.is_empty());
+    let gaps = BTreeSet::from_iter(writing.filter_map(|hunk| match hunk.spends[..] {
+        [Span { edit, start, count: 1 }] => Some((edit, start)),
+        _ => None,
+    }));
+    let pairs = items(&view.gaps).zip(items(&view.gaps).skip(1));
+    let met = pairs.filter(|&((above, _), (own, number))| {
+        above != own && gaps.contains(&(view.source(own).edit, number))
+    });
+    met.map(|((above, _), _)| above).collect()
 }
 
 const DIFFERS: &str = "the merge differs from its branch";
@@ -278,18 +304,22 @@ impl Draft {
 }
 
 impl FileDraft {
-    /// Makes an entry of its edit, whose hunks are at these lines, if that can be one. Merges that add to one list then
-    /// do not contend.
-    fn make_entry(&mut self, view: &FileView, places: &[u32]) {
-        let parents = self.receipts.len() + places.len();
-        let can_be = |edit: &Edit| edit.can_be_entry() && Size::of(edit, &|_| 0).fits(parents);
-        let Some(index) = self.edits.iter().position(can_be) else { return };
-        // An entry that names the maker of the gap above it goes below that, whatever their stamps.
-        let above = (1..).zip(items(&view.gaps)).filter(|(below, _)| places.binary_search(below).is_ok());
-        let above = BTreeSet::from_iter(above.map(|(_, (maker, _))| self.refer(view, maker)));
-        let terms = self.edits[index].terms_mut();
-        let deepest = terms.after.clone();
-        terms.after.extend(above.into_iter().filter(|maker| !deepest.contains(maker)));
-        terms.manner = Manner::Entry;
+    /// Has its edit name the [`makers_above`], or gives `false` if there is no room for that. With `as_entry`, it becomes
+    /// an entry if it can be one. Merges that add to one list then do not contend.
+    fn place_insertions(&mut self, view: &FileView, as_entry: bool) -> bool {
+        let Some(index) = self.edits.iter().position(|it| !it.hunks().is_empty()) else { return true };
+        let (mut edit, above) = (self.edits[index].clone(), makers_above(view, &self.edits[index]));
+        let mut makers = BTreeSet::from_iter(above.iter().map(|&it| view.source(it).edit));
+        makers.retain(|it| !edit.terms().after.contains(it));
+        edit.terms_mut().after.extend(makers);
+        if !Size::of(&edit, &|_| 0).fits(self.receipts.len() + above.len()) {
+            return false;
+        }
+        if as_entry && edit.can_be_entry() {
+            edit.terms_mut().manner = Manner::Entry;
+        }
+        above.into_iter().for_each(|it| _ = self.refer(view, it));
+        self.edits[index] = edit;
+        true
     }
 }

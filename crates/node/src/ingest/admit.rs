@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use ogv_core::api::{Ack, IfStale, ImportTerms, Reply, Response, Saved, Saving, Submission};
-use ogv_core::branch::{Act, Review};
+use ogv_core::branch::Act;
 use ogv_core::periods::FRESH_CHECK;
 use ogv_core::{Body, Code, Cut, OpId, Placement, Position, PublicKey, Receipt};
 use ogv_core::{Result, Signed, Step, Token, fail, limits};
@@ -28,7 +28,7 @@ use self::batch::{Batch, Candidate};
 use self::driving::refuse_copied_step;
 use self::repeats::is_refused;
 use crate::feed::{Entrant, Feeds};
-use crate::ingest::binding::{await_binding, await_merges};
+use crate::ingest::binding::{await_all_merges, await_binding, await_merges};
 use crate::ingest::claims::Claims;
 use crate::ingest::keys::Keys;
 use crate::ingest::parents::{Finder, Parents};
@@ -76,11 +76,10 @@ impl Admission {
                 if rules.iter().any(|it| rule.repeats_a_part_of(&it.rule)) {
                     return Ok(());
                 }
-                await_binding(&self.peers, Cut::from_iter([at])).await
+                await_binding(&self.peers, Cut::from_iter([at])).await?;
+                await_all_merges(&self.query, &self.feeds, live).await
             }
-            Body::Branch(it)
-                if matches!(it.act, Act::Close(_) | Act::Review(Review { approves: false, .. })) =>
-            {
+            Body::Branch(it) if matches!(it.act, Act::Close(_)) || it.act.objection().is_some() => {
                 await_merges(&self.query, &self.feeds, live, &it.name).await
             }
             _ => Ok(()),
@@ -173,6 +172,12 @@ impl Admission {
         let saved = outcomes.iter().flatten().filter_map(Saved::ack);
         let mut token = Token { cluster: topology.layout().cluster, packs: token.packs.clone() };
         token.packs.extend(saved.clone().map(|ack| ack.receipt.position));
+        // A rule's token has the merges that it has waited for.
+        if decoded.iter().flatten().any(|it| matches!(it.op.body, Body::Protect(_)))
+            && let Ok(now) = live.view.now()
+        {
+            token.packs.join(&now.token.packs);
+        }
         if outcomes.iter().any(|it| matches!(it, Ok(Saved::Driven(..)))) {
             token.packs.join(&live.view.now()?.token.packs);
         }

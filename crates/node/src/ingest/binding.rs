@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{PeerCall, Peers};
 use crate::feed::{Feeds, Wait};
+use crate::ingest::rights::{Context, fetch};
 use crate::ingest::tuning::{BINDING_WAIT, MERGING_PAUSE};
 use crate::query::Query;
 use crate::views::LiveView;
@@ -26,6 +27,36 @@ pub async fn await_merges(query: &Query, feeds: &Feeds, live: &LiveView, name: &
         sleep(MERGING_PAUSE).await;
     }
     fail!(NotConfirmed, "that is saved, but a merge of the branch {name} is under way, and may still land"; "try again")
+}
+
+/// The same for a rule, which any merge may have missed.
+pub async fn await_all_merges(query: &Query, feeds: &Feeds, live: &LiveView) -> Result<()> {
+    let (began, mut merging) = (Instant::now(), Vec::new());
+    live.reach(&feeds.latest(Wait::InReach).await.cut).await.ok();
+    for claim in live.view.pending_claims() {
+        let Some(attempt) = claim.attempt.filter(|_| claim.has_condition) else { continue };
+        let change = async {
+            let token = live.view.now()?.token.clone();
+            fetch(
+                query,
+                &[attempt.change],
+                Context { live, beside: &Default::default(), token: &token, is_import: false },
+            )
+            .await
+        };
+        if !change.await.is_ok_and(|it| it[0].op.merging().is_none()) {
+            merging.push(claim.id);
+        }
+    }
+    while merging.iter().any(|&attempt| live.view.pending_claim(attempt).is_some()) {
+        if began.elapsed() >= 2 * BINDING_WAIT {
+            fail!(NotConfirmed, "the rule is saved, but a merge that is under way may still land without it"; "try again");
+        }
+        sleep(MERGING_PAUSE).await;
+    }
+    // An attempt stops being pending a moment before the view's cut has its end.
+    live.reach(&feeds.latest(Wait::InReach).await.cut).await.ok();
+    Ok(())
 }
 
 /// Each node that answers must have applied `packs`. Those that do not must be too few to save a write by themselves.

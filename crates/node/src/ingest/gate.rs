@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::api::{BranchFacts, BranchReading, OpenBranch, Protection, Said};
-use ogv_core::branch::{Act, Merge, Merging, Need, Protect, Test};
+use ogv_core::branch::{Act, Merge, Merging, Need, Protect, Settling, Test};
 use ogv_core::{Basis, Claim, Hash, Listing, OpId, Result, Signed, Token, fail};
 use ogv_edit::branch::{Base, Branch, Laid, Needs};
 use ogv_view::Snapshot;
@@ -145,12 +145,32 @@ impl Passage<'_> {
             let decode = || ops.into_iter().map(|op| Signed::decode(op).map(Arc::new)).collect();
             works.extend::<Vec<_>>(sized::<Result<_>>(size, decode).await?);
             if !page.more {
+                self.require_whole(merge, &works).await?;
                 return Ok((open, Branch::new(works, &merges, &applied)));
             }
             let known = BTreeSet::from_iter(works.iter().map(|work| work.id)).into_iter().collect();
             page =
                 self.query.some_branches(vec![asking(merge, known)], &self.at.token).await?.remove(0).works;
         }
+    }
+
+    /// An edit that is given up would come back if it stayed on the branch, and the work that gives it up did not.
+    async fn require_whole(
+        &self,
+        Merge { name, works: state, .. }: &Merge,
+        works: &[Arc<Signed>],
+    ) -> Result<()> {
+        let settled = works.iter().flat_map(|work| Settling::of(work)).map(|it| it.edit.op);
+        let others =
+            Vec::from_iter(BTreeSet::from_iter(settled.filter(|op| state.binary_search(op).is_err())));
+        if others.is_empty() {
+            return Ok(());
+        }
+        let reading = BranchReading { name: name.clone(), known: others.clone(), all_merges: false };
+        if self.query.some_branches(vec![(reading, Some(others))], &self.at.token).await?[0].open.is_some() {
+            fail!(Invalid, "the merge leaves out work of the branch {name} that its other work gives up"; "submit the branch again");
+        }
+        Ok(())
     }
 
     async fn operations(&self, ops: &[OpId]) -> Result<BTreeMap<OpId, Signed>> {

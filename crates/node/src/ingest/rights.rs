@@ -76,7 +76,9 @@ impl Rights {
         let names_others = match &signed.op.body {
             Body::Level(_) | Body::Tag(_) | Body::Step { .. } => true,
             Body::Claim(claim) => claim.first.is_some() || !claim.lists.is_empty(),
-            Body::Branch(branch) => matches!(branch.act, Act::Close(_) | Act::Work(_)),
+            Body::Branch(branch) => {
+                matches!(branch.act, Act::Close(_) | Act::Work(_)) || branch.number > highest_number(0)
+            }
             _ => false,
         };
         names_others || signed.op.body.written().iter().any(|edit| !edit.terms().credits.is_empty())
@@ -96,12 +98,12 @@ impl Rights {
                 }
             }
             Body::Branch(branch) => {
-                let limits = context.live.view.catalog().limits(signed.op.author);
-                if let Act::Close(works) = &branch.act
-                    && (limits.branches_only || limits.write.is_some())
-                    && !context.is_import
-                {
-                    self.check_own_work(&branch.name, works, author.grant.key, context).await?;
+                if branch.number > highest_number(self.query.clock.now()) && !context.is_import {
+                    fail!(Invalid, "the number {} leaves no room for later acts on the branch", branch.number; "use the branch's next number");
+                }
+                if let Act::Close(works) = &branch.act {
+                    self.check_own_work(&branch.name, works, (signed.op.author, author.grant.key), context)
+                        .await?;
                 }
                 if !context.is_import {
                     Box::pin(check_opening(&self.query, &self.feeds, signed, context)).await?;
@@ -115,6 +117,18 @@ impl Rights {
                 }
             }
             Body::Claim(claim) => {
+                // A share with no parts is as good as a close.
+                for share in signed.op.merging().map_or(&[][..], |it| &it.merges) {
+                    if share.parts.is_empty() {
+                        self.check_own_work(
+                            &share.name,
+                            &share.works,
+                            (signed.op.author, author.grant.key),
+                            context,
+                        )
+                        .await?;
+                    }
+                }
                 let mut earlier = Vec::from_iter(
                     claim.lists.iter().map(|it| it.op).chain(claim.first.map(|age| age.first)),
                 );
@@ -152,9 +166,13 @@ impl Rights {
         &self,
         name: &str,
         works: &[OpId],
-        key: PublicKey,
+        (grant, key): (OpId, PublicKey),
         context: Context<'_>,
     ) -> Result<()> {
+        let limits = context.live.view.catalog().limits(grant);
+        if context.is_import || !limits.branches_only && limits.write.is_none() {
+            return Ok(());
+        }
         for some in works.chunks(LOOKS_AT_ONCE) {
             let signers =
                 try_join_all(Vec::from_iter(some.iter().map(|&op| self.claimant(op, context)))).await?;
@@ -279,6 +297,11 @@ impl Rights {
     async fn set(&self, op: OpId, context: Context<'_>) -> Result<Option<SetFacts>> {
         self.query.set(op, &context.live.snapshot(context.token, false).await?.token).await
     }
+}
+
+/// The highest number that an act on a branch may have at the time `now`. It rises faster than acts can count up.
+fn highest_number(now: u64) -> u64 {
+    (1 << 62) + (now << 10)
 }
 
 /// At least the first of `ops`.

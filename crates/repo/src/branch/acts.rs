@@ -1,8 +1,8 @@
 //! Starting, reviewing, testing and closing a branch.
 
 use ogv_core::api::{Ack, BranchReading, OpenBranch};
-use ogv_core::branch::{Act, Branch, Merge, Review, Test, Work, hash_of_state};
-use ogv_core::{Body, Hash, OpId, PublicKey, Result, Token, fail};
+use ogv_core::branch::{Act, Branch, Merge, Need, Review, Test, Work, hash_of_state};
+use ogv_core::{Body, Hash, OpId, PublicKey, Result, Token, error, fail};
 use ogv_edit::{Outgoing, Sealed};
 use serde::Serialize;
 
@@ -68,6 +68,20 @@ pub(super) fn require_state(open: &OpenBranch, seen: Option<&str>) -> Result<()>
     }
 }
 
+impl BranchAt {
+    /// A file that it takes into the paths of a rule, as those are `now`, can change on main with no end to a pass.
+    async fn require_no_move_in(&self, now: &BranchAt) -> Result<()> {
+        let ((base, laid), rules) = (self.laid().await?, now.main().protections().await?);
+        let is_merged = self.open().await?.tag.is_none();
+        let tested = rules.iter().map(|it| &it.rule).filter(|rule| is_merged && !rule.tests.is_empty());
+        match Need::of_moves_in(&Vec::from_iter(tested), &laid.moves(base)) {
+            Some(need) => Err(error!(Invalid, "no pass of the branch {} is recorded: {need}", self.name())
+                .with_hint(need.hint(self.name()))),
+            None => Ok(()),
+        }
+    }
+}
+
 impl Client {
     /// Signs and saves anything that is done under a branch's name.
     pub async fn act(&self, name: &str, number: u64, act: Act, message: &str) -> Result<Ack> {
@@ -113,7 +127,11 @@ impl Client {
 
     async fn carry_out(&self, name: &str, deed: Deed, message: &str) -> Result<Acted> {
         let (Branch { number, act, .. }, state) = Box::pin(self.work_out(name, deed, message)).await?;
+        let objection = act.objection();
         let ack = self.act(name, number, act, message).await?;
+        if let Some(state) = objection {
+            Box::pin(self.refuse_merged(name, state, &[])).await?;
+        }
         Ok(Acted { op: ack.op, state, token: self.live().token() })
     }
 
@@ -200,8 +218,11 @@ impl Client {
             }
             Deed::Test { name: test, tested, passed } => {
                 self.observe(&tested)?;
-                let state =
-                    self.at(tested.clone()).branch_named(name).await?.require_clean("tested").await?.state;
+                let then = self.at(tested.clone()).branch_named(name).await?;
+                let state = then.require_clean("tested").await?.state;
+                if passed {
+                    Box::pin(then.require_no_move_in(&at)).await?;
+                }
                 if at.open().await?.state != state {
                     fail!(Invalid, "nothing is recorded, as the branch {name} has changed since it was tested"; "test it again");
                 }
@@ -238,19 +259,14 @@ impl Client {
         state: Option<&str>,
         message: &str,
     ) -> Result<Acted> {
-        let acted =
-            self.carry_out(name, Deed::Review { approves, state: state.map(Into::into) }, message).await?;
-        if !approves {
-            Box::pin(self.refuse_merged(name, acted.state, &[])).await?;
-        }
-        Ok(Acted { token: self.live().token(), ..acted })
+        self.carry_out(name, Deed::Review { approves, state: state.map(Into::into) }, message).await
     }
 
-    /// Fails if a saved act is a close or a rejection, and a merge has beaten it.
+    /// Fails if a saved act is a close, a rejection or a failed test, and a merge has beaten it.
     pub async fn require_in_time(&self, Branch { name, act, .. }: &Branch) -> Result<()> {
         match act {
             Act::Close(works) => self.refuse_merged(name, hash_of_state(works.iter().copied()), works).await,
-            Act::Review(Review { state, approves: false }) => self.refuse_merged(name, *state, &[]).await,
+            _ if let Some(state) = act.objection() => self.refuse_merged(name, state, &[]).await,
             _ => Ok(()),
         }
     }
@@ -301,8 +317,5 @@ impl Client {
 
 /// An objection must also come after the acts that are out of reach. Numbers that count up stay below any time.
 pub(super) fn number_of(act: &Act, next: u64, now: u64) -> u64 {
-    match act {
-        Act::Review(Review { approves: false, .. }) | Act::Test(Test { passed: false, .. }) => next.max(now),
-        _ => next,
-    }
+    if act.objection().is_some() { next.max(now) } else { next }
 }

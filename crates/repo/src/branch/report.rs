@@ -6,8 +6,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{BranchFilter, BranchReading, Call, ConflictFilter, OpenBranch, Protection, Query};
 use ogv_core::branch::{Need, Protect};
 use ogv_core::{
-    Body, ConflictId, ConflictKind, Edit, Entry, Error, Fate, FileId, FileView, Hash, OpId, RepoPath, Result,
-    Token, error,
+    Body, ConflictId, ConflictKind, Edit, Entry, Error, Fate, FileId, FileView, Hash, Mode, Note, OpId,
+    RepoPath, Result, Token, error,
 };
 use ogv_edit::branch::conflict_id;
 use ogv_transport::answer;
@@ -85,7 +85,7 @@ pub struct BranchReport {
     pub state: Option<Hash>,
     /// The names of those who have landed on it.
     pub authors: Vec<String>,
-    /// The files that differ from its base or have a conflict, by path.
+    /// The files that differ from its base or have a conflict, by path. Its [bare moves](BranchAt::bare_moves) are among them.
     pub files: Vec<BranchFile>,
     /// Oldest first.
     pub reviews: Vec<Verdict>,
@@ -248,6 +248,20 @@ impl BranchAt {
         Ok(files)
     }
 
+    /// Its moves of directories that no renamed file shows, each as a rename whose paths end in `/`.
+    pub async fn bare_moves(&self) -> Result<Vec<BranchFile>> {
+        let (base, laid) = self.laid().await?;
+        let (mut directories, files) = (laid.directories_moved(base), laid.moves(base));
+        directories
+            .retain(|it| !files.iter().any(|(from, to)| from.is_within(&it.from) && to.is_within(&it.to)));
+        let listed = |Note { file, from, to, .. }| {
+            let [from, path] = [from, to].map(|it| RepoPath::new([it.as_bytes(), b"/"].concat()));
+            let [before, after] = [from, path.clone()].map(|path| Some(Entry { path, mode: Mode::File }));
+            BranchFile { file, path, before, after, conflict: None }
+        };
+        Ok(directories.into_iter().map(listed).collect())
+    }
+
     /// Fails unless it is open and has no conflict. `done` is what could not be, such as "merged".
     pub async fn require_clean(&self, done: &str) -> Result<&OpenBranch> {
         let open = self.open().await?;
@@ -382,7 +396,9 @@ impl BranchAt {
         if self.facts().open.is_none() && self.facts().next_number > 0 {
             return Ok(ended);
         }
-        let (open, files) = (self.open().await?, self.changes().await?);
+        let (open, mut files) = (self.open().await?, self.changes().await?);
+        files.extend(self.bare_moves().await?);
+        files.sort_by(|a, b| a.path.cmp(&b.path));
         let mut needs = Vec::from_iter(files.iter().filter_map(|file| self.conflict_in(file)));
         let (base, more) = match open.tag {
             Some(tag) => match self.main().operation(tag).await?.op.body {

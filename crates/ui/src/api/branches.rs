@@ -72,7 +72,7 @@ pub async fn branch(session: Shared, Json(One { name, token, skip, whole }): Jso
 async fn describe(client: &Client, at: &BranchAt, file: &BranchFile, mut diff: Diff) -> Result<Value> {
     let (base, laid) = at.laid().await?;
     let old = base.file(file.file).filter(|_| file.before.is_some());
-    let new = laid.view(file.file).filter(|view| view.entry.is_some());
+    let new = laid.view(file.file).filter(|view| view.entry.as_ref().is_some_and(|it| !it.is_note()));
     let mut added = Vec::new();
     let [before, after] = [old, new].map(as_shown);
     let lines = [&before, &after].map(|text| Vec::from_iter(split_lines(text)));

@@ -173,6 +173,11 @@ impl Catalog {
         self.grants.get(id).filter(|it| it.grant.kind == Kind::Node).map(|it| it.grant.key)
     }
 
+    /// The grants with this name, revoked or not.
+    pub fn of_name(&self, name: &str) -> Vec<OpId> {
+        self.grants.find(&Whose::Named(name.into()), None, usize::MAX)
+    }
+
     /// The grants of this key, revoked or not.
     pub fn of_key(&self, key: PublicKey) -> Vec<OpId> {
         self.grants.holder(key).map_or(Vec::new(), |holder| holder.grants.clone())

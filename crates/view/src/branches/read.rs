@@ -213,6 +213,16 @@ impl View {
                 }
             }
         }
+        // A file that is restored or moved brings its lines with no credit.
+        let signatories = authors.iter().copied().map(signatory).collect::<Result<Vec<_>>>()?;
+        for author in &signatories {
+            let grants = author.sponsors.iter().flat_map(|(key, _)| catalog.of_key(*key));
+            let grants = grants
+                .chain(author.sponsors.last().into_iter().flat_map(|(_, person)| catalog.of_name(person)));
+            let others =
+                grants.filter(|it| !authors.contains(it)).filter_map(|it| catalog.signatory(it, now));
+            credited.extend(others.filter(|it| author.acts_for(it)).map(|it| (it.grant, it)));
+        }
         let mut open = OpenBranch {
             name: name.into(),
             state: hash_of_state(works().map(|it| it.op)),
@@ -221,7 +231,7 @@ impl View {
             title: works().map(|it| &it.message).find(|it| !it.is_empty()).cloned().unwrap_or_default(),
             opened: works().map(|it| it.stamp).min().unwrap_or_default(),
             changed: works().map(|it| it.stamp).max().unwrap_or_default(),
-            authors: authors.into_iter().map(signatory).collect::<Result<_>>()?,
+            authors: signatories,
             credited: credited.into_values().collect(),
             reviews: Vec::new(),
             tests: Vec::new(),

@@ -51,7 +51,7 @@ pub struct OpenBranch {
     pub changed: u64,
     /// By ascending grant.
     pub authors: Vec<Signatory>,
-    /// The others to whom a work of one of their own agents credits lines, as a pick does. By ascending grant.
+    /// The others whose lines one of their own agents may have brought, as a pick or an undo does. By ascending grant.
     pub credited: Vec<Signatory>,
     /// Those since its first work, also of earlier states. By number.
     pub reviews: Vec<Said<Review>>,

@@ -8,6 +8,6 @@ Area: Git
 
 **Fix.** The count of a version's writers tells which. Lines are traced and credited like any others, and a copy of a blob is drafted as a blob.
 
-**Test.** `checks/bugs/tests/git/merge-takes-no-credit-for-a-large-file.py`, `checks/bugs/tests/git/large-text-keeps-its-authors-through-merges.py`.
+**Test.** `checks/bugs/tests/git/merge-takes-no-credit-for-a-large-file.py`, `checks/bugs/tests/git/large-text-keeps-its-authors-through-merges.py`, `checks/bugs/tests/git/merge-takes-no-credit-for-a-wide-change-of-a-large-file.py`.
 
-**Cost.** Large text is diffed once more for each commit. A change to it that one edit may not hold, from about 8,000 replaced lines, is still written with no credits.
+**Cost.** Large text is diffed once more for each commit. A change to it that one edit may not hold, from about 4 MiB, is still written with no credits.

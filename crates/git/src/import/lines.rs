@@ -52,15 +52,20 @@ pub(super) fn is_related(standing: &Blame, parent: &Blame) -> bool {
 
 /// Drafts the change from `standing`, which is what `view` holds, to `target`. Returns false if one edit may not hold that.
 pub(super) fn change(draft: &mut Draft, view: &FileView, standing: &Text, target: &Text) -> Result<bool> {
-    /// More than a line takes beside its text, if it has a hunk and a credit of its own.
-    const LINE_BYTES: usize = 256;
+    /// More than a hunk, a credit or a run of spent gaps takes.
+    const RUN_BYTES: usize = 256;
+    /// Counted for each line beside its text, which bounds their number too.
+    const LINE_BYTES: usize = 8;
     let (old, new) = (standing.lines(), target.lines());
     let changes = differences(&old, &new);
     let written =
         changes.iter().flat_map(|it| &new[it.after.clone()]).map(|(text, _)| text.len() + LINE_BYTES);
-    let spent = changes.iter().map(|it| it.before.len() * LINE_BYTES);
+    let runs = |lines: &Lines| lines.chunk_by(|a, b| a.1.is_followed_by(&b.1)).count();
+    let spent = changes.iter().map(|it| it.before.len()).sum::<usize>().min(view.gaps.len());
+    let runs = spent + changes.iter().map(|it| 1 + runs(&new[it.after.clone()])).sum::<usize>();
+    let removed = changes.iter().map(|it| it.before.len() * LINE_BYTES);
     let fits = is_text(&standing.bytes) && is_text(&target.bytes)
-        || written.chain(spent).sum::<usize>() <= limits::TEXT_FILE_BYTES;
+        || written.chain(removed).sum::<usize>() + runs * RUN_BYTES <= limits::TEXT_FILE_BYTES;
     if fits { splice(draft, view, &new, changes).map(|()| true) } else { Ok(false) }
 }
 

@@ -1,5 +1,5 @@
 # Known issue: If a branch has an edit of a file that it lacks, `ogv branch` hides that conflict and says "Ready", but `submit` is refused. [wrong answer]
-"""Ada signs an edit of a file that her branch has created. The branch is closed, and Bob starts that name anew. Her edit is
+"""Ada signs an edit of a file that her branch has created. The branch is closed, and she starts that name anew. Her edit is
 then sent, and is held in a conflict, which `ogv conflicts --branch` lists.
 Wrong: `ogv branch` shows no conflict and no need, and the branch is approved and tagged. Only `submit` is refused.
 Right: "The branch cannot be approved, tested, tagged or submitted until someone decides that", and `ogv branch NAME` shows it.
@@ -14,7 +14,7 @@ hers = ada.on("fix")
 hers.land(ogv.create("new", "1\n"), message="Add")
 change = hers.sign(hers.read("new").append("2\n"), message="More")
 ada.close_branch("fix")
-bob.start_branch("fix")
+ada.start_branch("fix")
 bob.on("fix").land(ogv.create("other", "other\n"), message="Another try")
 with contextlib.suppress(ogv.Error):
     CONTROL or hers.send(change)

@@ -5,7 +5,6 @@ Wrong: the new commit and its tag still have the old order, which their cut has 
 Right: an export has the tree of its cut.
 CONTROL=1 exports to a new repository."""
 
-# Known issue: A Git mirror that got a file from a differing 0.4.0 replica keeps those bytes in every later commit and tag, until the file changes. [wrong answer]
 from single import *
 
 unpack("copy-and-mirror-of-a-0.4-replica-that-differed")

@@ -145,6 +145,9 @@ impl Writer<'_> {
         authors: &Authors,
         imports: &mut Imports,
     ) -> Result<()> {
+        if self.may_differ(client, self.tip)? {
+            self.commit_whole(&client.at(since.clone()), imports, "", |_, _| ()).await?;
+        }
         let starts = [&since].into_iter().chain(steps.iter().map(|step| &step.cut));
         let fetch = async |(step, start): (&Step, &Token)| {
             let exact = client.at(step.cut.clone());

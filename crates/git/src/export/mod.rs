@@ -28,7 +28,7 @@ use self::branch::Branch;
 pub use self::follow::Mirror;
 use self::parents::Imports;
 pub use self::tags::{Tagging, Tags};
-use self::trailers::{LAST_OP, OWN_EMAIL, exported_cut, stale_in, trailers};
+use self::trailers::{LAST_OP, OWN_EMAIL, exported_cut, may_differ, stale_in, trailers};
 use self::trees::Trees;
 use crate::source::Git;
 
@@ -108,6 +108,10 @@ impl<'a> Writer<'a> {
         &self.branch.git
     }
 
+    fn may_differ(&self, client: &Client, export: Option<ObjectId>) -> Result<bool> {
+        export.map_or(Ok(false), |export| may_differ(self.git(), client.signer().repository, export))
+    }
+
     /// The tree to go on from, after an earlier export.
     fn start(&self, export: Option<ObjectId>, imports: &Imports) -> Result<ObjectId> {
         match export.zip(imports.base).filter(|_| export != imports.followed_by) {
@@ -125,8 +129,8 @@ impl<'a> Writer<'a> {
         progress: impl FnMut(u64, u64),
     ) -> Result<()> {
         let parents = imports.parents(self.branch, client.signer().repository, self.tip)?;
-        let start =
-            self.cut.as_ref().map(|cut| self.start(self.tip, imports).map(|tree| (tree, cut))).transpose()?;
+        let since = if self.may_differ(client, self.tip)? { None } else { self.cut.as_ref() };
+        let start = since.map(|cut| self.start(self.tip, imports).map(|tree| (tree, cut))).transpose()?;
         let tree = self.trees.write_cut(client, start, imports.base, progress).await?;
         if parents != Vec::from_iter(self.tip) || parents.is_empty() || self.git().tree(self.tip)? != tree {
             self.commit_cut(client, credits, tree, parents).await?;

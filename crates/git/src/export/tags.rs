@@ -143,6 +143,7 @@ impl Writer<'_> {
         }
         let within = within.map(|place| &line.read[place]);
         let earlier = within.or(line.read.last());
+        let earlier = if self.may_differ(at, earlier.map(|(id, _)| *id))? { None } else { earlier };
         self.trees.stale = stale_in(git, line.repository, earlier.map(|(id, _)| *id))?;
         let start = earlier.map(|(id, token)| self.start(Some(*id), &imports).map(|tree| (tree, token)));
         let tree = self.trees.write_cut(at, start.transpose()?, imports.base, |_, _| ()).await?;

@@ -17,6 +17,8 @@ const TOKEN: &str = "Ogv-Token: ";
 const WITHIN: &str = "Ogv-Within: ";
 /// Names a file that is not as the cut has it, because Git would reject that.
 const STALE: &str = "Ogv-Stale: ";
+/// Release 0.4 and earlier lack it. Their replicas could differ, so such a tree may not be that of its cut.
+const FORMAT: &str = "Ogv-Format: 2";
 /// Names an operation whose change a commit of a mirror has.
 pub const OP: &str = "Ogv-Op: ";
 /// Names the newest operation of a cut that is exported as one commit.
@@ -30,7 +32,13 @@ fn seal(repository: OpId, tree: ObjectId) -> String {
 pub fn trailers(exact: &Client, tree: ObjectId, is_whole: bool, stale: &BTreeSet<FileId>) -> String {
     let stale = String::from_iter(stale.iter().map(|file| format!("{STALE}{}\n", file.0)));
     let name = if is_whole { TOKEN } else { WITHIN };
-    format!("{}{name}{}\n{stale}", seal(exact.signer().repository, tree), exact.token())
+    format!("{FORMAT}\n{}{name}{}\n{stale}", seal(exact.signer().repository, tree), exact.token())
+}
+
+/// Whether whoever goes on from this export must read the whole tree again.
+pub fn may_differ(git: &Git, repository: OpId, export: ObjectId) -> Result<bool> {
+    let commit = git.commit(export)?;
+    Ok(!commit.message.contains(&format!("{FORMAT}\n{}", seal(repository, commit.tree))))
 }
 
 /// The files that whoever goes on from this export must read again.

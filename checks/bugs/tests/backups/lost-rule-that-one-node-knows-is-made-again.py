@@ -4,7 +4,6 @@ Wrong: the command asks one node for the rules, which is a seat, and makes none 
 Right: "A lost rule for a protected path is made again, if the nodes still knew it when that run of the command began."
 CONTROL=1 has the command ask the leaf, by its URL."""
 
-# Known issue: `accept-loss` makes a lost rule again only if the one node that it asks knows it, so after a return to snapshots a path can lose its protection. Check `ogv protect`. [security]
 from storelab import *
 
 c = Cluster(each=(1, 2, 1))

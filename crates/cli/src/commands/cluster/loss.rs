@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use futures::future::join_all;
 use ogv_client::Client;
 use ogv_core::api::{Health, Protection, Whose};
 use ogv_core::branch::scope_in_words;
@@ -67,7 +68,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let is_accepted = args.yes && !firsts.is_empty();
     let is_closed = is_accepted || args.yes && layout.layout.rescuer().is_some();
     let rules = match layout.layout.rules_to_rescue() {
-        none if none.is_empty() && is_accepted => client.protections().await?,
+        none if none.is_empty() && is_accepted => known_rules(&client).await?,
         noted if args.yes || args.reopen => noted,
         _ => Vec::new(),
     };
@@ -161,6 +162,26 @@ async fn rescuers(admin: &Client) -> Result<Vec<PublicKey>> {
     Ok([own].into_iter().chain(others).collect())
 }
 
+/// The rules that any node has in force, but for those that another knows to be replaced.
+async fn known_rules(admin: &Client) -> Result<Vec<Protection>> {
+    let mut answers = vec![admin.protections().await?];
+    let ask = async |node| {
+        fresh(admin).without_retries().with_timeout(rescue::PATIENCE).on_node(node).protections().await
+    };
+    answers.extend(join_all(admin.cluster().layout().layout.members().map(ask)).await.into_iter().flatten());
+    let is_replaced = |old: &Protection| {
+        let follows = |new: &Protection| {
+            new.rule.replaces.contains(&old.op)
+                || !new.rule.replaces.is_empty()
+                    && new.stamp > old.stamp
+                    && old.rule.paths.iter().all(|path| new.rule.paths.contains(path))
+        };
+        answers.iter().any(|rules| rules.iter().all(|it| it.op != old.op) && rules.iter().any(follows))
+    };
+    let known = answers.iter().flatten().filter(|it| !is_replaced(it));
+    Ok(BTreeMap::from_iter(known.map(|it| (it.op, it.clone()))).into_values().collect())
+}
+
 /// Makes again each of the `rules` from before the loss that is gone with it, and gives their paths.
 async fn protect_again(admin: &Client, rules: &[Protection]) -> Result<Vec<RepoPath>> {
     let mut paths = Vec::new();
@@ -173,6 +194,10 @@ async fn protect_again(admin: &Client, rules: &[Protection]) -> Result<Vec<RepoP
             it.op == rule.op || is_new && it.rule.paths == rule.rule.paths
         };
         for mut lost in rules.iter().filter(|rule| !kept.iter().any(|it| stands_for(it, rule))).cloned() {
+            // It has been ended, and the node that named it was behind.
+            if rescue::is_saved(admin, lost.op).await? {
+                continue;
+            }
             paths.extend(lost.rule.paths.clone());
             lost.rule.replaces.retain(|&old| kept.iter().any(|it| it.op == old));
             // An older rule is back in force if the one that replaced it is lost too.

@@ -16,7 +16,7 @@ use ogv_core::{Body, Code, Cut, NodeId, OpId, Pack, Position, PublicKey, Signed,
 use crate::commands::bundle::Sender;
 
 /// For a node's copies of the grants.
-const PATIENCE: Duration = Duration::from_secs(5);
+pub const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Rescue {
@@ -236,7 +236,7 @@ impl Rescuer<'_> {
     }
 }
 
-async fn is_saved(client: &Client, op: OpId) -> Result<bool> {
+pub async fn is_saved(client: &Client, op: OpId) -> Result<bool> {
     match client.operation(op).await {
         Err(error) if error.code == Code::NotFound => Ok(false),
         found => Ok(found.map(|_| true)?),

@@ -93,7 +93,7 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
     let last = ops.last().filter(|_| batch.outcome);
     let last = last.map(|last| last.op.clone());
     let sent = Vec::from_iter(ops.iter().map(|it| it.op.clone()));
-    let saving = Saving { driving: Some(api::Driving::default()), ..ops.into() };
+    let saving = Saving { driving: Some(api::Driving::default()), is_resent: true, ..ops.into() };
     // With `branch`, a change to main is refused, unless it is the merge that a `submit` has drafted.
     let is_merge =
         |last: &Submission| Signed::decode(last.op.clone()).is_ok_and(|it| it.op.merging().is_some());

@@ -176,6 +176,10 @@ impl Client {
         self.through(self.calls.without_retries())
     }
 
+    pub(crate) fn resending(&self) -> Client {
+        self.through(self.calls.resending())
+    }
+
     /// Retries each request for this long.
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         self.through(self.calls.with_timeout(timeout))

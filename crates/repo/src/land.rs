@@ -209,6 +209,11 @@ impl Client {
 
     /// Lands a signed change, and reads back its outcome. After a retryable error, call it again.
     pub async fn deliver(&self, parcel: &Parcel) -> Result<Landed> {
+        self.resending().deliver_first(parcel).await
+    }
+
+    /// As [`Client::deliver`], by the first call that sends it. So a refusal waits for no node that is out of reach.
+    pub async fn deliver_first(&self, parcel: &Parcel) -> Result<Landed> {
         self.deliver_with(&parcel.sealed, &parcel.notes, false).await
     }
 

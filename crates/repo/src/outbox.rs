@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use ogv_core::api::Submission;
+use ogv_core::api::{Saving, Submission};
 use ogv_core::{Code, Error, Hash, OpId, Result, Signed, codec, error, fail};
 use ogv_edit::Sealed;
 use serde::Serialize;
@@ -81,7 +81,8 @@ impl Client {
         Ok(left)
     }
 
-    async fn has_parents(&self, change: &Sealed) -> Result<bool> {
+    /// Whether the cluster has all that a change rests on.
+    pub async fn has_parents(&self, change: &Sealed) -> Result<bool> {
         let named = change.operations().flat_map(|it| it.op.parents.iter().copied().chain([it.op.author]));
         let mut needed = BTreeSet::from_iter(named);
         change.operations().for_each(|own| _ = needed.remove(&own.id));
@@ -137,7 +138,7 @@ impl Client {
     ) -> Result<Landed> {
         let request = Some(name_of(request));
         let landing =
-            async { self.send_kept(Unconfirmed { parcel: Arc::new(signed.await?.into()), request }).await };
+            async { self.send_first(Unconfirmed { parcel: Arc::new(signed.await?.into()), request }).await };
         self.unless_sent(request, landing).await
     }
 
@@ -229,6 +230,17 @@ impl Client {
         fail!(Invalid, "nothing is done: the same was asked before with no answer, and since then {since}"; "look at that, and ask again if you mean it")
     }
 
+    /// For an operation that must not be saved any more: whether an earlier call has had it saved. Fails, retryably,
+    /// while a node may yet save that copy.
+    pub(crate) async fn was_saved(&self, signed: &Signed) -> Result<bool> {
+        let ops = vec![Submission { op: signed.bytes.clone(), receipts: Default::default() }];
+        let saving = Saving { is_resent: true, is_given_up: true, ..ops.into() };
+        match self.live().on_main().save(saving).await.remove(0) {
+            Err(cause) if matches!(cause.code, Code::Invalid | Code::Forbidden) => Ok(false),
+            saved => saved.map(|_| true),
+        }
+    }
+
     /// Sends a change no more.
     pub(crate) fn give_up(&self, op: OpId) {
         self.session.outbox.kept.lock().remove(&op);
@@ -252,10 +264,14 @@ impl Client {
     }
 
     pub(crate) async fn send_kept(&self, change: Unconfirmed) -> Result<Landed> {
+        self.resending().send_first(change).await
+    }
+
+    pub(crate) async fn send_first(&self, change: Unconfirmed) -> Result<Landed> {
         // It goes where it was signed for, whichever branch the session has come to since.
         let is_work = change.parcel.sealed.operations().any(|it| it.op.work().is_some());
         let client = if is_work { self.clone() } else { self.on_main() };
-        self.in_flight(change.clone()).answered(client.deliver(&change.parcel).await, false)
+        self.in_flight(change.clone()).answered(client.deliver_first(&change.parcel).await, false)
     }
 
     /// Whether a change has left this session. Until then, a land of a client that is [apart](Client::apart) can be

@@ -60,7 +60,9 @@ impl Client {
         let mut held = BTreeMap::<FileId, (BTreeSet<EditId>, BTreeSet<ConflictId>)>::new();
         for (trail, view) in trails.iter().zip(&views) {
             for (edit, conflict) in waiting(view).filter(|(edit, _)| trail.ahead.contains(edit)) {
-                let is_change = conflict.kind == ConflictKind::HeldChange;
+                // A second copy of the call makes a held change pending again. If that lands it, it is as if it were kept.
+                let is_change =
+                    matches!(conflict.kind, ConflictKind::HeldChange | ConflictKind::PendingChange);
                 if is_change || matches!(conflict.kind, ConflictKind::Contended(_)) || is_kept_out(view) {
                     let (edits, changes) = held.entry(trail.file).or_default();
                     edits.insert(edit);
@@ -196,7 +198,10 @@ impl Client {
         }
         self.acknowledged().await?;
         match self.operation(land.op()).await {
-            Err(error) if error.code == Code::NotFound => Ok(true),
+            Err(error) if error.code == Code::NotFound => {
+                let own = land.sealed.operations().find(|it| it.id == land.op());
+                Ok(!self.was_saved(own.ok_or_else(crate::wrong_reply)?).await?)
+            }
             found => found.map(|_| false),
         }
     }

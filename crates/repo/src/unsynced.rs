@@ -322,6 +322,15 @@ struct Existing {
 impl Existing {
     fn new(own: Own, lineage: Lineage, now: Option<FileView>, change: &Local, rules: &Rules) -> Result<Self> {
         let (mut footing, mut is_on_held_change) = (Footing::default(), false);
+        // The difference would land as this author's edit.
+        if let (None, Some(seen), Some(_)) = (&now, &lineage.seen, &change.content)
+            && !is_version(seen, seen.entry.as_ref().map(|entry| (entry, own.hash)))
+        {
+            fail!(
+                Invalid, "nothing has landed, as the tree never had {:?} as this copy got it", own.entry.path;
+                "run `ogv sync --merge`, and land again"
+            );
+        }
         if let Some(now) = &now {
             let (view, held) = (lineage.view(&mut BTreeSet::new())?, held_in(now));
             // A change to lines that were held may copy what became of them. Any other that the tree has is someone's equal edit.

@@ -23,6 +23,7 @@ pub struct Client {
     pub(crate) turn: Turn,
     pub(crate) timeout: Duration,
     pub(crate) retries: bool,
+    pub(crate) resends: bool,
     pub(crate) stays_in_region: bool,
     pub(crate) packed: bool,
     pub(crate) node: Option<NodeId>,
@@ -55,6 +56,7 @@ impl Client {
             turn,
             timeout,
             retries: true,
+            resends: false,
             stays_in_region: false,
             packed: false,
             node: None,
@@ -147,6 +149,16 @@ impl Client {
     /// Returns a retryable error as it is, once each suitable node has been tried. It still waits its turn at a busy node.
     pub fn without_retries(&self) -> Client {
         Client { retries: false, ..self.clone() }
+    }
+
+    /// For operations that an earlier call may have sent. None is refused for good while a node may yet save that copy.
+    pub fn resending(&self) -> Client {
+        Client { resends: true, ..self.clone() }
+    }
+
+    /// Whether it comes from [`Client::resending`].
+    pub fn resends(&self) -> bool {
+        self.resends
     }
 
     /// Has checkouts sent compressed. Text then takes a third of the bytes, and more of the nodes' time.

@@ -77,6 +77,12 @@ impl Copies {
             {
                 return in_doubt();
             }
+            // A node that is told of other copies looks for them, as the next one will.
+            Ok(Some(Ok(Reply::Save(all))))
+                if !is_repeat && all.iter().any(is_invalid) && self.count() > 1 =>
+            {
+                fail!(NotConfirmed, "one node has refused the write, and another may have taken it")
+            }
             Ok(Some(Ok(Reply::Save(all)))) => {
                 !all.is_empty() && all.iter().all(|it| it.as_ref().is_err_and(lacks_right))
             }
@@ -99,6 +105,10 @@ pub(crate) fn finds_no_home(answers: &Answers) -> bool {
 
 fn is_stale(saved: &Result<Saved>) -> bool {
     matches!(saved, Ok(Saved::Stale(_) | Saved::NoHome))
+}
+
+fn is_invalid(saved: &Result<Saved>) -> bool {
+    saved.as_ref().is_err_and(|error| error.code == Code::Invalid)
 }
 
 fn in_doubt() -> Result<Answers> {

@@ -53,6 +53,7 @@ impl Client {
         saving: Saving,
         then: Option<Call>,
     ) -> (Vec<Result<Saved>>, Option<Result<Response>>) {
+        let saving = Saving { is_resent: saving.is_resent || self.resends, ..saving };
         let mut results = vec![Err(Error::new(Code::Unavailable, String::new())); saving.ops.len()];
         let (mut open, mut retry) = (Vec::from_iter(0..saving.ops.len()), Retry::new(self.timeout));
         let mut response = None;

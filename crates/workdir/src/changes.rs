@@ -249,7 +249,8 @@ impl WorkingCopy {
             let client = online(client, &first.entry.path)?;
             let owns = Vec::from_iter(missing.iter().map(|was| self.own(was)));
             for (own, content) in owns.iter().zip(client.own_contents(&owns).await?) {
-                if own.trail.branch.is_some() && hash_of(&content) != own.hash {
+                if (own.trail.branch.is_some() || own.trail.ahead.is_empty()) && hash_of(&content) != own.hash
+                {
                     fail!(Corrupt, "no version of its branch has {:?} as this copy last saw it", own.entry.path; "move the file away, and run `ogv sync --merge`");
                 }
                 self.bases.keep(&own.hash, content.clone());

@@ -203,6 +203,7 @@ impl WorkingCopy {
             parcel.say_again(replaced.clone());
             let delivered = match is_new && has_condition(parcel) {
                 true => client.deliver_new(parcel).await,
+                false if is_new => client.deliver_first(parcel).await,
                 false => client.deliver(parcel).await,
             };
             match delivered {
@@ -262,7 +263,7 @@ impl WorkingCopy {
         Ok(true)
     }
 
-    fn forget(&self, pending: &Pending) -> Result<()> {
+    pub(crate) fn forget(&self, pending: &Pending) -> Result<()> {
         pending
             .op
             .map_or(Ok(()), |_| fs::remove_file(self.home.file(FILE)))

@@ -9,7 +9,7 @@ use crate::index::Updates;
 
 impl WorkingCopy {
     /// Makes this a working copy of `client`'s cluster, at `url`. No file is touched, and it may be done again.
-    /// Gives the unconfirmed undos and decisions that cannot be sent there.
+    /// Gives the unconfirmed lands, undos and decisions that cannot be sent there.
     pub async fn move_to(&mut self, client: &Client, url: &str) -> Result<Vec<OpId>> {
         client.acknowledged().await?;
         let ((cut, now), mut state) = (client.cut().await?, self.state.clone());
@@ -28,7 +28,14 @@ impl WorkingCopy {
             }
             token.cluster = now.cluster;
         }
-        let unsent = client.inherit_outbox(self.state.token.cluster).await?;
+        let mut unsent = client.inherit_outbox(self.state.token.cluster).await?;
+        // What it had saved ahead is lost. Its changes are still in the files.
+        if let Some(parcel) = &parcel
+            && !client.has_parents(&parcel.sealed).await?
+        {
+            pending.take().map_or(Ok(()), |it| self.forget(&it))?;
+            unsent.push(parcel.op());
+        }
         // A receipt is sealed with the old cluster's secret.
         state.previous.iter_mut().for_each(|ack| ack.receipt = Default::default());
         if let Some(pending) = &mut pending {

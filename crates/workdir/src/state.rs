@@ -48,6 +48,9 @@ pub struct State {
     pub dropped: BTreeMap<FileId, Dropped>,
     #[serde(skip)]
     pub branching: Branching,
+    /// Whether each file is known to be as its cut has it. Replicas of release 0.4 and earlier could differ.
+    #[serde(skip)]
+    pub is_compared: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -87,7 +90,7 @@ impl State {
             scopes.push(RepoPath::default());
         }
         scopes.sort_by_key(|scope| scope.0.len());
-        let mut state = Self { frontier: token.clone(), token, ..Self::default() };
+        let mut state = Self { frontier: token.clone(), token, is_compared: true, ..Self::default() };
         scopes.iter().for_each(|scope| state.cover(scope));
         state
     }
@@ -95,8 +98,7 @@ impl State {
     /// The fields that Serde skips follow the others, in the order of the releases that brought them.
     pub fn encode(&self) -> Vec<u8> {
         let bytes = codec::encode(&(self, (&self.guessed, &self.recalled.yielded), &self.dropped));
-        let is_of_main = self.branching.name.is_none() && self.branching.former.is_empty();
-        if is_of_main { bytes } else { codec::append(&self.branching, bytes) }
+        codec::append(&(&self.branching, self.is_compared), bytes)
     }
 
     /// What an earlier release wrote ends sooner.
@@ -110,6 +112,7 @@ impl State {
         (state.guessed, state.recalled.yielded) = next(&mut rest)?;
         state.dropped = next(&mut rest)?;
         state.branching = next(&mut rest)?;
+        state.is_compared = next(&mut rest)?;
         codec::decode(rest).map(|()| state)
     }
 

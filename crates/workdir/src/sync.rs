@@ -296,11 +296,12 @@ impl WorkingCopy {
             entries.insert(each.file, each.after);
         }
         drop(changed);
-        for scope in self.unseen_scopes()? {
+        let is_compared = self.state.is_compared;
+        for scope in if is_compared { self.unseen_scopes()? } else { self.state.scopes.clone() } {
             let mut listed = exact.list(scope, true);
             while let Some(Listed { path, file }) = listed.try_next().await? {
                 if let Some((file, mode)) = file {
-                    places.entry(file).or_default();
+                    places.entry(file).or_insert_with(|| (!is_compared).then(|| path.clone()));
                     entries.insert(file, Some(Entry { path, mode }));
                 }
             }
@@ -356,7 +357,7 @@ fn plan(
     if exact.branch_name() != state.branching.name.as_deref() {
         state.switch(exact.branch_name());
     }
-    (state.token, state.missed) = (exact.token(), Default::default());
+    (state.token, state.missed, state.is_compared) = (exact.token(), Default::default(), true);
     for (candidate, verdict) in verdicts {
         let (file, place) = (candidate.file, candidate.here.clone().map(|here| here.1));
         if candidate.decided.is_some() && matches!(verdict, Verdict::Record { .. } | Verdict::Step(_)) {

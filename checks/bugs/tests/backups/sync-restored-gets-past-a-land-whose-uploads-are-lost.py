@@ -5,7 +5,6 @@ Wrong: the copy is moved, and then every `sync`, `land` and `sync --discard` exi
 Right: the copy is refused and left as it is, or the land is given up, so that the files can be landed anew.
 CONTROL=1 lands a small file, which the kept land holds itself."""
 
-# Known issue: After `sync --restored`, a copy whose unconfirmed land had a large file can neither sync nor land. Remove `.ogv/landing`. [crash or hang]
 from clusterlab import *
 
 c = Cluster("--round-trips", "400,400,400")

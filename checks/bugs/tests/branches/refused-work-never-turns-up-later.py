@@ -9,8 +9,6 @@ Right: the branch stays closed. Or else Bob is told `not_confirmed` while east m
 CONTROL=1 has east crash before Bob posts.
 """
 
-# Known issue: Work on a branch that is refused with "nothing is saved" still turns up if a crashed node had taken it, and opens a closed branch again. [wrong answer]
-
 from storelab import *
 
 c = Cluster()

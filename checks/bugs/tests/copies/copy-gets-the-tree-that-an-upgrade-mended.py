@@ -5,7 +5,6 @@ Wrong: the sync succeeds, `status` is clean, and the copy keeps bytes that no cu
 Right: after a sync that succeeds and leaves nothing, the copy has the tree.
 CONTROL=1 clones after the upgrade."""
 
-# Known issue: A working copy that got a file from a differing 0.4.0 replica keeps those bytes after the upgrade, and `sync` calls it up to date. Clone it again. [wrong answer]
 from single import *
 
 unpack("copy-and-mirror-of-a-0.4-replica-that-differed")

@@ -5,7 +5,6 @@ The node restarts, and the refused land is saved after all. Her entry is in LOG 
 Right: however she is answered, her entry is there once.
 CONTROL=1 has Bob change another file, so that the kept land is taken."""
 
-# Known issue: A land on a branch that is sent again after its node's crash can be refused with "nothing is saved", and be saved when that node is back. Landed again, it applies twice. [wrong answer]
 from clusterlab import *
 
 c = Cluster("--round-trips", "500,500,500")

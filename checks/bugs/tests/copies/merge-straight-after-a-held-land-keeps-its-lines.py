@@ -4,7 +4,6 @@ has left them. For a moment after "Held" the change is pending again, and such a
 Right: `sync --merge` makes the held change a local one again, or fails and touches nothing.
 CONTROL=1 waits 5 s before the sync."""
 
-# Known issue: On a slow cluster, `sync --merge` straight after a held land of several files can replace them without a word. The work is still in its conflict. [wrong answer, race]
 from clusterlab import *
 
 c = Cluster("--round-trips", "500,500,500")

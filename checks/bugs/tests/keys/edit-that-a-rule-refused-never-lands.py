@@ -9,8 +9,6 @@ Right: it is there once. Bob may be told `not_confirmed` while east may have a c
 CONTROL=1 has east crash before Bob posts.
 """
 
-# Known issue: An edit that a new rule refuses for good still lands if a crashed node had taken it, so redoing it on a branch doubles it. [wrong answer]
-
 from storelab import *
 
 c = Cluster()

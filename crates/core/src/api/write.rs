@@ -39,6 +39,10 @@ pub struct Saving {
     pub driving: Option<Driving>,
     /// Another copy of this very call may have been saved.
     pub is_repeat: bool,
+    /// An earlier call may have sent the same operations.
+    pub is_resent: bool,
+    /// Its sender only asks what became of those copies. What is not saved is refused as `Invalid`.
+    pub is_given_up: bool,
 }
 
 /// What an import asks of a node, besides saving.

@@ -135,6 +135,7 @@ impl Admission {
         let mut candidates = Vec::with_capacity(decoded.len());
         for (signed, submission) in decoded.iter().zip(&saving.ops) {
             candidates.push(match caller.as_ref().and(signed.as_ref()) {
+                Ok(_) if saving.is_given_up => Err(ogv_core::error!(Invalid, "the write comes too late")),
                 Ok(signed) => self.examine(&batch, signed.clone(), &submission.receipts).await,
                 Err(error) => Err(error.clone()),
             });

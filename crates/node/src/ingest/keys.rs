@@ -71,14 +71,15 @@ impl Keys {
         limits.expires.filter(|_| limits.has_expired(now)).map(|end| (ago(signed.op.stamp), ago(end)))
     }
 
-    /// How long ago `signed` was made, if its key has stopped working since, so that an earlier copy may have been taken.
-    pub fn age_if_outlived(&self, catalog: &Catalog, signed: &Signed) -> Option<Duration> {
+    /// How long ago `signed` was made, if an earlier copy may have been taken: its key has stopped working since, or its
+    /// sender says that it `has_copies`.
+    pub fn age_if_outlived(&self, catalog: &Catalog, signed: &Signed, has_copies: bool) -> Option<Duration> {
         catalog.authorise_past(signed).ok()?;
         let (grant, now) = (signed.op.author, self.clock.now());
         let age = Duration::from_millis(now.saturating_sub(signed.op.stamp));
         // Nothing says when a key was revoked, and one that goes on signing is to be told at once.
         let is_revoked = age > FIRST_CALL && catalog.author(grant)?.revoked;
-        (is_revoked || catalog.limits(grant).has_expired(now)).then_some(age)
+        (has_copies || is_revoked || catalog.limits(grant).has_expired(now)).then_some(age)
     }
 
     /// Refuses a grant that would not do what it says, and a revocation that would stop the nodes' own work.

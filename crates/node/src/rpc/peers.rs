@@ -126,7 +126,7 @@ impl Service {
             PeerCall::Applies(packs) => {
                 reply(async { Ok(self.views.any()?.reach(&packs).await.is_ok()) }.await)
             }
-            PeerCall::Silences => reply(self.store.silences()),
+            PeerCall::Silences => reply(self.store.silences().await),
             PeerCall::GetLayout => reply(Ok(self.membership.layout())),
             PeerCall::PutLayout(layout) => reply(self.membership.adopt(*layout).await),
         }

@@ -160,7 +160,7 @@ impl Client {
         self.anchor(&mut plan).await?;
         loop {
             let (grant, parcel) = (self.signer().author, Arc::new(self.sign(plan.clone(), message)?));
-            match self.send_kept(Unconfirmed { parcel: parcel.clone(), request }).await {
+            match self.send_first(Unconfirmed { parcel: parcel.clone(), request }).await {
                 Err(refusal)
                     if self.is_renewed(grant, &refusal).await && self.is_nowhere(&parcel.sealed).await => {}
                 landed => return landed,
@@ -221,7 +221,12 @@ impl Client {
             if self.branch_name() == Some(name) { self.live() } else { self.live().following(name)? };
         let (overlay, (last, earlier)) =
             client.overlay().zip(sealed.stages.split_last()).ok_or_else(wrong_reply)?;
-        Box::pin(client.refuse_late(overlay, sealed)).await?;
+        if let Err(late) = Box::pin(client.refuse_late(overlay, sealed)).await {
+            let first = sealed.operations().find(|it| it.op.work().is_some()).ok_or_else(wrong_reply)?;
+            if late.retryable() || !client.resends() || !Box::pin(client.was_saved(first)).await? {
+                return Err(late);
+            }
+        }
         let receipts = client.save_stages(earlier).await?;
         let saving = Saving::from(Vec::from_iter(last.iter().map(|it| with_receipts(it, &receipts))));
         let (main, (call, known)) = (client.on_main(), overlay.next_call());

@@ -93,6 +93,11 @@ impl Replica {
         (first.number <= self.held(self.own.stream)).then_some(*sealed)
     }
 
+    pub fn last_unsaved(&self) -> Option<ogv_core::Position> {
+        let (last, _) = self.own.unsaved.back()?;
+        Some(ogv_core::Position { stream: self.own.stream, number: last.number })
+    }
+
     pub fn unsaved_packs(&self) -> usize {
         self.own.unsaved.len()
     }

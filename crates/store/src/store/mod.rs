@@ -320,9 +320,15 @@ impl Store {
         state.seat().is_ok_and(|(_, it)| it.lacks_from_copies(self.started.elapsed()))
     }
 
-    /// How long each other seat of this node's group has not called. Fails if its own packs are not being saved.
-    pub fn silences(&self) -> Result<Vec<(NodeId, Duration)>> {
-        self.state.lock().seat()?.1.silences(self.started.elapsed())
+    /// How long each other seat of this node's group has not called. Waits until the packs that it has sealed so far are
+    /// saved, and fails if they are not being saved.
+    pub async fn silences(&self) -> Result<Vec<(NodeId, Duration)>> {
+        let silences = self.state.lock().seat()?.1.silences(self.started.elapsed())?;
+        let last = self.state.lock().seat()?.1.last_unsaved();
+        if let Some(last) = last {
+            self.saved(last).await?;
+        }
+        Ok(silences)
     }
 
     /// Whether another process has taken this node's place.

@@ -64,6 +64,8 @@ pub(super) struct Batch<'a> {
     pub retractions: Vec<OpId>,
     /// The packs by which its files are outside protected paths.
     pub rests_on: parking_lot::Mutex<Cut>,
+    /// Another node may have been sent its operations.
+    pub has_copies: bool,
     pub is_checked: bool,
     /// Until when its sender's own check holds.
     pub checked_until: Option<Instant>,
@@ -105,6 +107,7 @@ impl<'a> Batch<'a> {
                 _ => Vec::new(),
             },
             rests_on: Default::default(),
+            has_copies: saving.is_repeat || saving.is_resent,
             is_checked: age.is_some_and(|age| age <= FRESH_CHECK),
             checked_until: age.map(|age| Instant::now() + FRESH_CHECK.saturating_sub(age)),
             driving,

@@ -34,8 +34,8 @@ impl Admission {
         Ok(())
     }
 
-    /// An operation that is saved is acknowledged again, whatever has changed since. One that has outlived its key is
-    /// refused for good only if no earlier copy can be saved later.
+    /// An operation that is saved is acknowledged again, whatever has changed since. Any other is refused for good
+    /// only if no earlier copy can be saved later.
     pub(super) async fn acknowledge_saved(
         &self,
         batch: &Batch<'_>,
@@ -49,7 +49,10 @@ impl Admission {
         if refused.is_empty() {
             return;
         }
-        let age_of = |signed: &Signed| self.rights.keys.age_if_outlived(&live.view.catalog(), signed);
+        let age_of = |signed: &Signed| {
+            let has_copies = batch.has_copies && !batch.is_import() && depends_on_the_time(&signed.op.body);
+            self.rights.keys.age_if_outlived(&live.view.catalog(), signed, has_copies)
+        };
         let has_outlived = refused.iter().any(|(signed, _)| age_of(signed).is_some());
         let stalled = if has_outlived { stalled_seats(&self.peers).await } else { Vec::new() };
         let seat_of = |age: Duration| stalled.iter().find(|(_, idle)| *idle <= age).map(|(seat, _)| *seat);
@@ -92,13 +95,23 @@ impl Admission {
                     if let (Err(refusal), Some(node)) = (&outcome, holder_of(signed)) {
                         *outcome = Err(error!(
                             NotConfirmed, "{}, but {node} may have taken this write before, and is out of reach", refusal.message;
-                            "send it again once that node is back or replaced, or the key is renewed"
+                            "send it again once that node is back or replaced, or an expired key is renewed"
                         ));
                     }
                 }
                 Err(error) => *outcome = Err(error),
             }
         }
+    }
+}
+
+/// Whether what others have done meanwhile may be why it is refused, and a copy that is saved later would count.
+fn depends_on_the_time(body: &Body) -> bool {
+    match body {
+        Body::Chunk(_) | Body::Level(_) => false,
+        // Whichever attempt is saved, the change lands once.
+        Body::Claim(claim) => claim.first.is_none(),
+        _ => true,
     }
 }
 

@@ -29,7 +29,7 @@ for path in "b", "c" if CONTROL else "a":
     cli("land", "-m", "Bob", *there, cwd=bob)["held"] and unset("Bob's land is held")
 time.sleep(2.5)
 status, told = run("land", "-m", "Again", *there, cwd=ada)
-status and run("land", "-m", "Again", *there, cwd=ada)
+status in (0, 75) or run("land", "-m", "Again", *there, cwd=ada)
 
 c.up()
 becomes_ready(c.dir, 90) or unset("the node did not come back")

@@ -15,8 +15,9 @@ cli("clone", os.environ["OGV_URL"], work, "--branch", "b", who="bob")
 put(work / "f", "bob\n")
 threading.excepthook = lambda _: None  # The link goes on writing to the killed land.
 if not CONTROL:
-    land = spawn(OGV, "land", "-m", "Bob", "--url", delayed(os.environ["OGV_URL"], 0.3), cwd=work)
+    land = spawn(OGV, "land", "-m", "Bob", "--url", delayed(os.environ["OGV_URL"], 0.3, cut := threading.Event()), cwd=work)
     need(until((work / ".ogv/landing").exists, 30, 0.0001), "no land is kept")
+    cut.set()
     land.send_signal(signal.SIGKILL)
     land.wait(30)
 branch = ada.on("b")

@@ -375,7 +375,7 @@ impl Draft {
         }
         let mut rewrite = blend.rewrite;
         if let Treatment::Take(taken) = &treatment {
-            self.keep_moved_lines_once(&mut rewrite, taken, &rivals);
+            self.keep_moved_lines_once(&mut rewrite, taken, &rivals)?;
         }
         if let Treatment::Take(_) | Treatment::Combine { .. } = treatment {
             self.name_doubled_lines(&rewrite, &carried);

@@ -60,7 +60,7 @@ impl Draft {
         match treatment {
             Treatment::Take(taken) => {
                 blend.take(taken, settled, &rivals, self)?;
-                self.keep_moved_lines_once(&mut blend.rewrite, taken, &rivals);
+                self.keep_moved_lines_once(&mut blend.rewrite, taken, &rivals)?;
             }
             Treatment::Combine { grain, revives } => {
                 blend.combine(&with_text(view, settled, *revives), &rivals, *grain, self)?

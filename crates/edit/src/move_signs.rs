@@ -13,6 +13,8 @@ pub enum Sign {
     Reset,
     /// It took another line's place, and another took its own. That is a move if its file has the text once.
     Replaced,
+    /// The same, and the two have changed places. That also counts between files.
+    Swapped,
     /// It left among other changes. That is also a move if nothing new arrived with it.
     Mixed,
     /// Nothing else happened where it left.
@@ -50,6 +52,8 @@ pub struct Arrivals<'t> {
     arrived: FxHashSet<&'t [u8]>,
     /// Those that took no line's place.
     inserted: FxHashSet<&'t [u8]>,
+    /// The texts whose places the others took.
+    displaced: FxHashSet<&'t [u8]>,
 }
 
 impl<'t> Arrivals<'t> {
@@ -62,12 +66,18 @@ impl<'t> Arrivals<'t> {
                 .flat_map(|it| &it.added)
                 .copied()
                 .collect(),
+            displaced: to
+                .iter()
+                .filter(|it| !it.added.is_empty())
+                .flat_map(|it| &it.removed)
+                .copied()
+                .collect(),
         }
     }
 
     /// The best sign for each of them that `from` removes.
     pub fn signs(&self, from: &[Exchange]) -> BTreeMap<Vec<u8>, Sign> {
-        let Self { arrived, inserted } = self;
+        let Self { arrived, inserted, displaced } = self;
         let only_leaves = |it: &Exchange| {
             !it.added
                 .iter()
@@ -84,6 +94,7 @@ impl<'t> Arrivals<'t> {
                 );
                 let is_reset =
                     |text: &&[u8]| !here.contains(text) && key(text).is_some_and(|it| keys.contains(it));
+                let is_swap = added.iter().any(|text| is_worded(text) && displaced.contains(text));
                 for run in removed.split(|text| !arrived.contains(*text)) {
                     let worded = Vec::from_iter(run.iter().filter(|text| is_worded(text)));
                     let sign = match worded[..] {
@@ -94,7 +105,11 @@ impl<'t> Arrivals<'t> {
                                 && !inserted.contains(*one)
                                 && !here.contains(one) =>
                         {
-                            Sign::Replaced
+                            if is_swap {
+                                Sign::Swapped
+                            } else {
+                                Sign::Replaced
+                            }
                         }
                         _ => Sign::Mixed,
                     };

@@ -7,7 +7,7 @@
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
-use ogv_core::{Conflict, Contender, EditId, FileView, split_lines};
+use ogv_core::{Conflict, Contender, EditId, FileView, Result, fail, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::changed_texts::signs_of;
@@ -103,11 +103,31 @@ fn lost_and_doubled(rewrite: &Rewrite, matters: impl Fn(&Line) -> bool) -> [Vec<
     })
 }
 
+/// How many more lines of each text a rewrite leaves.
+fn balance_by_text<'r>(rewrite: &'r Rewrite) -> FxHashMap<&'r [u8], isize> {
+    let mut balance = FxHashMap::default();
+    rewrite.balance().for_each(|(line, change)| *balance.entry(text(line)).or_default() += change);
+    balance
+}
+
+/// The number of a line that `is_swapped`, and that a rewrite leaves fewer of, for one that `returns` in its place.
+fn half_a_swap(
+    rewrite: &Rewrite,
+    is_swapped: impl Fn(&Line) -> bool,
+    returns: impl Fn(&Line) -> bool,
+) -> Option<u32> {
+    let balance = LazyCell::new(|| balance_by_text(rewrite));
+    let returning = rewrite.changes().iter().filter(|(_, new)| new.iter().any(&returns));
+    let mut going = returning.flat_map(|(at, _)| at.clone().zip(rewrite.now(at).unwrap_or_default()));
+    going
+        .find(|(_, line)| is_worded(&line.text) && is_swapped(line) && balance[text(line)] < 0)
+        .map(|it| it.0)
+}
+
 /// The places of the lines that count and that a rewrite would leave fewer of, whose [`Sign`] holds however often the file
 /// has their text.
 fn moved_blocks(rewrite: &Rewrite, sign: impl Fn(&Line) -> Sign) -> Vec<usize> {
-    let mut balance = FxHashMap::<_, isize>::default();
-    rewrite.balance().for_each(|(line, change)| *balance.entry(text(line)).or_default() += change);
+    let mut balance = balance_by_text(rewrite);
     let (writer, mut found) = (|line: &Line| line.id().map(|id| id.0), Vec::new());
     for (at, _) in rewrite.changes() {
         let first = (at.start - rewrite.view.first_line) as usize;
@@ -153,13 +173,14 @@ fn with_neighbours(
 
 impl Draft {
     /// `rewrite` puts the sides of `kept` in place of their `rivals'`. A line that was only moved there stays. And where
-    /// a kept side has a line that a rival moved away, the rival's copy goes.
+    /// a kept side has a line that a rival moved away, the rival's copy goes. Fails if it would take back one half of
+    /// what may be a swap, or may be two edits.
     pub(crate) fn keep_moved_lines_once<'a>(
         &mut self,
         rewrite: &mut Rewrite<'a>,
         kept: &[&'a Contender],
         rivals: &[&'a Contender],
-    ) {
+    ) -> Result<()> {
         let view = rewrite.view;
         let (own, theirs) = (shown(view, kept), shown(view, rivals));
         let [[base, side], [their_base, their_side]] =
@@ -194,9 +215,20 @@ impl Draft {
 
         let (staying, going) =
             (with_neighbours(standing, lost, is_moved), with_neighbours(standing, doubled, is_back));
+        let swapped =
+            rewrite.balance().filter(|it| it.1 < 0 && !base.has(it.0) && sign(it.0) == Sign::Swapped);
+        let swapped = FxHashSet::from_iter(swapped.map(|(line, _)| text(line).to_vec()));
         staying.iter().for_each(|&at| rewrite.spare(at));
         going.into_iter().for_each(|at| rewrite.take_out(at));
+        let returns = |line: &Line| base.has_this(line) && their_base.has_this(line);
+        if let Some(at) = half_a_swap(rewrite, |line| swapped.contains(text(line)), returns) {
+            fail!(
+                Ambiguous, "line {} of {:?} may have changed places with another, and keeping this side would lose it", at + 1, view.last_entry.path;
+                "give the merged file"
+            );
+        }
         self.remark(view, staying, |lines| format!("{lines} had only been moved there, and stayed"));
+        Ok(())
     }
 
     /// Names the lines that `rewrite` leaves twice, as one of `edits` has them in another place than the tree.

@@ -62,13 +62,13 @@ pub struct TracedHunk {
 }
 
 /// A settled edit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dropped {
     pub source: SourceIx,
     /// The decision that settled it.
     pub by: SourceIx,
-    /// An applied edit that spends one of its gaps.
-    pub rival: Option<SourceIx>,
+    /// The applied edits that spend its gaps, in the order of those.
+    pub rivals: Vec<SourceIx>,
 }
 
 /// Lines of one origin that are no longer in the file.

@@ -69,7 +69,7 @@ pub(crate) fn as_never_created(view: &FileView) -> FileView {
     if let Some(trace) = &mut view.trace {
         let adoption = trace.names.iter().find(|named| named.adopts).map(|named| named.source);
         for edit in trace.edits.iter_mut().filter(|edit| Some(edit.source) == adoption) {
-            edit.settles.push(Dropped { source: 0, by: edit.source, rival: None });
+            edit.settles.push(Dropped { source: 0, by: edit.source, rivals: Vec::new() });
             edit.keeps = false;
         }
     }

@@ -372,8 +372,8 @@ impl<'a> Ledger<'a> {
             FxHashSet::from_iter(removals.iter().flat_map(|id| gaps(id))),
             removals.iter().any(|id| !self.ghosts.contains_key(id)),
         );
-        let contested = std::cell::LazyCell::new(|| self.contested(step));
         let movers = if void_edits.is_empty() { BTreeSet::new() } else { self.movers(step) };
+        let contested = if void_edits.is_empty() { None } else { self.contested(tally, step, &movers) };
         for hunk in &step.hunks {
             let lines = || hunk.old.iter().chain(&hunk.new);
             let is_wanted =
@@ -442,25 +442,48 @@ impl<'a> Ledger<'a> {
 
     /// The lines that a decision may have removed for its held edits: those that they remove, and those that their rivals
     /// or later edits put in. Any other was the decider's own choice. `None` if the trace lacks one of those edits.
-    fn contested(&self, step: &Step) -> Option<FxHashSet<LineId>> {
+    fn contested(&self, tally: &Tally, step: &Step, movers: &BTreeSet<EditId>) -> Option<FxHashSet<LineId>> {
         let mut first = step.at;
         for settled in &step.edit.settles {
             step.taken.iter().find(|it| it.edit.source == settled.source)?;
-            let rival =
-                self.steps.iter().find(|it| Some(it.edit.source) == settled.rival && it.at < step.at)?;
+            let rival = self
+                .steps
+                .iter()
+                .find(|it| Some(&it.edit.source) == settled.rivals.first() && it.at < step.at)?;
             first = first.min(rival.at);
         }
-        // The trace names only one rival of each held edit. The others have replaced lines that it removes, or those
-        // beside them.
-        let is_rival = |it: &&Step| it.at >= first || it.id != self.view.file.0 && it.old().next().is_some();
+        let intact = self.intact_rivals(tally, step);
+        let is_rival = |it: &&Step| match &intact {
+            Some(rivals) => rivals.contains(&it.edit.source) || movers.contains(&it.id),
+            None => it.at >= first || it.id != self.view.file.0 && it.old().next().is_some(),
+        };
         let hunks =
             self.steps.iter().take_while(|it| it.at < step.at).filter(is_rival).flat_map(|it| &it.hunks);
         let placed = hunks.flat_map(|it| it.new.iter().chain(it.kept.iter().map(|(id, _)| id)));
         Some(placed.chain(step.taken.iter().flat_map(Step::old)).copied().collect())
     }
 
+    /// The rivals of a decision's held edits, if it found them just as they were written. No other edit has then taken the
+    /// place of one. A held edit that an undo or a lost decision has carried does not show its first rivals.
+    fn intact_rivals(&self, tally: &Tally, step: &Step) -> Option<BTreeSet<SourceIx>> {
+        let mut rivals = BTreeSet::from_iter(step.edit.settles.iter().flat_map(|it| &it.rivals).copied());
+        rivals.remove(&step.edit.source);
+        let later = self.steps.iter().filter(|it| it.at > step.at);
+        later.for_each(|it| _ = rivals.remove(&it.edit.source));
+        let is_plain = |it: &Step| !it.is_decision() && it.new_lines().all(|id| id.0 == it.id);
+        let removed = FxHashSet::from_iter(step.old());
+        let is_intact = |it: &&Step| {
+            is_plain(it)
+                && it.hunks.iter().all(|hunk| !hunk.new.is_empty())
+                && it.new_lines().all(|id| removed.contains(id) || self.was_in(tally, id))
+        };
+        let intact = self.steps.iter().filter(|it| rivals.contains(&it.edit.source)).filter(is_intact);
+        let are_originals =
+            step.taken.iter().all(|it| is_plain(it) && !self.copiers.contains(&it.edit.source));
+        (are_originals && intact.count() == rivals.len()).then_some(rivals)
+    }
+
     /// The earlier edits that had taken out a line which a decision has put back, or which its held edits take out too.
-    /// The trace names only one rival of each held edit.
     fn movers(&self, step: &Step) -> BTreeSet<EditId> {
         let answered = FxHashSet::from_iter(step.new_lines().chain(step.taken.iter().flat_map(Step::old)));
         let earlier = self.steps.iter().take_while(|it| it.at < step.at);
@@ -472,7 +495,8 @@ impl<'a> Ledger<'a> {
     fn takes_back_a_move(&self, step: &Step, hunk: &Net, movers: &BTreeSet<EditId>) -> bool {
         let is_rival = |writer: EditId| {
             // The decision itself may be the first to spend a gap of the held edit.
-            let rivals = step.edit.settles.iter().map(|it| it.rival.map(|it| self.view.source(it).edit));
+            let rivals =
+                step.edit.settles.iter().map(|it| it.rivals.first().map(|&it| self.view.source(it).edit));
             writer != self.view.file.0 && rivals.flatten().any(|it| it == writer || it == step.id)
         };
         hunk.new.is_empty()

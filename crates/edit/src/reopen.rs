@@ -309,8 +309,9 @@ fn again(view: &FileView, draft: &mut FileDraft, dropped: &Dropped, edit: &Edit)
     let (file, id, settles) = (view.file.0, draft.refer(view, dropped.source), Vec::new());
     // Format 1 cannot say that an edit waits. One that needs its rival can never apply, which is as good. Nor can
     // one that needs both a settled edit and what settled it.
-    let keeps =
-        [dropped.rival.unwrap_or(dropped.source), dropped.by].map(|kept| draft.refer(view, kept)).into();
+    let keeps = [*dropped.rivals.first().unwrap_or(&dropped.source), dropped.by]
+        .map(|kept| draft.refer(view, kept))
+        .into();
     let written_again = || Terms {
         credits: credits(edit, view.source(dropped.source)),
         after: vec![id],

@@ -30,7 +30,11 @@ pub fn witnesses(view: &FileView, is_target: impl Fn(OpId) -> bool) -> BTreeSet<
         let removers = step.taken.iter().filter(|each| each.hunks.iter().any(|hunk| hunk.new.is_empty()));
         let removers = BTreeSet::from_iter(removers.map(|each| each.edit.source));
         found.extend(
-            step.edit.settles.iter().filter(|it| removers.contains(&it.source)).filter_map(|it| it.rival),
+            step.edit
+                .settles
+                .iter()
+                .filter(|it| removers.contains(&it.source))
+                .filter_map(|it| it.rivals.first().copied()),
         );
     }
     let gone = trace.gone.iter().filter(|gone| ids_of(view, &[gone.lines]).any(|id| lines.contains(&id)));

@@ -177,12 +177,14 @@ impl Reader<'_> {
     }
 
     fn dropped(&mut self, edit: Ref, by: Ref, sources: &mut Sources) -> Result<Dropped> {
-        let mut rival = None;
+        let (mut rivals, mut met) = (Vec::new(), Set::default());
         for &span in &self.record(edit)?.shape.spends {
-            rival = rival.or(self.record(span.edit)?.spent_among(span).next().map(|spent| spent.by));
+            rivals.extend(
+                self.record(span.edit)?.spent_among(span).map(|it| it.by).filter(|&by| met.insert(by)),
+            );
         }
-        let rival = rival.map(|rival| sources.of(self, rival)).transpose()?;
-        Ok(Dropped { source: sources.of(self, edit)?, by: sources.of(self, by)?, rival })
+        let rivals = rivals.into_iter().map(|rival| sources.of(self, rival)).collect::<Result<_>>()?;
+        Ok(Dropped { source: sources.of(self, edit)?, by: sources.of(self, by)?, rivals })
     }
 
     /// The lines between the gaps that a hunk spends.

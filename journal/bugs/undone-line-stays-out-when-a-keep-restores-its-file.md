@@ -12,4 +12,4 @@ Area: Undo
 
 **Test.** `checks/bugs/tests/undo/undone-line-stays-out-when-a-keep-restores-its-file.py`.
 
-**Cost.** Such an undo is planned twice. Its redo can now be refused as a part of a change, as for any other file, so `a_redo_says_that_a_line_stays_out_of_a_restored_file` names a path. Where the undo closes or opens a conflict over the delete, the lines still wait for an undo of it.
+**Cost.** Such an undo is planned twice. Its redo can now be refused as a part of a change, as for any other file, so `a_redo_says_that_a_line_stays_out_of_a_restored_file` names a path. Where the undo closes or opens a conflict over the delete, see [that case](undone-line-stays-out-after-a-conflict-over-the-delete.md).

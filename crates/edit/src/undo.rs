@@ -437,10 +437,14 @@ impl Draft {
                 let (own, others): (Vec<_>, Vec<_>) = editors.partition(|&each| undo.is_undone(each));
                 exposed.retain(|maker| !goes && !unseen.contains(maker));
                 let standing = rewrite.standing.clone();
+                let mut writing =
+                    trace.edits.iter().filter(|it| !it.hunks.is_empty() && undo.is_undone(it.source));
+                // New gaps would hide those edits from a redo, once another decision has deleted the file again.
+                let only_closes = !own.is_empty() && writing.all(|it| own.contains(&it.source));
                 // Whoever restores the file would otherwise restore what is undone, too.
                 let changes_lines = !rewrite.is_empty() && !goes;
                 let replacements = (changes_lines
-                    && (view.entry.is_some() || self.edits_deleted && own.is_empty() && exposed.is_empty()))
+                    && (view.entry.is_some() || self.edits_deleted && !only_closes && exposed.is_empty()))
                 .then(|| rewrite.replacements(self.file(view)).ok())
                 .flatten();
                 if view.entry.is_some()

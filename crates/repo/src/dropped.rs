@@ -130,7 +130,8 @@ impl Snapshot {
         edit: &Edit,
         own: &BTreeSet<OpId>,
     ) -> Result<bool> {
-        let gaps = decision.merged_gaps(file, edit, own);
+        let merged = decision.merged_hunks(file, edit, own);
+        let gaps = BTreeSet::from_iter(merged.iter().flat_map(|hunk| &hunk.spends).copied());
         if gaps.is_empty() {
             return Ok(false);
         }
@@ -145,12 +146,12 @@ impl Snapshot {
         }
         if self.lead_back(gaps.clone(), &place, false).await? {
             return Ok(true);
-        } else if edit.pieces().next().is_some() || !self.lead_back(gaps, &place, true).await? {
+        } else if !self.lead_back(gaps, &place, true).await? {
             return Ok(false);
         }
-        // The lines that it was to remove may have been moved there.
-        let asked = self.spent_lines(std::slice::from_ref(edit)).await?;
-        let both = asked.zip(self.spent_lines(decision.edits_in(file)).await?);
+        // The lines that it was to remove or replace may have been moved there.
+        let asked = self.spent_lines(Vec::from_iter(edit.hunks())).await?.filter(|it| !it.is_empty());
+        let both = asked.zip(self.spent_lines(merged).await?);
         Ok(both.is_some_and(|(asked, gone)| asked.iter().all(|(line, count)| gone.get(line) >= Some(count))))
     }
 
@@ -245,8 +246,8 @@ impl Decision {
         self.made.get(&file).map_or(&[], Vec::as_slice)
     }
 
-    /// The gaps that it spends for what would be a merge of `edit`, if it were in that edit's place.
-    fn merged_gaps(&self, file: FileId, edit: &Edit, own: &BTreeSet<OpId>) -> BTreeSet<Span> {
+    /// Its hunks that would be a merge of `edit`, if they were in that edit's place.
+    fn merged_hunks(&self, file: FileId, edit: &Edit, own: &BTreeSet<OpId>) -> Vec<&Hunk> {
         let (here, only_removes) = (self.edits_in(file), edit.pieces().next().is_none());
         // It has not taken a removal if it has taken another's lines.
         let others = here.iter().flat_map(Edit::settles).map(|it| it.op).filter(|op| !own.contains(op));
@@ -254,11 +255,11 @@ impl Decision {
         if edit.hunks().is_empty()
             || only_removes && here.iter().any(|made| !quoted(made).is_disjoint(&others))
         {
-            return BTreeSet::new();
+            return Vec::new();
         }
         let hunks = here.iter().filter(|made| only_removes || writes_anew(made)).flat_map(Edit::hunks);
         let writes = |hunk: &&Hunk| only_removes || hunk.lines.iter().any(|it| !matches!(it, Piece::Copy(_)));
-        hunks.filter(writes).flat_map(|hunk| &hunk.spends).copied().collect()
+        hunks.filter(writes).collect()
     }
 
     /// Whether the tree has what `edit` did after this, or a new file in place of that.

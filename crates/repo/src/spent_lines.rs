@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use bytes::Bytes;
-use ogv_core::{Edit, EditId, Piece, Result, split_lines};
+use ogv_core::{Edit, EditId, Hunk, Piece, Result, split_lines};
 
 use crate::Snapshot;
 
@@ -55,10 +55,10 @@ fn follow(rows: &Rows, clue: &Clue, number: u32) -> Option<Clue> {
 }
 
 impl Snapshot {
-    /// How often these edits remove each line, without its outer white space. `None` unless all are lines of text.
-    pub(crate) async fn spent_lines(&self, edits: &[Edit]) -> Result<Option<BTreeMap<Bytes, usize>>> {
+    /// How often these hunks remove each line, without its outer white space. `None` unless all are lines of text.
+    pub(crate) async fn spent_lines(&self, hunks: Vec<&Hunk>) -> Result<Option<BTreeMap<Bytes, usize>>> {
         let (mut known, mut counts) = (BTreeMap::new(), BTreeMap::new());
-        for hunk in Vec::from_iter(edits.iter().flat_map(Edit::hunks)) {
+        for hunk in hunks {
             for (index, span) in hunk.spends.iter().enumerate() {
                 let count = span.count.saturating_sub((index + 1 == hunk.spends.len()).into());
                 for gap in span.start..span.start.saturating_add(count) {

@@ -1,0 +1,13 @@
+# An edit that is reworded at a moved place is not called dropped
+
+Area: Clients
+
+**Found by** a reading of an earlier fix. A block had moved, and a merge gave a held edit's line other words there. Its author was told that it was dropped.
+
+**Cause.** [That fix](removal-merged-at-a-moved-place-is-not-called-dropped.md) followed only removals to a moved place.
+
+**Fix.** It follows replacements too. Only the hunks in which the decider wrote lines count for those. A plain insertion has no old text to follow, so one that is reworded elsewhere counts as dropped, as in the decider's own result.
+
+**Test.** `checks/bugs/tests/decisions/edit-reworded-at-a-moved-place-is-not-called-dropped.py`.
+
+**Cost.** Such a result reads the edits that wrote the replaced lines.

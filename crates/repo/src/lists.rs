@@ -13,7 +13,7 @@ use crate::{Landed, Left, Plan, Snapshot};
 
 /// How long a client goes by the rules that it has read, unless an insertion turns out to be stale.
 const KNOWN: Duration = Duration::from_secs(60);
-/// The same for a stale one, and for one that is signed for another to send.
+/// The same for one that is signed for another to send.
 const FRESH: Duration = Duration::from_secs(2);
 
 impl Plan {
@@ -26,7 +26,11 @@ impl Plan {
 impl Snapshot {
     /// The repository's rules, as they were at most two seconds ago.
     pub async fn rules(&self) -> Result<Arc<Rules>> {
-        match self.known.rules.within(FRESH) {
+        self.rules_within(FRESH).await
+    }
+
+    async fn rules_within(&self, age: Duration) -> Result<Arc<Rules>> {
+        match self.known.rules.within(age) {
             Some(rules) => Ok(rules),
             None => Ok(self.known.rules.set(Box::pin(self.live().on_main().read_rules()).await?.0)),
         }
@@ -40,13 +44,17 @@ impl Snapshot {
         }
     }
 
+    pub(crate) async fn know_fresh_rules(&self, plan: &Plan) -> Result<()> {
+        self.know_rules_within(plan, FRESH).await
+    }
+
     /// If the rules are out of reach, it goes by those that it read last. At worst an insertion then contends as in
     /// any other file.
-    pub(crate) async fn know_fresh_rules(&self, plan: &Plan) -> Result<()> {
+    async fn know_rules_within(&self, plan: &Plan, age: Duration) -> Result<()> {
         let failed_at = &self.known.rules.failed_at;
         let has_just_failed = failed_at.lock().is_some_and(|it| it.elapsed() < FRESH);
         if plan.follows_rules() && plan.draft.depends_on_rules() && !has_just_failed {
-            match Box::pin(self.rules()).await {
+            match Box::pin(self.rules_within(age)).await {
                 Err(error) if error.retryable() => *failed_at.lock() = Some(Instant::now()),
                 read => _ = read?,
             }
@@ -62,13 +70,13 @@ impl Snapshot {
 
     /// Whether the plan has an insertion of which a rule that this session has not read yet would make an entry.
     pub(crate) fn may_miss_a_rule(&self, plan: &Plan) -> bool {
-        plan.follows_rules() && self.known.rules.within(FRESH).is_none() && !unlisted(plan).is_empty()
+        plan.follows_rules() && !unlisted(plan).is_empty()
     }
 
     /// Reads the rules again, and gives the files in which that has made entries.
     pub(crate) async fn enter_new_lists(&self, plan: &mut Plan) -> Result<BTreeSet<FileId>> {
         let before = unlisted(plan);
-        self.know_fresh_rules(plan).await?;
+        self.know_rules_within(plan, Duration::ZERO).await?;
         self.enter_lists(plan)?;
         Ok(&before - &unlisted(plan))
     }

@@ -37,7 +37,7 @@ struct Stray {
 impl WorkingCopy {
     /// Those of `notes` whose moves the copy has not synced: it has a file of the old directory as that was before.
     /// Of a directory that it has only a part of, it may have none, so there its own cut counts too.
-    async fn unsynced(&self, client: &Client, notes: &NoteSet) -> Result<NoteSet> {
+    async fn unsynced(&self, client: &Client, notes: NoteSet) -> Result<NoteSet> {
         let (mut by_cut, mut missed) = (FxHashMap::<&Token, NoteSet>::default(), NoteSet::default());
         for note in notes.iter() {
             let mut cuts = self.cuts_of_old_files(client, note).await?;
@@ -89,7 +89,7 @@ impl WorkingCopy {
             new.extend(was.is_none_or(|was| was.entry.path != now.entry.path).then_some(&now.entry.path));
         }
         let notes = client.live().notes_over(named.iter().copied()).await?;
-        let missed = self.unsynced(client, &notes).await?;
+        let (notes, missed) = client.notes_to_follow(notes, |it| self.unsynced(client, it)).await?;
         land.passes = notes.iter().filter(|note| !missed.contains(note)).cloned().collect();
         for path in new {
             let to = notes.follow(path, |note| missed.contains(note));
@@ -123,7 +123,7 @@ impl WorkingCopy {
         let mut new = self.choose(survey)?.files;
         new.retain(|it| it.was.is_none());
         let notes = exact.notes_over(new.iter().map(Change::path)).await?;
-        let missed = self.unsynced(exact, &notes).await?;
+        let (notes, missed) = exact.notes_to_follow(notes, |it| self.unsynced(exact, it)).await?;
         let reversed = self.moves_left_behind(exact, candidates).await?;
         let stray = |from: &RepoPath| {
             let back = || {

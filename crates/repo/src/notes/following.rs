@@ -56,7 +56,6 @@ impl Client {
         }
         // Each change may take away one of the files that are in the way.
         let sites = self.live().sites(given.into_iter().cloned().collect(), changes.len() as u32 + 1).await?;
-        let notes = &sites.notes;
         // A change that moves a directory to or from the old name, or has read a file which uses that again, means it.
         let is_meant = |note: &Note| {
             moving.contains(&note.from)
@@ -65,9 +64,13 @@ impl Client {
                         && view.source(view.named_by).stamp >= note.stamp
                 })
         };
-        let unsure = NoteSet::from_iter(notes.iter().filter(|note| !is_meant(note)).cloned());
-        let missed = self.missed(&unsure, seen).await?;
-        let mut passed = NoteSet::from_iter(notes.iter().filter(|note| !missed.contains(note)).cloned());
+        let missed_among = |notes: NoteSet| {
+            let unsure = NoteSet::from_iter(notes.iter().filter(|note| !is_meant(note)).cloned());
+            async move { self.missed(&unsure, seen).await }
+        };
+        let (notes, missed) = self.notes_to_follow(sites.notes.clone(), missed_among).await?;
+        let mut passed =
+            NoteSet::from_iter(sites.notes.iter().filter(|note| !missed.contains(note)).cloned());
         for change in changes {
             if let Change::Create(Entry { path, .. }, _)
             | Change::To(_, Wish::Move(path))

@@ -9,12 +9,10 @@ use ogv_core::{
 };
 use ogv_edit::{Draft, Left, UNDO_LABEL};
 
+use super::NOTES_PER_PATH;
 use crate::log::no_lines;
 use crate::reading::Reading;
 use crate::{Client, Snapshot};
-
-/// Every file in a directory passes each of its notes. So where one name is moved away again and again, the oldest go.
-const NOTES_PER_PATH: usize = 8;
 
 /// The new path that a draft gives each file which exists, or `None` if it deletes that.
 fn renames(draft: &Draft) -> BTreeMap<FileId, Option<RepoPath>> {

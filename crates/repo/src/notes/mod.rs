@@ -6,6 +6,7 @@ mod following;
 mod former;
 mod held;
 mod leaving;
+mod pruned;
 
 use std::collections::BTreeSet;
 
@@ -14,6 +15,9 @@ use ogv_core::{Note, NoteSet, RepoPath, Result, Token};
 use crate::Snapshot;
 use crate::reading::Reading;
 pub(crate) use crate::session::notes_of;
+
+/// Every file in a directory passes each of its notes. So where one name is moved away again and again, the oldest go.
+const NOTES_PER_PATH: usize = 8;
 
 impl Snapshot {
     /// The notes above some paths at this client's cut, and all that those lead on to. It asks nothing for the root's files.

@@ -83,7 +83,11 @@ impl Client {
             let (if_stale, kept) = self.provide_for_staleness(&plan, tries);
             self.spare_occupants(&mut plan).await?;
             let (grant, unsigned) = (self.signer().author, plan.clone());
-            let change = Unconfirmed { parcel: Arc::new(self.sign(plan, message)?), request };
+            let mut parcel = self.sign(plan, message)?;
+            // A stale claim is withdrawn instead.
+            parcel.notes.must_fit =
+                parcel.notes.is_decision && if_stale == IfStale::Refuse && parcel.sealed.claim().is_none();
+            let change = Unconfirmed { parcel: Arc::new(parcel), request };
             let manner = Manner { if_stale, is_new: true, plan: kept.as_ref() };
             let (in_flight, Parcel { sealed, notes }) = (self.in_flight(change.clone()), &*change.parcel);
             let sent = in_flight.answered(self.send_change(sealed, notes, manner).await, true);
@@ -172,6 +176,7 @@ impl Client {
             staged,
             sweeps,
             says_again: Default::default(),
+            must_fit: false,
         };
         let sealed = draft.seal(self.signer(), &about)?;
         self.session.notes.signed(&sealed);
@@ -234,7 +239,9 @@ impl Client {
         is_new: bool,
     ) -> BoxFuture<'a, Result<Landed>> {
         Box::pin(async move {
-            let manner = Manner { is_new, ..Manner::default() };
+            let may_refuse = notes.must_fit && Box::pin(self.is_nowhere(sealed)).await;
+            let if_stale = if may_refuse { IfStale::Refuse } else { IfStale::Hold };
+            let manner = Manner { if_stale, is_new, plan: None };
             match self.noting_renewal(sealed, self.send_change(sealed, notes, manner)).await? {
                 Sent::Landed(landed) => Ok(*landed),
                 Sent::Stale(files) => Box::pin(self.unsaved(&files)).await,

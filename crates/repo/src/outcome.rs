@@ -305,6 +305,12 @@ impl Snapshot {
             Box::pin(self.note_settled(&mut landed, &own)).await?;
         }
         landed.held |= landed.files.iter().any(|file| file.why.is_some());
+        if read_back.notes.is_decision {
+            let waits =
+                |file: &&Outcome| file.is_held() && file.view.fates.iter().all(|it| it.1 != Fate::Applied);
+            let unchanged = BTreeSet::from_iter(landed.files.iter().filter(waits).map(|file| &file.path));
+            landed.removed.retain(|lost| !unchanged.contains(&lost.path));
+        }
         self.check_rules(&mut landed).await;
         Ok(landed)
     }

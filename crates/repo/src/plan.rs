@@ -118,9 +118,12 @@ pub(crate) struct Notes {
     /// From [`Parcel::say_again`].
     #[serde(skip)]
     pub says_again: crate::HeldEdits,
+    /// It is a decision that was first sent on the condition that it still fits. Format 1 lacks this.
+    #[serde(skip)]
+    pub must_fit: bool,
 }
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 impl From<Sealed> for Parcel {
     fn from(sealed: Sealed) -> Self {
@@ -167,17 +170,24 @@ impl Parcel {
 
     /// For storing it, or handing it to another process. It holds no secret.
     pub fn to_bytes(&self) -> Vec<u8> {
-        codec::append(&(self.sealed.op, self.sealed.submissions(), &self.notes), vec![FORMAT])
+        codec::append(
+            &(self.sealed.op, self.sealed.submissions(), &self.notes),
+            vec![FORMAT, self.notes.must_fit.into()],
+        )
     }
 
     /// Reads what [`Parcel::to_bytes`] gave.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let Some((&FORMAT, rest)) = bytes.split_first() else {
-            fail!(UnsupportedVersion, "this is not a signed change of format {FORMAT}"; "upgrade ogv");
+        let (must_fit, rest) = match bytes {
+            [1, rest @ ..] | [FORMAT, 0, rest @ ..] => (false, rest),
+            [FORMAT, 1, rest @ ..] => (true, rest),
+            _ => {
+                fail!(UnsupportedVersion, "this is not a signed change of format 1 or {FORMAT}"; "upgrade ogv")
+            }
         };
         let (op, stages, notes): (OpId, Vec<Vec<Submission>>, Notes) = codec::decode(rest)?;
         let sealed = Sealed::of_submissions(op, &stages)?;
-        Ok(Self { notes, sealed })
+        Ok(Self { notes: Notes { must_fit, ..notes }, sealed })
     }
 }
 

@@ -13,3 +13,5 @@ Area: Undo
 **Test.** `checks/bugs/tests/undo/line-that-was-typed-back-alone-is-not-doubled.py`.
 
 **Cost.** None.
+
+**What no fix can tell.** A new `tls=on` at the end of the section above is the same operation as the last of three imports typed back: one line, in the gap that the removal left. One story wants two lines and the other wants one. So `new-line-is-not-taken-for-an-equal-removed-one.py` stays open.

@@ -385,8 +385,8 @@ class Wire:
         )
 
     def submit(self, operation, receipts=()):
-        """`Call::Save`. Gives the encoded receipt, or None."""
+        """`Call::Save`, with a zero for each field of `Saving` after `ops`. Gives the encoded receipt, or None."""
         whole = base64.b64decode(operation["bytes"]) + bytes.fromhex(operation["signature"])
-        self.last = self.call(b"\1\1" + sized(whole) + varint(len(receipts)) + b"".join(receipts) + bytes(6))
+        self.last = self.call(b"\1\1" + sized(whole) + varint(len(receipts)) + b"".join(receipts) + bytes(9))
         _, found, rest = self.last.partition(b"\1\0\2\1\0\0" + sized(bytes.fromhex(operation["id"])))
         return rest[: 8 + next(n for n, byte in enumerate(rest[8:]) if byte < 128) + 1 + 8] if found else None

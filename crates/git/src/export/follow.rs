@@ -220,7 +220,10 @@ impl Writer<'_> {
         let exporter = self.exporter.name.to_string();
         let (mut own, rest) = by_author(authors, &step.ops, &changed, &exporter);
         let of_own = Vec::from_iter(own.values().flat_map(|group| &group.changed).cloned());
-        share_lines(exact, authors, (&step.ops, &exporter), &rest, &mut own).await?;
+        // A file that takes another's path must wait for the commit in which that one leaves.
+        let trading = traders(&changed);
+        let shared = Vec::from_iter(rest.iter().filter(|it| !trading.contains(&it.file)).cloned());
+        share_lines(exact, authors, (&step.ops, &exporter), &shared, &mut own).await?;
         let own = Vec::from_iter(own.into_values());
         if own.is_empty() || changes_attributes(&changed) {
             self.trees.foreseen = Some(([since, exact.token()], changed));

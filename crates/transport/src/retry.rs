@@ -4,8 +4,9 @@ use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use ogv_core::api::{Answers, Reply, Saved, no_home, too_far_behind};
+use ogv_core::api::{AWAIT_EARLIER_COPY, Answers, Reply, Saved, no_home, too_far_behind};
 use ogv_core::{Code, Error, Result, error, fail};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::alarm::Alarm;
@@ -32,16 +33,28 @@ pub(crate) struct Retry {
 
 /// How many copies of a chain a node may have acted on.
 #[derive(Default)]
-pub(crate) struct Copies(AtomicU32);
+pub(crate) struct Copies {
+    count: AtomicU32,
+    refused: Mutex<Refused>,
+}
+
+/// The copies of a write of which their nodes have taken nothing.
+#[derive(Default)]
+struct Refused {
+    /// How many of them are still counted.
+    counted: u32,
+    /// The answer to the first, if it left no doubt about earlier calls.
+    first: Option<Vec<Result<Saved>>>,
+}
 
 impl Copies {
     /// Says whether there is an earlier one.
     pub(crate) fn begin(&self) -> bool {
-        self.0.fetch_add(1, Relaxed) > 0
+        self.count.fetch_add(1, Relaxed) > 0
     }
 
     pub(crate) fn count(&self) -> u32 {
-        self.0.load(Relaxed)
+        self.count.load(Relaxed)
     }
 
     /// For answers that have waited since they [ended](Self::end), when there were `count` copies. One that was sent
@@ -55,25 +68,57 @@ impl Copies {
 
     /// A copy that has found no home is not saved, and counts no more. Only the last says that of the write.
     pub(crate) fn unless_saved_elsewhere(&self, answers: Answers) -> Result<Answers> {
-        if finds_no_home(&answers) && self.0.fetch_sub(1, Relaxed) > 1 { Err(no_home()) } else { Ok(answers) }
+        if finds_no_home(&answers) && self.count.fetch_sub(1, Relaxed) > 1 {
+            Err(no_home())
+        } else {
+            Ok(answers)
+        }
+    }
+
+    /// Once every copy has been refused, so is the write, though a node that got a repeat could not know that.
+    pub(crate) fn end(&self, outcome: Result<Answers>, saves: bool, is_repeat: bool) -> Result<Answers> {
+        let (mut answers, refusals) = match outcome.as_ref().map(|it| (it, it.replies.first())) {
+            Ok((answers, Some(Ok(Reply::Save(all))))) if !all.is_empty() && all.iter().all(is_refusal) => {
+                (answers.clone(), all.clone())
+            }
+            _ => return self.unless_another_may_save(outcome, saves, is_repeat),
+        };
+        let (mut refused, before) = (self.refused.lock(), self.count());
+        let outcome = self.unless_another_may_save(outcome, saves, is_repeat);
+        refused.counted += u32::from(self.count() == before);
+        if !is_repeat && !refusals.iter().any(|it| it.as_ref().is_err_and(Error::retryable)) {
+            refused.first = Some(refusals);
+        }
+        match &refused.first {
+            Some(first) if refused.counted == self.count() => {
+                answers.replies[0] = Ok(Reply::Save(first.clone()));
+                Ok(answers)
+            }
+            _ => outcome,
+        }
     }
 
     /// One node's word that it saved nothing is passed on only if no other may have. A key that has expired or been
     /// revoked was still in force for an earlier copy.
-    pub(crate) fn end(&self, outcome: Result<Answers>, saves: bool, is_repeat: bool) -> Result<Answers> {
+    fn unless_another_may_save(
+        &self,
+        outcome: Result<Answers>,
+        saves: bool,
+        is_repeat: bool,
+    ) -> Result<Answers> {
         let lacks_right = |error: &Error| matches!(error.code, Code::Forbidden | Code::RevokedKey);
         let outcome = outcome.and_then(|answers| self.unless_saved_elsewhere(answers));
         let is_refused = match outcome.as_ref().map(|answers| answers.replies.first()) {
             Err(error) | Ok(Some(Err(error))) if error.code == Code::Behind && *error == too_far_behind() => {
-                self.0.fetch_sub(1, Relaxed);
+                self.count.fetch_sub(1, Relaxed);
                 false
             }
             Ok(Some(Ok(Reply::Later { .. }))) => {
-                self.0.fetch_sub(1, Relaxed);
+                self.count.fetch_sub(1, Relaxed);
                 false
             }
             Ok(Some(Ok(Reply::Save(all))))
-                if !is_repeat && all.iter().any(is_stale) && self.0.load(Relaxed) > 1 =>
+                if !is_repeat && all.iter().any(is_stale) && self.count.load(Relaxed) > 1 =>
             {
                 return in_doubt();
             }
@@ -89,7 +134,7 @@ impl Copies {
             Ok(Some(Err(error))) | Err(error) => saves && lacks_right(error),
             _ => false,
         };
-        if is_refused && self.0.fetch_sub(1, Relaxed) > 1 {
+        if is_refused && self.count.fetch_sub(1, Relaxed) > 1 {
             fail!(
                 NotConfirmed,
                 "one node has refused the key this write, and another may have taken it before"
@@ -105,6 +150,13 @@ pub(crate) fn finds_no_home(answers: &Answers) -> bool {
 
 fn is_stale(saved: &Result<Saved>) -> bool {
     matches!(saved, Ok(Saved::Stale(_) | Saved::NoHome))
+}
+
+fn is_refusal(saved: &Result<Saved>) -> bool {
+    saved.as_ref().is_err_and(|error| {
+        matches!(error.code, Code::Forbidden | Code::RevokedKey | Code::Invalid)
+            || error.hint.as_deref() == Some(AWAIT_EARLIER_COPY)
+    })
 }
 
 fn is_invalid(saved: &Result<Saved>) -> bool {

@@ -153,6 +153,10 @@ pub fn too_far_behind() -> crate::Error {
     crate::error!(Behind, "this region does not have all that the token of the write names"; "try again")
 }
 
+/// The hint of a node that refuses its own copy of a write, and cannot speak for an earlier one.
+pub const AWAIT_EARLIER_COPY: &str =
+    "send it again once that node is back or replaced, or an expired key is renewed";
+
 /// Why a claim is refused on the far side of a partition.
 pub fn no_home() -> crate::Error {
     crate::error!(

@@ -237,10 +237,14 @@ impl Laid {
         let moves = self.moves(base);
         let directories = Vec::from_iter(self.changes(base).filter_map(|(_, new)| Some(note_of(new)?.from)));
         let (rules, whole) = (Vec::from_iter(rules), self.directories_moved(base));
+        let fills = |place: &RepoPath| {
+            self.changes(base).filter_map(|(_, new)| path_of(new)).any(|it| it.is_within(place))
+        };
         // A move into another rule's paths deletes each file, and creates it anew.
         let renewed = |path: &RepoPath| {
             let Note { from, to, .. } = whole.iter().find(|it| path.is_within(&it.from))?;
             Need::of_move_out(&rules, path, &path.moved(from, to), &directories)
+                .filter(|need| matches!(need, Need::MovesOut { to, .. } if fills(to)))
         };
         let deleted = self.changes(base).filter(|(_, new)| new.entry.is_none());
         Need::of_moves_in(&rules, &moves)

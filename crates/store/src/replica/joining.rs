@@ -109,6 +109,7 @@ impl Replica {
     /// For a group that was opened while this node served, and so has had no packs before.
     pub fn note_new_group(&mut self) {
         if self.is_seated() {
+            self.is_assured = true;
             self.end_blankness();
         }
     }

@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result};
 use futures::future::join_all;
 use ogv_client::Client;
 use ogv_core::api::{Health, Protection, Whose};
-use ogv_core::branch::scope_in_words;
+use ogv_core::branch::{Protect, scope_in_words};
 use ogv_core::{Body, Code, Error, Position, PublicKey, RepoPath, Signed, StreamId, fail};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -91,6 +91,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Err(_) if args.reopen => (Vec::new(), &rules[..]),
         made => (made.context(UNFINISHED)?, &[][..]),
     };
+    if rescue.sent > 0 && !is_closed {
+        end_stand_ins(&fresh(&client))
+            .await
+            .context("later work is saved again, but `ogv protect` may list a rule twice")?;
+    }
     if is_closed || args.reopen || !rules.is_empty() {
         reopen(&client, args.force, owed).await.context(STILL_CLOSED)?;
     }
@@ -216,6 +221,25 @@ async fn protect_again(admin: &Client, rules: &[Protection]) -> Result<Vec<RepoP
         sender.flush().await?;
     }
     Ok(paths)
+}
+
+/// Ends each rule that only repeats an older one, as does one that `--reopen` made for a rule that is now saved again.
+async fn end_stand_ins(admin: &Client) -> Result<()> {
+    admin.latest().await?;
+    let rules = admin.protections().await?;
+    let terms = |it: &Protection| Protect { replaces: Vec::new(), ..it.rule.clone() };
+    let repeats =
+        |new: &&Protection| rules.iter().any(|old| old.stamp < new.stamp && terms(old) == terms(new));
+    let mut replaces = Vec::from_iter(rules.iter().filter(repeats).map(|it| it.op));
+    if !replaces.is_empty() {
+        replaces.sort_unstable();
+        let body = Body::Protect(Box::new(Protect { replaces, ..Protect::default() }));
+        let outgoing = admin.signer().sign(body, &admin.about("End a rule that is there twice"))?;
+        let mut sender = Sender::new(admin, true).await?;
+        sender.add(Signed::clone(&outgoing.signed)).await?;
+        sender.flush().await?;
+    }
+    Ok(())
 }
 
 /// A session that has seen nothing.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::api::Saved;
+use ogv_core::api::{AWAIT_EARLIER_COPY, Saved};
 use ogv_core::{Body, Code, Error, Result, Signed, error, fail};
 use ogv_view::Standing;
 
@@ -94,9 +94,11 @@ impl Admission {
                 Ok(None) => {
                     if let (Err(refusal), Some(node)) = (&outcome, holder_of(signed)) {
                         *outcome = Err(error!(
-                            NotConfirmed, "{}, but {node} may have taken this write before, and is out of reach", refusal.message;
-                            "send it again once that node is back or replaced, or an expired key is renewed"
-                        ));
+                            NotConfirmed,
+                            "{}, but {node} may have taken this write before, and is out of reach",
+                            refusal.message
+                        )
+                        .with_hint(AWAIT_EARLIER_COPY));
                     }
                 }
                 Err(error) => *outcome = Err(error),

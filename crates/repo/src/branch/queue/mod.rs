@@ -183,7 +183,7 @@ impl Queue {
                 [first, _, ..] => first.push(test),
                 _ => sealed.stages.insert(0, vec![test]),
             }
-            self.client.deliver(&sealed.into()).await
+            self.client.deliver_first(&sealed.into()).await
         };
         let aside = match merging.await {
             Ok(landed) if landed.saved && !landed.held => {

@@ -9,17 +9,20 @@ from desk import *
 
 nodes = cluster_up("c", "--nodes", 9, "--placement", "regional", "--round-trips", "400,400,400", name="ada")
 os.environ["OGV_URL"] = nodes[0]["url"]
-ada, _ = ogv.connect(), new_key("bob")
+ada = ogv.connect()
 create(ada, {"src/a": "a\n", "docs/b": "b\n"})
 cli("protect", "src")
 if not CONTROL:
     kill_nodes(*(it for it in nodes if it["region"] == "north"))
     time.sleep(5)  # A seat may seal for 3 s after it was last heard.
-cli("clone", nodes[0]["url"], ROOT / "copy", who="bob")
 
-put("copy/src/a", "mistake\n")
-first = run("land", "-m", "Mistake", "--timeout", 15, cwd=ROOT / "copy")
-first[0] or unset("the protected path has changed")
-put("copy/src/a", "a\n"), put("copy/docs/b", "sound\n")
-second = run("land", "-m", "Sound", "--timeout", 15, cwd=ROOT / "copy")
-verdict(second[0] == 0, first, second)
+for attempt in range(8):  # Not every client sends a second copy of a slow call.
+    copy, _ = ROOT / f"copy{attempt}", new_key(f"bob{attempt}")
+    cli("clone", nodes[0]["url"], copy, who=f"bob{attempt}")
+    put(copy / "src/a", "mistake\n")
+    first = run("land", "-m", "Mistake", "--timeout", 15, cwd=copy)
+    first[0] or unset("the protected path has changed")
+    put(copy / "src/a", "a\n"), put(copy / "docs/b", f"sound {attempt}\n")
+    second = run("land", "-m", "Sound", "--timeout", 15, cwd=copy)
+    second[0] and verdict(False, first, second)
+verdict(True)

@@ -15,7 +15,7 @@ A run tries the mount, then Landlock, and is refused if neither works. Both stop
 A user namespace also [took away root's power over the network](bugs/roots-test-may-listen-on-a-low-port.md). So root first tries a mount namespace alone, and must then bar by other means what the user namespace did:
 
 - It drops every power that gets behind a mount or into the kernel's memory, such as to open a file by its handle.
-- Another process of root's that has no powers shows the key under `/proc/PID/root`. Any rules of Landlock bar that, so the test gets the mildest.
+- Another process of root's that has no powers shows the key under `/proc/PID/root`. Any rules of Landlock bar that, so the test gets the mildest: one for each TCP port, which allows it.
 
 ## Details that matter
 

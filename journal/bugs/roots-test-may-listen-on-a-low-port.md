@@ -10,4 +10,4 @@ Area: Branches and review
 
 **Test.** `checks/bugs/tests/branches/roots-test-may-listen-on-a-low-port.py`.
 
-**Cost.** Such a test cannot signal processes that it has not started. Before Linux 6.12 it cannot mount, even in a namespace of its own. With no Landlock, it gets the user namespace.
+**Cost.** Before Linux 6.7 such a test cannot mount, even in a namespace of its own. With no Landlock, it gets the user namespace.

@@ -217,7 +217,10 @@ impl Act {
             }
             Self::Start { from } => Deed::Start { from },
             Self::Review { state, approves } => Deed::Review { approves, state: Some(state) },
-            Self::Test { name, at, passed } => Deed::Test { name, tested: at.parse()?, passed },
+            Self::Test { name, at, passed } => {
+                crate::drafts::require_own_branch(client, &at)?;
+                Deed::Test { name, tested: at.parse()?, passed }
+            }
             Self::Close { state } => Deed::Close { state },
         };
         let outgoing = client.sign_deed(name_of(client)?, deed, message).await?;

@@ -295,6 +295,7 @@ impl Wish {
             let paths = Undo::only(paths.map(typed).transpose()?)?;
             return Box::pin(client.plan_undo(&Undo { op, author, labels, since, paths })).await;
         }
+        change.iter().try_for_each(|it| require_own_branch(client, &it.at))?;
         let (decisions, edits): (Vec<_>, Vec<_>) =
             change.into_iter().partition(|change| change.decide.is_some());
         let mut seen = edits.iter().map(|it| it.at.parse()).collect::<Result<Vec<Token>>>()?;
@@ -354,6 +355,17 @@ impl Wish {
         plan.each_file = each_file;
         Ok(plan)
     }
+}
+
+/// The token of a branch's tag reads that branch, so what was read with it says nothing of another.
+pub fn require_own_branch(client: &Client, at: &str) -> Result<()> {
+    if let Some(name) = Token::split_branch(at).1.filter(|name| client.branch_name() != Some(name)) {
+        fail!(
+            Invalid, "that `at` is of a tag of the branch {name:?}, and the draft is not for that branch";
+            "give that `branch`, or read again where the draft is to land"
+        );
+    }
+    Ok(())
 }
 
 const ONE_KIND: &str =

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use axum::Json;
 use axum::body::Bytes;
 use axum::response::{IntoResponse, Response};
-use ogv_core::api::{self, Saving, Submission};
+use ogv_core::api::{self, Ack, Saving, Submission};
 use ogv_core::{Body, OpId, Result, Signed, codec};
 use ogv_edit::Outgoing;
 use serde::{Deserialize, Serialize};
@@ -104,9 +104,9 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
     };
     let mut saved = client.live().save(saving).await;
     for (bytes, result) in sent.iter().zip(&mut saved) {
-        if let Ok(api::Saved::Acked(_)) = result
+        if let Ok(api::Saved::Acked(Ack { op, .. })) = *result
             && let Body::Branch(act) = decode(bytes.clone()).await?.op.body
-            && let Err(error) = Box::pin(client.require_in_time(&act)).await
+            && let Err(error) = Box::pin(client.require_in_time(op, &act)).await
         {
             *result = Err(error);
         }

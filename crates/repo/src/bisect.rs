@@ -120,7 +120,16 @@ impl Bisection {
             halving.learn(middle, verdict);
         }
         let Range { start, end } = halving.rest;
-        Ok(newest_first[..start - 1].iter().chain(&newest_first[end..]).copied().collect())
+        let suspects = newest_first.len() - end..newest_first.len() + 1 - start;
+        // A tree that never was may fail for a cause of its own. Then the bad tree must pass without the suspects.
+        let is_proved = start == 1
+            || steps.is_real_after(suspects.end)
+            || match steps.tree_without(suspects) {
+                Some(tree) => passes(tree).await? == Some(true),
+                None => false,
+            };
+        let later = if is_proved { start - 1 } else { 0 };
+        Ok(newest_first[..later].iter().chain(&newest_first[end..]).copied().collect())
     }
 
     /// It has all of the good cut, and nothing that the bad one lacks.

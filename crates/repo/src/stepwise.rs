@@ -86,8 +86,22 @@ impl Stepwise {
         if self.unsound.iter().any(|counts| counts.contains(&count)) {
             return None;
         }
+        self.tree_of(self.ops[..count].iter())
+    }
+
+    /// Whether Git had just the tree after so many operations.
+    pub fn is_real_after(&self, count: usize) -> bool {
+        self.ops[count - 1].op.labels.contains_key("git.exact")
+    }
+
+    /// The last tree without some of the operations, unless the later ones build on those.
+    pub fn tree_without(&self, left_out: Range<usize>) -> Option<TreeToTest> {
+        self.tree_of(self.ops[..left_out.start].iter().chain(&self.ops[left_out.end..]))
+    }
+
+    fn tree_of<'a>(&self, mut ops: impl Iterator<Item = &'a Signed>) -> Option<TreeToTest> {
         let mut files = self.start.clone();
-        self.ops[..count].iter().try_for_each(|signed| self.apply(&mut files, signed))?;
+        ops.try_for_each(|signed| self.apply(&mut files, signed))?;
         let gone = standing(&self.start).map(|(entry, _)| (entry.path.clone(), None));
         let there =
             standing(&files).map(|(entry, content)| (entry.path.clone(), Some((entry.mode, content))));

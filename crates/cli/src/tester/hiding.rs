@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use landlock::{
-    AccessFs, BitFlags, CompatLevel, Compatible, PathBeneath, Ruleset, RulesetAttr, RulesetCreated,
-    RulesetCreatedAttr, Scope,
+    AccessFs, AccessNet, BitFlags, CompatLevel, Compatible, NetPort, PathBeneath, Ruleset, RulesetAttr,
+    RulesetCreated, RulesetCreatedAttr,
 };
 use rustix::fs::{Mode, OFlags};
 use rustix::mount::MountPropagationFlags;
@@ -142,8 +142,11 @@ fn withhold_powers() -> Result<()> {
 
 /// Their `/proc/PID/root` has no covers. Any rules of Landlock bar that, so these are the mildest that the kernel has.
 fn shut_off_other_processes() -> Result<()> {
-    let rules = match strict_rules().scope(Scope::Signal) {
-        Ok(rules) => rules.create()?,
+    let rules = match strict_rules().handle_access(AccessNet::BindTcp) {
+        // With every port allowed, they bar nothing else.
+        Ok(rules) => (0..=u16::MAX).try_fold(rules.create()?, |rules, port| {
+            rules.add_rule(NetPort::new(port, AccessNet::BindTcp))
+        })?,
         Err(_) => rules_for(AccessFs::Refer.into())?,
     };
     Ok(rules.no_new_privs(false).restrict_self().map(drop)?)

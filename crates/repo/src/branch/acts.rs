@@ -130,7 +130,7 @@ impl Client {
         let objection = act.objection();
         let ack = self.act(name, number, act, message).await?;
         if let Some(state) = objection {
-            Box::pin(self.refuse_merged(name, state, &[])).await?;
+            Box::pin(self.refuse_merged(ack.op, name, state, &[])).await?;
         }
         Ok(Acted { op: ack.op, state, token: self.live().token() })
     }
@@ -263,16 +263,18 @@ impl Client {
     }
 
     /// Fails if a saved act is a close, a rejection or a failed test, and a merge has beaten it.
-    pub async fn require_in_time(&self, Branch { name, act, .. }: &Branch) -> Result<()> {
+    pub async fn require_in_time(&self, op: OpId, Branch { name, act, .. }: &Branch) -> Result<()> {
         match act {
-            Act::Close(works) => self.refuse_merged(name, hash_of_state(works.iter().copied()), works).await,
-            _ if let Some(state) = act.objection() => self.refuse_merged(name, state, &[]).await,
+            Act::Close(works) => {
+                self.refuse_merged(op, name, hash_of_state(works.iter().copied()), works).await
+            }
+            _ if let Some(state) = act.objection() => self.refuse_merged(op, name, state, &[]).await,
             _ => Ok(()),
         }
     }
 
     /// A merge that had passed the gate has ended by the time that an act is acknowledged.
-    async fn refuse_merged(&self, name: &str, state: Hash, closed: &[OpId]) -> Result<()> {
+    async fn refuse_merged(&self, act: OpId, name: &str, state: Hash, closed: &[OpId]) -> Result<()> {
         let main = self.live().on_main();
         main.latest().await?;
         let merges = main
@@ -281,12 +283,22 @@ impl Client {
             .merges;
         let has_it =
             |it: &Merge| it.state() == state || it.works.iter().any(|it| closed.binary_search(it).is_ok());
-        match merges.iter().find(|it| has_it(&it.merge)).map(|it| it.change.short()) {
-            Some(op) => {
+        match merges.iter().find(|it| has_it(&it.merge)).map(|it| it.change) {
+            Some(merge) if !self.was_made_after(merge, act).await? => {
+                let op = merge.short();
                 fail!(Invalid, "the branch {name} was merged, as {op}, a moment before that"; "to take that back, run `ogv undo {op}`")
             }
-            None => Ok(()),
+            _ => Ok(()),
         }
+    }
+
+    /// Whether a merge was worked out at a cut that has `act`, as it may be by the time that the act is sent again.
+    async fn was_made_after(&self, merge: OpId, act: OpId) -> Result<bool> {
+        let main = self.live().on_main();
+        let merge = main.operation(merge).await?;
+        let Some(read) = merge.op.claim().and_then(|it| it.read.as_ref()) else { return Ok(false) };
+        let packs = main.cut().await?.0.meet(&read.cut);
+        Ok(main.at(Token { packs, ..main.token() }).counts(&[act]).await?[0])
     }
 
     /// Records that the test `test` has passed or failed, on a branch's tree as it is at the cut `tested`.
@@ -307,7 +319,7 @@ impl Client {
         let op = self.carry_out_once(&("close", name, state), name, deed, message).await?;
         match self.live().operation(op).await?.op.branch() {
             Some(close @ Branch { act: Act::Close(works), .. }) => {
-                Box::pin(self.require_in_time(close)).await?;
+                Box::pin(self.require_in_time(op, close)).await?;
                 Ok(Acted { op, state: hash_of_state(works.iter().copied()), token: self.live().token() })
             }
             _ => Err(wrong_reply()),

@@ -158,10 +158,11 @@ impl BranchAt {
     /// Whether it was started after the cut `seen`, and has no work of `key`. It is then not the branch that was known there.
     pub async fn is_namesake(&self, key: PublicKey, seen: Token) -> Result<bool> {
         let is_others = self.facts().open.iter().flat_map(|it| &it.authors).all(|it| it.key != key);
-        match self.branch().works().first().filter(|it| is_others && it.op.body.written().is_empty()) {
-            Some(start) => Ok(!self.base.at(seen).counts(&[start.id]).await?[0]),
-            None => Ok(false),
-        }
+        // Several may have started it at once.
+        let starts =
+            self.branch().works().iter().take_while(|it| is_others && it.op.body.written().is_empty());
+        let starts = Vec::from_iter(starts.map(|it| it.id));
+        Ok(!starts.is_empty() && !self.base.at(seen).counts(&starts).await?.contains(&true))
     }
 
     /// The merge that has ended it, unless it is open or was closed.

@@ -7,7 +7,7 @@ use ogv_core::api::{Response, Saving, Target};
 use ogv_core::branch::displacing;
 use ogv_core::{Cut, Edit, EditId, FileId, FileView, OpId, Result, Signed, Wanted, fail};
 use ogv_edit::branch::{Onto, conflict_id, displaces, is_late};
-use ogv_edit::{About, Sealed, Why, predict};
+use ogv_edit::{About, Draft, Sealed, Why, predict};
 
 use super::BranchAt;
 use super::at::{edits_of, if_found};
@@ -170,15 +170,25 @@ impl Client {
 
     /// Makes a plan's stale files again, if it can. Gives each of its files as it is now.
     async fn bring_up_to_date(&self, plan: &mut Plan) -> Result<Vec<FileView>> {
-        let reads = Vec::from_iter(plan.draft.files().map(|file| (Target::File(file), Wanted::default())));
-        let views = self.live().read_all(reads.clone()).await?;
+        let views = self.files_now(&plan.draft).await?;
         let stale =
             Vec::from_iter(views.iter().filter(|view| !plan.draft.stands_on(view)).map(|view| view.file));
         if stale.is_empty() || plan.remake.is_none() {
             return Ok(views);
         }
         self.remake(plan, &stale).await?;
-        self.live().read_all(reads).await
+        self.files_now(&plan.draft).await
+    }
+
+    /// An undo may bring back a file that the branch now lacks. That one is left out.
+    async fn files_now(&self, draft: &Draft) -> Result<Vec<FileView>> {
+        let reads = Vec::from_iter(draft.files().map(|file| (Target::File(file), Wanted::default())));
+        let found = self.live().read_each(reads).await?.into_iter().zip(draft.files());
+        found
+            .filter_map(
+                |(view, file)| if draft.only_settles(file) { if_found(view).transpose() } else { Some(view) },
+            )
+            .collect()
     }
 
     /// [`Client::foresee`], on a branch.

@@ -1,6 +1,9 @@
 # What the fixes of 0.5 cost
 
-**After the fixes, the client takes over twice the processor time, and the nodes a quarter to a half more.** `peak` at 6,000 no longer holds: its p99 went from under 250 ms to over 700, against a limit of 500. These figures are of the two calm pairs of runs. We did not profile it, or find which commit is the cause.
+**After the fixes, the client takes over twice the processor time, and the nodes a quarter to a half more.** `peak` at 6,000 no longer holds: its p99 went from under 250 ms to over 700, against a limit of 500. These figures are of the two calm pairs of runs. We did not profile it, or measure which commit is the cause.
+[A second measurement](#the-second-measurement), after more fixes, found about the same cost. There the p99 of `peak` was 502 to 1,892 ms, and one run missed 346 operations.
+
+## The first measurement
 
 `8d02a17a406ffb49be16d54501ab222b8b666750` (before) and `5b0ea989c0143ee1d400c15c22ab1a436f444f8b` (after) took turns, three times each with no warmup, on an otherwise idle virtual machine of 32 cores (AMD EPYC).
 Each load had a new cluster of three nodes, and the default seed. Each build ran its own generator; `crates/bench` is the same in both. No answer was wrong, and no operation failed, though some were missed in the third pair.
@@ -43,7 +46,54 @@ In the third pair the host kept the cores waiting about as long as they ran, so 
 
 The highest rates that hold were not measured again.
 
+## The second measurement
+
+The command, the kind of machine and the build before are the same. After is `4b6895b88d37375a39c30363e7dfb0a8b1f0ccbe`, whose `crates/bench` is still unchanged. Again they took turns, three times each with no warmup. All three pairs were calm. No answer was wrong, and no operation failed.
+
+| Load | Pair | Build | Landed a second | p50, ms | p99, ms | Nodes' µs an operation | Client's cores | Nodes' MiB | Disk an operation, bytes | Missed |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `peak` at 6,000 | 1 | Before | 5,928 | 86 | 248 | 934 | 2.44 | 2,211 | 1,436 | 0 |
+| | | After | 5,808 | 167 | 1,892 | 1,205 | 5.21 | 2,686 | 1,409 | 346 |
+| | 2 | Before | 5,930 | 84 | 246 | 853 | 2.30 | 2,188 | 1,327 | 0 |
+| | | After | 5,809 | 177 | 725 | 1,178 | 5.29 | 2,685 | 1,419 | 0 |
+| | 3 | Before | 5,930 | 85 | 247 | 865 | 2.30 | 2,200 | 1,525 | 0 |
+| | | After | 5,830 | 212 | 502 | 1,266 | 5.48 | 2,813 | 1,354 | 0 |
+| `fleet` at 3,000 | 1 | Before | 2,981 | 77 | 238 | 1,539 | 2.09 | 1,882 | 1,761 | 0 |
+| | | After | 2,978 | 118 | 346 | 2,250 | 5.18 | 2,090 | 1,575 | 0 |
+| | 2 | Before | 2,982 | 77 | 239 | 1,616 | 2.17 | 1,881 | 1,568 | 0 |
+| | | After | 2,977 | 117 | 346 | 2,125 | 5.07 | 2,078 | 1,581 | 0 |
+| | 3 | Before | 2,981 | 76 | 236 | 1,481 | 2.01 | 1,830 | 1,612 | 0 |
+| | | After | 2,964 | 119 | 373 | 2,186 | 5.23 | 2,135 | 1,598 | 0 |
+
+| Build | Elapsed, s | Processor, s | Cores kept waiting by the host, s |
+|---|---|---|---|
+| Before | 53.1; 53.1; 52.3 | 299; 294; 283 | 0.16; 0.20; 0.11 |
+| After | 58.7; 58.4; 58.2 | 440; 434; 467 | 0.35; 0.23; 1.09 |
+
+By the medians, the client takes 2.3 times the cores in `peak` and 2.5 times in `fleet`, and the nodes 39% and 42% more time an operation. `peak` was over the limit of 500 ms in all three runs, once barely. `fleet` was under it in all three.
+The two builds after did not take turns with each other, so a small cost of the later fixes would not show.
+
 ## A lead
 
 In one small run of `fleet` with each build (500 a second, 2,000 files, a busy machine), nodes sent 80,700 bytes an operation, against 28,057. The client's new time went to the keyed hashes with which it decodes operations.
 So it now fetches whole operations. The likeliest cause is the fixes that have a decision read its rivals' changes, such as [that of lines moved from another file](bugs/keep-loses-no-line-moved-from-another-file.md). That is not proved.
+
+## What the code suggests
+
+**This section is only read, at `4b6895b8`, and not measured.** No build left out a single fix, and no calls were counted. The reading followed the new fetches of operations in `crates/repo/src` that lands and decisions reach. It did not cover branches, most of undos, or the nodes.
+
+The likeliest cause is `aebf5cad`, "Lose no line or path in decisions and undos", in what is now [`moved_lines.rs`](../crates/repo/src/moved_lines.rs). That runs when a decision keeps a held side, as the generator's authors do in up to half of their first decisions.
+
+- Before, it fetched only the operations of later writers in the contested stretch, of which there are none as a rule.
+- Now it also fetches each claimed rival in the tree. If that adds lines, it fetches the rival's whole change, and traces the removed lines of every edit in it, in all its files.
+- To trace a line, [`Tracer`](../crates/repo/src/trace.rs) fetches the whole operation that wrote it. For a line that is as it was imported, that is an operation of the import, which creates many files at once.
+- Each share of the edits has a new `Tracer`, and none outlives the call. So the same operation can be asked for several times in one decision, and again in the next.
+
+That would explain both the bytes and the hashes of the lead. These fixes also add calls:
+
+| Commit | File | What it adds | Could it be the main cause? |
+|---|---|---|---|
+| `5014aaf4`, `bdaa7bcc` | `dropped.rs`, `spent_lines.rs` | Fetches the operations that made a merge's gaps, which may also be the import's | Less likely: only when an outcome shows an edit that another's decision has settled with hunks of its own |
+| `1f67b893` | `twins.rs` | Fetches the operations that a land has replaced, and those that they replaced | Unlikely: only for lands labelled as replacing others |
+| `f9128387` | `own.rs` | Fetches the operations of the contenders in the tree, for an author who has signed no contender | No: it came after the first measurement |
+| `b5be8126` | `lists.rs` | Up to two calls for each stale insertion: a read of the rules, and a second send where the first would have been held | No: it came after the first measurement, and it reads a file, not operations |

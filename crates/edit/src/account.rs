@@ -57,7 +57,7 @@ impl Account {
         }
     }
 
-    pub(crate) fn join(&mut self, other: Account) {
+    pub fn join(&mut self, other: Account) {
         self.removed.extend(other.removed);
         self.dropped.extend(other.dropped);
         self.left.extend(other.left);

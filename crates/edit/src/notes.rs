@@ -1,6 +1,6 @@
 //! What a draft does about notes: it leaves them, and passes them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
     Conflict, Contender, Edit, FileId, FileView, NoteSet, Proposal, Rename, RepoPath, Result, ShortId,
@@ -44,6 +44,17 @@ impl Draft {
         if self.paths().next().is_some() {
             let passed = BTreeSet::from_iter(earlier.flat_map(|edit| &edit.terms().passes).copied());
             self.pass_with(|_| passed.clone());
+        }
+    }
+
+    /// Has each that passes a note of a merge pass the branch's own note too. `made` leads from the second to the first.
+    pub fn pass_originals(&mut self, made: &BTreeMap<FileId, FileId>) {
+        let originals =
+            BTreeMap::from_iter(made.iter().map(|(own, main)| (main.0.short_id(), own.0.short_id())));
+        for edit in self.changed.values_mut().flat_map(|file| &mut file.edits).chain(&mut self.created) {
+            let passes = &mut edit.terms_mut().passes;
+            let all = passes.iter().filter_map(|it| originals.get(it)).chain(&*passes);
+            *passes = Vec::from_iter(BTreeSet::from_iter(all.copied()));
         }
     }
 

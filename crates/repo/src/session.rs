@@ -96,5 +96,5 @@ pub(crate) fn notes_of(sealed: &Sealed) -> impl Iterator<Item = Note> {
     })
 }
 
-/// For each branch and state whose submit has had no answer, the last work that was to be merged.
-pub(crate) type Submitted = Mutex<BTreeMap<(String, Option<String>), OpId>>;
+/// For each branch and state whose submit has had no answer, the works that were to be merged.
+pub(crate) type Submitted = Mutex<BTreeMap<(String, Option<String>), Vec<OpId>>>;

@@ -1,4 +1,3 @@
-# Known issue: If two branches of one batch move a directory in turn, a third's new file stays behind at the path between. [wrong answer]
 """Three branches are approved. The first moves `util` to `lib/util`, the second renames `lib` to `pkg`, and the third adds `util/new`.
 Wrong: the queue merges them as one batch, and the file is alone in `lib/util`, while its directory is at `pkg/util`.
 Right: it follows its directory, as it does if they are submitted in that order.

@@ -1,4 +1,3 @@
-# Known issue: If branches of one batch of the queue add to the same list, its undo on a branch is refused, and its pick shuffles the entries. [wrong answer]
 """`src` is protected, and `src/CHANGES` is a list. The queue merges ten branches as one change, and each adds an entry there.
 Nothing else lands. Bob undoes that merge on a branch, and picks it onto a release line from just before it.
 Wrong: the undo is refused, "as later work builds on it", and the pick gives the entries in another order than main has.

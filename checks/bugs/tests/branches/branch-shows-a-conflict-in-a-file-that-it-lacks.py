@@ -1,4 +1,3 @@
-# Known issue: If a branch has an edit of a file that it lacks, `ogv branch` hides that conflict and says "Ready", but `submit` is refused. [wrong answer]
 """Ada signs an edit of a file that her branch has created. The branch is closed, and she starts that name anew. Her edit is
 then sent, and is held in a conflict, which `ogv conflicts --branch` lists.
 Wrong: `ogv branch` shows no conflict and no need, and the branch is approved and tagged. Only `submit` is refused.

@@ -9,8 +9,6 @@ Right: as on main, the conflict names Bob's edit, and `dropped` has Bob.
 CONTROL=1 leaves out Cy's edit.
 """
 
-# Known issue: On a branch, held edits that build on each other are shown as the last one's, and a decision drops the earlier authors' lines without naming them. [wrong answer]
-
 from desk import *
 
 ada = up()

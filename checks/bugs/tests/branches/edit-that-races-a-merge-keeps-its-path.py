@@ -1,4 +1,3 @@
-# Known issue: If a branch uses a moved directory's name again in a land that races its merge, that file goes to the moved directory in silence. [wrong answer]
 """On his branch, Bob renames `api` to `legacy`, and then signs a new `api/v2`. The branch is merged just before that is sent.
 Wrong: the file is at `legacy/v2`, and the result has nothing under `left`. The next submit puts it there on main.
 Right: "An edit that races the merge is not lost: it stays on the branch" (branches.md), at the path that he gave it after his own move.

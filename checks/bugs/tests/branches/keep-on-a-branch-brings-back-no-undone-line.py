@@ -8,8 +8,6 @@ Right: `oops` stays out.
 CONTROL=1 has her undo it before she changes the last line.
 """
 
-# Known issue: Keeping a branch's side of a conflict can bring back a line that was undone on that branch. [wrong answer]
-
 from desk import *
 
 ada = up()

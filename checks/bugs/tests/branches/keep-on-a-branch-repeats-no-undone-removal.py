@@ -8,8 +8,6 @@ Right: it stays.
 CONTROL=1 has her undo the delete before she changes the last line.
 """
 
-# Known issue: Keeping a branch's side of a conflict can remove a line whose removal was undone on that branch. [lost work]
-
 from desk import *
 
 ada = up()

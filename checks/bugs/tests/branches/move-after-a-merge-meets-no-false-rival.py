@@ -1,4 +1,3 @@
-# Known issue: After its branch is merged, a copy that has not synced can have a move held as "someone else changed the same lines", with no rival. [wrong answer]
 """Bob works alone. On a branch he adds `notes` and renames `old` to `new`, and that is merged. With no sync, he moves `notes` to `old/notes` and lands on
 the branch again, and then moves it on to `doc/notes` and lands.
 Wrong: the last land is held, as "someone else changed the same lines", and the branch has a conflict.

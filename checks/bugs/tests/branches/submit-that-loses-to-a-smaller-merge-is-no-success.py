@@ -9,8 +9,6 @@ Right: main has his file, or his submit fails and says that the branch has chang
 CONTROL=1 has Bob sign his work after Ada's.
 """
 
-# Known issue: A submit that loses a race to the merge of an older state can succeed, though only part of the state that it named is in main. [wrong answer]
-
 from desk import *
 from wires import delayed, thread
 

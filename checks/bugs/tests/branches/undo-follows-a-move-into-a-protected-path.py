@@ -1,4 +1,3 @@
-# Known issue: Once a merge's new file has been moved into a protected path, an undo of that merge leaves the file, and does not say so. [wrong answer]
 """A merge adds `staging/backdoor` and a line of `src/app`. Another moves `staging` into the protected `src`. Bob then undoes the
 first merge, on a branch.
 Wrong: the undo takes back the line, leaves `src/staging/backdoor`, and reports nothing under `left`.

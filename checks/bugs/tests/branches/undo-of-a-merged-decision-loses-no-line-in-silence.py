@@ -8,8 +8,6 @@ Right: his line waits in a conflict, as after any other undone decision. Or the 
 CONTROL=1 undoes the decision on the branch, with no submit.
 """
 
-# Known issue: Undoing a branch's decision after its merge takes the kept lines out of main, opens no conflict, and does not name their author. [lost work]
-
 from desk import *
 
 ada = up()

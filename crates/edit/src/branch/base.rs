@@ -17,6 +17,8 @@ pub struct Base {
     directories: BTreeSet<RepoPath>,
     /// The files that are no longer as the cut has them.
     changed: BTreeSet<FileId>,
+    /// How many have been put in.
+    branches: u32,
     /// If set, every other file stands here as an empty one.
     with_lines: Option<BTreeSet<FileId>>,
 }
@@ -131,7 +133,14 @@ impl Base {
         self.changed.iter().filter_map(|file| self.file(*file))
     }
 
-    pub(super) fn put(&mut self, view: FileView) {
+    /// Puts in the files of one branch. It comes after all that it was laid over, whatever their clocks say.
+    pub(super) fn put(&mut self, views: impl IntoIterator<Item = FileView>) {
+        self.branches += 1;
+        let stamp = u64::MAX - u64::from(u32::MAX - self.branches);
+        views.into_iter().for_each(|view| self.put_file(view, stamp));
+    }
+
+    fn put_file(&mut self, view: FileView, stamp: u64) {
         let file = view.file;
         if let Some(old) = self.file(file).and_then(path_of).cloned()
             && self.occupants.0.get(&old) == Some(&file)
@@ -141,8 +150,7 @@ impl Base {
         self.occupants.0.extend(path_of(&view).filter(|_| view.in_tree).map(|path| (path.clone(), file)));
         if view.last_entry.is_note() {
             let others = self.notes.iter().filter(|note| note.file != file).cloned();
-            // A merge comes after all that it has laid, whatever their clocks say.
-            self.notes = others.chain(note_of(&view).map(|note| Note { stamp: u64::MAX, ..note })).collect();
+            self.notes = others.chain(note_of(&view).map(|note| Note { stamp, ..note })).collect();
         }
         self.changed.insert(file);
         self.files.insert(file, Some(view));

@@ -275,12 +275,14 @@ pub(super) fn have_same_lines(a: &FileView, b: &FileView) -> bool {
 impl Base {
     /// Puts a laid branch in, so that the next can be laid over both. Its new files keep the ids that they have there.
     pub fn absorb(&mut self, laid: &Laid) {
+        let mut views = Vec::new();
         for mut view in laid.views().cloned() {
             if self.file(view.file).is_none() && view.last_entry.is_note() {
                 let Some(to) = laid.target_of(&view) else { continue };
                 view.lines.text = to.0;
             }
-            self.put(view);
+            views.push(view);
         }
+        self.put(views);
     }
 }

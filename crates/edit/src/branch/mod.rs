@@ -33,7 +33,7 @@ pub use fit::LaidFile;
 pub use late::{displaces, is_late};
 pub use lay::{Laid, conflict_id};
 pub use net::{Netted, is_outdated};
-pub use sides::{OnClash, Sides};
+pub use sides::{OnClash, Sides, renews};
 pub use state::{Branch, WorkEdit};
 pub use undo::Undoing;
 pub use work::Onto;

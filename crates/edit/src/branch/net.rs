@@ -207,7 +207,7 @@ impl Base {
                 return Err(differs(Some(wanted)));
             }
         }
-        after.into_values().for_each(|view| self.put(view));
+        self.put(after.into_values());
         Ok(())
     }
 }

@@ -4,13 +4,13 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use ogv_core::{EditId, Entry, Error, FileView, Hash, Mode, Result, error, split_lines};
+use ogv_core::{Edit, EditId, Entry, Error, FileView, Hash, Mode, Result, error, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::lay::have_same_lines;
 use super::net::differences;
 use super::{Base, Branch, Needs, WorkEdit};
-use crate::line::{Line, LineId, ending, finished, ids, is_opaque, is_same_text, lines_of};
+use crate::line::{Line, LineId, ending, finished, ids, is_opaque, is_same_text, line_ids, lines_of};
 use crate::merge::{Equal, merge_changes, merge_identified};
 use crate::swaps::{takes_in_an_edit, with_moves_joined};
 use crate::{Change, Draft, Grain, diff, is_binary, is_blob};
@@ -61,6 +61,28 @@ impl Branch {
         let sides = Sides { base: lay(unsettled.as_ref().unwrap_or(self), &skipped)?.view, ours: ours.view };
         Ok(covers.contains(&edit.id).then_some((sides, covers)))
     }
+
+    /// The same, less what the branch has given up by `now`, and with what has come back. What a stuck edit needs stays.
+    pub fn sides_by_now(
+        &self,
+        now: &Branch,
+        base: &Base,
+        edit: WorkEdit,
+        stuck: &[EditId],
+    ) -> Result<Option<(Sides, Vec<EditId>)>, Needs> {
+        let Some(mut found) = self.sides(base, edit, stuck)? else { return Ok(None) };
+        let turned = if edit.changes() { self.turned_by(now, edit.edit.file(edit.id)) } else { Vec::new() };
+        let (mut branch, mut groups) = (self.clone(), vec![&turned[..]]);
+        while let Some(group @ [_, ..]) = groups.pop() {
+            let next = branch.turning(group);
+            match next.sides(base, edit, stuck)? {
+                Some(new) if found.1.iter().all(|it| new.1.contains(it)) => (branch, found) = (next, new),
+                _ if group.len() > 1 => groups.extend(group.chunks(group.len().div_ceil(2))),
+                _ => {}
+            }
+        }
+        Ok(Some(found))
+    }
 }
 
 fn entry(view: Option<&FileView>) -> Option<&Entry> {
@@ -81,6 +103,19 @@ fn are_same(a: Option<&FileView>, b: Option<&FileView>) -> bool {
 /// The side that has changed, unless they have in different ways.
 fn either<T: PartialEq>([base, ours, theirs]: [T; 3]) -> Option<T> {
     if base == ours { Some(theirs) } else { (base == theirs || ours == theirs).then_some(ours) }
+}
+
+/// Whether an edit creates a deleted file anew, as a move into a protected path does.
+pub fn renews(edit: &Edit, deleted: &FileView) -> bool {
+    let Edit::Create { entry, content, terms } = edit else { return false };
+    if content.is_none() {
+        let [new, old] = [entry, &deleted.last_entry].map(|it| it.path.0.rsplit(|&byte| byte == b'/').next());
+        return deleted.total_lines == 0 && new == old;
+    }
+    let spans = || terms.credits.iter().map(|it| it.lines);
+    line_ids(deleted, &deleted.lines).any(|(edit, number)| {
+        spans().any(|it| it.edit == edit && number.checked_sub(it.start).is_some_and(|at| at < it.count))
+    })
 }
 
 impl Sides {

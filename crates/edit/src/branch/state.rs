@@ -111,6 +111,17 @@ impl Branch {
         Self { settled: Settling::outcome(self.settlings().chain(last)), ..self.clone() }
     }
 
+    /// The branch with each of these edits back if it is settled, and settled otherwise.
+    pub(super) fn turning(&self, edits: &[EditId]) -> Self {
+        let mut branch = self.clone();
+        for &edit in edits {
+            if branch.settled.remove(&edit).is_none() {
+                branch.settled.insert(edit, EditId::default());
+            }
+        }
+        branch
+    }
+
     fn push(&mut self, work: Arc<Signed>) {
         for WorkEdit { id, edit, .. } in (0..).map_while(|index| WorkEdit::of(&work, index)) {
             let file = self.on_main(edit.file(id));

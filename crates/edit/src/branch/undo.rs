@@ -36,6 +36,29 @@ impl WorkEdit<'_> {
 }
 
 impl Branch {
+    /// A file's edits that are settled, and of which no decision that stands has kept anything.
+    pub fn given_up(&self, file: FileId) -> BTreeSet<EditId> {
+        let (all, mut gone) = (Vec::from_iter(self.all_edits(file)), BTreeSet::new());
+        for held in all.iter().rev() {
+            let Some(by) = self.settler(held.id) else { continue };
+            let mut decision = all.iter().filter(|it| it.id.op == by.op && !gone.contains(&it.id));
+            if !decision.any(|it| it.keeps(held)) {
+                gone.insert(held.id);
+            }
+        }
+        gone
+    }
+
+    /// Its edits of a file that a `later` state has given up or brought back, in order.
+    pub(super) fn turned_by(&self, later: &Branch, file: FileId) -> Vec<EditId> {
+        let own = BTreeSet::from_iter(self.all_edits(self.on_main(file)).map(|it| it.id));
+        let gone = later.given_up(later.on_main(file));
+        let shared = later.all_edits(later.on_main(file)).map(|it| it.id).filter(|it| own.contains(it));
+        shared
+            .filter(|&it| if self.is_settled(it) { !later.is_settled(it) } else { gone.contains(&it) })
+            .collect()
+    }
+
     /// Takes back what these works do to some files, and what decisions have kept of that.
     pub fn undoing(&self, works: &BTreeSet<OpId>, is_named: impl Fn(FileId) -> bool) -> Undoing {
         let (mut edits, mut entangled) = (BTreeMap::new(), BTreeSet::new());

@@ -168,16 +168,19 @@ impl BranchAt {
     /// The merge that has ended it, unless it is open or was closed.
     pub async fn merged_as(&self) -> Result<Option<OpId>> {
         match self.facts() {
-            BranchFacts { open: None, last_work: Some(work), .. } => self.merge_of(*work).await,
+            BranchFacts { open: None, last_work: Some(work), .. } => self.merge_of(&[*work]).await,
             _ => Ok(None),
         }
     }
 
-    pub(super) async fn merge_of(&self, work: OpId) -> Result<Option<OpId>> {
+    /// The merge with which main has all of these works.
+    pub(super) async fn merge_of(&self, works: &[OpId]) -> Result<Option<OpId>> {
         let known = self.state.works.signed.keys().copied().collect();
         let reading = BranchReading { name: self.name().into(), known, all_merges: true };
         let merges = self.main().facts_of(reading).await?.merges;
-        Ok(merges.iter().find(|it| it.merge.works.contains(&work)).map(|it| it.change))
+        let place = |work| merges.iter().position(|it| it.merge.works.binary_search(work).is_ok());
+        let places: Option<Vec<_>> = works.iter().map(place).collect();
+        Ok(places.into_iter().flatten().max().map(|last| merges[last].change))
     }
 
     /// All the files that it changes, and what was read of its base for that.

@@ -13,6 +13,7 @@ use ogv_edit::branch::{LaidFile, Sides, conflict_id};
 use ogv_edit::is_binary;
 use ogv_edit::predict::items;
 
+use super::stuck::last_path;
 use super::{BranchAt, Stuck};
 use crate::report::{CONTEXT, Conflict, Contender, Credit, Proposes, Side, Suggested};
 use crate::{ConflictPage, Listing, Seen, Sight, Snapshot};
@@ -23,6 +24,8 @@ pub(super) struct Contest {
     pub id: FileId,
     pub file: LaidFile,
     pub stuck: Vec<Stuck>,
+    /// What other authors have among those.
+    pub beneath: Vec<Stuck>,
     /// If it has no stuck edit, the files that keep it from its path.
     pub occupants: Vec<FileView>,
 }
@@ -31,6 +34,7 @@ pub(super) struct Contest {
 struct Party<'a> {
     source: Source,
     in_tree: bool,
+    is_built_on: bool,
     change: Option<Sides>,
     /// The file that its sides are placed in.
     now: Option<&'a FileView>,
@@ -104,7 +108,9 @@ impl Snapshot {
             );
             occupants = then.read_all(reads).await?;
         }
-        Ok(Contest { at: at.clone(), id, stuck: at.stuck(&file).await?, file, occupants })
+        let stuck = at.stuck(&file).await?;
+        let beneath = at.stuck_beneath(&stuck, &file).await?;
+        Ok(Contest { at: at.clone(), id, stuck, beneath, file, occupants })
     }
 
     pub(super) async fn report_contest(&self, contest: &Contest, has_sides: bool) -> Result<Conflict> {
@@ -112,7 +118,7 @@ impl Snapshot {
         let ops = parties.iter().filter(|_| has_sides).map(|it| it.source.edit.op).collect();
         let grants = Vec::from_iter(parties.iter().map(|it| it.source.author));
         let (authors, operations) = futures::try_join!(self.authors(grants), self.by_id(ops))?;
-        let contender = |Party { source, in_tree, change, now }: &Party| {
+        let contender = |Party { source, in_tree, is_built_on, change, now }: &Party| {
             let (op, (proposes, does)) =
                 (operations.get(&source.edit.op).map(|it| &it.op), proposal(change.as_ref()));
             Contender {
@@ -128,7 +134,11 @@ impl Snapshot {
                     .and_then(|it| it.ours.as_ref()?.entry.clone()),
                 settles: Vec::new(),
                 does,
-                sides: change.iter().flat_map(|change| sides_of(change, *now, &path)).collect(),
+                sides: change
+                    .iter()
+                    .flat_map(|change| sides_of(change, *now, &path))
+                    .map(|side| Side { is_built_on: *is_built_on, ..side })
+                    .collect(),
             }
         };
         let mut contenders = Vec::from_iter(parties.iter().map(contender));
@@ -142,8 +152,9 @@ impl Snapshot {
         }
         let only_adds =
             |it: &Contender| it.does.is_none() && it.sides.iter().all(|side| side.base == Some(Bytes::new()));
-        let suggested = if contenders.iter().all(only_adds) { Suggested::All } else { Suggested::Keep };
-        let proposed = |what| contenders.iter().filter(|it| it.proposes == what).count();
+        let tops = || contenders.iter().zip(&parties).filter(|(_, it)| !it.is_built_on).map(|(it, _)| it);
+        let suggested = if tops().all(only_adds) { Suggested::All } else { Suggested::Keep };
+        let proposed = |what| tops().filter(|it| it.proposes == what).count();
         let kind = match () {
             () if contest.stuck.is_empty() => ConflictKind::PathTaken,
             () if proposed(Proposes::Delete) > 0 => ConflictKind::DeletedAndEdited,
@@ -172,8 +183,7 @@ impl Snapshot {
 
 impl Contest {
     pub fn path(&self) -> RepoPath {
-        let own = self.stuck.iter().filter_map(|it| it.sides.as_ref()?.ours.as_ref());
-        self.file.view.iter().chain(own).next().map(|view| view.last_entry.path.clone()).unwrap_or_default()
+        last_path(&self.file, &self.stuck)
     }
 
     /// Those in the tree come first.
@@ -185,24 +195,38 @@ impl Contest {
                     FileView::source(view, view.named_by).clone(),
                     Sides { base: None, ours: Some(view.clone()) },
                 );
-                Party { source, in_tree: view.file != self.id, change: Some(change), now: Some(view) }
+                Party {
+                    source,
+                    in_tree: view.file != self.id,
+                    is_built_on: false,
+                    change: Some(change),
+                    now: Some(view),
+                }
             };
             return self.occupants.iter().chain(now).map(party).collect();
         }
         let rival = self.stuck.iter().find_map(|it| {
             let sides = it.sides.as_ref()?;
             let change = Some(Sides { base: sides.base.clone(), ours: now.cloned() });
-            Some(Party { source: rival_of(sides, now?)?.clone(), in_tree: true, change, now })
+            Some(Party {
+                source: rival_of(sides, now?)?.clone(),
+                in_tree: true,
+                is_built_on: false,
+                change,
+                now,
+            })
         });
-        let held = |it: &Stuck| {
+        let held = |(it, is_built_on): (&Stuck, bool)| {
             Some(Party {
                 source: self.at.edit(it.last())?.source(),
                 in_tree: false,
+                is_built_on,
                 change: it.sides.clone(),
                 now,
             })
         };
-        rival.into_iter().chain(self.stuck.iter().filter_map(held)).collect()
+        let all = self.beneath.iter().map(|it| (it, true)).chain(self.stuck.iter().map(|it| (it, false)));
+        rival.into_iter().chain(all.filter_map(held)).collect()
     }
 }
 

@@ -155,7 +155,8 @@ async fn decide_stuck(
     draft: &mut Draft,
 ) -> Result<()> {
     let (all, now, path) = (&contest.stuck, contest.file.view.as_ref(), contest.path());
-    let Stuck { edits, sides } = all.iter().find(|it| Some(it.last()) == kept).unwrap_or(&all[0]);
+    let Stuck { edits, sides } =
+        all.iter().chain(&contest.beneath).find(|it| Some(it.last()) == kept).unwrap_or(&all[0]);
     let is_given = matches!(choice, Choice::File(_) | Choice::Files(_));
     let (drops, settles_all) =
         (matches!(choice, Choice::Drop), is_given || matches!(choice, Choice::Drop | Choice::Keep(_)));
@@ -175,8 +176,10 @@ async fn decide_stuck(
             draft.take_change_for(&stuck, &sides, now, &on_clash(choice, &sides, now, &path).await?)?;
         }
     }
-    for each in all.iter().filter(|it| settles_all && !is_given && (drops || it.edits != *edits)) {
-        let source = contest.at.edit(each.last()).map(|it| it.source());
+    for each in
+        contest.file.stuck.iter().filter(|it| settles_all && !is_given && (drops || !edits.contains(it)))
+    {
+        let source = contest.at.edit(*each).map(|it| it.source());
         draft.account.dropped.extend(source.map(|source| Loss { path: path.clone(), source, lines: 0 }));
     }
     if !settles_all && all.len() > 1 {

@@ -126,7 +126,7 @@ impl Client {
         let mut first: Option<BranchAt> = None;
         let request = (name.to_owned(), state.map(str::to_owned));
         Box::pin(main.review_unconfirmed(&("submit", name, state), name)).await?;
-        let unanswered = self.session.submitted.lock().get(&request).copied();
+        let unanswered = self.session.submitted.lock().get(&request).cloned();
         loop {
             let mut is_signed = false;
             let signing = async {
@@ -134,7 +134,7 @@ impl Client {
                 let meant = first.get_or_insert(at.clone()).open().await?.state.to_string();
                 require_state(at.open().await?, state.or(Some(&meant)))?;
                 let sealed = main.sign_submission(&at, message).await?;
-                self.session.submitted.lock().extend(last_work(&at).map(|work| (request.clone(), work)));
+                self.session.submitted.lock().extend(works_of(&at).map(|works| (request.clone(), works)));
                 is_signed = true;
                 Ok(sealed)
             };
@@ -146,8 +146,8 @@ impl Client {
             let found = first
                 .as_ref()
                 .filter(|at| at.facts().open.as_ref().is_some_and(|it| require_state(it, state).is_ok()));
-            if let Some(work) = found.and_then(last_work).or(unanswered)
-                && let Some(merge) = main.branch_named(name).await?.merge_of(work).await?
+            if let Some(works) = found.and_then(works_of).or_else(|| unanswered.clone())
+                && let Some(merge) = main.branch_named(name).await?.merge_of(&works).await?
             {
                 return Box::pin(main.outcome(merge)).await;
             }
@@ -209,8 +209,8 @@ fn widen(paths: &mut Vec<RepoPath>) {
     }
 }
 
-fn last_work(at: &BranchAt) -> Option<OpId> {
-    at.facts().open.as_ref()?.works.last().copied()
+fn works_of(at: &BranchAt) -> Option<Vec<OpId>> {
+    Some(at.facts().open.as_ref()?.works.clone())
 }
 
 fn title_of(at: &BranchAt) -> String {

@@ -1,12 +1,14 @@
 //! Making a change again elsewhere, or its reverse, from each file as it was just before that change and just after.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use ogv_core::api::Target;
 use ogv_core::{
     Code, EditId, Fate, FileId, FileView, OpId, Position, RepoPath, Result, Signed, Token, Wanted, fail,
 };
-use ogv_edit::branch::{Base, Branch, OnClash, Sides, WorkEdit};
+use ogv_edit::branch::{Base, Branch, OnClash, Sides, WorkEdit, renews};
 use ogv_edit::{Draft, Grain, apply_signed, predict};
 
 use super::at::{edits_of, if_found};
@@ -98,7 +100,11 @@ impl Snapshot {
     }
 
     async fn changes_on_main(&self, op: OpId) -> Result<Changes> {
-        let change = self.change_of(op).await?.share_of(op);
+        let mut change = self.change_of(op).await?.share_of(op);
+        // Entries of a list fit in any order, so a merge's parts must come in its own.
+        let merges = change.operations.iter().filter_map(|it| it.op.merging()).flat_map(|it| &it.merges);
+        let places = BTreeMap::from_iter(merges.flat_map(|it| it.parts.iter().copied()).zip(0..));
+        change.operations.sort_by_key(|it| places.get(&it.id));
         let mut edits = BTreeMap::<FileId, Vec<(&Signed, u32)>>::new();
         for signed in &change.operations {
             for (index, edit) in (0..).zip(signed.op.edits()) {
@@ -128,6 +134,35 @@ impl Snapshot {
         Ok(changes)
     }
 
+    /// The file that stands for a deleted one, if that was only moved into a protected path.
+    /// `deletes` has the changes that have been fetched, each by the operation that deletes a file.
+    async fn renewed(
+        &self,
+        deleted: &FileView,
+        deletes: &mut BTreeMap<OpId, Vec<Arc<Signed>>>,
+    ) -> Result<Option<FileView>> {
+        let (mut view, mut passed) = (deleted.clone(), BTreeSet::new());
+        while view.entry.is_none() && passed.insert(view.file) {
+            let op = view.source(view.named_by).edit.op;
+            if let Entry::Vacant(unknown) = deletes.entry(op) {
+                let change = self.on_main().change_of(op).await?.share_of(op);
+                unknown.insert(match change.work() {
+                    Some((_, work)) => self.works_of_change(work).await?,
+                    None => change.operations.into_iter().map(Arc::new).collect(),
+                });
+            }
+            let mut heirs = Vec::new();
+            for signed in &deletes[&op] {
+                let creates = (0..).zip(signed.op.body.written()).filter(|(_, edit)| renews(edit, &view));
+                heirs.extend(creates.map(|(index, _)| FileId(EditId { op: signed.id, index })));
+            }
+            let [heir] = heirs[..] else { break };
+            let Some(next) = if_found(self.read(Target::File(heir), Wanted::default()).await)? else { break };
+            view = next;
+        }
+        Ok(Some(view).filter(|it| it.in_tree))
+    }
+
     /// A plan that makes these changes in this tree, which is exact. It is empty if the tree has them already.
     pub(super) async fn plan_changes(
         &self,
@@ -137,15 +172,21 @@ impl Snapshot {
     ) -> Result<Plan> {
         let reads = Vec::from_iter(changes.keys().map(|file| (Target::File(*file), Wanted::default())));
         let (mut draft, mut views) = (Draft::new(), Vec::<FileView>::new());
+        let mut deletes = BTreeMap::new();
         for (sides, own) in changes.values().zip(self.read_each(reads).await?) {
             let mut now = if_found(own)?.filter(|view| !view.gaps.is_empty());
+            let is_free = |it: &FileView| {
+                !changes.contains_key(&it.file) && views.iter().all(|other| other.file != it.file)
+            };
+            if let Some(deleted) = now.as_ref().filter(|it| it.entry.is_none())
+                && sides.base.as_ref().is_some_and(|it| it.entry.is_some())
+            {
+                now = Box::pin(self.renewed(deleted, &mut deletes)).await?.filter(is_free).or(now);
+            }
             // A file that an earlier pick has created has an id of its own.
             for path in Vec::from_iter(paths_of(sides)) {
                 if now.is_none() {
                     let there = if_found(self.read(Target::Path(path.clone()), Wanted::default()).await)?;
-                    let is_free = |it: &FileView| {
-                        !changes.contains_key(&it.file) && views.iter().all(|other| other.file != it.file)
-                    };
                     now = there.filter(is_free);
                 }
             }
@@ -211,12 +252,12 @@ fn alone(before: Option<&FileView>, mut edits: Vec<(&Signed, u32)>, after: FileV
     let known =
         BTreeSet::from_iter(before.into_iter().flat_map(makers).chain(edits.iter().map(|it| it.0.id)));
     let mut view = before.cloned();
-    // The parts of a change come in no order.
+    // The parts of a change may come in any order.
     while let Some(next) = edits.iter().position(|&(signed, index)| match &mut view {
         Some(view) => apply_signed(view, signed, index).is_ok(),
         None => predict::created_by(signed, index).map(|created| view = Some(created)).is_some(),
     }) {
-        edits.swap_remove(next);
+        edits.remove(next);
     }
     // An undo or a decision copies lines that no view has.
     let builds_on_known = edits.iter().all(|(signed, index)| {

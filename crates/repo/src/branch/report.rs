@@ -15,6 +15,7 @@ use serde::{Serialize, Serializer};
 use serde_json::json;
 use tokio::time::{Duration, Instant, sleep};
 
+use super::stuck::last_path;
 use super::tree::place_of;
 use super::{BranchAt, MAIN};
 use crate::{Snapshot, Stream, wrong_reply};
@@ -236,10 +237,16 @@ impl BranchAt {
         let mut files = Vec::new();
         for (&file, own) in &laid.files {
             let (old, new) = (base.file(file), own.view.as_ref());
-            let Some(last) = new.or(old).filter(|view| !view.last_entry.is_note()) else { continue };
+            let conflict = (!own.is_clean()).then(|| conflict_id(self.name(), file));
+            let Some(last) = new.or(old).filter(|view| !view.last_entry.is_note()) else {
+                if conflict.is_some() {
+                    let path = last_path(own, &Box::pin(self.stuck(own)).await?);
+                    files.push(BranchFile { file, path, before: None, after: None, conflict });
+                }
+                continue;
+            };
             let (before, after) = (place_of(old).cloned(), place_of(new).cloned());
             let bytes = |it: &FileView| (it.lines.text.clone(), it.lines.blob.as_ref().map(|blob| blob.hash));
-            let conflict = (!own.is_clean()).then(|| conflict_id(self.name(), file));
             if conflict.is_some() || before != after || after.is_some() && old.map(bytes) != new.map(bytes) {
                 files.push(BranchFile { file, path: last.last_entry.path.clone(), before, after, conflict });
             }

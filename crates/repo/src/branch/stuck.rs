@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ogv_core::{Cut, EditId, FileId, OpId, Result, Token};
-use ogv_edit::branch::{Base, Branch, LaidFile, Sides, WorkEdit};
+use ogv_core::{Cut, EditId, FileId, OpId, RepoPath, Result, Token};
+use ogv_edit::branch::{Base, Branch, LaidFile, Needs, Sides, WorkEdit};
 
 use super::BranchAt;
 use crate::Snapshot;
@@ -25,6 +25,12 @@ impl Stuck {
     }
 }
 
+/// The last path of a file, or if the branch lacks it, the one that it had for the authors of its stuck edits.
+pub(super) fn last_path(file: &LaidFile, stuck: &[Stuck]) -> RepoPath {
+    let own = stuck.iter().filter_map(|it| it.sides.as_ref()?.ours.as_ref());
+    file.view.iter().chain(own).next().map(|view| view.last_entry.path.clone()).unwrap_or_default()
+}
+
 /// A branch as somebody had it: as they read it at some cut, with work of theirs since.
 pub(super) struct AsLeft {
     pub branch: Branch,
@@ -33,10 +39,14 @@ pub(super) struct AsLeft {
 
 impl AsLeft {
     pub async fn sides(&self, edit: WorkEdit<'_>, among: &[EditId]) -> Result<Option<(Sides, Vec<EditId>)>> {
+        self.supplied(|base| self.branch.sides(base, edit, among)).await
+    }
+
+    async fn supplied<T>(&self, lay: impl Fn(&Base) -> Result<T, Needs>) -> Result<T> {
         let mut base = Base::default();
         loop {
-            match self.branch.sides(&base, edit, among) {
-                Ok(sides) => return Ok(sides),
+            match lay(&base) {
+                Ok(laid) => return Ok(laid),
                 Err(needs) => self.base.supply(needs, &mut base).await?,
             }
         }
@@ -103,15 +113,34 @@ impl BranchAt {
         let mut all = Vec::<Stuck>::new();
         for edit in file.stuck.iter().rev().filter_map(|id| self.edit(*id)).collect::<Vec<_>>() {
             if all.iter().all(|it| !it.edits.contains(&edit.id)) {
-                let found = match self.base.as_left_by(&[edit]).await? {
-                    Some(then) => then.sides(edit, &file.stuck).await?,
-                    None => None,
-                };
-                let (sides, edits) = found.unzip();
-                all.insert(0, Stuck { edits: edits.unwrap_or(vec![edit.id]), sides });
+                all.insert(0, self.stuck_up_to(edit, file).await?);
             }
         }
         Ok(all)
+    }
+
+    /// For each author whose stuck edits are all beneath others' in `tops`: the last of those, with what it is built on.
+    pub(super) async fn stuck_beneath(&self, tops: &[Stuck], file: &LaidFile) -> Result<Vec<Stuck>> {
+        let mut authors =
+            BTreeSet::from_iter(tops.iter().filter_map(|it| Some(self.edit(it.last())?.work.op.author)));
+        let mut all = Vec::new();
+        for edit in file.stuck.iter().rev().filter_map(|id| self.edit(*id)).collect::<Vec<_>>() {
+            if authors.insert(edit.work.op.author) {
+                all.insert(0, self.stuck_up_to(edit, file).await?);
+            }
+        }
+        Ok(all)
+    }
+
+    async fn stuck_up_to(&self, edit: WorkEdit<'_>, file: &LaidFile) -> Result<Stuck> {
+        let found = match self.base.as_left_by(&[edit]).await? {
+            Some(then) => {
+                then.supplied(|base| then.branch.sides_by_now(self.branch(), base, edit, &file.stuck)).await?
+            }
+            None => None,
+        };
+        let (sides, edits) = found.unzip();
+        Ok(Stuck { edits: edits.unwrap_or(vec![edit.id]), sides })
     }
 
     /// The files that have a conflict.

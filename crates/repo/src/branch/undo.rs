@@ -6,8 +6,8 @@ use std::sync::Arc;
 use futures::{TryStreamExt, stream};
 use ogv_core::api::{BranchReading, By, Filter, LogFilter, Merged, Summary, Target};
 use ogv_core::{Code, Error, FileId, OpId, RepoPath, Result, Signed, Wanted, fail};
-use ogv_edit::Grain;
 use ogv_edit::branch::{Base, Branch, Laid, Sides, Undoing, WorkEdit};
+use ogv_edit::{Account, Grain, Loss};
 
 use super::at::if_found;
 use super::conflicts::is_idle;
@@ -107,25 +107,27 @@ impl Snapshot {
     }
 
     /// What the works of one change have brought to main in a merge, after all that was decided on their branch.
+    /// Also gives what its reverse does to the edits that they have settled.
     async fn merged_changes(
         &self,
         merged: &Merged,
         works: &[Arc<Signed>],
         paths: &[RepoPath],
-    ) -> Result<Changes> {
+    ) -> Result<(Changes, Account)> {
         let (name, work) = (&merged.merge.name, works.last().ok_or_else(wrong_reply)?);
         let cut = self.cut_of_merge(merged.change).await?;
         let then = self.as_left(name, &cut, merged.merge.works.iter().copied().collect()).await?;
         let branch = then.branch.only(&merged.merge.works).ok_or_else(wrong_reply)?;
         let trial = then.base.try_undo(&branch, &works.iter().map(|it| it.id).collect(), paths).await?;
-        Ok(match trial.obstacle(&branch) {
+        let changes = match trial.obstacle(&branch) {
             None => {
                 let made = self.files_made_by(name).await?;
                 trial.changes().map(|(file, sides)| (*made.get(&file).unwrap_or(&file), sides)).collect()
             }
             Some(_) if stand_as_made(&branch, works) => self.changes_of(work.id).await?,
             Some(path) => return Err(built_upon(&work.id.short(), &path)),
-        })
+        };
+        Ok((changes, trial.after_merge(&branch, name)))
     }
 
     /// Lays a branch over this snapshot, which is exact, with some works and without them.
@@ -168,7 +170,13 @@ impl Snapshot {
 
 impl Client {
     /// The reverse of some changes, within `paths`. This is exact.
-    async fn plan_reverse(&self, mut changes: Changes, paths: &[RepoPath], what: &str) -> Result<Plan> {
+    async fn plan_reverse(
+        &self,
+        mut changes: Changes,
+        account: Account,
+        paths: &[RepoPath],
+        what: &str,
+    ) -> Result<Plan> {
         let notes = Changes::from_iter(changes.extract_if(.., |_, it| is_note(it)));
         changes.retain(|_, sides| paths_of(sides).any(|path| is_named(paths, path)));
         let reverse = changes.into_iter().map(|(file, sides)| (file, sides.reversed())).collect();
@@ -198,6 +206,7 @@ impl Client {
                 plan.draft.delete(&note)?;
             }
         }
+        plan.draft.account.join(account);
         Box::pin(self.move_back(&mut plan.draft, &BTreeMap::new())).await?;
         Ok(Plan { summary: format!("Undo {what}"), ..plan })
     }
@@ -270,10 +279,10 @@ impl Client {
         {
             return Ok(Ok(part));
         }
-        let changes = exact.merged_changes(&merged, &works, paths).await?;
+        let (changes, account) = exact.merged_changes(&merged, &works, paths).await?;
         let is_taken = |it: &Sides| it.changes_lines() && paths_of(it).any(|path| is_named(paths, path));
         let files = Vec::from_iter(changes.iter().filter(|it| is_taken(it.1)).map(|it| *it.0));
-        let mut plan = exact.plan_reverse(changes, paths, &id).await?;
+        let mut plan = exact.plan_reverse(changes, account, paths, &id).await?;
         // So that no later undo of a removal brings the work's lines back.
         plan.draft.targets.extend(files.into_iter().map(|file| (file, (ids.clone(), true))));
         Ok(Err(plan))
@@ -289,14 +298,14 @@ impl Client {
                 Some(of) => main.merges_of(&of.name).await?,
                 None => Vec::new(),
             };
-            let changes = match merges.iter().find(|it| it.merge.works.contains(&op)) {
+            let (changes, account) = match merges.iter().find(|it| it.merge.works.contains(&op)) {
                 // A release line may have it from a pick.
                 Some(merged) if at.base.counts(&[merged.change]).await?[0] => {
                     main.merged_changes(merged, &main.works_of_change(&signed).await?, paths).await?
                 }
-                _ => exact.changes_of(op).await?,
+                _ => (exact.changes_of(op).await?, Account::default()),
             };
-            return exact.plan_reverse(changes, paths, &what).await;
+            return exact.plan_reverse(changes, account, paths, &what).await;
         };
         let works = self.works_of_change(work).await?;
         let trial = at.base.try_undo(at.branch(), &works.iter().map(|it| it.id).collect(), paths).await?;
@@ -315,7 +324,7 @@ impl Client {
                 add_later(&mut changes, file, sides);
             }
         }
-        exact.plan_reverse(changes, paths, &what).await
+        exact.plan_reverse(changes, Account::default(), paths, &what).await
     }
 
     /// On a branch: its works that pass a filter.
@@ -383,6 +392,26 @@ impl Trial {
             .into_iter()
             .map(sides);
         all.filter(|(_, it)| it.changes_lines() || it.changes_name())
+    }
+
+    /// Names the edits that would wait in a conflict again, if the branch were not merged.
+    fn after_merge(&self, branch: &Branch, name: &str) -> Account {
+        let mut account = Account::default();
+        for (id, file) in self.after.conflicts() {
+            let (path, gone) = (self.path_of(id), branch.given_up(id));
+            let comes_back = |it: &WorkEdit| branch.is_settled(it.id) && file.stuck.contains(&it.id);
+            for edit in self.undoing.branch.edits(id).filter(comes_back) {
+                if !gone.contains(&edit.id) {
+                    account.dropped.push(Loss { path: path.clone(), source: edit.source(), lines: 0 });
+                }
+                let op = edit.id.op.short();
+                let reason = format!(
+                    "{op} waits in no conflict, as the branch {name} is merged; `ogv show {op}` has that work"
+                );
+                account.left.push((Left { path: path.clone(), line: None, reason }, None));
+            }
+        }
+        account
     }
 
     /// The undo as work on the branch.

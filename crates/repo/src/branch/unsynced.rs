@@ -137,6 +137,11 @@ impl Client {
     ) -> Result<crate::Parcel> {
         self.know_fresh_rules(&plan).await?;
         self.anchor(&mut plan).await?;
+        // The copy's versions may be from before a merge, where the branch's notes have other ids than on main.
+        let passes = plan.draft.edits().any(|it| !it.terms().passes.is_empty());
+        if let Some(name) = self.branch_name().filter(|_| passes) {
+            plan.draft.pass_originals(&self.live().files_made_by(name).await?);
+        }
         self.sign(plan, message)
     }
 }

@@ -377,7 +377,7 @@ impl Snapshot {
         if at.state.works.signed.contains_key(&work) {
             return Ok(at.branch().works().to_vec());
         }
-        let Some(merge) = at.merge_of(work).await? else { return Ok(Vec::new()) };
+        let Some(merge) = at.merge_of(&[work]).await? else { return Ok(Vec::new()) };
         let merge = self.operation(merge).await?;
         let shares = merge.op.merging().into_iter().flat_map(|it| &it.merges);
         let works =

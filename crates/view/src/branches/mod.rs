@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use bytes::Bytes;
 use ogv_core::api::{Merged, SAID_BYTES};
 use ogv_core::branch::{Act, Review, Settling, Test};
-use ogv_core::{Age, EditId, Hash, OpId, Result, Shard, ShardSet, Signed};
+use ogv_core::{Age, EditId, Hash, OpId, Result, Shard, ShardSet, ShortId, Signed};
 use serde::{Deserialize, Serialize};
 
 use crate::shards::Pass;
@@ -50,6 +50,8 @@ enum Gist {
     Work {
         tag: Option<OpId>,
         files: BTreeSet<OpId>,
+        /// The notes that it passes, unless it is laid by the rules of old work.
+        passes: BTreeSet<ShortId>,
         credited: BTreeSet<OpId>,
         settles: Vec<Settling>,
     },
@@ -92,9 +94,11 @@ impl Deed {
             Act::Work(work) => {
                 message = message.lines().next().unwrap_or_default();
                 let files = work.edits.iter().map(|edit| edit.file(EditId { op: signed.id, index: 0 }).0.op);
+                let passes = work.edits.iter().flat_map(|edit| &edit.terms().passes);
                 Gist::Work {
                     tag: work.tag,
                     files: files.filter(|&op| op != signed.id).collect(),
+                    passes: passes.filter(|_| op.series().is_some()).copied().collect(),
                     credited: work
                         .edits
                         .iter()
@@ -146,8 +150,8 @@ impl Branches {
         add_once(&mut copies, self.storage.shorten(pack.position));
         rows.put(key, &(&outline, copies));
         let mut head = self.head(branch)?;
-        head.weight += if let Gist::Work { files, settles, .. } = &outline.gist {
-            2 + files.len() + settles.len()
+        head.weight += if let Gist::Work { files, passes, settles, .. } = &outline.gist {
+            2 + files.len() + settles.len() + if passes.is_empty() { 0 } else { read::QUICK_ROWS }
         } else {
             1
         };

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use ogv_core::api::{BranchFacts, BranchFilter, BranchReading, Merged, OpenBranch, Page, Said};
 use ogv_core::branch::{Settling, hash_of_state};
-use ogv_core::{Age, EditId, OpId, Position, Result, Shard, ShardSet, codec, fail, limits};
+use ogv_core::{Age, EditId, OpId, Position, Result, Shard, ShardSet, ShortId, codec, fail, limits};
 
 use super::abridge::abridge;
 use super::{Branches, Gist, Outline, WorkRow, key_of};
@@ -14,7 +14,7 @@ use crate::storage::{BranchKey, Key, ShortPosition};
 use crate::{Snapshot, View};
 
 /// A branch that takes more look-ups than this is slow to read.
-const QUICK_ROWS: usize = 256;
+pub(super) const QUICK_ROWS: usize = 256;
 
 /// An open work: where it is stored, and its bytes if the view has them.
 pub type OpenWork = (OpId, Position, Option<Bytes>);
@@ -120,6 +120,22 @@ impl Branches {
         Ok(merges)
     }
 
+    /// The changes that have merged some of a branch's `notes`.
+    fn mergers_of(
+        &self,
+        branch: BranchKey,
+        notes: &BTreeSet<ShortId>,
+        snapshot: &Snapshot,
+    ) -> Result<BTreeSet<OpId>> {
+        if notes.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let all =
+            self.merges(branch, self.acts(branch, true, snapshot)?.merged_by, BTreeSet::new(), snapshot)?;
+        let has_one = |it: &Merged| it.merge.made.iter().any(|(own, _)| notes.contains(&own.0.short_id()));
+        Ok(all.into_iter().filter(has_one).map(|it| it.change).collect())
+    }
+
     /// Those of `edits` that one of `merges` has applied: it has them, and no edit that settles them.
     fn applied(&self, branch: BranchKey, edits: &BTreeSet<EditId>, merges: &[Merged]) -> Result<Vec<EditId>> {
         let mut applied = BTreeSet::new();
@@ -159,14 +175,19 @@ impl View {
         if let Some(state) = state {
             acts.narrow_to(state);
         }
-        let (mut named, mut settled) = (BTreeSet::new(), BTreeSet::new());
+        let (mut named, mut settled, mut notes) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (Outline { gist, .. }, ..) in &acts.open {
-            if let Gist::Work { files, settles, .. } = gist {
+            if let Gist::Work { files, passes, settles, .. } = gist {
+                notes.extend(passes.iter().copied());
                 named.extend(files.iter().copied().chain(settles.iter().map(|it| it.edit.op)));
                 settled.extend(settles.iter().map(|it| it.edit));
             }
         }
-        let passed = if *all_merges { acts.merged_by.clone() } else { BTreeSet::new() };
+        let passed = if *all_merges {
+            acts.merged_by.clone()
+        } else {
+            branches.mergers_of(branch, &notes, snapshot)?
+        };
         let merges = branches.merges(branch, passed, named, snapshot)?;
         let mut is_merging = false;
         for &attempt in &acts.attempts {

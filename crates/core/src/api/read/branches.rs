@@ -25,7 +25,7 @@ pub struct BranchFacts {
     pub next_number: u64,
     /// The state's works that are not known, in the order of laying. If there are more, ask again, knowing these.
     pub works: Page<Stored>,
-    /// The published merges of any work whose file the state changes, or whose edit it settles. Oldest first.
+    /// The published merges of any work whose file the state changes, whose note it passes, or whose edit it settles. Oldest first.
     pub merges: Vec<Merged>,
     /// The last work under the name, open or not.
     pub last_work: Option<OpId>,

@@ -1,0 +1,13 @@
+# An undo left a file that had been moved into a protected path
+
+Area: Branches
+
+**Found by** a tester of the gate. Nothing was under `left`.
+
+**Cause.** Such a move is a delete and a create, so the file seemed to be gone already.
+
+**Fix.** An undo or a pick on a branch follows a deleted file to the one that the same change has created with its lines, and treats that as any moved file. An empty file is known only by its name. A pick onto a release line from before the move does not follow it backwards.
+
+**Test.** `branches/undo-follows-a-move-into-a-protected-path.py`.
+
+**Cost.** A read of each change that has deleted one of the files.

@@ -6,10 +6,9 @@ Area: Decisions
 
 **Cause.** A side's base is pieced together from several moments. If a merge by hand has put a line elsewhere between two of them, the base has it in both places.
 
-**Fix.** Such a stretch keeps each line's first place.
+A held edit's own copy of a line can repeat one in the base too.
 
-**Still open.** A held edit's own copy of a line can repeat one in the base. Decisions find the lines that wait by those copies, so leaving the copy out is not safe. Leaving out the other has not been tried.
+**What failed.** This bug is open. Keeping only each line's first place passed the first script, and was undone. It mended none of three histories of the account, in which the repeat is mostly a copy.
+It also failed `the_parts_of_a_view_agree`: a side must differ from its base by just its hunks. Decisions find the lines that wait by those copies, so the repeat should be left out only where a side is shown.
 
-**Test.** `checks/bugs/tests/decisions/side-shows-a-line-once-that-a-merge-has-moved.py`, and for what is open, `lost-decisions-side-shows-a-line-once.py`.
-
-**Cost.** The runs of each base are sorted once.
+**Test.** `side-shows-a-line-once-that-a-merge-has-moved.py` and `lost-decisions-side-shows-a-line-once.py`, in `checks/bugs/tests/decisions`.

@@ -32,36 +32,18 @@ struct Stretch {
 }
 
 impl Stretch {
-    /// `goes` is asked about each line, with how often that has come before.
-    fn leave_out(&mut self, goes: impl Fn((Ref, u32), usize) -> bool) {
-        let without = |spans: &mut Vec<Span<Ref>>| {
-            let each = |it: &Span<Ref>| core::iter::repeat(it.edit).zip(it.start..it.start + it.count);
-            let (mut left, mut places, mut met) = (Vec::new(), Vec::new(), BTreeMap::<_, usize>::new());
-            for (line, at) in spans.iter().flat_map(each).zip(0u32..) {
-                let before = met.entry(line).or_default();
-                if goes(line, *before) {
-                    places.push(at)
-                } else {
-                    left.push(line)
-                }
-                *before += 1;
-            }
+    fn leave_out(&mut self, gone: &BTreeSet<(Ref, u32)>) {
+        let each = |it: &Span<Ref>| core::iter::repeat(it.edit).zip(it.start..it.start + it.count);
+        let places = self.lines.iter().flat_map(each).zip(0..).filter(|(line, _)| gone.contains(line));
+        let places: Vec<u32> = places.map(|(_, at)| at).collect();
+        let shifted = |at: u32| at - places.partition_point(|&it| it < at) as u32;
+        self.own.iter_mut().for_each(|own| *own = shifted(own.start)..shifted(own.end));
+        for spans in [&mut self.base, &mut self.lines] {
+            let left = Vec::from_iter(spans.iter().flat_map(each).filter(|line| !gone.contains(line)));
             let runs = left.chunk_by(|a, b| (a.0, a.1 + 1) == *b);
             *spans =
                 runs.map(|run| Span { edit: run[0].0, start: run[0].1, count: run.len() as u32 }).collect();
-            places
-        };
-        without(&mut self.base);
-        let places = without(&mut self.lines);
-        let shifted = |at: u32| at - places.partition_point(|&it| it < at) as u32;
-        self.own.iter_mut().for_each(|own| *own = shifted(own.start)..shifted(own.end));
-    }
-
-    /// The base is pieced together from several moments, between which a decision may have given a line another place.
-    fn repeats_a_line(&self) -> bool {
-        let mut spans = Vec::from_iter(self.base.iter().filter(|it| it.count > 0));
-        spans.sort_by_key(|it| (it.edit, it.start));
-        spans.windows(2).any(|it| it[0].edit == it[1].edit && it[1].start < it[0].start + it[0].count)
+        }
     }
 }
 
@@ -83,15 +65,8 @@ impl Reader<'_> {
                     let mut stretches = divide(&base, &side, edit, shape);
                     if self.track.is_woven() {
                         let gone = self.withdrawn_entries(&base, &edits, budget)?;
-                        stretches
-                            .iter_mut()
-                            .filter(|_| !gone.is_empty())
-                            .for_each(|it| it.leave_out(|line, _| gone.contains(&line)));
+                        stretches.iter_mut().filter(|_| !gone.is_empty()).for_each(|it| it.leave_out(&gone));
                     }
-                    stretches
-                        .iter_mut()
-                        .filter(|it| it.repeats_a_line())
-                        .for_each(|it| it.leave_out(|_, before| before > 0));
                     stretches
                 }
                 None if budget.spend(0, 0) => return Ok(Proposal::Malformed),

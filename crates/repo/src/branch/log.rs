@@ -107,7 +107,7 @@ impl Snapshot {
         let (then, now) =
             futures::try_join!(then.branch_named(&branch.name), self.branch_named(&branch.name))?;
         let is_open = now.state.works.signed.contains_key(&signed.id);
-        let is_dropped = !is_open && now.merge_of(signed.id).await?.is_none();
+        let is_dropped = !is_open && now.merge_of(&[signed.id]).await?.is_none();
         let at = if is_open { &now } else { &then };
         let all = (0..).zip(edits_of(signed, at.branch()).zip(&work.anchors));
         let all = Vec::from_iter(all.filter(|(_, ((_, edit), _))| edit.leads_to().is_none()));

@@ -111,26 +111,7 @@ def displaced(h: History, victim: Intent, step: Step) -> Case:
     when = h.fault_at(min(sent, victim.event["t"]), max(until, end))
     detail = f"{step}: {victim} is displaced by {cause}; they landed at least {gap:.1f} s apart, {when}"
     stalled = sent < until + RACE and victim.event["t"] < end + RACE
-    if not stalled:
-        return Case("lasting", False, detail)
-    excuse = excuse_for_stall(h, victim, step, min(sent, victim.event["t"]), max(until, end))
-    return Case("lasting_past_a_stall", False, detail, excuse)
-
-
-def excuse_for_stall(h: History, victim: Intent, step: Step, start: float, end: float) -> str:
-    """The nodes that have run through a stall must hold the late edit, which brings its victim back."""
-    chain = h.scenes[step.look["scene"]]
-    back = next((later for later in chain[step.look["step"] :] if victim not in later.waiting), None)
-    if back and back.overseen:
-        return "out of the tree until a node held the edit that had stalled"
-    stopped = (name for f in h.of["fault"] if f["began"] < end and start < f["t"] for name in f["hit"])
-    if {name.partition("-")[0] for name in stopped} == set(REGIONS):
-        return "an edit stalled, and a node of each region was stopped meanwhile"
-    late = {c["op"] for c in step.waiting[victim]["contenders"] if c["in_tree"]}
-    for change in (i for i in chain[-1].inside if h.publishes(i) and i.event["t"] < end + RACE):
-        if any(h.graph.has(h.graph.cut(change.event["knew"]), op) for op in late):
-            return "a change landed on top of an edit that had stalled"
-    return ""
+    return Case("lasting_past_a_stall" if stalled else "lasting", False, detail)
 
 
 def lasting(h: History) -> Iterator[Case]:

@@ -3,7 +3,7 @@
 import pytest
 
 from .formats import encode_token
-from .judge import lines, saved, whole
+from .judge import lines, saved
 from .judge.history import History
 
 SCENE, PATH = "s/story-1", "s/story-1/f"
@@ -121,21 +121,6 @@ def an_undo_is_signed_anew_after_a_void(r, is_faulty):
     r.ask("undo", "undo", target="first")
 
 
-def no_node_holds_an_edit_that_stalled(r, is_faulty):
-    r.edit("victim", (1, 2, 3), (1, 4, 3))
-    r.look((1, 4, 3))
-    for number in range(5):
-        r.save(f"other{number}", "", about=[])
-    r.events.append({"k": "latest", "began": 7, "t": 7, "complete": True, "token": r.token})
-    r.edit("late", (1, 2, 3), (1, 5, 3))["t"] = 1.5
-    winner = contender("late", [2], [5], [5]) | {"in_tree": True}
-    r.look((1, 5, 3), conflict(winner, contender("victim", [2], [4], [5])))
-    r.events[-2]["held"] = None
-    if not is_faulty:
-        r.save("hold", "", "cluster", kind="hold", about=["late"], parents=["late"])
-        r.look((1, 4, 3), conflict(contender("late", [2], [5], [4])))
-
-
 @pytest.mark.parametrize("is_faulty", [False, True])
 @pytest.mark.parametrize(
     ("play", "judge", "check"),
@@ -147,7 +132,6 @@ def no_node_holds_an_edit_that_stalled(r, is_faulty):
         (a_keep_omits_an_old_line_that_nobody_removed, lines.results, "decisions_do_as_told"),
         (a_removal_that_was_never_saved_gets_another_operation, saved.saved, "saved"),
         (an_undo_is_signed_anew_after_a_void, saved.saved, "lands_once"),
-        (no_node_holds_an_edit_that_stalled, whole.lasting, "lasting_past_a_stall"),
     ],
 )
 def test_a_planted_fault_is_found(play, judge, check, is_faulty):

@@ -15,7 +15,7 @@ Area: Checks
 | Promises: a keep | It could omit any old line that had left the tree. | Only one that is held, or that another removed. |
 | Promises: `lands_once` | An undo that was voided and signed anew | A further operation must be one that no node tried to land. |
 | Promises: `saved` | A removal with no operation was matched to another one. | Only if it removes its author's own lines, and that operation was first seen later. It is still a guess. |
-| Promises: a stalled edit | It always failed, though the manual allows it. | A node must have brought the work back, but for the manual's two exceptions. |
+| Promises: a stalled edit | It always failed, though the manual allows it. | It still does. Three excuses were tried, and a second reader found each wider than the manual. |
 | Promises: the status | A crowded machine, unread scenes, or idle main checks gave 0. | They give 3. |
 | History: a stalled edit | It was an expected failure. | The work must be back 5 s after the fault, but for those two exceptions. The second is judged widely: any decision, undo or move at that moment counts. |
 | Simulator: Lasting | Any fault excused a displacement from another region. | The two regions must never have been in touch for 2 s on end. An excuse for a later delete is gone. It still does not see how long work was out. |

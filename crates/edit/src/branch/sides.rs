@@ -105,13 +105,9 @@ fn either<T: PartialEq>([base, ours, theirs]: [T; 3]) -> Option<T> {
     if base == ours { Some(theirs) } else { (base == theirs || ours == theirs).then_some(ours) }
 }
 
-/// Whether an edit creates a deleted file anew, as a move into a protected path does.
+/// Whether an edit creates a deleted file anew, as a move into a protected path does. Nothing shows that of an empty one.
 pub fn renews(edit: &Edit, deleted: &FileView) -> bool {
-    let Edit::Create { entry, content, terms } = edit else { return false };
-    if content.is_none() {
-        let [new, old] = [entry, &deleted.last_entry].map(|it| it.path.0.rsplit(|&byte| byte == b'/').next());
-        return deleted.total_lines == 0 && new == old;
-    }
+    let Edit::Create { terms, .. } = edit else { return false };
     let spans = || terms.credits.iter().map(|it| it.lines);
     line_ids(deleted, &deleted.lines).any(|(edit, number)| {
         spans().any(|it| it.edit == edit && number.checked_sub(it.start).is_some_and(|at| at < it.count))

@@ -1,0 +1,11 @@
+# A keep takes an opposite edit of another file for a move
+
+Area: Decisions
+
+**Found by** a tester of the fixes for decisions. If one change makes opposite edits in two files, keeping a rival's rewrite or removal of one of those lines leaves the loser's line in the file, and calls it moved.
+
+**Cause.** It came with the fix for lines that are swapped between files, which stays, as that bug lost a line.
+
+**Fix.** None has been tried, and the bug is open.
+
+**Test.** `checks/bugs/tests/decisions/keep-takes-no-opposite-edit-of-another-file-for-a-move.py`.

@@ -47,6 +47,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Backups of ignored files](backups-of-ignored-files.md)
 - [Changing a new file that has been decided](changing-a-decided-new-file.md)
 - [Changing a held new file](changing-a-held-new-file.md)
+- [A working copy kept the bytes of a replica that an upgrade had mended](copy-gets-the-tree-that-an-upgrade-mended.md)
 - [A copy leaves a branch that is closed during a merge](copy-leaves-a-branch-that-is-closed-during-a-merge.md)
 - [A decision during a second land doubles no line](decision-during-a-second-land-doubles-no-line.md)
 - [A decision lands no markers](decision-lands-no-markers.md)
@@ -60,6 +61,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [First and third lands that are kept double no line](first-and-third-lands-that-are-kept-double-no-line.md)
 - [Git neither adds nor cleans `.ogv`](git-add-works-under-a-list-of-allowed-files.md)
 - [`git stash --all` leaves `.ogv` out](git-stash-of-all-files-leaves-the-copys-data-out.md)
+- [Git takes a copy's data under an allow list](git-stash-under-an-allow-list-leaves-the-copys-data-out.md)
 - [Going back past your own land](going-back-past-your-own-land.md)
 - [Half of a held change](half-of-a-held-change.md)
 - [Held work stays while its `.yours` does](held-work-stays-while-its-yours-does.md)
@@ -71,8 +73,10 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A land after a merge joins no stranger's branch](land-after-a-merge-joins-no-strangers-branch.md)
 - [A land after taking the other side withdraws the held change](land-after-taking-theirs-withdraws-the-held-change.md)
 - [A land beside a saving tool deletes nothing](land-beside-a-saving-tool-deletes-nothing.md)
+- [A land during a slow save deletes the file](land-during-a-slow-save-deletes-nothing.md)
 - [A land on a branch calls no own change another's](land-on-a-branch-calls-no-own-change-anothers.md)
 - [A land on a branch tells of a kept land on main](land-on-a-branch-tells-of-a-kept-land-on-main.md)
+- [A land on a branch that was called unsaved applied twice](land-on-a-branch-that-is-called-unsaved-lands-once.md)
 - [A land passes a pipe in a file's place](land-passes-a-pipe-in-a-files-place.md)
 - [A land takes markers from a renamed file](land-takes-no-markers-from-a-renamed-file.md)
 - [Large text in a land of each file](large-text-in-a-land-of-each-file.md)
@@ -82,6 +86,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A merge after a decision has a true base](merge-after-a-decision-has-a-true-base.md)
 - [A merge marks a line that both sides moved](merge-marks-a-line-that-both-sides-moved.md)
 - [A merge puts no edit into a swapped record](merge-puts-no-edit-into-a-swapped-record.md)
+- [`sync --merge` straight after a held land replaced its files](merge-straight-after-a-held-land-keeps-its-lines.md)
 - [Merges made by hand are kept](merges-made-by-hand-are-kept.md)
 - [Merging with a decision on your own lines](merging-with-a-decision-on-your-own-lines.md)
 - [A changed secret that has moved outlives the next land](moved-secret-outlives-a-second-land.md)
@@ -93,6 +98,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A power cut after a land empties no file](power-cut-after-a-land-empties-no-file.md)
 - [Recalled edits follow a rename](recalled-edits-follow-a-rename.md)
 - [A refused land moved its copy to another branch](refused-land-leaves-the-copy-on-its-branch.md)
+- [A refused land stopped its working copy while a far region was down](refused-land-stops-no-copy-while-a-far-region-is-down.md)
 - [Rules outside a partial clone](rules-outside-a-partial-clone.md)
 - [Setting aside a file with a long name](setting-aside-a-long-name.md)
 - [Credentials with spaces around the sign](settings-with-spaces.md)
@@ -136,13 +142,17 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An interrupted merge and a path that is used again](an-interrupted-merge-and-a-reused-path.md)
 - [An interrupted merge under people's work](an-interrupted-merge-under-peoples-work.md)
 - [Git's revert spares what others wrote inside its block](bot-spares-lines-inside-a-block-that-git-reverts.md)
+- [After a rewrite, one author does not hear of a clash with Git](each-author-hears-of-a-clash-with-git-after-a-rewrite.md)
+- [Each author hears of a clash with Git](each-author-hears-of-a-clash-with-git.md)
 - [An edit finds its exported file beside one that was signed earlier](edit-finds-its-exported-file-beside-one-signed-earlier.md)
 - [Git's edit of its dropped file is held with all of that file](edit-of-a-dropped-file-is-held-whole.md)
 - [Git's edit of dropped lines spares another's equal ones](edit-of-dropped-lines-spares-equal-ones.md)
 - [An entry outlives a round trip through Git](entry-outlives-a-round-trip-through-git.md)
 - [An entry spoils no link or binary that Git made of its list](entry-spoils-no-link-or-binary-that-git-made-of-its-list.md)
 - [An export after a mirror names the file that it lacks](export-after-a-mirror-names-the-file-that-it-lacks.md)
+- [An export after a restore takes no work out of Git](export-after-a-restore-takes-no-work-out-of-git.md)
 - [An export can be read by its packs' names](export-can-be-read-by-its-packs-names.md)
+- [A Git mirror kept the bytes of a replica that an upgrade had mended](export-has-the-tree-that-an-upgrade-mended.md)
 - [An export leaves Git's tag of a tree alone](export-leaves-gits-tag-of-a-tree-alone.md)
 - [An export obeys a shared repository](export-obeys-a-shared-repository.md)
 - [An export of an older tag undoes no imported commit](export-of-an-older-tag-undoes-no-imported-commit.md)
@@ -170,13 +180,17 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An import repeats no line that lacked its newline](import-repeats-no-unfinished-line.md)
 - [An import that a rule stopped loses no commit](import-that-a-rule-stopped-loses-no-commit.md)
 - [An import that resumes after an export loses no commit](import-that-resumes-after-an-export-loses-no-commit.md)
+- [An imported delete splits no change](imported-delete-splits-no-change.md)
+- [An imported tag holds no edit that has no rival](imported-tag-holds-no-edit-that-has-no-rival.md)
 - [Imports from two machines write each commit once](imports-from-two-machines-write-each-commit-once.md)
+- [Without the first node, two imports write a commit twice](imports-without-the-first-node-write-each-commit-once.md)
 - [Keeping all of Git's held commits doubles no line](keep-all-of-gits-held-commits.md)
 - [Keeping Git's last held commit keeps its earlier ones](keeping-gits-last-commit.md)
 - [Keeping Git's delete removes Git's lines](kept-delete-removes-gits-lines.md)
 - [A killed export blocks no later one](killed-export-blocks-no-later-one.md)
 - [A line that Git moves in a list is not lost](line-that-git-moves-in-a-list-is-not-lost.md)
 - [A line that Git moves twice outlives a merged export](line-that-git-moves-twice-outlives-a-merged-export.md)
+- [A merge takes the credit for a change of over 4 MiB](merge-takes-no-credit-for-a-change-of-over-4-mib.md)
 - [A merge takes no credit for a large file](merge-takes-no-credit-for-a-large-file.md)
 - [A merged export brings back no removed entry](merged-export-brings-back-no-removed-entry.md)
 - [A mirror beside `git gc` lacks no object](mirror-beside-gc-lacks-no-object.md)
@@ -187,11 +201,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A mirror keeps a filtered file that moves](mirror-keeps-a-filtered-file-that-moves.md)
 - [A mirror keeps line authors after a restart](mirror-keeps-line-authors-after-a-restart.md)
 - [A mirror keeps one author's merged change in one commit](mirror-keeps-one-authors-merged-change-in-one-commit.md)
+- [A mirror loses the authors of a file that makes way in a rush](mirror-keeps-the-authors-of-a-file-that-makes-way-in-a-rush.md)
+- [A mirror loses the authors of a moved file in a rush](mirror-keeps-the-authors-of-a-moved-file-in-a-rush.md)
 - [A new file follows a directory that Git moves and rewrites](new-file-follows-a-directory-that-git-moves-and-rewrites.md)
 - [New rules for files that are exported already](new-rules-for-exported-files.md)
 - [One like file is no move of a directory](one-like-file-is-no-move.md)
 - [Git's edit of a busy file that was made in ogv](one-line-of-a-busy-file.md)
 - [One tag stops no mirror](one-tag-stops-no-mirror.md)
+- [A resumed import leaves no file as a tag had it](resumed-import-leaves-no-file-as-a-tag-had-it.md)
 - [Git's revert of a kept block is held](revert-of-a-kept-block-is-held.md)
 - [A running mirror undoes no commit that is held again](running-mirror-undoes-no-commit-that-is-held-again.md)
 - [Submodules without the last import](submodules-without-the-last-import.md)
@@ -260,6 +277,8 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An edit of a list's entry is not taken for a new entry](edited-list-entry-is-not-doubled.md)
 - [Edits on a dropped change are all listed](edits-on-a-dropped-change-are-all-listed.md)
 - [Entries beside an edited heading read alike everywhere](entries-beside-an-edited-heading-read-alike-everywhere.md)
+- [An entry that is signed after its rule was read lands](entry-signed-after-its-rule-was-read-lands.md)
+- [An entry lands below a last line that two regions have ended](entry-stays-above-a-last-line-that-two-have-ended.md)
 - [A held delete spares others' lines in a file that has been kept](held-delete-spares-lines-of-a-kept-file.md)
 - [Keeping all adds no final newline](keep-all-adds-no-final-newline.md)
 - [Keeping all doubles no first line after a byte-order mark](keep-all-doubles-no-first-line-after-a-bom.md)
@@ -268,15 +287,19 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keeping all omits a replaced line that was held again](keep-all-omits-a-replaced-line-that-was-held-again.md)
 - [Keeping all spares lines that an earlier decision kept](keep-all-spares-lines-that-an-earlier-decision-kept.md)
 - [Keep-all takes a held move of many files](keep-all-takes-a-wide-move.md)
+- [A keep doubles a line that a rival keep had moved](keep-doubles-no-line-that-a-rival-keep-had-moved.md)
 - [Keep in a list brings back no undone entry](keep-in-a-list-brings-back-no-undone-entry.md)
 - [A keep loses no line that was moved from another file](keep-loses-no-line-moved-from-another-file.md)
+- [A keep loses no line that changed places with another](keep-loses-no-line-that-changed-places-with-another.md)
 - [A keep loses no moved line whose text the file has twice](keep-loses-no-moved-line-that-the-file-has-twice.md)
 - [Keep removes a rivals line that another file happened to lose](keep-removes-a-rivals-line-that-another-file-happened-to-lose.md)
 - [A keep that was seen between an undo's steps loses nothing](keep-seen-between-an-undos-steps-loses-nothing.md)
 - [Keep spares a rivals opposite change elsewhere](keep-spares-a-rivals-opposite-change-elsewhere.md)
+- [A keep takes an opposite edit of another file for a move](keep-takes-no-opposite-edit-of-another-file-for-a-move.md)
 - [Keeping a copy's last land gives its file](keeping-a-copys-last-land-gives-its-file.md)
 - [Keeping a displaced undo and redo of a move loses no line](keeping-a-displaced-undo-and-redo-of-a-move-loses-no-line.md)
 - [Keeping all doubles no line of a changed block](keeping-all-doubles-no-line-of-a-changed-block.md)
+- [Keeping all doubles a line that both sides moved](keeping-all-doubles-no-line-that-both-moved.md)
 - [Keeping all doubles no line that was landed again](keeping-all-doubles-no-line-that-was-landed-again.md)
 - [Keeping all evicts no file for a directory](keeping-all-evicts-no-file-for-a-directory.md)
 - [Keeping all of rival decisions removes nothing](keeping-all-of-rival-decisions-removes-nothing.md)
@@ -290,6 +313,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A kept change needs each file's path](kept-change-needs-each-files-path.md)
 - [A kept side is whole over a dropped edit](kept-side-is-whole-over-a-dropped-edit.md)
 - [A kept side removes a line that stands in another of its stretches](kept-side-removes-a-line-that-has-moved.md)
+- [A late file follows the first of nine moves](late-file-follows-the-first-of-nine-moves.md)
 - [A list entry lands at level 0](level-0-list-entry-lands.md)
 - [List entries land when notices overflow](list-entries-land-when-notices-overflow.md)
 - [A list entry waits beside a removal that a heal has displaced](list-entry-beside-a-displaced-removal-lands.md)
@@ -303,6 +327,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A second keep against one rival spares the first kept line](second-keep-against-one-rival-spares-the-first-kept-line.md)
 - [A second keep spares the first against a removal](second-keep-spares-the-first-against-a-removal.md)
 - [A side that is kept at the third try has all its lines](side-kept-at-the-third-try-has-all-its-lines.md)
+- [A side shows a line twice that a merge has moved](side-shows-a-line-once-that-a-merge-has-moved.md)
 - [Stopped bot stops its tool](stopped-bot-stops-its-tool.md)
 - [A taken change evicts no file that it moves](taken-change-evicts-no-file-that-it-moves.md)
 - [A tool doubles no line that rival decisions put in different places](tool-doubles-no-line-that-rival-decisions-ordered.md)
@@ -381,6 +406,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An older client's undo of something else is no redo](older-clients-undo-is-no-redo.md)
 - [An undo keeps the order of lines where the final newline is missing](order-holds-with-no-final-newline.md)
 - [An undo by path follows a file that has moved since](path-undo-follows-a-moved-file.md)
+- [A redo loses a line that only stood beside a removed one](redo-loses-no-line-that-only-stood-beside-a-removed-one.md)
 - [A redo of a kept change returns only a part](redo-of-a-kept-change-returns-only-a-part.md)
 - [A redo that crosses the undo of a decision takes the rival's lines out](redo-that-crosses-a-decisions-undo.md)
 - [Redone keep leaves its edit in no conflict](redone-keep-leaves-its-edit-in-no-conflict.md)
@@ -389,7 +415,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A restored file has the edits that stand](restored-file-has-the-edits-that-stand.md)
 - [Restored lines keep their order beside a decision's](restored-lines-keep-their-order.md)
 - [An undo's result names the lines that it removes at a wanted path](result-names-lines-removed-at-a-wanted-path.md)
+- [A rewritten line that a merge removed stays out](rewritten-line-that-a-merge-removed-stays-out.md)
 - [Rivals that are held again have their own ids](rivals-held-again-have-their-own-ids.md)
+- [A rule that is made during an undo leaves a conflict](rule-made-during-an-undo-leaves-no-conflict.md)
 - [A second undo leaves out what the first did](second-undo-leaves-out-what-the-first-did.md)
 - [A second undo of a restoring decision is not held](second-undo-of-a-restoring-decision-is-not-held.md)
 - [A second undo says again that its file is deleted](second-undo-says-that-the-file-is-deleted.md)
@@ -428,6 +456,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Undo works once old clients are refused](undo-works-once-old-clients-are-refused.md)
 - [Undoing a drop holds a chain of edits again as a chain](undone-drop-keeps-a-chain.md)
 - [Undoing a late decision that was kept says what stays](undone-late-decision-gives-back-its-drop.md)
+- [An undone line stays out after a conflict over the delete](undone-line-stays-out-after-a-conflict-over-the-delete.md)
 - [Undone line stays out when a keep restores its file](undone-line-stays-out-when-a-keep-restores-its-file.md)
 - [Lines that were undone stay out](undone-lines-stay-out.md)
 - [Undone removal returns after a keep was undone](undone-removal-returns-after-a-keep-was-undone.md)
@@ -457,6 +486,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Work on a branch keeps its order, and lists what it left](change-built-on-a-signed-one-lands-on-a-branch.md)
 - [Clients leave a process that has been replaced](clients-leave-a-replaced-process.md)
 - [A dropped change to many files is not called landed](dropped-wide-change-is-not-called-landed.md)
+- [An edit that is reworded at a moved place is not called dropped](edit-reworded-at-a-moved-place-is-not-called-dropped.md)
 - [An edit that a merge left out is not called landed](edit-that-a-merge-left-out-is-not-called-landed.md)
 - [Two equal changes in one millisecond are two](equal-changes-have-different-ids.md)
 - [A draft's `foreseen` is true of its operations](foreseen-is-of-the-drafted-operations.md)
@@ -492,13 +522,16 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A removal that is merged at a moved place is not called dropped](removal-merged-at-a-moved-place-is-not-called-dropped.md)
 - [A repeat is told from a new request with the same words](repeated-protect-applies-once.md)
 - [Replacing everywhere lists only the places that it missed](replace-everywhere-lists-only-misses.md)
+- [A resent decision that is stale saves nothing](resent-decision-that-is-stale-saves-nothing.md)
 - [`resolve --once` finishes behind a closed pipe](resolve-finishes-behind-a-closed-pipe.md)
 - [A search names text in UTF-16](search-finds-or-names-text-in-utf-16.md)
+- [A search passes over some text in UTF-16](search-names-all-text-in-utf-16.md)
 - [Every interface refuses the secrets that a working copy does](secrets-in-every-interface.md)
 - [A small change is made again as often as a large one](small-change-is-remade-24-times.md)
 - [An argument that cannot be honoured is refused](undo-of-no-paths-takes-back-nothing.md)
 - [A look at one directory shows no move of another](unrelated-look-leaves-no-new-file-behind.md)
 - [A wait keeps to its timeouts](wait-keeps-to-its-timeout.md)
+- [A watch by a file's id tells of a rival for its path](watch-by-a-files-id-tells-of-a-rival-for-its-path.md)
 - [The web page names what its decision left](web-page-names-a-line-that-its-decision-leaves-twice.md)
 
 ### Crashes and limits
@@ -554,6 +587,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A copy lands after a renewal while a node is down](copy-lands-after-a-renewal-while-a-node-is-down.md)
 - [A cut-off node does not call a renewed key expired](cut-off-node-does-not-call-a-renewed-key-expired.md)
 - [A draft with a decision lands no key file](draft-with-a-decision-lands-no-key-file.md)
+- [An edit that a new rule had refused for good landed later](edit-that-a-rule-refused-never-lands.md)
 - [Every change is in the log](every-change-is-in-the-log.md)
 - [An import from a restored copy can be mended](import-from-a-copy-spares-the-nodes-key.md)
 - [An import leaves the old cluster's key out](import-leaves-the-old-clusters-key-out.md)
@@ -562,12 +596,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A key keeps to its paths on a release line](key-for-paths-keeps-to-them-on-a-release-line.md)
 - [A key's note on a branch leads nowhere outside its paths](key-for-paths-leads-no-note-out-of-them.md)
 - [A key settles no edit outside its paths](key-for-paths-settles-no-edit-outside-them.md)
+- [A key for paths takes no undo off a branch](key-for-paths-takes-no-undo-off-a-branch.md)
 - [A land applies once across a renewal in a cut](land-applies-once-across-a-renewal-in-a-cut.md)
 - [A limited key cannot drop a move into its paths](limited-key-cannot-drop-a-move-in.md)
 - [A limited key cannot evict a file above its path](limited-key-cannot-evict-a-file-above.md)
 - [A limited key cannot publish after a move out of its paths](limited-key-cannot-publish-after-a-move-out.md)
 - [MCP follows a widened key](mcp-follows-a-widened-key.md)
 - [MCP works for a person who keeps to branches](mcp-works-for-a-person-who-keeps-to-branches.md)
+- [A move on a branch blames no earlier author](move-on-a-branch-blames-no-earlier-author.md)
 - [A key that is granted again is widened, or the grant is refused](narrowed-key-is-narrowed-or-refused.md)
 - [A node that starts first does not serve its wrong clock](node-that-starts-first-does-not-serve-its-wrong-clock.md)
 - [One of two equal tags wins](one-of-two-equal-tags-wins.md)
@@ -609,10 +645,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Backups work when the disk fills during a merge](backup-works-when-the-disk-fills-during-a-merge.md)
 - [A branch's conflict can be kept after an import](branch-conflict-can-be-kept-after-an-import.md)
 - [A client of 0.4 is told to upgrade](client-of-0.4-is-told-to-upgrade.md)
+- [A working copy takes a held merge for merged](copy-keeps-the-files-of-a-merge-that-was-held-and-dropped.md)
 - [A working copy recovers after an old disk](copy-recovers-after-an-old-disk.md)
 - [A damaged pack does not stop the start](damaged-pack-does-not-stop-the-start.md)
 - [The directory works after snapshots](directory-works-after-snapshots.md)
 - [An empty disk starts after accepted damage](empty-disk-starts-after-accepted-damage.md)
+- [An export after a loss takes no work out of Git](export-after-a-loss-takes-no-work-out-of-git.md)
 - [An export at a leaf spares the backup](export-at-a-leaf-spares-the-backup.md)
 - [An export follows a link](export-follows-a-link.md)
 - [An export replaces no other file](export-replaces-no-other-file.md)
@@ -639,6 +677,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An import passes a raise that was made under load](import-passes-a-raise-under-load.md)
 - [An import passes a sponsor's prompt revocation](import-passes-a-sponsors-prompt-revocation.md)
 - [An import passes the old cluster's holds](import-passes-the-old-clusters-hold.md)
+- [An import that is resumed elsewhere stops at its own rule](import-resumed-on-another-machine-passes-its-own-rule.md)
 - [An import that a rule stops splits no change](import-stopped-by-a-rule-splits-no-change.md)
 - [An import stops at a revoked key that was renewed](import-stops-at-a-revoked-key-that-was-renewed.md)
 - [An interrupted import passes its own rule](interrupted-import-passes-its-own-rule.md)
@@ -651,10 +690,13 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A leaf writes after a loss is accepted](leaf-writes-after-accept-loss.md)
 - [A lone node misses its newest log](lone-node-misses-its-newest-log.md)
 - [A lost rule is made again](lost-rule-is-told-or-kept.md)
+- [`accept-loss` missed a lost rule that only a leaf knew](lost-rule-that-one-node-knows-is-made-again.md)
+- [A merge that an import holds is not called merged](merge-that-an-import-holds-is-not-called-merged.md)
 - [Merged work can be undone after an import](merged-work-can-be-undone-after-an-import.md)
 - [New parent directories are synced](new-parent-directories-are-synced.md)
 - [No work is taken under a damage alarm](no-work-is-taken-under-a-damage-alarm.md)
 - [A release line's work outlives its tag](release-line-can-be-read-after-a-rescue.md)
+- [A rescue that was finished after `--reopen` left a rule twice](reopening-doubles-no-rule.md)
 - [A repaired pack raises an alarm](repaired-pack-raises-an-alarm.md)
 - [A repeated import keeps landed changes](repeated-import-keeps-landed-changes.md)
 - [A repeated import revokes the other cluster's key](repeated-import-revokes-the-other-clusters-key.md)
@@ -681,8 +723,10 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A stopped import keeps revocations](stopped-import-keeps-revocations.md)
 - [An import that stops splits no change](stopped-import-splits-no-change.md)
 - [Surviving work is backed up after a loss](surviving-work-is-backed-up-after-a-loss.md)
+- [After `sync --restored`, a kept land blocked its copy for good](sync-restored-gets-past-a-land-whose-uploads-are-lost.md)
 - [Following a restore keeps an unconfirmed land](sync-restored-keeps-an-unconfirmed-land.md)
 - [`sync --restored` sends a kept undo](sync-restored-sends-a-kept-undo.md)
+- [`sync --restored` leaves an unconfirmed tag behind](sync-restored-sends-an-unconfirmed-tag.md)
 - [A tag that a rescue spoils is listed](tag-that-a-rescue-spoils-is-listed.md)
 - [A rescue lists the packs that it cannot read](unreadable-packs-are-listed.md)
 - [The steps for an upgrade and for a loss name what was under way](upgrade-and-loss-steps-name-running-work.md)
@@ -701,12 +745,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Any sound neighbour takes a search](any-sound-neighbour-takes-a-search.md)
 - [Binary files land when old clients are refused](binary-files-land-when-old-clients-are-refused.md)
 - [A busy node waits only once for the other side of a cut](busy-node-waits-once-in-a-cut.md)
+- [A retirement that a seat missed closes no group](changes-land-after-a-retirement-that-a-seat-missed.md)
 - [Changes land while a retired group has no majority](changes-land-while-a-retired-group-has-no-majority.md)
 - [Copies of a change took turns at random](copies-of-a-change-took-turns-at-random.md)
 - [A copy that starts in a partition draws level with its stand-ins](copy-that-starts-in-a-cut-draws-level.md)
 - [Copying back fits in memory](copying-back-fits-in-memory.md)
 - [A cut-off region writes with a stranded pack](cut-off-region-writes-with-a-stranded-pack.md)
 - [Edits go on while a node's own group is down](edits-go-on-while-the-own-group-is-down.md)
+- [An empty copy lets seats on old disks call their answers complete](empty-copy-assures-no-seats-on-old-disks.md)
 - [The first of two regions serves with a stranded pack](first-of-two-regions-serves-with-a-stranded-pack.md)
 - [A full group can be retired](full-group-can-be-retired.md)
 - [A full node checks stale edits after an add](full-node-checks-stale-edits-after-add.md)
@@ -719,6 +765,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An interrupted add adds its nodes once](interrupted-add-adds-its-nodes-once.md)
 - [A large region can be replaced](large-region-can-be-replaced.md)
 - [A leaf with an old layout starts](leaf-with-an-old-layout-starts.md)
+- [A new group made all answers incomplete while its copy was down](new-group-gives-complete-answers-while-its-copy-is-down.md)
 - [A node that restarts in a cut serves](node-restarted-in-a-cut-serves.md)
 - [A node restarts with a stranded pack](node-restarts-with-a-stranded-pack.md)
 - [One broken link stops no search](one-broken-link-stops-no-search.md)
@@ -785,6 +832,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Changes land while one seat of the home is cut off or starting](changes-land-while-one-home-seat-is-cut-off-or-starting.md)
 - [A client works on in a partition after a change that the home saved](client-works-on-after-a-change-that-the-home-saved.md)
 - [A conditional change lands when its region stops answering](conditional-change-lands-when-its-region-stops-answering.md)
+- [Contended directory moves keep a cluster down after its faults](contended-moves-outlast-their-faults.md)
 - [A cut-off claim blocks nothing](cut-off-claim-blocks-nothing.md)
 - [A dead claim blocks nothing in a cut](dead-claim-blocks-nothing-in-a-cut.md)
 - [A dead claim is voided after an accepted loss](dead-claim-is-voided-after-an-accepted-loss.md)
@@ -818,6 +866,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A kept undo adds a held list entry](kept-undo-adds-a-held-list-entry.md)
 - [A landed change can be sent again](landed-change-can-be-sent-again.md)
 - [A large edit behind uploads displaces nothing](large-edit-behind-uploads-displaces-nothing.md)
+- [A late edit gives way after a restart in a busy file](late-edit-gives-way-after-a-restart-in-a-busy-file.md)
 - [A late edit gives way after a restart](late-edit-gives-way-after-a-restart.md)
 - [A late edit gives way after an outage](late-edit-gives-way-after-an-outage.md)
 - [A late edit gives way while a region is down](late-edit-gives-way-while-a-region-is-down.md)
@@ -876,56 +925,98 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 ### Branches and review
 
 - [An approval does not follow a move into a protected path](approval-does-not-follow-a-move-into-a-protected-path.md)
+- [A batch left a new file between two moves](batch-leads-a-new-file-through-two-moves.md)
+- [A batch with entries of one list could not be undone on a branch](batch-with-entries-of-one-list-can-be-undone.md)
+- [A branch hid a conflict in a file that it lacked](branch-shows-a-conflict-in-a-file-that-it-lacks.md)
+- [A branch that two start is no namesake](branch-that-two-start-is-no-namesake.md)
 - [A branch that was closed is not merged](branch-that-was-closed-is-not-merged.md)
 - [A branch could not use a moved directory's name again](branch-uses-a-moved-directorys-name-again.md)
 - [A confirmed rule binds every region](confirmed-rule-binds-a-cut-off-region.md)
+- [A confirmed rule stops a merge that is under way](confirmed-rule-stops-a-merge-that-is-under-way.md)
 - [A cut-off region opens a closed branch again](cut-off-region-opens-no-closed-branch.md)
 - [A keep on a branch did not name the file that it deleted](decision-on-a-branch-names-the-file-that-it-deletes.md)
+- [A branch was refused for moving a protected path that it had deleted](deleted-protected-path-stops-no-rename-above-it.md)
+- [A draft at a branch's tag changes no line of main](draft-at-a-branchs-tag-changes-no-other-line-of-main.md)
+- [A branch's conflict named only the last of a chain of held edits](drop-on-a-branch-names-every-author-whose-lines-it-drops.md)
 - [Dropping a move on a branch deleted the file](dropped-move-on-a-branch-keeps-the-file.md)
 - [A dry run knows of protected paths and limits](dry-run-knows-of-a-protected-path.md)
 - [A conflict in a file that a branch lacks could not be decided](edit-after-a-close-leaves-no-undecidable-conflict.md)
 - [An edit is kept against a link or a delete on a branch](edit-is-kept-against-a-link-or-a-delete-on-a-branch.md)
 - [Main lost an edit of a file that was read on its branch](edit-of-a-file-read-on-its-branch-is-not-lost-on-main.md)
 - [An edit stays in its record when a branch meets a swap](edit-stays-in-its-record-when-a-branch-meets-a-swap.md)
+- [An edit that raced a merge followed a move that it knew of](edit-that-races-a-merge-keeps-its-path.md)
 - [A failed merge tool emptied a file on a branch](failed-merge-tool-empties-no-file-on-a-branch.md)
+- [A failed test stops a merge that is under way](failed-test-stops-a-merge-that-is-under-way.md)
+- [A failure stops any branch of a batch that is being sent](failure-stops-any-branch-of-a-batch-that-is-being-sent.md)
 - [A far node heeds a close and a rival](far-node-heeds-a-close-and-a-rival.md)
+- [The highest number stops no branch](highest-number-stops-no-branch.md)
 - [A close over HTTP that loses to a merge fails](http-close-that-loses-to-a-merge-fails.md)
 - [A keep of a swap spares an edit between its records](keep-of-a-swap-spares-an-edit-between-its-records.md)
+- [A keep on a branch ignored a later undo](keep-on-a-branch-repeats-no-undone-removal.md)
 - [A late land opened a closed branch again](land-on-a-closed-branch-is-refused.md)
 - [Undo and pick took only part of a large land on a branch](large-land-on-a-branch-is-one-change.md)
 - [A large late change displaces nothing](large-late-change-displaces-nothing.md)
+- [A large late change over HTTP displaces newer work](large-late-change-over-http-displaces-nothing.md)
 - [Large text from a branch has lines](large-text-from-a-branch-has-lines.md)
+- [A late drop is refused though it displaces nothing](late-drop-that-displaces-nothing-is-taken.md)
+- [A late file on a branch evicts no directory](late-file-on-a-branch-evicts-no-directory.md)
+- [A late file that a move leads displaces nothing](late-file-that-a-move-leads-displaces-nothing.md)
+- [A late undo of a delete evicts no newer file](late-undo-of-a-delete-evicts-no-newer-file.md)
+- [A late undo on a branch takes no newer work](late-undo-on-a-branch-takes-no-newer-work.md)
+- [Late work with a long row ends no node](late-work-with-a-long-row-ends-no-node.md)
 - [A log by author lists merged work](log-by-author-lists-merged-work.md)
 - [No edit follows a merge's new file into a protected path](merge-brings-no-edit-into-its-new-file.md)
+- [A merge brings no entry that its review did not show](merge-brings-no-entry-that-its-review-did-not-show.md)
 - [A merge cannot reorder a protected file](merge-gives-the-order-of-lines-that-the-gate-checked.md)
 - [A merge publishes all the edits that the gate checked](merge-lists-every-edit-that-the-gate-checked.md)
+- [A merge makes no move that its review did not show](merge-makes-no-move-that-its-review-did-not-show.md)
+- [A merge's plain insertion stays below an entry](merges-plain-insertion-stays-below-an-entry.md)
+- [A move after a merge met a false rival](move-after-a-merge-meets-no-false-rival.md)
 - [A move beside a protected path can be merged](move-beside-a-protected-path-can-be-merged.md)
 - [A new file follows main's move and then its branch's](new-file-follows-mains-move-and-then-its-branchs.md)
+- [Nobody approves her own restored file](nobody-approves-her-own-restored-file.md)
+- [A pass counts only for the protected files that it saw](pass-counts-only-for-the-protected-files-that-it-saw.md)
 - [A pick moves a file within its directory's old place](pick-moves-a-file-within-its-directorys-old-place.md)
 - [A pick puts a new file in its directory's old place](pick-puts-a-new-file-in-its-directorys-old-place.md)
 - [A pick takes an entry of a list](pick-takes-an-entry-of-a-list.md)
+- [A pick writes into another empty file](pick-writes-into-no-other-empty-file.md)
 - [A picked entry is merged once](picked-entry-is-merged-once.md)
 - [A program joins no stranger's branch](program-joins-no-strangers-branch.md)
 - [`protect` refuses a pattern](protect-refuses-a-pattern.md)
+- [One busy branch starves the queue](queue-is-not-starved-by-a-branch-that-keeps-changing.md)
 - [The queue merges an entry of a busy protected list](queue-merges-an-entry-of-a-busy-protected-list.md)
 - [The queue merges beside thousands of protected paths](queue-merges-beside-thousands-of-protected-paths.md)
+- [The queue merges a branch that has failed meanwhile](queue-merges-no-branch-that-fails-during-its-test.md)
+- [The queue merges files on the approval of a key that may not write them](queue-takes-no-approval-for-paths-beyond-its-key.md)
 - [The queue tests again once an outage is over](queue-tests-again-once-an-outage-is-over.md)
+- [The queue's failure leaves a pass that was made during its test](queues-failure-takes-back-a-pass-made-during-its-test.md)
+- [Work that was refused for good turned up later](refused-work-never-turns-up-later.md)
 - [Two people's agents of one name are two reviewers](rejection-counts-from-anothers-agent-of-the-same-name.md)
 - [A rejection in a cut-off region takes an approval back](rejection-in-a-cut-off-region-takes-an-approval-back.md)
 - [A rejection outlasts its reviewer's key](rejection-outlasts-its-reviewers-key.md)
 - [A late land turned a release line into a branch of main](release-line-keeps-its-tag-after-a-late-land.md)
+- [A rename beneath a wider rule ends no protection](rename-beneath-a-wider-rule-ends-no-protection.md)
 - [A rename does not end a rule](rename-of-a-protected-directory-is-not-silent.md)
+- [A rejection that is sent again keeps its answer](resent-rejection-keeps-its-answer.md)
 - [A review file by file approves no unseen change](review-by-files-approves-no-unseen-change.md)
 - [A reviewer with a new key lifts their rejection](reviewer-with-a-new-key-lifts-their-rejection.md)
+- [Root's test finds its build daemon](roots-test-finds-its-build-daemon.md)
 - [Root's test may listen on a low port](roots-test-may-listen-on-a-low-port.md)
 - [A rule that is called saved binds its own side](rule-that-is-called-saved-binds-its-own-side.md)
+- [A second rejection lifts no rejection](second-rejection-lifts-no-rejection.md)
+- [A second signed change joins a stranger's branch](second-signed-change-joins-no-strangers-branch.md)
 - [A stale edit displaced later ones on a branch](stale-edit-displaces-nothing-on-a-branch.md)
+- [A submit succeeded although only a part of its state was merged](submit-that-loses-to-a-smaller-merge-is-no-success.md)
 - [A test in a container reads the cache that it makes](test-in-a-container-reads-the-cache-that-it-makes.md)
 - [The token of a branch's tag reads that branch](token-of-a-branchs-tag-reads-that-branch.md)
 - [An undo by label spares a branch that its run only submitted](undo-by-label-spares-a-branch-that-it-only-submitted.md)
+- [An undo left a file that had been moved into a protected path](undo-follows-a-move-into-a-protected-path.md)
+- [The undo of a branch's own move leaves an added file behind](undo-of-a-branchs-own-move-takes-an-added-file-back.md)
+- [Undoing a merged decision took the kept lines out in silence](undo-of-a-merged-decision-loses-no-line-in-silence.md)
 - [The undo of a new file on a branch was called held](undo-of-a-new-file-on-a-branch-is-not-called-held.md)
 - [An undo on a branch spares a decider's own lines](undo-on-a-branch-spares-a-deciders-own-lines.md)
 - [An undo of work on a branch knows what was decided there](undo-on-a-branch-takes-back-a-kept-edit-too.md)
+- [An undone file can be brought back over HTTP](undone-file-can-be-redone-over-http.md)
 - [An undone move of main leads no file astray](undone-move-of-main-leads-no-file-astray.md)
 - [Work that is sent late displaces nothing](work-that-is-sent-late-displaces-nothing.md)
 
@@ -945,7 +1036,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An author does not hear of a hold that only another region had](author-hears-of-a-hold-that-only-another-region-had.md)
 - [An author hears that a decision gave his path away](author-hears-that-a-decision-gave-his-path-away.md)
 - [The author of a merged branch hears what becomes of it](author-of-a-merged-branch-hears-of-a-removal.md)
+- [A bisection acquits no culprit by a tree that never was](bisection-acquits-no-culprit-by-a-tree-that-never-was.md)
 - [A bisection is not misled by a cache of bytecode](bisection-is-not-misled-by-a-bytecode-cache.md)
+- [A bisection names a side commit that makes a file a directory](bisection-names-a-side-commit-that-makes-a-file-a-directory.md)
 - [A bisection names the commit of imported history](bisection-names-one-commit-of-a-merged-branch.md)
 - [A bisection steps out of a stretch that cannot be tested](bisection-steps-out-of-an-untestable-stretch.md)
 - [Clients without retries wait their turn](clients-without-retries-wait-their-turn.md)
@@ -967,7 +1060,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [`--mine` has each conflict that names an edit of yours](mine-has-edits-in-the-tree.md)
 - [`--mine` has the file that is in the way of one that follows a move](mine-has-the-rival-of-a-followed-file.md)
 - [No tag changes what `now` means](no-tag-changes-what-now-means.md)
+- [A notice names the merged work that is contested](notice-names-the-merged-work-that-is-contested.md)
 - [One of two regions' tags gets the name](one-of-two-regions-tags-wins.md)
+- [Two tags share a name while the first node is down](one-tag-wins-while-the-first-node-is-down.md)
 - [The pages of a log are the whole log](pages-of-a-log-are-the-whole-log.md)
 - [Python's watchers catch up without bringing the cluster down](python-watchers-catch-up-cheaply.md)
 - [A read at an operation has all that was acknowledged](read-at-an-operation-has-one-answer.md)
@@ -1010,9 +1105,11 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 
 ### Checks
 
+- [The checks excuse less](checks-excuse-less.md)
 - [A drop of a waiting file keeps an edit that it had not seen](drop-of-a-waiting-file-keeps-an-unseen-edit.md)
 - [The history check allows only its two open cases](history-check-allows-only-two-cases.md)
 - [The history check has fewer excuses](history-check-has-fewer-excuses.md)
+- [A proxied cluster starts on busy cores](proxied-cluster-starts-on-busy-cores.md)
 - [Python's tests end, and may be expected to fail](python-tests-end.md)
 - [Random decisions through the command line](random-decisions.md)
 - [A review of checks that were changed](review-of-changed-checks.md)

@@ -1,6 +1,6 @@
 # A batch left a new file between two moves
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of the gate. Submitted in turn, the same branches took it all the way.
 

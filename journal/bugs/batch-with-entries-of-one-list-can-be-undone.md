@@ -1,6 +1,6 @@
 # A batch with entries of one list could not be undone on a branch
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of the gate. Its pick shuffled the entries.
 

@@ -1,6 +1,6 @@
 # A branch hid a conflict in a file that it lacked
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of the gate. It was approved and tagged, but could not be submitted.
 

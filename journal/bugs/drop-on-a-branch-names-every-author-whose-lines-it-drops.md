@@ -1,6 +1,6 @@
 # A branch's conflict named only the last of a chain of held edits
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of the record. One author's lines were shown and dropped under another's name.
 

@@ -1,6 +1,6 @@
 # An edit that raced a merge followed a move that it knew of
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of the gate. A new `api/v2` ended at `legacy/v2`.
 

@@ -1,6 +1,6 @@
 # A keep on a branch ignored a later undo
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of the record. A line whose removal was undone left main, and an undone line came back.
 

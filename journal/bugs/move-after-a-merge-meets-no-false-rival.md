@@ -1,6 +1,6 @@
 # A move after a merge met a false rival
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of the gate. A lone author's second move was held, in a copy that had not synced.
 

@@ -1,6 +1,6 @@
 # A submit succeeded although only a part of its state was merged
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of the record. It lost a race to the merge of an older state.
 

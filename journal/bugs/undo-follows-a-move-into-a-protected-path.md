@@ -1,6 +1,6 @@
 # An undo left a file that had been moved into a protected path
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of the gate. Nothing was under `left`.
 

@@ -1,6 +1,6 @@
 # Undoing a merged decision took the kept lines out in silence
 
-Area: Branches
+Area: Branches and review
 
 **Found by** a tester of the record. The result named nobody.
 

@@ -1,11 +1,10 @@
-# Known issue: Seats that are all on old disks call their answers complete if one copy is on an empty disk, while the copy with the newer work is down. [wrong answer]
 """A copy on an empty disk knows nothing, so its word does not show that the seats' disks are current.
 
 Of five regions, three have the seats and two have copies. The seats start on snapshots from before a file,
 one copy starts on an empty disk, and the other copy, which has the file, stays down.
 
 Wrong: `latest` is complete without the file, and so is a backup.
-Right: it says that it is incomplete.
+Right: it says that it is incomplete, until the other copy is back.
 CONTROL=1 leaves the empty copy down too.
 """
 
@@ -31,5 +30,13 @@ up = seats if CONTROL else c.names[:4]
 c.start(*up)
 until(lambda: all(c.health(it) in ("ready", "recovering") for it in up), 40) or unset("they do not serve")
 readers = {node: Http(c, "ada", node) for node in up}
-complete = until(lambda: [node for node, ask in readers.items() if ask("latest").get("complete")], 5)
-verdict(not complete, "complete without the file at", complete)
+complete = lambda: [node for node, ask in readers.items() if ask("latest").get("complete")]
+(wrong := until(complete, 5)) and verdict(False, "complete without the file at", wrong)
+
+c.kill(up[-1])  # What it has copied from those seats is no proof either.
+c.start(up[-1])
+until(lambda: c.health(up[-1]) in ("ready", "recovering"), 60) or unset("it does not serve")
+(wrong := until(complete, 2)) and verdict(False, "after a restart, complete without the file at", wrong)
+
+c.start(*set(c.names) - set(up))
+verdict(until(lambda: complete() == up, 60), "with all copies back, complete at", complete())

@@ -71,7 +71,8 @@ impl Replica {
         let mut copies = self.links.iter().filter(|link| !link.seated);
         let has_all =
             |link: &Link| link.greeted_with.as_ref().is_some_and(|it| !it.iter().any(|it| self.lacks(it)));
-        copies.clone().all(has_all) || copies.any(|link| has_all(link) && !link.session.was_blank)
+        let knows = |link: &Link| link.session.confirmed && !link.session.was_blank;
+        copies.clone().all(has_all) || copies.any(|link| has_all(link) && knows(link))
     }
 
     /// Whether a copy had packs at its greeting that this seat has yet to get, or is within reach and has not been greeted.
@@ -183,7 +184,8 @@ impl Replica {
     }
 
     pub(super) fn review_standing(&mut self) {
-        if self.is_blank && !self.is_seated() && self.has_been_current() {
+        // A copy that is not blank assures others, and itself after a restart.
+        if self.is_blank && !self.is_seated() && self.is_assured && self.has_been_current() {
             self.end_blankness();
         }
         if self.standing.ready || self.is_fenced() || !self.is_seated() {

@@ -59,8 +59,6 @@ pub struct Session {
     /// As they last reported.
     pub is_full: bool,
     pub is_retired: bool,
-    /// When they first reported that they are assured.
-    pub assured_at: Option<Duration>,
     /// When it was confirmed.
     pub began: Duration,
 
@@ -151,7 +149,7 @@ impl Link {
     }
 
     /// Takes in a report of this session, and says whether the peer has just begun to vote.
-    pub fn hear(&mut self, report: &Report, now: Duration) -> bool {
+    pub fn hear(&mut self, report: &Report) -> bool {
         let session = &mut self.session;
         session.to_copy.get_or_insert_with(|| {
             let held =
@@ -168,7 +166,6 @@ impl Link {
         }
         session.was_blank |= report.is_blank;
         (session.is_full, session.is_retired) = (report.is_full, report.is_retired);
-        session.assured_at = session.assured_at.or(report.is_assured.then_some(now));
         session.mutual |= report.confirmed;
         let began_voting = self.seated && report.confirmed && report.voting && !session.voting;
         session.voting |= began_voting;

@@ -137,6 +137,7 @@ pub struct Replica {
     /// It is no longer blank, but the next start would not know.
     awaits_catalog: bool,
     /// It has all that a copy had since the seats last started together, so their disks are not all old ones.
+    /// A blank copy has had nothing, so it needs that of another holder too.
     is_assured: bool,
     is_retired: bool,
     /// See [`Word::Closed`].
@@ -188,7 +189,7 @@ impl Replica {
             majority: group.majority(),
             is_blank: incarnations.is_empty(),
             awaits_catalog: false,
-            is_assured: group.copies.is_empty() || me >= group.seats.len(),
+            is_assured: group.copies.is_empty() || me >= group.seats.len() && !incarnations.is_empty(),
             is_retired: false,
             is_closed: false,
             incarnations,
@@ -321,7 +322,7 @@ impl Replica {
             self.merge_incarnations(&report.incarnations);
             if self.hear(link, &report, true) {
                 self.note_answer(link, &report, word);
-                self.witnessed(link, call.sent_at, word, report.has_stalled);
+                self.witnessed(link, call.sent_at, word, &report);
             }
         }
     }
@@ -341,7 +342,7 @@ impl Replica {
             self.links[link].session.began = self.now;
             self.links[link].report_now();
         }
-        let began_voting = self.links[link].hear(report, self.now);
+        let began_voting = self.links[link].hear(report);
         for claim in &report.claims {
             self.settle(claim.stream, claim.saved);
             if self.streams[&claim.stream].accepted() < claim.held {

@@ -12,7 +12,7 @@ use ogv_core::{Position, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::{Output, Replica, Stream, needed};
-use crate::message::Word;
+use crate::message::{Report, Word};
 
 /// Answers that are kept until their packs have come. A holder that is further behind skips some.
 const AWAITED: usize = 64;
@@ -71,13 +71,14 @@ pub struct Witnesses {
 /// What one seat's answers prove.
 #[derive(Default)]
 pub struct Witness {
-    /// When the call was sent, what the seat answered, and its saved packs that were not here yet.
-    awaited: VecDeque<(Duration, Word, Vec<Position>)>,
+    /// When the call was sent, what the seat answered, whether it was assured, and its saved packs that were not here yet.
+    awaited: VecDeque<(Duration, Word, bool, Vec<Position>)>,
     /// The last time after which it has answered, with all that it then had being here; and the same while ready.
     serving: Option<Duration>,
     ready: Option<Duration>,
     /// The best of those answers.
     best: Option<Word>,
+    was_assured: bool,
 }
 
 impl Witnesses {
@@ -88,9 +89,9 @@ impl Witnesses {
 }
 
 impl Witness {
-    fn hear(&mut self, at: Duration, word: Word, lacking: impl Iterator<Item = Position>) {
+    fn hear(&mut self, at: Duration, word: Word, is_assured: bool, lacking: impl Iterator<Item = Position>) {
         if word > Word::None && self.awaited.len() < AWAITED {
-            self.awaited.push_back((at, word, lacking.collect()));
+            self.awaited.push_back((at, word, is_assured, lacking.collect()));
         }
     }
 
@@ -98,10 +99,11 @@ impl Witness {
     fn review(&mut self, streams: &BTreeMap<StreamId, Stream>, given_up: &[Position]) -> bool {
         let is_here = |pack: &Position| streams[&pack.stream].announced >= needed(given_up, *pack).number;
         let before = self.awaited.len();
-        while let Some((at, word, _)) = self.awaited.pop_front_if(|it| it.2.iter().all(is_here)) {
+        while let Some((at, word, is_assured, _)) = self.awaited.pop_front_if(|it| it.3.iter().all(is_here)) {
             self.serving = self.serving.max(Some(at));
             self.ready = self.ready.max((word >= Word::Ready).then_some(at));
             self.best = self.best.max(Some(word));
+            self.was_assured |= is_assured;
         }
         self.awaited.len() < before
     }
@@ -130,7 +132,7 @@ impl Replica {
     pub fn as_of(&mut self, now: Duration) -> AsOf<Duration> {
         let known = |&stream| Position { stream, number: self.streams[&stream].saved };
         let word = if self.is_seated() { self.word() } else { Word::None };
-        self.witness.hear(now, word, self.unannounced.iter().map(known));
+        self.witness.hear(now, word, self.is_assured, self.unannounced.iter().map(known));
         self.witness.review(&self.streams, &self.given_up);
         let seats = self.incarnations.iter().fold(0, |all, it| all ^ it.random.wrapping_add(it.generation));
         let for_good = self.is_closed.then_some(now);
@@ -156,10 +158,7 @@ impl Replica {
     }
 
     pub(super) fn has_all_of_an_assured_seat(&self) -> bool {
-        self.links.iter().filter(|link| link.seated).any(|link| {
-            link.session.assured_at.is_some()
-                && link.witnesses.acknowledged.serving >= link.session.assured_at
-        })
+        self.links.iter().any(|link| link.seated && link.witnesses.acknowledged.was_assured)
     }
 
     fn has_every_last_word(&self) -> bool {
@@ -182,7 +181,8 @@ impl Replica {
     }
 
     /// Takes the answer of the current session to a call that was sent at `sent_at`.
-    pub(super) fn witnessed(&mut self, link: usize, sent_at: Duration, word: Word, has_stalled: bool) {
+    pub(super) fn witnessed(&mut self, link: usize, sent_at: Duration, word: Word, report: &Report) {
+        let &Report { has_stalled, is_assured, .. } = report;
         let mut witnesses = std::mem::take(&mut self.links[link].witnesses);
         let seat = &self.links[link];
         let theirs =
@@ -196,8 +196,8 @@ impl Replica {
             let is_saved = |pack: &Position| pack.number <= self.streams[&pack.stream].saved;
             witnesses.saved.awaited.retain(|(.., packs)| packs.iter().all(is_saved));
         }
-        witnesses.saved.hear(sent_at, word, lacking.clone().chain(unsure));
-        witnesses.acknowledged.hear(sent_at, word, lacking);
+        witnesses.saved.hear(sent_at, word, is_assured, lacking.clone().chain(unsure));
+        witnesses.acknowledged.hear(sent_at, word, is_assured, lacking);
         self.links[link].witnesses = witnesses;
     }
 

@@ -3,14 +3,16 @@
 
 use std::collections::BTreeMap;
 
-use ogv_core::{Result, StreamId, codec, fail};
+use ogv_core::{Cut, Result, StreamId, codec, fail};
 use ogv_disk::Disk;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::message::Incarnation;
 use crate::record::Mark;
 
 const NAME: &str = "packs/catalog";
+const CLOSED: &str = "packs/closed";
 const FORMAT: u8 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +20,9 @@ pub struct Catalog {
     pub streams: BTreeMap<StreamId, Kept>,
     /// By group.
     pub incarnations: BTreeMap<u16, Vec<Incarnation>>,
+    /// All the packs of each group that is [closed](crate::message::Word::Closed). They have a file of their own.
+    #[serde(skip)]
+    pub closed: BTreeMap<u16, Cut>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,27 +33,39 @@ pub struct Kept {
 
 impl Catalog {
     pub fn read(disk: &dyn Disk) -> Result<Self> {
-        let Some(bytes) = disk.read(NAME)? else { return Ok(Self::default()) };
-        match bytes.split_last_chunk() {
-            Some((checked @ [format, body @ ..], sum)) if crc32fast::hash(checked).to_le_bytes() == *sum => {
-                if *format != FORMAT {
-                    fail!(
-                        UnsupportedVersion,
-                        "{NAME} has format {format}, which is not supported: this release has {FORMAT}; upgrade ogv"
-                    );
-                }
-                codec::decode(body)
-            }
-            _ => {
-                tracing::warn!("{NAME} is damaged; scanning every log instead");
-                Ok(Self::default())
-            }
-        }
+        Ok(Self { closed: read(disk, CLOSED)?, ..read(disk, NAME)? })
     }
 
     pub fn write(&self, disk: &dyn Disk) -> Result<()> {
-        let mut bytes = codec::encode(&(FORMAT, self));
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        Ok(disk.replace(NAME, &bytes)?)
+        write(disk, NAME, self)?;
+        if !self.closed.is_empty() && self.closed != read(disk, CLOSED)? {
+            write(disk, CLOSED, &self.closed)?;
+        }
+        Ok(())
     }
+}
+
+fn read<T: Default + DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<T> {
+    let Some(bytes) = disk.read(name)? else { return Ok(T::default()) };
+    match bytes.split_last_chunk() {
+        Some((checked @ [format, body @ ..], sum)) if crc32fast::hash(checked).to_le_bytes() == *sum => {
+            if *format != FORMAT {
+                fail!(
+                    UnsupportedVersion,
+                    "{name} has format {format}, which is not supported: this release has {FORMAT}; upgrade ogv"
+                );
+            }
+            codec::decode(body)
+        }
+        _ => {
+            tracing::warn!("{name} is damaged; doing without it");
+            Ok(T::default())
+        }
+    }
+}
+
+fn write(disk: &dyn Disk, name: &str, content: &impl Serialize) -> Result<()> {
+    let mut bytes = codec::encode(&(FORMAT, content));
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    Ok(disk.replace(name, &bytes)?)
 }

@@ -62,7 +62,7 @@ impl Replica {
         }
     }
 
-    fn lacks(&self, last: &Position) -> bool {
+    pub(super) fn lacks(&self, last: &Position) -> bool {
         self.held(last.stream) < needed(&self.given_up, *last).number
     }
 
@@ -191,6 +191,8 @@ impl Replica {
         if self.standing.ready || self.is_fenced() || !self.is_seated() {
             return;
         }
+        // It has nothing left to copy, and so needs no peer.
+        self.standing.serving |= self.is_closed;
         for to_copy in self.links.iter_mut().filter_map(|link| link.session.to_copy.as_mut()) {
             let held = |stream| self.streams.get(&stream).map_or(0, |stream| stream.end.packs);
             while to_copy.pop_if(|last| needed(&self.given_up, *last).number <= held(last.stream)).is_some() {

@@ -142,6 +142,8 @@ pub struct Replica {
     is_retired: bool,
     /// See [`Word::Closed`].
     is_closed: bool,
+    /// All that the group had saved when it was found to be closed, perhaps before this start.
+    closed_at: Option<Cut>,
 
     streams: BTreeMap<StreamId, Stream>,
     /// Each stream, by the `clock` of its last change, so that dead streams cost a report nothing.
@@ -192,6 +194,7 @@ impl Replica {
             is_assured: group.copies.is_empty() || me >= group.seats.len() && !incarnations.is_empty(),
             is_retired: false,
             is_closed: false,
+            closed_at: None,
             incarnations,
             links: Vec::new(),
             standing: Standing::default(),
@@ -258,7 +261,7 @@ impl Replica {
         }
         self.review_standing();
         self.review_witnesses();
-        self.is_assured = self.is_assured || self.has_all_of_a_copy() || self.has_all_of_an_assured_seat();
+        self.is_assured = self.is_assured || self.is_closed || self.has_all_of_a_copy() || self.has_all_of_an_assured_seat();
         for link in 0..self.links.len() {
             if self.links[link].report_is_due(self.now) {
                 self.tell(link, None);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ogv_core::api::Health;
-use ogv_core::{Position, StreamId};
+use ogv_core::{Cut, Position, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::{Output, Replica, Stream, needed};
@@ -147,7 +147,7 @@ impl Replica {
 
     /// Whether it has had all that was acknowledged, at some time since it started.
     pub(super) fn has_been_current(&self) -> bool {
-        self.by_majority(self.now, |it| &it.acknowledged).is_some()
+        self.is_closed || self.by_majority(self.now, |it| &it.acknowledged).is_some()
     }
 
     /// Whether it has all that some seat had once that was ready, which was blank when they met.
@@ -159,6 +159,20 @@ impl Replica {
 
     pub(super) fn has_all_of_an_assured_seat(&self) -> bool {
         self.links.iter().any(|link| link.seated && link.witnesses.acknowledged.was_assured)
+    }
+
+    pub fn closed_at(&self) -> Option<&Cut> {
+        self.closed_at.as_ref()
+    }
+
+    /// Takes in what an earlier start has kept of [`Replica::closed_at`].
+    pub fn recall_closing(&mut self, cut: Option<Cut>) {
+        cut.iter().flat_map(Cut::iter).for_each(|last| self.settle(last.stream, last.number));
+        self.closed_at = cut;
+    }
+
+    fn has_all_it_had_at_closing(&self) -> bool {
+        self.closed_at.as_ref().is_some_and(|cut| !cut.iter().any(|last| self.lacks(&last)))
     }
 
     fn has_every_last_word(&self) -> bool {
@@ -207,7 +221,12 @@ impl Replica {
             moved |= acknowledged.review(&self.streams, &self.given_up)
                 | saved.review(&self.streams, &self.given_up);
         }
-        self.is_closed = self.is_retired && (self.is_closed || self.has_every_last_word());
+        self.is_closed = self.is_retired && (self.is_closed || self.has_every_last_word() || self.has_all_it_had_at_closing());
+        if self.is_closed && self.closed_at.is_none() {
+            let frontier = self.streams.iter().map(|(&stream, it)| Position { stream, number: it.announced });
+            self.closed_at = Some(frontier.filter(|last| last.number > 0).collect());
+            self.outputs.push(Output::Catalogue);
+        }
         if moved {
             self.outputs.push(Output::Witnessed);
         }

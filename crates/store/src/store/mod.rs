@@ -279,6 +279,7 @@ impl Store {
                         tuning: self.tuning,
                     };
                     let mut replica = Replica::new(self.started.elapsed(), start);
+                    replica.recall_closing(catalog.closed.remove(&index));
                     if self.has_been_current.load(Ordering::SeqCst) {
                         replica.note_new_group();
                     }

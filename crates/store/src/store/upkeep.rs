@@ -150,6 +150,7 @@ impl Store {
         for (group, replica) in &state.replicas {
             catalog.streams.extend(replica.all_kept());
             catalog.incarnations.insert(*group, replica.incarnations().to_vec());
+            catalog.closed.extend(replica.closed_at().map(|cut| (*group, cut.clone())));
         }
         catalog
     }

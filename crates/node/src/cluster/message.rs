@@ -90,8 +90,9 @@ pub enum PeerCall {
     Synced(Cut),
     /// Whether its view has applied these packs, after a short wait for them.
     Applies(Cut),
-    /// How long each other seat of its group has not called it. It fails if its own packs are not being saved.
-    Silences,
+    /// How long each other seat of this group has not called it, unless the group is closed. It fails if its own packs are
+    /// not being saved. From now on it seals no copy of these operations that has been checked already.
+    Silences(u16, Vec<OpId>),
     /// Whether this pack of the node's own has been saved for so long.
     HasLongSaved(Position, Duration),
     /// This node means to take an operation whose grant has been expired for so long.

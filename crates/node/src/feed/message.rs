@@ -95,6 +95,8 @@ pub struct Entrant {
     pub seen: Arc<Cut>,
     /// The parents that must turn out to be earlier in the stream.
     pub earlier: Vec<OpId>,
+    /// How many milliseconds before it was handed over its checks began.
+    pub age: u32,
     /// It is history that an admin imports. Such a one is never handed to another node.
     #[serde(skip)]
     pub is_imported: bool,

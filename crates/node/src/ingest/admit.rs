@@ -272,6 +272,7 @@ impl Admission {
             needs,
             seen,
             earlier,
+            age: 0,
             is_imported: batch.is_import(),
         };
         if let Some(request) = self.request(batch, &signed)? {

@@ -9,16 +9,22 @@ use ogv_core::{NodeId, OpId, Result};
 use crate::cluster::{PeerCall, Peers};
 use crate::ingest::tuning::{LAST_SEAL, SILENCES_WAIT};
 
-/// What a seat says of the others of its group: how long each has not called it.
-type Silences = Vec<(NodeId, Duration)>;
+/// What a seat says of the others of its group: how long each has not called it. `None` if that is closed.
+type Silences = Option<Vec<(NodeId, Duration)>>;
 
 /// Each seat that may hold a pack which is not saved, and for how long it is known to have sealed none.
-pub async fn stalled_seats(peers: &Peers) -> Vec<(NodeId, Duration)> {
+/// No other seat goes on to seal a copy of `refused` that is on its way there.
+pub async fn stalled_seats(peers: &Peers, refused: &[OpId]) -> Vec<(NodeId, Duration)> {
     let topology = peers.topology();
-    let groups = topology.layout().groups.iter().filter(|group| !group.retired);
-    let each = groups.map(async |group| {
-        let ask = async |&seat| (seat, peers.call_within(SILENCES_WAIT, seat, &PeerCall::Silences).await);
-        stalled(&join_all(group.seats.iter().map(ask)).await, group.majority())
+    let each = (0..).zip(&topology.layout().groups).map(async |(index, group)| {
+        let call = PeerCall::Silences(index, refused.to_vec());
+        let ask = async |node| (node, peers.call_within::<Silences>(SILENCES_WAIT, node, &call).await);
+        let asked = group.holders().filter(|node| group.retired || group.seats.contains(node));
+        let answers = join_all(Vec::from_iter(asked.map(ask))).await;
+        match answers.iter().any(|(_, answer)| matches!(answer, Ok(None))) {
+            true => Vec::new(),
+            false => stalled(&answers[..group.seats.len()], group.majority()),
+        }
     });
     join_all(Vec::from_iter(each)).await.concat()
 }
@@ -43,7 +49,7 @@ pub async fn may_be_refused(peers: &Peers, op: OpId, expired: Duration) -> Resul
 fn stalled(answers: &[(NodeId, Result<Silences>)], majority: usize) -> Vec<(NodeId, Duration)> {
     let silent = Vec::from_iter(answers.iter().filter(|(_, answer)| answer.is_err()).map(|(seat, _)| *seat));
     let unheard = |seat: NodeId| {
-        let by = |heard: &Silences| heard.iter().find(|it| it.0 == seat).map_or(Duration::ZERO, |it| it.1);
+        let by = |heard: &Silences| heard.iter().flatten().find(|it| it.0 == seat).map_or(Duration::ZERO, |it| it.1);
         answers.iter().flat_map(|(_, answer)| answer).map(by).min().filter(|_| silent.len() < majority)
     };
     silent.iter().map(|&seat| (seat, unheard(seat).unwrap_or_default().saturating_sub(LAST_SEAL))).collect()
@@ -52,7 +58,7 @@ fn stalled(answers: &[(NodeId, Result<Silences>)], majority: usize) -> Vec<(Node
 #[test]
 fn a_silent_seat_has_sealed_nothing_since_the_others_last_heard_it() {
     let seconds = Duration::from_secs;
-    let heard = |seat, ago| (NodeId(seat), Ok(vec![(NodeId(2), seconds(ago))]));
+    let heard = |seat, ago| (NodeId(seat), Ok(Some(vec![(NodeId(2), seconds(ago))])));
     let silent = |seat| (NodeId(seat), Err(ogv_core::error!(Unavailable, "it is down")));
     assert_eq!(stalled(&[heard(0, 0), heard(1, 0)], 2), []);
     assert_eq!(stalled(&[heard(0, 90), heard(1, 60), silent(2)], 2), [(NodeId(2), seconds(60) - LAST_SEAL)]);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::{Code, Cut, Error, OpId, Placement, Position, Result, StreamId, fail, verify_batch};
+use ogv_core::{Code, Cut, Error, OpId, Placement, Position, Result, StreamId, error, fail, verify_batch};
 use ogv_net::pause_until;
 use ogv_store::Store;
 use parking_lot::Mutex;
@@ -327,6 +327,7 @@ impl Packer {
             // Checking one signature takes as long as handling some kilobytes. So at most 64 are checked in place.
             let verdicts = sized(signatures.len() * 2048, move || verify_batch(&signatures, random)).await;
             let (mut good, mut outcomes) = (Vec::with_capacity(batch.len()), Outcomes::default());
+            let bars = self.peers.intents.bars.lock().await;
             for (queued, is_signed) in batch.into_iter().zip(verdicts) {
                 let op = queued.0.op;
                 let (Origin::Here(.., checked) | Origin::Handed(.., checked)) = queued.1;
@@ -334,6 +335,9 @@ impl Packer {
                 match (is_signed, writable.clone().and(self.check_sound(&queued.0.seen)).and(is_awake)) {
                     (false, _) => self.refuse(queued, bad_signature(op), &mut outcomes),
                     (true, Err(error)) => self.refuse(queued, error, &mut outcomes),
+                    _ if bars.stop(op, checked - Duration::from_millis(queued.0.age.into())) => {
+                        self.refuse(queued, barred(), &mut outcomes)
+                    }
                     (true, Ok(())) => good.push(queued),
                 }
             }
@@ -417,6 +421,10 @@ impl Packer {
             known.ops.remove(&op);
         }
     }
+}
+
+fn barred() -> Error {
+    error!(Unavailable, "another copy of the operation has just been refused"; "send it again")
 }
 
 pub fn bad_signature(op: OpId) -> Error {

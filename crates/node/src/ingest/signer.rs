@@ -118,6 +118,7 @@ impl Signer {
             needs,
             seen,
             earlier,
+            age: 0,
             is_imported: false,
         })
     }

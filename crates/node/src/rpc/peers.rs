@@ -126,7 +126,11 @@ impl Service {
             PeerCall::Applies(packs) => {
                 reply(async { Ok(self.views.any()?.reach(&packs).await.is_ok()) }.await)
             }
-            PeerCall::Silences => reply(self.store.silences().await),
+            PeerCall::Silences(group, _) if self.store.is_closed(group) => reply(Ok(None::<()>)),
+            PeerCall::Silences(_, refused) => {
+                self.peers.intents.bars.lock().await.add(refused);
+                reply(self.store.silences().await.map(Some))
+            }
             PeerCall::GetLayout => reply(Ok(self.membership.layout())),
             PeerCall::PutLayout(layout) => reply(self.membership.adopt(*layout).await),
         }

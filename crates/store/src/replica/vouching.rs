@@ -161,6 +161,10 @@ impl Replica {
         self.links.iter().any(|link| link.seated && link.witnesses.acknowledged.was_assured)
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
     pub fn closed_at(&self) -> Option<&Cut> {
         self.closed_at.as_ref()
     }

@@ -332,6 +332,11 @@ impl Store {
         Ok(silences)
     }
 
+    /// Whether this node holds that group, and knows that it will save nothing more.
+    pub fn is_closed(&self, group: u16) -> bool {
+        self.state.lock().replicas.get(&group).is_some_and(Replica::is_closed)
+    }
+
     /// Whether another process has taken this node's place.
     pub fn is_replaced(&self) -> bool {
         self.is_replaced.load(Ordering::Relaxed)

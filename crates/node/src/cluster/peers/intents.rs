@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ogv_core::OpId;
-use ogv_core::periods::CLAIM_STALLED;
+use ogv_core::periods::{CLAIM_STALLED, FRESH};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -19,6 +19,23 @@ const REMEMBERED: usize = 1 << 16;
 pub struct Intents {
     /// Operations whose grant has expired. To refuse one is to void it, and to take it is to publish it.
     expired: Mutex<Latest<OpId, Ending>>,
+    /// The packer holds this from its look until it has sealed.
+    pub bars: tokio::sync::Mutex<Bars>,
+}
+
+/// Operations that some node was about to refuse for good, each with when it last said so.
+#[derive(Default)]
+pub struct Bars(Latest<OpId, Option<Instant>>);
+
+impl Bars {
+    pub fn add(&mut self, refused: Vec<OpId>) {
+        refused.into_iter().for_each(|op| *self.0.entry(op) = Some(Instant::now()));
+    }
+
+    /// Whether a check of `op` that began then may have missed the reason for its refusal.
+    pub fn stop(&self, op: OpId, checked: Instant) -> bool {
+        self.0.values.get(&op).copied().flatten().is_some_and(|refused| checked < refused + FRESH)
+    }
 }
 
 #[derive(Default)]

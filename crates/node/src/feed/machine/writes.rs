@@ -103,7 +103,8 @@ impl Machine {
                 seen.join(&write.entrant.seen.beyond(&link.seen_here));
             }
             *room = room.saturating_sub(write.entrant.bytes.len());
-            writes.push((number, write.entrant.clone()));
+            let age = (self.now - write.checked).as_millis() as u32;
+            writes.push((number, Entrant { age, ..write.entrant.clone() }));
         }
         link.seen_here.join(&seen);
         (writes, seen)

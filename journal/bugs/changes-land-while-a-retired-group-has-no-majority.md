@@ -14,4 +14,4 @@ A majority's last words would not do, as the third seat may still hold a pack, f
 
 **Cost.** A report has one more field.
 
-**What is left.** A group is not closed while a seat has been down since before it was retired, and holders forget it if they all restart. It then needs its majority, like any other.
+**What is left.** A group is not closed while a seat has been down since before it was retired. It then needs its majority, like any other.

@@ -14,4 +14,4 @@ To judge by the packs' times needs no file. It was not chosen, as a time says wh
 
 **Cost.** Each node replaces one small file a second while work lands.
 
-**What is left.** Work that landed in the last three seconds before all nodes stopped counts as having raced, since no kept cut says that it had stood. `late-edit-gives-way-after-a-prompt-restart.py` shows it. No fix for that was built.
+That left [two cases](late-edit-gives-way-after-a-restart-in-a-busy-file.md).

@@ -11,7 +11,7 @@ A seat that is asked first waits for the packs that it has sealed: one that was 
 
 The tester proposed to doubt every refusal by the operation's age. Then a first send that is refused in a partition, or just after a crash, would block its outbox until that node is back. Counting `invalid` as the client counts `forbidden` was rejected too: a copy that ended with `behind` stays in that count, so the call could never be refused.
 
-The scripts show the crash. The slow disk and the client's own refusals were fixed from the code, and have no script. Not covered: a copy that a live node has checked but not yet sealed, and a seat of a retired group.
+The scripts show the crash. The slow disk and the client's own refusals were fixed from the code, and have no script. [Another page](refused-work-is-sealed-by-no-other-node.md) has two more ways.
 
 **Test.** `checks/bugs/tests/branches/refused-work-never-turns-up-later.py`
 

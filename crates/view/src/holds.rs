@@ -1,7 +1,7 @@
 //! What a node must know of a file's holds, to put back work that a stalled pack has taken out of the tree.
 
 use ogv_core::api::Target;
-use ogv_core::{FileId, Held, Position, Result, Role, TrackKind};
+use ogv_core::{Cut, FileId, Held, Position, Result, Role, TrackKind};
 
 use crate::{Snapshot, View};
 
@@ -16,6 +16,19 @@ impl View {
         let (track, archive) = seen.track(held.track);
         let Some(dependents) = track.ordinary_dependents(held.edit, archive)? else { return Ok(Vec::new()) };
         Ok(dependents.into_iter().map(|edit| Held { edit, ..held }).chain([held]).collect())
+    }
+
+    /// The last pack of each stream that has changed a file since `since`.
+    pub fn packs_since(&self, file: FileId, since: &Snapshot) -> Result<Cut> {
+        let ix = self.namespace.find(&Target::File(file), since)?;
+        let stored = self.files.get(ix);
+        let links = |track| self.chains.links_after(stored.track(ix, track), *stored.chain(track), since.lower);
+        TrackKind::BOTH.into_iter().flat_map(links).map(|link| Ok(link?.pack.position)).collect()
+    }
+
+    /// When an applied pack was sealed, in milliseconds.
+    pub fn time_of(&self, pack: Position) -> Result<u64> {
+        self.timeline.time(pack)
     }
 
     /// The edits of a file that the holds beyond `since` name, each with the pack of its `Hold`.

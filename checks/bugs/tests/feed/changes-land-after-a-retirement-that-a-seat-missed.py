@@ -1,7 +1,7 @@
 """A seat of group 1 is killed, and the group is then retired. Later a second of its three seats is killed.
 Wrong: no change to several files lands. Right: it lands, as the group saves nothing more. `CONTROL=1` leaves the second seat running."""
 
-# Known issue: A retired group still needs its majority, if a seat has been down since before it was retired, or if all its holders have restarted. Without that, no change to several files lands. [crash or hang]
+# Known issue: A retired group still needs its majority, if a seat has been down since before it was retired. Without that, no change to several files lands. Start or replace a seat. [crash or hang]
 
 from storelab import *
 

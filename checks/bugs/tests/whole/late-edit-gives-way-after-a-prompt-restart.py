@@ -4,8 +4,6 @@ Wrong: the program's edit, which had stalled for seconds by then, pushes hers in
 Right: hers is back within moments.
 """
 
-# Known issue: An edit that stalled in a fault can displace a later one into a conflict, if all nodes stop within three seconds of that landing. [broken promise]
-
 from storelab import *
 
 judge_late_edit_across_a_restart(before=1, after=0)

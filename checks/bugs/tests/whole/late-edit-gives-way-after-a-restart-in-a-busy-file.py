@@ -1,4 +1,3 @@
-# Known issue: After all nodes restart, an edit that had stalled displaces landed work for good if any other line of its file was edited meanwhile. [broken promise]
 """An edit that has stalled gives way to later work after a restart, also if that is not the file's last edit.
 
 West-1 seals a program's edit just as it is cut off. Ada then lands an edit of that line, which she had signed earlier,

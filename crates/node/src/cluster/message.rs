@@ -95,6 +95,10 @@ pub enum PeerCall {
     Silences(u16, Vec<OpId>),
     /// Whether this pack of the node's own has been saved for so long.
     HasLongSaved(Position, Duration),
+    /// Whether the node's view has had this pack for some seconds, or had it before the node started.
+    HasStood(Position),
+    /// A cut that has the node's holds of the late edits in these packs.
+    Mended(Cut),
     /// This node means to take an operation whose grant has been expired for so long.
     Taking(OpId, Duration),
     /// It means to refuse these for good, as their grants have expired.

@@ -15,7 +15,7 @@ use ogv_core::{
     Position, codec,
 };
 use ogv_core::{RepoPath, Result, Shard, StreamId, Terms, Token, TrackKind, Wanted, WantedConflicts};
-use ogv_disk::blocking;
+use ogv_disk::{Disk, blocking};
 use ogv_repo::Client;
 use ogv_view::Snapshot;
 use parking_lot::Mutex;
@@ -26,39 +26,19 @@ use crate::duties::Duties;
 use crate::duties::tuning::{
     GLANCE, LATELY, MENDED_AT_ONCE, MOMENTS, PAST_KEPT_EVERY, ROUND, SAVED_KEPT, STOOD,
 };
-use crate::views::LiveView;
-
-/// Recent moments, oldest first.
-type Past = Mutex<VecDeque<Moment>>;
+use crate::views::{Late, LiveView, Moment, Past};
 
 /// The file that has two [`Moment`]s for the next start, the older of which had stood by the time of the newer.
 const KEPT_PAST: &str = "stood";
-type KeptPast = [(Token, Vec<usize>); 2];
+pub type KeptPast = [(Token, Vec<usize>); 2];
 
-/// What the view had when that was all that an edit would be checked against.
-struct Moment {
-    at: Instant,
-    cut: Arc<Cut>,
-    token: Arc<Token>,
-    /// The groups that may have been writing on the other side of a partition. What they have landed is not late.
-    apart: Vec<usize>,
+pub fn read_past(disk: &dyn Disk) -> Option<KeptPast> {
+    codec::decode(&disk.read(KEPT_PAST).ok()??).ok()
 }
 
 /// How far this node's own stream was saved, at each of the last moments when that had changed. Oldest first.
 #[derive(Default)]
 pub struct Saved(Mutex<VecDeque<(Instant, Position)>>);
-
-/// Packs of one stream that were saved late.
-struct Late {
-    first: Position,
-    /// The last cut without them, and what had been in the tree for long by then.
-    without: Arc<Token>,
-    stood: Arc<Cut>,
-    /// This node has been out of touch since that cut, so they may have come long ago.
-    is_old: bool,
-    /// What the view had until then, oldest first.
-    earlier: Vec<(Instant, Arc<Cut>)>,
-}
 
 /// The files in which a late edit has been held, each with when that was last done. An edit that was checked just before
 /// may be built on it, and bring it back.
@@ -66,13 +46,14 @@ type Mended = Vec<(FileId, Arc<Late>, Instant)>;
 
 impl Duties {
     pub(super) async fn keep_holding_late_edits(self: Arc<Self>) {
-        let past = Past::new(self.recall_past().await.unwrap_or_default());
-        let recalled = past.lock().back().map(|it| it.token.clone());
+        let past = &self.views.past;
+        *past.moments.lock() = self.recall_past().await.unwrap_or_default();
+        let recalled = past.moments.lock().back().map(|it| it.token.clone());
         let noting = async {
             let mut away = BTreeMap::new();
             loop {
                 sleep(ROUND).await;
-                self.note_present(&past, self.apart(&mut away)).await.ok();
+                self.note_present(past, self.apart(&mut away)).await.ok();
             }
         };
         let holding = async {
@@ -82,8 +63,8 @@ impl Duties {
                 sleep(GLANCE).await;
                 let Ok(live) = self.views.any() else { continue };
                 mended.retain(|(.., at)| at.elapsed() < LATELY);
-                match self.hold_late(&live, &past, &seen, &mut streams, &mut mended).await {
-                    Ok(now) => seen = now,
+                match self.hold_late(&live, &seen, &mut streams, &mut mended).await {
+                    Ok(now) => (seen, *past.mended.lock()) = (now.token, now.cut),
                     Err(error) => tracing::debug!(%error, "cannot tell yet whether an edit was saved late"),
                 }
             }
@@ -94,12 +75,12 @@ impl Duties {
                 self.note_saved();
             }
         };
-        tokio::join!(noting, holding, saving, self.keep_past(&past));
+        tokio::join!(noting, holding, saving, self.keep_past(past));
     }
 
     /// With these moments from before the start, a restart is only an outage.
     async fn recall_past(&self) -> Option<VecDeque<Moment>> {
-        let kept: KeptPast = codec::decode(&self.disk.read(KEPT_PAST).ok()??).ok()?;
+        let kept = self.kept_past.clone()?;
         let live = loop {
             match self.views.any() {
                 Ok(live) => break live,
@@ -115,10 +96,12 @@ impl Duties {
 
     async fn keep_past(&self, past: &Past) {
         let newest = || {
-            let past = past.lock();
+            let past = past.moments.lock();
             let last = past.back()?;
             let stood = past.iter().rev().find(|it| it.at + STOOD <= last.at)?;
-            Some(codec::encode(&[stood, last].map(|it| (&*it.token, &it.apart))))
+            // These list every stream, so that they can be read without a view.
+            let whole = |it: &Moment| Token { cluster: it.token.cluster, packs: Cut::clone(&it.cut) };
+            Some(codec::encode(&[stood, last].map(|it| (whole(it), &it.apart))))
         };
         let mut written = newest();
         loop {
@@ -146,6 +129,40 @@ impl Duties {
         self.saved.0.lock().iter().any(|(at, last)| at.elapsed() >= time.min(SAVED_KEPT) && has_it(last))
     }
 
+    /// A cut that has this node's holds of the late edits in `packs`, unless those take long.
+    pub async fn mended(&self, packs: &Cut) -> Result<Cut> {
+        let began = Instant::now();
+        while !self.views.past.mended.lock().covers(packs) && began.elapsed() < STOOD {
+            self.views.any()?;
+            sleep(GLANCE / 2).await;
+        }
+        Ok(Cut::clone(&self.views.any()?.view.cut()))
+    }
+
+    pub fn has_stood(&self, pack: Position) -> bool {
+        let past = self.views.past.moments.lock();
+        past.iter().rev().find(|it| it.at.elapsed() >= LATELY).is_some_and(|it| it.cut.contains(pack))
+            || self.kept_past.as_ref().is_some_and(|[_, (last, _)]| last.packs.contains(pack))
+    }
+
+    /// Whether `first` and the rest of its stream may have displaced work that landed while they were not saved.
+    async fn find_late(&self, live: &LiveView, first: Position, follows_late: bool) -> Result<Option<Late>> {
+        if self.has_stood(first) {
+            return Ok(None);
+        }
+        let topology = self.peers.topology();
+        let group = topology.layout().group_of(first.stream);
+        let Some(mut late) = self.views.past.late(live, (first, group), follows_late)? else { return Ok(None) };
+        if let Some(group) = group.filter(|_| late.is_old && !late.was_apart) {
+            let call = PeerCall::HasStood(first);
+            late.is_just_saved = match self.peers.ask_most(&topology.layout().groups[group], &call).await {
+                Err(_) if self.feeds.unheard_for(STOOD).contains(&group) => false,
+                answers => !answers?.contains(&true),
+            };
+        }
+        Ok((late.has_missed || late.is_just_saved).then_some(late))
+    }
+
     /// Whether `pack` was saved before the pack `lost_at` had stood for long. Then only the news of it is late, as when
     /// both parts of a split network have gone on writing.
     async fn was_in_time(&self, pack: Position, lost_at: Position, late: &Late) -> bool {
@@ -167,7 +184,7 @@ impl Duties {
     async fn note_present(&self, past: &Past, apart: Vec<usize>) -> Result<()> {
         let (began, news, live) = (Instant::now(), self.feeds.news().await?, self.views.any()?);
         live.reach(&news).await?;
-        let (Snapshot { cut, token, .. }, mut past) = (live.view.now()?, past.lock());
+        let (Snapshot { cut, token, .. }, mut past) = (live.view.now()?, past.moments.lock());
         // A slow look says little of when the view had what.
         if began.elapsed() < STOOD / 2 {
             if past.len() == MOMENTS {
@@ -178,21 +195,20 @@ impl Duties {
         Ok(())
     }
 
-    /// Looks at what has come since `seen`, and gives the token that has it. The last packs of `streams` were late.
+    /// Looks at what has come since `seen`, and gives the cut that has it. The last packs of `streams` were late.
     async fn hold_late(
         &self,
         live: &LiveView,
-        past: &Past,
         seen: &Arc<Token>,
         streams: &mut BTreeSet<StreamId>,
         mended: &mut Mended,
-    ) -> Result<Arc<Token>> {
+    ) -> Result<Snapshot> {
         let now = live.view.now()?;
         // A view that has been opened anew may lack what was seen.
         let Some(seen) =
             live.view.at(seen).ok().filter(|_| live.view.catalog().features().level() >= Level::FORMAT_2)
         else {
-            return Ok(now.token);
+            return Ok(now);
         };
         for (file, late, at) in mended.iter_mut() {
             let has_changed = !live.watch(live.view.operations_between(*file, &seen, &now))?.is_empty();
@@ -202,12 +218,11 @@ impl Duties {
         }
         for Position { stream, .. } in Vec::from_iter(now.cut.beyond(&seen.cut).iter()) {
             let first = Position { stream, number: seen.cut.get(stream) + 1 };
-            let group = self.peers.topology().layout().group_of(stream);
-            let Some(late) = late(live, past, (first, group), streams.contains(&stream))? else {
+            let Some(late) = self.find_late(live, first, streams.contains(&stream)).await? else {
                 streams.remove(&stream);
                 continue;
             };
-            streams.insert(stream);
+            streams.extend(late.has_missed.then_some(stream));
             if self.is_history(first).await.unwrap_or(false) {
                 continue;
             }
@@ -226,17 +241,20 @@ impl Duties {
             };
             let each = stream::iter(Vec::from_iter(own.map(mend))).buffer_unordered(MENDED_AT_ONCE);
             mended.extend(each.try_collect::<Vec<_>>().await?.into_iter().flatten());
+            *self.views.past.last_late.lock() = Some(Instant::now());
         }
-        Ok(now.token)
+        Ok(now)
     }
 
     /// Puts back what `late` has displaced in a file. To hold one edit may let in another that is as late.
     /// Says whether it has held any.
     async fn restore(&self, live: &LiveView, file: FileId, late: &Late) -> Result<bool> {
         let (client, mut done) = (self.clients.under(live, OpId::default()), BTreeSet::new());
-        if late.is_old {
-            let last = live.watch(live.view.history(&Target::File(file), u64::MAX, 1, &live.view.now()?))?;
-            if !last.iter().any(|&(.., pack)| late.has(pack)) {
+        // Others may long have gone on from there.
+        if late.is_old && !late.is_just_saved {
+            let since = live.watch(live.view.packs_since(file, &live.view.at(&late.without)?))?;
+            let others = since.iter().filter(|&pack| !late.has(pack));
+            if live.view.at(&late.without_but(others))?.cut.contains(late.first) {
                 return Ok(false);
             }
         }
@@ -247,11 +265,11 @@ impl Duties {
             let view = client.at(Token::clone(&now.token)).read(Target::File(file), wanted).await?;
             let before = client.at(Token::clone(&late.without));
             let (mut held, mut late_edits) = (BTreeSet::new(), BTreeSet::new());
-            for (winner, lost_at) in intruders(&before, &view, late).await? {
+            for (winner, lost_at) in intruders(live, &client, &view, late).await? {
                 let (&Contender { file, track, .. }, source) = (winner, view.source(winner.source));
                 // Another copy of it may have been saved in time.
                 if fates(&before, file, [source.edit.op]).await?.is_none_or(|then| then.fates.is_empty())
-                    && !self.was_in_time(source.receipt.position, lost_at, late).await
+                    && !(late.stood.contains(lost_at) && self.was_in_time(source.receipt.position, lost_at, late).await)
                 {
                     late_edits.insert(Held { file, track, edit: source.edit });
                 }
@@ -300,48 +318,10 @@ impl Duties {
     }
 }
 
-impl Late {
-    fn has(&self, pack: Position) -> bool {
-        pack.stream == self.first.stream && pack.number >= self.first.number
-    }
-}
-
-/// Whether `first`, a pack of `group`, was sealed without work that had been in the view for long before it was saved.
-fn late(
-    live: &LiveView,
-    past: &Past,
-    (first, group): (Position, Option<usize>),
-    follows_late: bool,
-) -> Result<Option<Late>> {
-    let past = past.lock();
-    let together = || past.iter().rev().filter(|it| group.is_none_or(|group| !it.apart.contains(&group)));
-    if past.iter().rev().find(|it| it.at.elapsed() >= LATELY).is_some_and(|it| it.cut.contains(first)) {
-        return Ok(None);
-    }
-    let found = together().find(|it| !it.cut.contains(first));
-    let Some(Moment { at: then, token: without, .. }) = found else { return Ok(None) };
-    let Some(Moment { cut: stood, .. }) = together().find(|it| it.at + STOOD <= *then) else {
-        return Ok(None);
-    };
-    // A stream that has not been silent has not stalled.
-    if !follows_late && stood.get(first.stream) + 1 < first.number {
-        return Ok(None);
-    }
-    let sealed_on = live.view.at(&Token { cluster: without.cluster, packs: Cut::from_iter([first]) })?.cut;
-    let is_old = then.elapsed() >= LATELY;
-    Ok((!sealed_on.covers(stood)).then(|| Late {
-        first,
-        without: without.clone(),
-        stood: stood.clone(),
-        is_old,
-        earlier: past.iter().map(|it| (it.at, it.cut.clone())).collect(),
-    }))
-}
-
-/// The edits in the tree that are of `late` and not claimed, each with the pack of one that had stood in its place. `before`
-/// reads without `late`.
+/// The edits in the tree that are of `late` and not claimed, each with the pack of one that had stood in its place.
 async fn intruders<'a>(
-    before: &Client,
+    live: &LiveView,
+    client: &Client,
     view: &'a FileView,
     late: &Late,
 ) -> Result<Vec<(&'a Contender, Position)>> {
@@ -353,22 +333,17 @@ async fn intruders<'a>(
             let contenders = conflict.contenders.iter().filter(move |it| it.in_tree == in_tree);
             contenders.map(|it| (it, view.source(it.source)))
         };
-        let winners = Vec::from_iter(
-            side(true).filter(|(it, source)| !it.claimed && late.has(source.receipt.position)),
-        );
-        let losers = side(false).filter(|(_, source)| late.stood.contains(source.receipt.position));
-        let packs = BTreeMap::from_iter(losers.map(|(_, source)| (source.edit, source.receipt.position)));
-        let losers = BTreeSet::from_iter(packs.keys().copied());
-        if winners.is_empty() || losers.is_empty() {
-            continue;
-        }
-        let Some(then) = fates(before, view.file, losers.iter().map(|edit| edit.op)).await? else { continue };
-        let applied = then.fates.iter().filter(|(_, fate)| *fate == Fate::Applied);
-        for pack in applied
-            .filter_map(|(edit, _)| packs.get(edit))
-            .filter(|_| then.in_tree || !takes_the_file(conflict))
-        {
-            found.extend(winners.iter().map(|(winner, _)| (*winner, *pack)));
+        for (winner, won) in side(true).filter(|(it, source)| !it.claimed && late.has(source.receipt.position)) {
+            for (_, lost) in side(false) {
+                let (edit, pack) = (lost.edit, lost.receipt.position);
+                if let Some(token) = late.standing_of(live, pack, won.receipt.position)?
+                    && let Some(then) = fates(&client.at(token), view.file, [edit.op]).await?
+                    && then.fates.contains(&(edit, Fate::Applied))
+                    && (then.in_tree || !takes_the_file(conflict))
+                {
+                    found.push((winner, pack));
+                }
+            }
         }
     }
     Ok(found)

@@ -33,6 +33,7 @@ pub struct Duties {
     /// The claims that someone has waited for since the pending claims were last looked at.
     awaited: Mutex<BTreeSet<OpId>>,
     saved: late::Saved,
+    kept_past: Option<late::KeptPast>,
 }
 
 impl Duties {
@@ -51,6 +52,7 @@ impl Duties {
             peers,
             feeds,
             scheduler,
+            kept_past: late::read_past(&*disk),
             disk,
             clients,
             query,

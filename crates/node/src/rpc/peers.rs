@@ -104,6 +104,8 @@ impl Service {
                 reply(Ok(()))
             }
             PeerCall::IsImported(pack) => reply(self.duties.is_imported_here(pack).await),
+            PeerCall::HasStood(pack) => reply(Ok(self.duties.has_stood(pack))),
+            PeerCall::Mended(packs) => reply(self.duties.mended(&packs).await),
             PeerCall::HasLongSaved(pack, time) => reply(Ok(self.duties.has_long_saved(pack, time))),
             PeerCall::Awaited(claim) => {
                 self.duties.note_awaited(claim);

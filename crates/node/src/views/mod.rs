@@ -5,6 +5,7 @@ mod listeners;
 mod live;
 mod manager;
 mod moves;
+mod past;
 mod set;
 mod sifting;
 mod sums;
@@ -13,4 +14,5 @@ mod waiters;
 
 pub use live::LiveView;
 pub use manager::ViewManager;
+pub use past::{Late, Moment, Past};
 pub use set::Views;

@@ -6,14 +6,18 @@ use ogv_core::{Result, Shard, ShardSet, fail};
 use parking_lot::RwLock;
 
 use crate::views::live::LiveView;
+use crate::views::past::Past;
 
 /// It is replaced when shards move, and there is none while it is being opened.
 #[derive(Default)]
-pub struct Views(RwLock<Option<Arc<LiveView>>>);
+pub struct Views {
+    live: RwLock<Option<Arc<LiveView>>>,
+    pub past: Past,
+}
 
 impl Views {
     fn ready(&self, wanted: impl Fn(ShardSet) -> bool) -> Result<Arc<LiveView>> {
-        match self.0.read().as_ref().filter(|it| it.is_ready() && wanted(it.shards)) {
+        match self.live.read().as_ref().filter(|it| it.is_ready() && wanted(it.shards)) {
             Some(live) => Ok(live.clone()),
             None => fail!(
                 Unavailable,
@@ -36,12 +40,12 @@ impl Views {
     }
 
     pub(super) fn replace(&self, live: Option<Arc<LiveView>>) {
-        let old = std::mem::replace(&mut *self.0.write(), live);
+        let old = std::mem::replace(&mut *self.live.write(), live);
         old.inspect(|old| old.close());
     }
 
     /// Ready or not.
     pub fn newest(&self) -> Option<Arc<LiveView>> {
-        self.0.read().clone()
+        self.live.read().clone()
     }
 }

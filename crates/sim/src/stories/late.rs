@@ -138,6 +138,31 @@ fn a_late_edit_gives_way_again_when_one_that_is_built_on_it_brings_it_back() {
 }
 
 #[test]
+fn a_change_to_several_files_keeps_no_late_edit_in_the_tree() {
+    for region in 0..3 {
+        let (mut world, clients) = start(3, 3, Placement::Global);
+        let [late, landed] = ["late", "landed"].map(|text| world.sign(0, &clients[0], &["f"], text));
+        world.cut_off("r0");
+        assert!(!world.post(0, &clients[0], &late) && !world.deliver(1, &clients[1], &landed));
+        world.run_for(8000);
+        world.network.blocked.clear();
+        let client = clients[region].clone();
+        let is_held = world.wait(region, async move {
+            let mut draft = Draft::new();
+            let other = client.read_path("g").await?;
+            while client.cat("f").await? != "late\n" {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            draft.write(&client.read_path("f").await?, "on top\n")?;
+            draft.write(&other, "on top\n")?;
+            Ok(client.deliver(&client.sign(draft, "")?).await?.held)
+        });
+        world.run_for(2000);
+        assert_eq!((is_held, &*world.text(1, &clients[1], "f")), (true, "landed\n"), "in region {region}");
+    }
+}
+
+#[test]
 fn a_late_edit_of_a_list_gives_way_unless_both_add_entries() {
     for (texts, kept) in [
         (["late", "landed"], vec!["landed"]),

@@ -284,6 +284,10 @@ impl Driver {
         }
         let mut contest = Contest::new(change.age().expect("a change is a claim"), own.id, *driving);
         let (mut looked, mut may_look_again) = (self.first_look(&own).await?, self.edits() <= 2 * WIDE);
+        let query = &self.claims.query;
+        if query.views.past.may_be_mending(&self.live, query.peers.topology().layout()) {
+            Box::pin(self.await_mending(own.id)).await?;
+        }
         let (mut is_gated, mut refusal) = (change.op.merging().is_none(), None);
         let mut deferring_since = None;
         loop {
@@ -371,6 +375,19 @@ impl Driver {
                 ..landing
             }));
         }
+    }
+
+    /// The change may be built on a late edit, and could not be held with that once it is published.
+    async fn await_mending(&self, attempt: OpId) -> Result<()> {
+        let (live, peers) = (&self.live, &self.claims.query.peers);
+        let (now, topology) = (live.view.now()?, peers.topology());
+        let (shards, ..) = live.watch(live.view.shards_for_trial(attempt, &now))?;
+        let mut nodes = BTreeSet::from_iter(shards.iter().flat_map(|shard| topology.serving(shard).to_vec()));
+        nodes.retain(|&node| node == peers.me || !peers.is_down(node));
+        let call = PeerCall::Mended(Cut::clone(&now.cut));
+        let hear = async |node| live.reach(&peers.call::<Cut>(node, &call).await?).await;
+        timeout(STOOD, join_all(Vec::from_iter(nodes.into_iter().map(hear)))).await.ok();
+        Ok(())
     }
 
     /// Each rival was saved before it looked, so of any two, one sees the other. Gives the time when it began.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-pub use ogv_core::periods::{FRESH_LOOK, LINGER, WITNESSES_UNHEARD};
+pub use ogv_core::periods::{FRESH_LOOK, LINGER, STOOD, WITNESSES_UNHEARD};
 
 /// How long a change is driven before its sender is told that it is not confirmed, and how much more for each listed edit.
 pub const DRIVING: Duration = Duration::from_secs(20);

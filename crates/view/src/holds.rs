@@ -22,7 +22,8 @@ impl View {
     pub fn packs_since(&self, file: FileId, since: &Snapshot) -> Result<Cut> {
         let ix = self.namespace.find(&Target::File(file), since)?;
         let stored = self.files.get(ix);
-        let links = |track| self.chains.links_after(stored.track(ix, track), *stored.chain(track), since.lower);
+        let links =
+            |track| self.chains.links_after(stored.track(ix, track), *stored.chain(track), since.lower);
         TrackKind::BOTH.into_iter().flat_map(links).map(|link| Ok(link?.pack.position)).collect()
     }
 

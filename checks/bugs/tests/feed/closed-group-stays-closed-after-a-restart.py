@@ -5,7 +5,9 @@ from storelab import *
 
 c, seats = Cluster(2), ("east-2", "west-2", "north-2")
 bot = Http(c, "bot", "east-2")
-"error" in bot("operations", {"operations": bot.draft(create=[{"path": "a", "text": "a\n"}])}) and unset("no file")
+"error" in bot("operations", {"operations": bot.draft(create=[{"path": "a", "text": "a\n"}])}) and unset(
+    "no file"
+)
 let_seats_meet()
 cli("cluster", "retire", c.dir, "--group", "1", "--timeout", "60")
 until(Path(c.data("east-2"), "packs/closed").exists, 60)

@@ -152,7 +152,9 @@ impl Duties {
         }
         let topology = self.peers.topology();
         let group = topology.layout().group_of(first.stream);
-        let Some(mut late) = self.views.past.late(live, (first, group), follows_late)? else { return Ok(None) };
+        let Some(mut late) = self.views.past.late(live, (first, group), follows_late)? else {
+            return Ok(None);
+        };
         if let Some(group) = group.filter(|_| late.is_old && !late.was_apart) {
             let call = PeerCall::HasStood(first);
             late.is_just_saved = match self.peers.ask_most(&topology.layout().groups[group], &call).await {
@@ -269,7 +271,8 @@ impl Duties {
                 let (&Contender { file, track, .. }, source) = (winner, view.source(winner.source));
                 // Another copy of it may have been saved in time.
                 if fates(&before, file, [source.edit.op]).await?.is_none_or(|then| then.fates.is_empty())
-                    && !(late.stood.contains(lost_at) && self.was_in_time(source.receipt.position, lost_at, late).await)
+                    && !(late.stood.contains(lost_at)
+                        && self.was_in_time(source.receipt.position, lost_at, late).await)
                 {
                     late_edits.insert(Held { file, track, edit: source.edit });
                 }
@@ -333,7 +336,9 @@ async fn intruders<'a>(
             let contenders = conflict.contenders.iter().filter(move |it| it.in_tree == in_tree);
             contenders.map(|it| (it, view.source(it.source)))
         };
-        for (winner, won) in side(true).filter(|(it, source)| !it.claimed && late.has(source.receipt.position)) {
+        for (winner, won) in
+            side(true).filter(|(it, source)| !it.claimed && late.has(source.receipt.position))
+        {
             for (_, lost) in side(false) {
                 let (edit, pack) = (lost.edit, lost.receipt.position);
                 if let Some(token) = late.standing_of(live, pack, won.receipt.position)?

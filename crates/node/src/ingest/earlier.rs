@@ -49,7 +49,9 @@ pub async fn may_be_refused(peers: &Peers, op: OpId, expired: Duration) -> Resul
 fn stalled(answers: &[(NodeId, Result<Silences>)], majority: usize) -> Vec<(NodeId, Duration)> {
     let silent = Vec::from_iter(answers.iter().filter(|(_, answer)| answer.is_err()).map(|(seat, _)| *seat));
     let unheard = |seat: NodeId| {
-        let by = |heard: &Silences| heard.iter().flatten().find(|it| it.0 == seat).map_or(Duration::ZERO, |it| it.1);
+        let by = |heard: &Silences| {
+            heard.iter().flatten().find(|it| it.0 == seat).map_or(Duration::ZERO, |it| it.1)
+        };
         answers.iter().flat_map(|(_, answer)| answer).map(by).min().filter(|_| silent.len() < majority)
     };
     silent.iter().map(|&seat| (seat, unheard(seat).unwrap_or_default().saturating_sub(LAST_SEAL))).collect()

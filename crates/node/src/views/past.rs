@@ -49,37 +49,38 @@ pub struct Late {
 }
 
 impl Past {
-/// What this node's own past says of `first`, a pack of `group`. `None` if that cannot be late.
-pub fn late(
-&self,
-    live: &LiveView,
-    (first, group): (Position, Option<usize>),
-    follows_late: bool,
-) -> Result<Option<Late>> {
-    let past = self.moments.lock();
-    let together = || past.iter().rev().filter(|it| group.is_none_or(|group| !it.apart.contains(&group)));
-    let found = together().find(|it| !it.cut.contains(first));
-    let Some(Moment { at: then, token: without, .. }) = found else { return Ok(None) };
-    let Some(Moment { cut: stood, .. }) = together().find(|it| it.at + STOOD <= *then) else {
-        return Ok(None);
-    };
-    let sealed_on = || live.view.at(&Token { cluster: without.cluster, packs: Cut::from_iter([first]) });
-    // A stream that has not been silent has not stalled.
-    let was_silent = follows_late || stood.get(first.stream) + 1 >= first.number;
-    let has_missed = was_silent && !sealed_on()?.cut.covers(stood);
-    let is_old = then.elapsed() >= LATELY;
-    Ok((has_missed || is_old).then(|| Late {
-        first,
-        without: without.clone(),
-        stood: stood.clone(),
-        is_old,
-        is_just_saved: false,
-        has_missed,
-        was_apart: past.iter().any(|it| it.at > *then && group.is_some_and(|group| it.apart.contains(&group))),
-        earlier: past.iter().map(|it| (it.at, it.cut.clone())).collect(),
-    }))
-}
-
+    /// What this node's own past says of `first`, a pack of `group`. `None` if that cannot be late.
+    pub fn late(
+        &self,
+        live: &LiveView,
+        (first, group): (Position, Option<usize>),
+        follows_late: bool,
+    ) -> Result<Option<Late>> {
+        let past = self.moments.lock();
+        let together = || past.iter().rev().filter(|it| group.is_none_or(|group| !it.apart.contains(&group)));
+        let found = together().find(|it| !it.cut.contains(first));
+        let Some(Moment { at: then, token: without, .. }) = found else { return Ok(None) };
+        let Some(Moment { cut: stood, .. }) = together().find(|it| it.at + STOOD <= *then) else {
+            return Ok(None);
+        };
+        let sealed_on = || live.view.at(&Token { cluster: without.cluster, packs: Cut::from_iter([first]) });
+        // A stream that has not been silent has not stalled.
+        let was_silent = follows_late || stood.get(first.stream) + 1 >= first.number;
+        let has_missed = was_silent && !sealed_on()?.cut.covers(stood);
+        let is_old = then.elapsed() >= LATELY;
+        Ok((has_missed || is_old).then(|| Late {
+            first,
+            without: without.clone(),
+            stood: stood.clone(),
+            is_old,
+            is_just_saved: false,
+            has_missed,
+            was_apart: past
+                .iter()
+                .any(|it| it.at > *then && group.is_some_and(|group| it.apart.contains(&group))),
+            earlier: past.iter().map(|it| (it.at, it.cut.clone())).collect(),
+        }))
+    }
 
     /// Whether the view may have a late edit that some node is about to hold.
     pub fn may_be_mending(&self, live: &LiveView, layout: &Layout) -> bool {
@@ -89,7 +90,8 @@ pub fn late(
             let late = || self.late(live, (first, layout.group_of(stream)), false).ok().flatten();
             first.number <= last && late().is_some_and(|it| it.has_missed || !it.was_apart)
         };
-        self.last_late.lock().is_some_and(|at| at.elapsed() < LATELY) || live.view.cut().iter().any(may_be_late)
+        self.last_late.lock().is_some_and(|at| at.elapsed() < LATELY)
+            || live.view.cut().iter().any(may_be_late)
     }
 }
 
@@ -116,4 +118,3 @@ impl Late {
         pack.stream == self.first.stream && pack.number >= self.first.number
     }
 }
-

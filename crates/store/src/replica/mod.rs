@@ -261,7 +261,10 @@ impl Replica {
         }
         self.review_standing();
         self.review_witnesses();
-        self.is_assured = self.is_assured || self.is_closed || self.has_all_of_a_copy() || self.has_all_of_an_assured_seat();
+        self.is_assured = self.is_assured
+            || self.is_closed
+            || self.has_all_of_a_copy()
+            || self.has_all_of_an_assured_seat();
         for link in 0..self.links.len() {
             if self.links[link].report_is_due(self.now) {
                 self.tell(link, None);

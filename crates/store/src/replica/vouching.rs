@@ -225,7 +225,8 @@ impl Replica {
             moved |= acknowledged.review(&self.streams, &self.given_up)
                 | saved.review(&self.streams, &self.given_up);
         }
-        self.is_closed = self.is_retired && (self.is_closed || self.has_every_last_word() || self.has_all_it_had_at_closing());
+        self.is_closed = self.is_retired
+            && (self.is_closed || self.has_every_last_word() || self.has_all_it_had_at_closing());
         if self.is_closed && self.closed_at.is_none() {
             let frontier = self.streams.iter().map(|(&stream, it)| Position { stream, number: it.announced });
             self.closed_at = Some(frontier.filter(|last| last.number > 0).collect());

@@ -53,8 +53,10 @@ impl Admission {
             let has_copies = batch.has_copies && !batch.is_import() && depends_on_the_time(&signed.op.body);
             self.rights.keys.age_if_outlived(&live.view.catalog(), signed, has_copies)
         };
-        let outlived = Vec::from_iter(refused.iter().filter_map(|(signed, _)| age_of(signed).map(|_| signed.id)));
-        let stalled = if outlived.is_empty() { Vec::new() } else { stalled_seats(&self.peers, &outlived).await };
+        let outlived =
+            Vec::from_iter(refused.iter().filter_map(|(signed, _)| age_of(signed).map(|_| signed.id)));
+        let stalled =
+            if outlived.is_empty() { Vec::new() } else { stalled_seats(&self.peers, &outlived).await };
         let seat_of = |age: Duration| stalled.iter().find(|(_, idle)| *idle <= age).map(|(seat, _)| *seat);
         let is_final = |signed: &&Arc<Signed>| {
             let ages = self.rights.keys.ages_if_expired(&live.view.catalog(), signed);

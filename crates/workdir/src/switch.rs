@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_client::{Client, MAIN};
+use ogv_client::{BranchStatus, Client, MAIN};
 use ogv_core::{FileId, Result, fail};
 
 use crate::index::Updates;
@@ -53,7 +53,9 @@ impl WorkingCopy {
         }
         let own = self.aim(client)?.live();
         let at = own.branch_at().await?;
-        if at.facts().open.is_some() && !self.is_namesake(&own).await? || at.merged_as().await?.is_some() {
+        if at.facts().open.is_some() && !self.is_namesake(&own).await?
+            || at.ending().await?.0 == BranchStatus::Merged
+        {
             return Ok(());
         }
         let mut state = self.state.clone();
@@ -100,13 +102,17 @@ impl WorkingCopy {
     pub(crate) async fn refuse_closed(&self, exact: &Client) -> Result<()> {
         let Some(name) = exact.branch_name() else { return Ok(()) };
         let at = exact.branch_at().await?;
-        if at.facts().open.is_none() && at.merged_as().await?.is_none() {
-            fail!(
+        match Box::pin(at.ending()).await?.0 {
+            BranchStatus::Closed if at.facts().open.is_none() => fail!(
                 NotFound, "the branch {name} has been closed, and your files stay as they are";
                 "leave it with `ogv switch main`"
-            );
+            ),
+            BranchStatus::Held => fail!(
+                NotFound, "the merge of the branch {name} is held in a conflict, and your files stay as they are";
+                "decide that on main, or leave the branch with `ogv switch main`"
+            ),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// A merge gives each file that its branch has created another id. Makes one candidate of the two.

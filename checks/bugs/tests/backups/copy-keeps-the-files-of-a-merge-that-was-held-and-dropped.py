@@ -2,8 +2,6 @@
 Wrong: the branch is `closed`, but `sync` takes it for merged, and removes its work from the files.
 Right: they stay, as for any closed branch. `CONTROL=1` closes the branch instead of importing its merge."""
 
-# Known issue: If a bundle import holds a branch's merge, a working copy on that branch takes it for merged, even after a drop, and `sync` takes its work out of the files. History still has it. [wrong answer]
-
 from rescue import *
 
 serve("ada", "bob")

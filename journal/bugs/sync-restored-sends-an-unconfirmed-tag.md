@@ -2,11 +2,11 @@
 
 Area: Backups
 
-**Found by** reading [the fix for a kept undo](sync-restored-sends-a-kept-undo.md). This is still open.
+**Found by** reading [the fix for a kept undo](sync-restored-sends-a-kept-undo.md).
 
-**Cause.** A tag or a submit is sent again only by its own repeat, so it is not moved with the outbox. The test shows the tag.
+**Cause.** A tag or a submit is sent again only by its own repeat, so it has an outbox of its own, into which nothing else looked.
 
-**Fix.** None was tried.
+**Fix.** `sync --restored` names each such command that the old cluster left unconfirmed. It sends none, as no other command does: its user may have thought better of it.
 
 **Test.** `checks/bugs/tests/backups/sync-restored-sends-an-unconfirmed-tag.py`.
 

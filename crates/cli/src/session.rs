@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use ogv_client::{Client, Home, Landed, Options, Plan, Sightings};
-use ogv_core::{Code, Error, Hash, RepoPath, SecretKey, Token, codec, fail};
+use ogv_core::{Body, Code, Error, Hash, RepoPath, SecretKey, Signed, Token, codec, fail};
 use ogv_workdir::WorkingCopy;
 
 use crate::context::Context;
@@ -158,7 +158,7 @@ impl Context {
         request: &impl serde::Serialize,
         work: impl AsyncFnOnce(&Client) -> ogv_core::Result<T>,
     ) -> Result<T> {
-        let (all, cluster) = (Home::locate()?.0.join("repeatable"), client.cluster().layout().layout.cluster);
+        let (all, cluster) = (repeatables()?, client.cluster().layout().layout.cluster);
         let named =
             |holder: [u8; 32]| all.join(Hash::of(&codec::encode(&(Hash(holder), cluster, request))).short());
         // Version 0.2 named it for the grant, which a renewal changes.
@@ -169,6 +169,18 @@ impl Context {
             std::fs::remove_dir_all(directory).ok();
         }
         Ok(done?)
+    }
+
+    /// Describes the [`Context::repeatable`] commands that another cluster has left unconfirmed.
+    pub fn unrepeated(&self, client: &Client, cluster: ogv_core::ClusterId) -> Result<Vec<String>> {
+        let mut found = Vec::new();
+        for directory in std::fs::read_dir(repeatables()?).into_iter().flatten().flatten() {
+            for change in client.with_outbox(&directory.path()).unconfirmed_in(cluster)? {
+                let sealed = &change.parcel.sealed;
+                found.extend(sealed.operations().find(|it| it.id == sealed.op).map(describe));
+            }
+        }
+        Ok(found)
     }
 
     /// What this key was last shown of each conflict, in this working copy or outside any.
@@ -302,5 +314,22 @@ impl Context {
     /// As [`Context::path`], or the whole tree.
     pub fn scope(&self, path: Option<&Path>) -> Result<RepoPath> {
         path.map_or(Ok(RepoPath::default()), |path| self.path(path))
+    }
+}
+
+fn repeatables() -> Result<std::path::PathBuf> {
+    Ok(Home::locate()?.0.join("repeatable"))
+}
+
+fn describe(Signed { id, op, .. }: &Signed) -> String {
+    match (&op.body, op.merging()) {
+        (Body::Tag(tag), _) => format!("the tag {:?}", tag.name),
+        (Body::Branch(act), _) => format!("operation {} on the branch {}", id.short(), act.name),
+        (_, Some(merging)) => {
+            format!("the merge of {}", Vec::from_iter(merging.merges.iter().map(|it| &*it.name)).join(", "))
+        }
+        (Body::Revoke(key), _) => format!("the revocation of the key {key}"),
+        (Body::Protect(_), _) => "a change to the protected paths".into(),
+        _ => format!("operation {} {:?}", id.short(), op.message),
     }
 }

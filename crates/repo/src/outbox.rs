@@ -70,8 +70,7 @@ impl Client {
     /// Gives the changes that it leaves there, as they rest on work which this one lacks.
     pub async fn inherit_outbox(&self, former: ogv_core::ClusterId) -> Result<Vec<OpId>> {
         let (Some(own), mut left) = (&self.outbox, Vec::new()) else { return Ok(Vec::new()) };
-        let former = own.with_file_name(name_in(former, self.signer().key.public()));
-        for entry in fs::read_dir(former).into_iter().flatten().flatten() {
+        for entry in self.files_kept_for(former) {
             let Some(Unconfirmed { parcel, .. }) = read(&entry.path())? else { continue };
             match self.has_parents(&parcel.sealed).await? {
                 true => move_change(&entry, own)?,
@@ -79,6 +78,16 @@ impl Client {
             }
         }
         Ok(left)
+    }
+
+    /// What this key has kept in its outbox for another cluster.
+    pub fn unconfirmed_in(&self, cluster: ogv_core::ClusterId) -> Result<Vec<Unconfirmed>> {
+        self.files_kept_for(cluster).filter_map(|entry| read(&entry.path()).transpose()).collect()
+    }
+
+    fn files_kept_for(&self, cluster: ogv_core::ClusterId) -> impl Iterator<Item = fs::DirEntry> {
+        let name = name_in(cluster, self.signer().key.public());
+        self.outbox.iter().flat_map(move |own| fs::read_dir(own.with_file_name(&name))).flatten().flatten()
     }
 
     /// Whether the cluster has all that a change rests on.

@@ -2,8 +2,6 @@
 `sync --restored URL`, and `sync`.
 Wrong: neither sends or mentions the tag. Right: it is made, or a command names it. `CONTROL=1` has her run `tag` again."""
 
-# Known issue: `sync --restored` neither sends nor names an unconfirmed tag or submit. Run that command again. [broken promise]
-
 from clusterlab import *
 
 c = Cluster(*PATIENT)

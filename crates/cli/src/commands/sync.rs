@@ -54,10 +54,16 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = match &args.restored {
         Some(url) => {
             let client = cx.connect_to(url).await?;
+            let unrepeated = cx.unrepeated(&client, copy.synced_to().cluster)?;
             for op in copy.move_to(&client.with_outbox(&ogv_client::Home::locate()?.0), url).await? {
                 let op = op.short();
                 warn(&format!(
                     "the unconfirmed operation {op} needs work that the backup lacks, so it is not sent"
+                ));
+            }
+            for what in unrepeated {
+                warn(&format!(
+                    "{what} was never confirmed, and is not sent; if it is missing, run its command again"
                 ));
             }
             cx.follow_token(&client)?;

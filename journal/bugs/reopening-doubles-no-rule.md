@@ -6,8 +6,8 @@ Area: Backups
 
 **Cause.** `--reopen` makes a missing rule again, though the rescue may still save the first.
 
-**Fix.** A run that saves work again in an open cluster ends each rule that is equal to an older one. To make no rule at `--reopen` would leave the path open meanwhile.
+**Fix.** Every run with `--yes` ends each rule that is equal to an older one. At first only a run that saved work again in an open cluster did, which missed one that was killed, or that accepted a further loss. To make no rule at `--reopen` would leave the path open meanwhile.
 
-**Test.** `checks/bugs/tests/backups/reopening-doubles-no-rule.py`
+**Test.** `checks/bugs/tests/backups/reopening-doubles-no-rule.py`, and `further-loss-after-reopening-doubles-no-rule.py` beside it.
 
-**Cost.** If that run is killed just before this step, or also accepts a further loss, both rules stay until `ogv protect` replaces them.
+**Cost.** One more read.

@@ -9,15 +9,7 @@ CONTROL=1 leaves out `--reopen`.
 
 from rescue import *
 
-serve("ada")
-log = log_of(land_unrelated)
-cli("protect", "src")
-damage(log)
-(layout,) = Path(server.dir).glob("nodes/*/data/layout")
-old, first = layout.read_bytes(), spawn(OGV, "cluster", "accept-loss", server.dir, "--yes")
-until(lambda: layout.read_bytes() != old, 30, 0.001) or unset("there was no vote")
-first.kill()
-until(lambda: run("protect")[1].get("rules") == [], 30) or unset("the rule was saved again before the kill")
+stop_a_rules_rescue()
 for option in ["--reopen", "--yes"][CONTROL:]:
     until(lambda: not server.admin("accept-loss", option)[0], 30) or unset(f"{option} failed")
 rules = cli("protect")["rules"]

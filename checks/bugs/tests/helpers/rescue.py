@@ -86,3 +86,33 @@ def lose(log):
         status, answer = server.admin("accept-loss", "--yes")
         say(status, answer)
     status and unset("it did not finish")
+
+
+def export_around_a_loss(export):
+    """Runs `export` to `m.git` before and after the loss of `x`, and after an import of that. Git must keep the file."""
+    serve("ada", "bob")
+    who("ada").land(ogv.create("start", "start\n"), message="Start")
+    log = log_of(land_unrelated)
+    CONTROL or who("bob").land(ogv.create("bobs", "bob\n"), message="Add")
+    export()
+    files = lambda: git("m.git", "ls-tree", "ogv")
+    before = files()
+    "\tx" in before or unset("it was not exported")
+    lose(log)
+    answer = export()
+    files() == before or verdict(False, answer, files())
+    cli("git", "import", "m.git", "--rev", "ogv"), cli("git", "export", "m.git")
+    verdict(files() == before and not run("cat", "x")[0] and not cli("conflicts")["conflicts"], files(), cli("ls"))
+
+
+def stop_a_rules_rescue():
+    """A rule is in a pack that rests on a lost one. `accept-loss --yes` is killed after its vote."""
+    serve("ada")
+    log = log_of(land_unrelated)
+    cli("protect", "src")
+    damage(log)
+    (layout,) = Path(server.dir).glob("nodes/*/data/layout")
+    old, first = layout.read_bytes(), spawn(OGV, "cluster", "accept-loss", server.dir, "--yes")
+    until(lambda: layout.read_bytes() != old, 30, 0.001) or unset("there was no vote")
+    first.kill()
+    until(lambda: run("protect")[1].get("rules") == [], 30) or unset("the rule was saved again before the kill")

@@ -82,7 +82,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         })
         .await?;
     }
-    let rescue = match args.yes && client.cluster().layout().layout.losses().next().is_some() {
+    let rescues = args.yes && client.cluster().layout().layout.losses().next().is_some();
+    let rescue = match rescues {
         true => rescue(&client).await,
         false => Ok(Rescue::default()),
     };
@@ -91,10 +92,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Err(_) if args.reopen => (Vec::new(), &rules[..]),
         made => (made.context(UNFINISHED)?, &[][..]),
     };
-    if rescue.sent > 0 && !is_closed {
+    if rescues {
         end_stand_ins(&fresh(&client))
             .await
-            .context("later work is saved again, but `ogv protect` may list a rule twice")?;
+            .context("later work is saved again, but `ogv protect` may list a rule twice; run this again")?;
     }
     if is_closed || args.reopen || !rules.is_empty() {
         reopen(&client, args.force, owed).await.context(STILL_CLOSED)?;

@@ -1,8 +1,6 @@
 """An agent adds 2,400 files in 600 quick changes while the mirror is down. It is started again.
 Wrong: Git gives them to the exporter. Right: to their author. `CONTROL=1` adds 1,200."""
 
-# Known issue: A mirror that is behind by a rush of over 2,000 files or 500 authors credits those lines to the exporter in Git. `ogv blame` has their authors. [wrong answer, race]
-
 from concurrent.futures import ThreadPoolExecutor
 
 from single import *

@@ -1,8 +1,6 @@
 """Two agents land 600 quick edits in the same files while the mirror is down, and one of the files is moved. It is started again.
 Wrong: `git blame` gives their lines in that file to the exporter. Right: each line has its author. `CONTROL=1` leaves the move out."""
 
-# Known issue: A mirror that is behind by a rush credits a file's new lines to the exporter in Git, if several authors wrote them and the file has moved, or such files have over 16 MiB. `ogv blame` has their authors. [wrong answer, race]
-
 from concurrent.futures import ThreadPoolExecutor
 
 from single import *

@@ -15,7 +15,7 @@ use ogv_edit::{UNDO_KIND, diff_lines};
 
 use super::branch::Branch;
 use super::parents::Imports;
-use super::steps::{Backlog, FEW, Kind, MOST_FILES, Step, backlog, has_few_files, is_imported};
+use super::steps::{Backlog, Kind, MOST_FILES, Step, backlog, has_few_authors, is_imported};
 use super::trailers::{OP, OWN_EMAIL, exported_cut, trailers};
 use super::trees::{arrivals, changes_attributes};
 use super::{Export, Exported, Writer, signature};
@@ -212,28 +212,30 @@ impl Writer<'_> {
     ) -> Result<bool> {
         let can_be_shared = step.kind == Kind::Rush
             && step.has_all
-            && has_few_files(&step.ops)
             && step.ops.iter().all(|op| op.vouched.is_none())
-            && BTreeSet::from_iter(step.ops.iter().map(|op| op.author)).len() <= FEW;
+            && has_few_authors(&step.ops);
         let Some(since) = self.cut.clone().filter(|_| can_be_shared) else { return Ok(false) };
         let changed = self.trees.changed(exact, &since).await?;
         let exporter = self.exporter.name.to_string();
         let (mut own, rest) = by_author(authors, &step.ops, &changed, &exporter);
-        let of_own = Vec::from_iter(own.values().flat_map(|group| &group.changed).cloned());
         // A file that takes another's path must wait for the commit in which that one leaves.
         let trading = traders(&changed);
         let shared = Vec::from_iter(rest.iter().filter(|it| !trading.contains(&it.file)).cloned());
         share_lines(exact, authors, (&step.ops, &exporter), &shared, &mut own).await?;
-        let own = Vec::from_iter(own.into_values());
         if own.is_empty() || changes_attributes(&changed) {
             self.trees.foreseen = Some(([since, exact.token()], changed));
             return Ok(false);
         }
-        let fetch = |changed: &[Changed]| exact.fetch(arrivals(changed)).try_concat();
-        let (files, of_the_rest) = futures::try_join!(fetch(&of_own), fetch(&rest))?;
-        self.commit_step(exact, authors, imports, (own, false), Some(files)).await?;
+        let left = BTreeSet::from_iter(rest.iter().map(|it| it.file));
+        for lot in in_lots(own.into_values()) {
+            let wanted = lot.iter().flat_map(|group| arrivals(&group.changed));
+            let files =
+                exact.fetch(wanted.filter(|(file, _)| !left.contains(file)).collect()).try_concat().await?;
+            self.commit_step(exact, authors, imports, (lot, false), Some(files)).await?;
+        }
         let start = self.start(self.tip, imports)?;
-        let tree = self.trees.write_changes(exact, start, imports.base, &rest, &of_the_rest).await?;
+        self.trees.foreseen = Some(([since.clone(), exact.token()], rest));
+        let tree = self.trees.write_cut(exact, Some((start, &since)), imports.base, |_, _| ()).await?;
         let parents = imports.parents(self.branch, exact.signer().repository, self.tip)?;
         self.commit_cut(exact, credits, tree, parents).await.map(|()| true)
     }
@@ -438,6 +440,25 @@ fn by_author<'s>(
     (groups, rest)
 }
 
+/// Lots whose files can be fetched at once. A group with more files than that becomes several.
+fn in_lots<'s>(groups: impl Iterator<Item = Group<'s>>) -> Vec<Vec<Group<'s>>> {
+    let (mut lots, mut room) = (Vec::new(), 0);
+    for Group { ops, changed, mut partial } in groups {
+        for some in changed.chunks(MOST_FILES) {
+            if some.len() > room {
+                lots.push(Vec::new());
+                room = MOST_FILES;
+            }
+            room -= some.len();
+            let files = BTreeSet::from_iter(some.iter().map(|it| it.file));
+            let partial = partial.extract_if(.., |it| files.contains(&it.file)).collect();
+            let group = Group { ops: ops.clone(), changed: some.to_vec(), partial };
+            lots.last_mut().expect("one has room").push(group);
+        }
+    }
+    lots
+}
+
 /// Gives each author their new lines in the `shared` files, as far as [`SHARED_BYTES`] go.
 async fn share_lines<'s>(
     exact: &Client,
@@ -449,8 +470,8 @@ async fn share_lines<'s>(
     let named = ops.iter().enumerate().map(|(place, op)| (op.id, (name(authors, op), place)));
     let named = BTreeMap::from_iter(named.filter(|(_, (name, _))| name != exporter));
     let worked_on = BTreeSet::from_iter(named.values().flat_map(|it| &ops[it.1].files).map(|it| it.0));
-    let stays = |it: &&Changed| it.after.is_some() && (it.before.is_none() || it.before == it.after);
-    let shared = Vec::from_iter(shared.iter().filter(stays).filter(|it| worked_on.contains(&it.file)));
+    let shared =
+        Vec::from_iter(shared.iter().filter(|it| it.after.is_some() && worked_on.contains(&it.file)));
     let mut room = SHARED_BYTES;
     for some in shared.chunks(AHEAD) {
         let reads = some.iter().filter(|_| room > 0).map(|it| (Target::File(it.file), Wanted::default()));

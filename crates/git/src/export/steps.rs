@@ -88,7 +88,7 @@ pub async fn backlog(exact: &Client, git: &Git, since: Token, was_rushed: bool) 
     let calm = ops.iter().filter(|op| !rushed.contains(&op.position)).count();
     let is_one_rush = !rushed.is_empty() && calm <= if was_rushed { ops.len() / 2 } else { 0 };
     if is_one_rush && ops.iter().chain(&older).all(|op| op.vouched.is_none()) {
-        let has_all = !is_cut_short && has_few_files(&ops);
+        let has_all = !is_cut_short && has_few_authors(&ops);
         let step = |ops| vec![Step { ops, cut: exact.token(), kind: Kind::Rush, has_all }];
         if has_all {
             put_claims_at_their_steps(exact, &mut ops).await?;
@@ -112,9 +112,8 @@ pub async fn backlog(exact: &Client, git: &Git, since: Token, was_rushed: bool) 
     Ok(Backlog { steps, has_tags })
 }
 
-pub fn has_few_files(ops: &[Summary]) -> bool {
-    let mut files = FxHashSet::default();
-    ops.iter().flat_map(|op| &op.files).all(|(file, _)| !files.insert(*file) || files.len() <= MOST_FILES)
+pub fn has_few_authors(ops: &[Summary]) -> bool {
+    FxHashSet::from_iter(ops.iter().map(|op| op.author)).len() <= FEW
 }
 
 /// None, unless the branch is behind.

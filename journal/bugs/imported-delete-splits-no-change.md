@@ -12,4 +12,4 @@ Area: Git
 
 **Test.** `checks/bugs/tests/git/imported-delete-splits-no-change.py`.
 
-**Cost.** One more `latest` and a read for each batch with a delete. The change can be split for those round trips, and until a decision if both that node and the importer die in them.
+**Cost.** One more `latest` and a read for each batch with a delete. The change can be split for those round trips, and until a decision if both that node and the importer die in them. That is still open, as `imported-delete-splits-no-change-for-a-moment.py`.

@@ -2,12 +2,12 @@
 
 Area: Git
 
-**Found by** reading [the fix for two machines](imports-from-two-machines-write-each-commit-once.md). This is still open.
+**Found by** reading [the fix for two machines](imports-from-two-machines-write-each-commit-once.md).
 
-**Cause.** Batches meet at the cluster's first node. Without it, each region checks its own, and neither sees the other's that is in flight.
+**Cause.** Batches met at the cluster's first node. Without it, each region checked its own, and neither saw the other's that was in flight.
 
-**Fix.** None was tried.
+**Fix.** They meet at the first node in reach, [as tags do](one-tag-wins-while-the-first-node-is-down.md).
 
 **Test.** `checks/bugs/tests/git/imports-without-the-first-node-write-each-commit-once.py`.
 
-**Cost.** None.
+**Cost.** One more hop for each batch.

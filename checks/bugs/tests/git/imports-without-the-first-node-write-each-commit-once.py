@@ -1,8 +1,6 @@
 """The cluster's first node is killed. Machines in the other two regions import the same new commit at the same moment.
 Wrong: the log has it twice. Right: it comes in once. `CONTROL=1` runs them in turn."""
 
-# Known issue: While the cluster's first node is out of reach, Git imports that run at once in two regions can both save the same commits. [wrong answer, race]
-
 from clusterlab import *
 
 c = Cluster(*PATIENT, "--nodes", "3", "--round-trips", "200,200,200").as_default()

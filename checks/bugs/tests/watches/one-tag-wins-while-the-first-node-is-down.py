@@ -1,8 +1,6 @@
 """The cluster's first node is killed. Two people in the other two regions run `ogv tag v1` at the same moment, for different cuts.
 Wrong: both are told that it worked, and nothing can be read at `v1`. Right: one is refused. `CONTROL=1` runs them in turn."""
 
-# Known issue: While the cluster's first node is out of reach, two regions' tags can share a name. Nothing can then be read at that name. [broken promise, race]
-
 from clusterlab import *
 
 c = Cluster(*PATIENT, "--nodes", "3", "--round-trips", "300,300,300").as_default()

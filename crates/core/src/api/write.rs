@@ -63,7 +63,7 @@ pub enum ImportTerms {
         since: Token,
         #[serde(deserialize_with = "codec::cut_short::<{ limits::SUBMISSIONS }, _, _, _>")]
         own: Vec<OpId>,
-        /// These operations drop content edits of the series that are in the tree. The node puts those on hold, so they stay
+        /// These operations drop edits of the series that are in the tree. The node puts those on hold, so they stay
         /// only if other work is built on them.
         #[serde(deserialize_with = "codec::cut_short::<{ limits::SUBMISSIONS }, _, _, _>")]
         retractions: Vec<OpId>,

@@ -10,6 +10,7 @@ mod lineage;
 mod repeats;
 mod vetting;
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -109,7 +110,8 @@ impl Admission {
             let (op, repository) = (op.clone(), self.repository);
             decoded.push(sized(op.len(), move || decode(op, repository)).await);
         }
-        if let Some(response) = self.pass_home(live, sender, saving, &decoded, token).await? {
+        let saving = &mut Cow::Borrowed(saving);
+        if let Some(response) = self.pass_on(live, sender, saving, &decoded, token).await? {
             return Ok(response);
         }
         let batch = Batch::new(live, (sender, caller.is_ok()), saving, &decoded, token);

@@ -1,8 +1,9 @@
 //! Claims and their steps, which go to a driver and not straight to the packer.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use ogv_core::api::{Ack, Driving, Ending, IfStale, Response, Saved, Saving};
+use ogv_core::api::{Ack, Driving, Ending, IfStale, ImportTerms, Response, Saved, Saving};
 use ogv_core::{
     Body, ClaimKind, Level, OpId, Operation, Position, PublicKey, Purpose, Result, Signed, Step, Token, fail,
 };
@@ -14,17 +15,26 @@ use crate::ingest::rights::{Context, fetch};
 use crate::views::LiveView;
 
 impl Admission {
-    /// The answer of the home region, if the call has operations that are to be saved there.
-    pub(super) async fn pass_home(
+    /// The answer of the first node or of the home region, if the call has operations that are to be saved there.
+    pub(super) async fn pass_on(
         &self,
         live: &LiveView,
         sender: PublicKey,
-        saving: &Saving,
+        saving: &mut Cow<'_, Saving>,
         decoded: &[Result<Arc<Signed>>],
         token: &Token,
     ) -> Result<Option<Response>> {
         let ops = || decoded.iter().flatten().map(|signed| &signed.op);
-        if saving.if_stale == IfStale::Ignore || !ops().any(is_for_home) {
+        if saving.if_stale == IfStale::Ignore {
+            return Ok(None);
+        }
+        let is_series = matches!(saving.terms.as_deref(), Some(ImportTerms::Series { .. }));
+        if (is_series || ops().any(|op| matches!(op.body, Body::Tag(_))))
+            && let Some(response) = Box::pin(self.claims.pass_to_first(live, sender, saving, token)).await?
+        {
+            return Ok(Some(response));
+        }
+        if !ops().any(is_for_home) {
             return Ok(None);
         }
         let may_drive = ops().any(|op| matches!(op.body, Body::Claim(_) | Body::Step { .. }));

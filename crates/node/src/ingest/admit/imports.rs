@@ -35,6 +35,9 @@ pub(super) fn retracted_by(signed: &Signed) -> Option<Vec<Held>> {
         Edit::Content { file, hunks, settles, .. } if hunks.is_empty() && settles.len() == 1 => {
             Some(Held { file: FileId(*file), track: TrackKind::Content, edit: settles[0] })
         }
+        Edit::Name { file, change: None, settles, .. } if settles.len() == 1 => {
+            Some(Held { file: FileId(*file), track: TrackKind::Name, edit: settles[0] })
+        }
         _ => None,
     });
     let dropped = dropped.collect::<Option<BTreeSet<_>>>()?;

@@ -2,6 +2,7 @@
 //!
 //! Only a seat drives, so that it and a witness are not both down while their group has its majority.
 
+use std::borrow::Cow;
 use std::hash::BuildHasher;
 
 use ogv_core::api::{Call, Reply, Request, Response, Saved, Saving, no_home, too_far_behind};
@@ -112,16 +113,8 @@ impl Claims {
             )
         });
         let ask = async |seat: NodeId, is_repeat: bool| {
-            let mut saving = saving.clone();
-            saving.note_attempt(is_repeat, began.elapsed().as_millis() as u32);
-            let request = Request { token: token.clone(), exact: false, call: Call::Save(saving) };
-            let call = PeerCall::Answer { key, request, hops: 0 };
-            let answer = tokio::select! {
-                biased;
-                answer = peers.call(seat, &call) => answer,
-                () = peers.overdue(seat, 4 * DRIVING) => Err(error!(Unavailable, "node {} has stopped answering", layout.node(seat).name)),
-            };
-            if finds_no_home(&answer) || is_all(&answer, |it| it.retryable() && it.code != Code::Overloaded) {
+            let answer = self.pass_to(seat, (key, token), saving, (is_repeat, began)).await;
+            if finds_no_home(&answer) || may_go_elsewhere(&answer) {
                 self.failed_seats.lock().insert(seat, Instant::now());
                 return Err(answer);
             }
@@ -139,15 +132,7 @@ impl Claims {
             }
             (Ok(answer) | Err(answer), _) => answer,
         };
-        // A token that is ahead of this region would stop all its client's calls here, if a partition came now.
-        if let Ok(response) = &answer
-            && !is_at_home
-            && live.reach(&response.token.packs).await.is_err()
-        {
-            let unheard = error!(NotConfirmed, "what the home region has saved has not reached this one"; "send it again");
-            let reply = Reply::Save(vec![Err(unheard); saving.ops.len()]);
-            return Ok(Some(Response { token: token.clone(), reply }));
-        }
+        let answer = if is_at_home { answer } else { heard_here(live, answer, saving, token).await };
         answer.map(Some).map_err(|cause| match cause.code {
             Code::Unavailable if !is_at_home => {
                 error!(NoMajority, "the home region did not take the claim: {}", cause.message; "try again")
@@ -155,6 +140,74 @@ impl Claims {
             _ => cause,
         })
     }
+
+    /// The answer to a call with a tag or with imported commits, unless this node is to save it. A node takes those one at
+    /// a time, so they meet at the first that is in reach and can save them.
+    pub async fn pass_to_first(
+        &self,
+        live: &LiveView,
+        key: PublicKey,
+        saving: &mut Cow<'_, Saving>,
+        token: &Token,
+    ) -> Result<Option<Response>> {
+        let (peers, topology, began) = (&self.query.peers, self.query.peers.topology(), Instant::now());
+        let (layout, mut is_repeat) = (topology.layout(), false);
+        let mut nodes = Vec::from_iter(layout.members());
+        nodes.sort_by_key(|&node| (!layout.is_at_home(node), !layout.takes_writes(node)));
+        for node in
+            nodes.into_iter().take_while(|&node| node != peers.me).filter(|&node| !peers.has_stopped(node))
+        {
+            let answer = self.pass_to(node, (key, token), saving, (is_repeat, began)).await;
+            if !may_go_elsewhere(&answer) {
+                return heard_here(live, answer, saving, token).await.map(Some);
+            }
+            is_repeat = true;
+        }
+        if is_repeat {
+            saving.to_mut().note_attempt(true, began.elapsed().as_millis() as u32);
+        }
+        Ok(None)
+    }
+
+    async fn pass_to(
+        &self,
+        node: NodeId,
+        (key, token): (PublicKey, &Token),
+        saving: &Saving,
+        (is_repeat, began): (bool, Instant),
+    ) -> Result<Response> {
+        let (peers, mut saving) = (&self.query.peers, saving.clone());
+        saving.note_attempt(is_repeat, began.elapsed().as_millis() as u32);
+        let request = Request { token: token.clone(), exact: false, call: Call::Save(saving) };
+        let call = PeerCall::Answer { key, request, hops: 0 };
+        tokio::select! {
+            biased;
+            answer = peers.call(node, &call) => answer,
+            () = peers.overdue(node, 4 * DRIVING) => {
+                Err(error!(Unavailable, "node {} has stopped answering", peers.topology().layout().node(node).name))
+            }
+        }
+    }
+}
+
+/// A token that is ahead of this region would stop all its client's calls here, if a partition came now.
+async fn heard_here(
+    live: &LiveView,
+    answer: Result<Response>,
+    saving: &Saving,
+    token: &Token,
+) -> Result<Response> {
+    let response = answer?;
+    if live.reach(&response.token.packs).await.is_ok() {
+        return Ok(response);
+    }
+    let unheard =
+        error!(NotConfirmed, "what another region has saved has not reached this one"; "send it again");
+    Ok(Response { token: token.clone(), reply: Reply::Save(vec![Err(unheard); saving.ops.len()]) })
+}
+
+fn may_go_elsewhere(answer: &Result<Response>) -> bool {
+    is_all(answer, |it| it.retryable() && it.code != Code::Overloaded)
 }
 
 fn finds_no_home(answer: &Result<Response>) -> bool {

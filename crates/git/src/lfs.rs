@@ -1,5 +1,10 @@
 //! The pointers that stand in a tree for files in Git LFS.
 
+use futures::TryStreamExt;
+use ogv_client::Client;
+use ogv_core::{FileView, Result};
+use sha2::{Digest, Sha256};
+
 /// The present one, and those that Git LFS still reads.
 const VERSIONS: [&str; 3] =
     ["https://git-lfs.github.com/spec/v1", "https://hawser.github.com/spec/v1", "http://git-media.io/v/2"];
@@ -28,6 +33,22 @@ fn is_extension(key: &str) -> bool {
 fn is_oid(value: &str) -> bool {
     let is_digit = |byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
     value.strip_prefix("sha256:").is_some_and(|hash| hash.len() == 64 && hash.bytes().all(is_digit))
+}
+
+/// Whether `bytes` are the pointer that an export makes of this file.
+pub(crate) async fn points_to(client: &Client, bytes: &[u8], view: &FileView) -> Result<bool> {
+    if !is_pointer(bytes) {
+        return Ok(false);
+    }
+    let (mut hasher, mut size) = (Sha256::new_with_prefix(&view.lines.text), view.lines.text.len());
+    if let Some(blob) = &view.lines.blob {
+        let mut chunks = client.blob(blob);
+        (hasher, size) = (Sha256::new(), blob.size as usize);
+        while let Some(chunk) = chunks.try_next().await? {
+            hasher.update(chunk);
+        }
+    }
+    Ok(pointer(&hex::encode(hasher.finalize()), size).as_bytes() == bytes)
 }
 
 #[cfg(test)]

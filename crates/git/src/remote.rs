@@ -24,12 +24,6 @@ pub(crate) async fn has(client: &Client, op: OpId) -> Result<bool> {
     }
 }
 
-/// False if there are none.
-pub(crate) async fn has_all(client: &Client, ops: Vec<OpId>) -> Result<bool> {
-    let found = futures::future::try_join_all(ops.iter().map(|&op| has(client, op))).await?;
-    Ok(!found.is_empty() && !found.contains(&false))
-}
-
 pub(crate) async fn history(client: &Client, file: FileId) -> Result<Vec<Summary>> {
     client.history(Target::File(file)).try_collect().await
 }

@@ -1,14 +1,12 @@
 //! Names for exact sets of operations: tags, operations and times.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::TryStreamExt;
 use ogv_core::api::{Ack, Call, Tagged};
-use ogv_core::{Body, NodeId, OpId, Position, Result, Signed, Step, Tag, Token, fail};
+use ogv_core::{Body, OpId, Position, Result, Signed, Step, Tag, Token, fail};
 use ogv_edit::Sealed;
 use serde::Serialize;
-use tokio::time::Instant;
 
 use crate::whole::id_of;
 use crate::{BRANCH_LABEL, Client, MAIN, Snapshot, reply, wrong_reply};
@@ -16,8 +14,6 @@ use crate::{BRANCH_LABEL, Client, MAIN, Snapshot, reply, wrong_reply};
 /// A shorter start of an id is more likely a misspelt tag.
 const OP_DIGITS: usize = 6;
 const TAGS_AT_ONCE: usize = 256;
-/// A node that says nothing for this long is passed over.
-const SILENCE: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Names the operations in this client's cut. Gives the tag's operation, and the token that it names.
@@ -29,7 +25,7 @@ impl Client {
         if name == "now" {
             fail!(Invalid, "`now` means the newest cut, so nothing could be read at the tag"; "choose another name");
         }
-        let body = async || {
+        let body = async {
             if self.has_tag(name).await? {
                 fail!(Invalid, "the tag {name:?} exists, and a tag never moves"; "choose another name");
             }
@@ -49,59 +45,11 @@ impl Client {
         {
             self.give_up(op);
         }
-        let signed = match self.tag_at_first_node(&request, body).await? {
-            Some(signed) => signed,
-            None => self.write_once(&request, body()).await?,
-        };
+        let signed = self.write_once(&request, body).await?;
         let Body::Tag(tag) = signed.op.body else { return Err(wrong_reply()) };
         // It is saved, so nothing may fail now.
         let receipt = self.live().operations(&[signed.id]).await.map(|found| found[0].1).unwrap_or_default();
         Ok((Ack { op: signed.id, receipt }, Token { cluster: self.token().cluster, packs: tag.cut }))
-    }
-
-    /// A node takes tags and imported commits one at a time, so they meet at the cluster's first node. Without that one,
-    /// those of one region meet at the first of its nodes that can save them. Each comes with whether it is in another region.
-    fn meeting_places(&self) -> Vec<(NodeId, bool)> {
-        let (layout, region) = (self.cluster().layout(), self.region());
-        let far = layout.layout.members().next().filter(|&first| layout.layout.node(first).region != region);
-        far.into_iter()
-            .chain(layout.layout.in_region(&region))
-            .map(|node| (node, far == Some(node)))
-            .collect()
-    }
-
-    /// A client that tries once, at the node where rival imports meet.
-    #[doc(hidden)]
-    pub async fn at_meeting_place(&self) -> Option<Client> {
-        for (node, _) in self.meeting_places() {
-            let there = self.on_node(node).without_retries();
-            if there.with_timeout(SILENCE).welcome().await.is_ok() {
-                return Some(there);
-            }
-        }
-        None
-    }
-
-    async fn tag_at_first_node<F: Future<Output = Result<Body>>>(
-        &self,
-        request: &impl Serialize,
-        body: impl Fn() -> F,
-    ) -> Result<Option<Signed>> {
-        let began = Instant::now();
-        for (node, is_far) in self.meeting_places() {
-            // Its region may be cut off, so it must leave time for the others.
-            let left = self.timeout().saturating_sub(began.elapsed()) / if is_far { 3 } else { 1 };
-            let there = self.on_node(node).without_retries();
-            // One that is only slow may yet save the tag, so it gets more time than one that is silent.
-            if left.is_zero() || there.with_timeout(SILENCE.min(left)).welcome().await.is_err() {
-                continue;
-            }
-            match there.with_timeout(left).write_once(request, body()).await {
-                Err(error) if error.retryable() => {}
-                signed => return signed.map(Some),
-            }
-        }
-        Ok(None)
     }
 
     /// Whether the unconfirmed tag of `request` has all that this client has seen.

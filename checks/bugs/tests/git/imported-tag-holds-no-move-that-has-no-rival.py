@@ -1,8 +1,6 @@
 """Bob moves a file in his working copy. Meanwhile an import with `--tags` visits an older branch's tag, which lacks that file.
 Wrong: his land is held. Right: it lands. `CONTROL=1` has no tag on that branch."""
 
-# Known issue: Importing a merged branch's tag with `--tags` can hold a move or a delete in progress, of a file that the tag lacks. [broken promise]
-
 from single import *
 
 serve()

@@ -1,8 +1,6 @@
 """Ada writes a text of 5 MB. On a branch Bob adds a line, and on main Cy deletes 4.8 MB. Mo's merge takes Bob's version.
 Wrong: `blame` gives Mo the lines that come back. Right: they are Ada's. `CONTROL=1` deletes 0.2 MB."""
 
-# Known issue: An imported Git merge that changes over about 4 MiB of one text is credited with those lines in `blame`. [wrong answer]
-
 from single import *
 
 serve()

@@ -1,5 +1,3 @@
-# Known issue: If a commit of a merged Git branch turns a file into a directory, the import gives that change to the merge. `bisect` then names other commits, and not that one. [wrong answer]
-
 """A branch's commit moves `tool` to `tool/main`, which breaks a test. Main moves on, and merges the branch with no clash.
 Wrong: that commit is imported as an empty one, and the bisection leaves it out. Right: it is named.
 `CONTROL=1` moves the file to another directory."""

@@ -10,9 +10,10 @@ use ogv_client::{Client, Listing};
 use ogv_core::{OpId, RepoPath, Result, fail};
 
 use super::branch::Branch;
-use super::trailers::{cut_of_export, exported_cut, operations_of};
+use super::trailers::{cut_of_export, exported_cut};
+use crate::import::survival::has_work_of;
 use crate::source::Git;
-use crate::{held, record, remote};
+use crate::{held, record};
 
 /// What imports have brought, of the commits that one Git repository has.
 #[derive(Default)]
@@ -57,21 +58,31 @@ impl Imports {
 
     /// After a restore or a loss, the branch may have the only copy of some work.
     pub async fn refuse_if_lost(client: &Client, branch: &Branch) -> Result<()> {
-        let (git, Some(tip)) = (&branch.git, branch.tip) else { return Ok(()) };
-        let (commit, live) = (git.commit(tip)?, client.live());
-        let Some((cut, _)) = cut_of_export(&commit, client.signer().repository, || Ok(true))? else {
-            return Ok(());
+        let (git, live) = (&branch.git, client.live());
+        let export = |id: Option<ObjectId>| {
+            let Some(commit) = id.map(|id| git.commit(id)).transpose()? else { return Ok(None) };
+            let cut = cut_of_export(&commit, client.signer().repository, || Ok(true))?;
+            Result::<_>::Ok(cut.map(|(cut, _)| (commit, cut)))
         };
+        let mut next = export(branch.tip)?;
+        if next.is_none() {
+            return Ok(());
+        }
         live.everything().await?;
-        if !live.cut().await?.0.covers(&cut.packs)
-            && !remote::has_all(&live, operations_of(&commit)).await?
-            && !Self::find(&live, git).await?.last.map_or(Ok(false), |last| git.is_ancestor(tip, last))?
+        let (present, imported) = (live.cut().await?.0, Self::find(&live, git).await?.last);
+        let shared =
+            imported.zip(branch.tip).map(|(last, tip)| git.merge_base(last, tip)).transpose()?.flatten();
+        while let Some((commit, _)) =
+            next.filter(|(it, cut)| Some(it.id) != shared && !present.covers(&cut.packs))
         {
-            let name = branch.name();
-            fail!(
-                Invalid, "the branch {name:?} has exported work that this cluster lacks, as after a restore";
-                "bring it back with `ogv git import --rev {name}`, or export to another `--branch`"
-            );
+            if !has_work_of(&live, git, &commit).await? {
+                let name = branch.name();
+                fail!(
+                    Invalid, "the branch {name:?} has exported work that this cluster lacks, as after a restore";
+                    "bring it back with `ogv git import --rev {name}`, or export to another `--branch`"
+                );
+            }
+            next = export(commit.parents.first().copied())?;
         }
         Ok(())
     }

@@ -56,8 +56,16 @@ fn named_cut(commit: &Commit, repository: OpId) -> Option<(Token, bool)> {
 
 /// The operations that an export's trailers name. Unlike its token, they are the same in every cluster.
 pub fn operations_of(commit: &Commit) -> Vec<OpId> {
+    named(commit, OP).chain(last_operation_of(commit)).collect()
+}
+
+pub fn last_operation_of(commit: &Commit) -> Option<OpId> {
+    named(commit, LAST_OP).next()
+}
+
+fn named(commit: &Commit, trailer: &str) -> impl Iterator<Item = OpId> {
     let trailers = commit.message.trim_end().lines().rev().take_while(|line| !line.is_empty());
-    trailers.filter_map(|line| line.strip_prefix(OP).or(line.strip_prefix(LAST_OP))?.parse().ok()).collect()
+    trailers.filter_map(move |line| line.strip_prefix(trailer)?.parse().ok())
 }
 
 /// The exports from this repository among `tip` and its ancestors, oldest first, each with its cut.

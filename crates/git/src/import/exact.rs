@@ -4,18 +4,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use futures::TryStreamExt;
 use ogv_core::{Edit, Entry, FileId, Mode, OpId, RepoPath, Result, TrackKind};
 use ogv_edit::{About, Draft, Sealed};
-use sha2::{Digest, Sha256};
 
 use super::blame::{Blame, Line, Text, has_lost, has_text, is_text, recall, trace};
 use super::combine::{Outcome, Snapshot, combine, holds};
 use super::files::Known;
 use super::importer::{DRAFT_BYTES, Importer};
 use super::outbox::unclaim;
-use super::rival;
 use super::touched::{Touched, path_of};
+use super::{lines, rival};
 use crate::source::{Change, Commit, Version};
 use crate::{lfs, record, remote};
 
@@ -154,7 +152,7 @@ impl Importer<'_> {
                 (Outcome::unchanged(&self.stretch.files[&id].start.view), successor)
             }
         };
-        Ok((self.settle(draft, id, after, outcome, lines).await?, successor))
+        Ok((self.settle(draft, (id, after), outcome, lines, about).await?, successor))
     }
 
     async fn match_files(&mut self, changes: Vec<Change>, may_revive: bool) -> Result<Matched> {
@@ -270,28 +268,17 @@ impl Importer<'_> {
     /// Whether Git's version is the pointer that an export makes of this file.
     async fn is_in_lfs_as(&self, id: FileId, (entry, pointer): &(Entry, Bytes)) -> Result<bool> {
         let view = &self.stretch.files[&id].start.view;
-        if !lfs::is_pointer(pointer) || view.entry.as_ref() != Some(entry) {
-            return Ok(false);
-        }
-        let (mut hasher, mut size) = (Sha256::new_with_prefix(&view.lines.text), view.lines.text.len());
-        if let Some(blob) = &view.lines.blob {
-            let mut chunks = self.client.blob(blob);
-            (hasher, size) = (Sha256::new(), blob.size as usize);
-            while let Some(chunk) = chunks.try_next().await? {
-                hasher.update(chunk);
-            }
-        }
-        Ok(lfs::pointer(&hex::encode(hasher.finalize()), size).as_bytes() == pointer)
+        Ok(view.entry.as_ref() == Some(entry) && lfs::points_to(self.client, pointer, view).await?)
     }
 
     /// Returns the size of the file's new content.
     async fn settle(
         &mut self,
         draft: &mut Draft,
-        id: FileId,
-        after: Option<&Version>,
+        (id, after): (FileId, Option<&Version>),
         outcome: Outcome,
         lines: Option<Text>,
+        about: &About,
     ) -> Result<usize> {
         let file = &self.stretch.files[&id];
         let Some(entry) = outcome.entry else { return draft.delete(&file.known.view).map(|()| 0) };
@@ -301,7 +288,8 @@ impl Importer<'_> {
             (_, Some(after)) if !file.is_diverged => {
                 let text = self.traced(after)?;
                 self.report.note_content(&text.bytes);
-                self.recalled(id, text).await?
+                let text = self.recalled(id, text).await?;
+                self.approach((id, after), text, about).await?
             }
             _ => {
                 let gits = after
@@ -328,6 +316,29 @@ impl Importer<'_> {
             draft.keep_below(id);
         }
         Ok(size)
+    }
+
+    /// Signs all but the last step of a change that one edit may not hold. Returns `text` with the writers of those steps.
+    async fn approach(&mut self, (id, after): (FileId, &Version), text: Text, about: &About) -> Result<Text> {
+        let known = &self.stretch.files[&id].known;
+        let is_large = [&known.view.lines.text, &text.bytes].iter().any(|it| ogv_edit::outgrows_an_edit(it));
+        let has_writers = || text.blame.runs().iter().any(|(line, _)| line.key().is_some());
+        if !is_large || known.view.entry.is_none() || !known.goes_by_lines_to(&text) || !has_writers() {
+            return Ok(text);
+        }
+        let standing = known.text();
+        let (old, mut new) = (standing.lines(), text.lines());
+        for (replaced, written) in lines::stops(&known.view, &standing, &text) {
+            let mut step = Draft::new();
+            self.write(&mut step, id, Text::of(&[&new[..written], &old[replaced..]].concat()), Some(after))?;
+            self.sign_side(step, about).await?;
+            let signed = self.stretch.files[&id].known.text();
+            if !signed.is_usable() {
+                return Ok(text);
+            }
+            new[..written].iter_mut().zip(signed.blame.lines()).for_each(|((_, line), by)| *line = by);
+        }
+        Ok(Text::of(&new))
     }
 
     /// Looks in the file's history for the writers of lines that had left the tree before this import.

@@ -15,6 +15,7 @@ use super::combine::{Snapshot, is_exported_as, pick};
 use super::importer::Importer;
 use super::owners::{has_had, holder_by, last_holder, outlines};
 use super::resume;
+use super::survival::has_work_of;
 use super::touched::{Exported, Touched, path_of};
 use crate::export::trailers::{cut_of_export, exports_in, operations_of};
 use crate::source::{Change, Commit, Git, Version};
@@ -34,8 +35,7 @@ impl Importer<'_> {
         };
         let Some((cut, _)) = cut_of_export(commit, repository, is_listed)? else { return Ok(false) };
         let cut = self.cut_here(cut);
-        // Operations that came in a bundle are in other packs.
-        if cut.is_none() && !remote::has_all(self.client, operations_of(commit)).await? {
+        if cut.is_none() && !has_work_of(self.client, self.git, commit).await? {
             return Ok(false);
         }
         for (earlier, cut) in std::mem::take(&mut self.passed) {

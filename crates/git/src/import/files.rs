@@ -100,9 +100,15 @@ impl Files {
 
     /// Whether ogv has no file at `path`, above it or beneath it.
     pub fn is_free(&self, path: &RepoPath) -> bool {
-        let beneath = self.standing.range(RepoPath::new([path.as_bytes(), b"/"].concat())..).next();
-        beneath.is_none_or(|(first, _)| !first.is_within(path))
-            && path.directories().chain([path.clone()]).all(|above| !self.standing.contains_key(&above))
+        self.is_free_for(path, None)
+    }
+
+    /// The same, but for the file that is `moved` there.
+    pub fn is_free_for(&self, path: &RepoPath, moved: Option<FileId>) -> bool {
+        let beneath = self.standing.range(RepoPath::new([path.as_bytes(), b"/"].concat())..);
+        let beneath = beneath.take_while(|(it, _)| it.is_within(path)).map(|(_, file)| *file);
+        let above = path.directories().chain([path.clone()]).filter_map(|it| self.standing_at(&it));
+        above.chain(beneath).all(|file| Some(file) == moved)
     }
 
     pub fn standing_at(&self, path: &RepoPath) -> Option<FileId> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
 use ogv_client::Client;
-use ogv_core::{Cut, EditId, FileId, RepoPath, Token};
+use ogv_core::{Cut, EditId, FileId, RepoPath, Token, TrackKind};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::blames::{Ancestry, Tracing};
@@ -16,6 +16,8 @@ use crate::source::{Git, Version};
 
 /// Content in one draft. A larger commit is signed and sent in parts.
 pub(super) const DRAFT_BYTES: usize = 16 << 20;
+
+type Edits = Vec<(TrackKind, EditId)>;
 
 pub(super) struct Importer<'a> {
     pub git: &'a Git,
@@ -46,8 +48,8 @@ pub(super) struct Importer<'a> {
     pub unmerged: Unmerged,
     pub files: Files,
     pub stretch: Stretch,
-    /// While the tree visits tags and will retract that: each file without the visits' edits of its lines, and those edits.
-    pub unvisited: Option<BTreeMap<FileId, (Known, Vec<EditId>)>>,
+    /// While the tree visits tags and will retract that: each file without the visits' edits, and those edits.
+    pub unvisited: Option<BTreeMap<FileId, (Known, Edits)>>,
     pub ancestry: Ancestry,
     pub tracing: Tracing,
     pub outbox: Outbox,

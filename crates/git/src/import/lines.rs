@@ -11,6 +11,11 @@ use super::blame::{Blame, Line, Text, is_text};
 
 type Lines<'a> = [(&'a [u8], Line)];
 
+/// More than a hunk, a credit or a run of spent gaps takes.
+const RUN_BYTES: usize = 256;
+/// Counted for each line beside its text, which bounds their number too.
+const LINE_BYTES: usize = 8;
+
 /// `standing` with a side commit's change, as far as that still fits it. `parents` are the versions that the commit
 /// made `after` from.
 pub(super) fn replay(standing: &Text, parents: &[Blame], after: &Text) -> Text {
@@ -52,21 +57,47 @@ pub(super) fn is_related(standing: &Blame, parent: &Blame) -> bool {
 
 /// Drafts the change from `standing`, which is what `view` holds, to `target`. Returns false if one edit may not hold that.
 pub(super) fn change(draft: &mut Draft, view: &FileView, standing: &Text, target: &Text) -> Result<bool> {
-    /// More than a hunk, a credit or a run of spent gaps takes.
-    const RUN_BYTES: usize = 256;
-    /// Counted for each line beside its text, which bounds their number too.
-    const LINE_BYTES: usize = 8;
     let (old, new) = (standing.lines(), target.lines());
     let changes = differences(&old, &new);
+    let fits = is_text(&standing.bytes) && is_text(&target.bytes) || fits(view, &new, &changes);
+    if fits { splice(draft, view, &new, changes).map(|()| true) } else { Ok(false) }
+}
+
+fn fits(view: &FileView, new: &Lines, changes: &[Change]) -> bool {
     let written =
         changes.iter().flat_map(|it| &new[it.after.clone()]).map(|(text, _)| text.len() + LINE_BYTES);
     let runs = |lines: &Lines| lines.chunk_by(|a, b| a.1.is_followed_by(&b.1)).count();
     let spent = changes.iter().map(|it| it.before.len()).sum::<usize>().min(view.gaps.len());
     let runs = spent + changes.iter().map(|it| 1 + runs(&new[it.after.clone()])).sum::<usize>();
     let removed = changes.iter().map(|it| it.before.len() * LINE_BYTES);
-    let fits = is_text(&standing.bytes) && is_text(&target.bytes)
-        || written.chain(removed).sum::<usize>() + runs * RUN_BYTES <= limits::TEXT_FILE_BYTES;
-    if fits { splice(draft, view, &new, changes).map(|()| true) } else { Ok(false) }
+    written.chain(removed).sum::<usize>() + runs * RUN_BYTES <= limits::TEXT_FILE_BYTES
+}
+
+/// Where to cut a [`change`] that one edit may not hold. At each stop, the first so many lines of `standing` have been
+/// replaced by the first so many of `target`.
+pub(super) fn stops(view: &FileView, standing: &Text, target: &Text) -> Vec<(usize, usize)> {
+    let (old, new) = (standing.lines(), target.lines());
+    let (changes, mut stops, mut size) = (differences(&old, &new), Vec::new(), 0);
+    if fits(view, &new, &changes) {
+        return stops;
+    }
+    let weight = |lines: &Lines, at: usize, first: usize| {
+        let starts_a_run = at == first || !lines[at - 1].1.is_followed_by(&lines[at].1);
+        LINE_BYTES + usize::from(starts_a_run) * 2 * RUN_BYTES
+    };
+    for Change { before, after } in changes {
+        let removed = before.clone().map(|at| ((at, after.start), weight(&old, at, before.start)));
+        let added =
+            after.clone().map(|at| ((before.end, at), weight(&new, at, after.start) + new[at].0.len()));
+        for (stop, weight) in removed.chain(added) {
+            if size > 0 && size + weight > limits::TEXT_FILE_BYTES / 2 {
+                stops.push(stop);
+                size = 0;
+            }
+            size += weight;
+        }
+    }
+    stops
 }
 
 /// The credits of an edit that writes all of `text`.

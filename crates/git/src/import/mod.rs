@@ -28,6 +28,7 @@ mod side;
 mod squashes;
 mod strays;
 mod stretch;
+pub(crate) mod survival;
 mod tags;
 mod touched;
 
@@ -94,11 +95,11 @@ pub async fn import(
     }
     let record::Progress { last, unfinished } = found;
     let heads = last.iter().chain(&unfinished).map(|record| record.summary.id).collect();
-    let mut outbox = Outbox::new(client, known, heads).await;
+    let mut outbox = Outbox::new(client, known, heads);
     outbox.notes = client.all_notes().await?;
     let left_over = resume::take_back(client, &mut outbox, &unfinished, &caller.grant.name).await?;
     let earlier = Run::ending_with(client, git, last.as_ref())?;
-    if steps.is_empty() && tags.is_empty() && earlier.is_none() {
+    if steps.is_empty() && tags.is_empty() && earlier.is_none() && left_over.of_visits.is_empty() {
         return Ok(Imported { token: client.token(), not_tagged, ..Imported::default() });
     }
 
@@ -108,9 +109,10 @@ pub async fn import(
         importer.complete(earlier).await?;
     }
     importer.number = unfinished.iter().map(|record| record.number).fold(importer.number, u64::max);
+    importer.end_visits(left_over.of_visits, &caller.grant.name).await?;
     let visits = importer.visits(&tags, &steps).await?;
     if !steps.is_empty() {
-        importer.take_over(left_over).await?;
+        importer.take_over(left_over.of_sides, false).await?;
         importer.unmerged = Unmerged::find(git, client.signer().repository, importer.last)?;
     }
     if let Err(error) = importer.run(&steps, visits, &caller.grant.name, progress).await {

@@ -3,7 +3,7 @@
 use ogv_client::Client;
 use ogv_core::api::{Ack, ImportTerms, Saved, Saving};
 use ogv_core::{
-    Body, Edit, EditId, Error, FileId, Level, OpId, Receipt, Result, Signed, Token, error, limits,
+    Body, Edit, Error, FileId, Held, Level, OpId, Receipt, Result, Signed, Token, TrackKind, error, limits,
 };
 use ogv_edit::{About, Draft, Outgoing, Sealed, Signer};
 use rustc_hash::FxHashMap;
@@ -19,13 +19,8 @@ const BATCH_OPERATIONS: usize = limits::SUBMISSIONS / 4;
 const RECEIPTS: usize = 1 << 19;
 const RETRACTED_AT_ONCE: usize = 4096;
 
-/// The meeting place, unless it has failed, and what became of a batch.
-type Sent = (Option<Client>, Result<Vec<Saved>>);
-
 pub(super) struct Outbox {
     client: Client,
-    /// Until that node fails.
-    meeting_place: Option<Client>,
     /// What imports had brought when this one began, and what it has saved. Anything more is another import's.
     known: Token,
     pub signer: Signer,
@@ -41,15 +36,14 @@ pub(super) struct Outbox {
     pack_ends: Vec<u32>,
     /// Those that are not sent yet. See [`ImportTerms::Series`].
     retractions: Vec<OpId>,
-    in_flight: Option<JoinHandle<Sent>>,
+    in_flight: Option<JoinHandle<Result<Vec<Saved>>>>,
     receipts: FxHashMap<OpId, Receipt>,
 }
 
 impl Outbox {
-    pub async fn new(client: &Client, known: Token, heads: Vec<OpId>) -> Self {
+    pub fn new(client: &Client, known: Token, heads: Vec<OpId>) -> Self {
         Self {
             client: client.clone(),
-            meeting_place: client.at_meeting_place().await,
             known,
             signer: client.signer().clone(),
             level: Level::SUPPORTED,
@@ -100,11 +94,14 @@ impl Outbox {
         Ok(())
     }
 
-    /// Takes some of its own content edits out of the tree, as if they had never been made.
-    pub async fn retract(&mut self, edits: &[(FileId, EditId)], about: &About) -> Result<()> {
-        let drop = |&(file, edit): &(FileId, EditId)| {
-            let (hunks, keeps, terms) = Default::default();
-            Edit::Content { file: file.0, hunks, settles: vec![edit], keeps, terms }
+    /// Takes some of its own edits out of the tree, as if they had never been made.
+    pub async fn retract(&mut self, edits: &[Held], about: &About) -> Result<()> {
+        let drop = |&Held { file: FileId(file), track, edit }: &Held| {
+            let (settles, (keeps, terms)) = (vec![edit], Default::default());
+            match track {
+                TrackKind::Content => Edit::Content { file, hunks: Vec::new(), settles, keeps, terms },
+                TrackKind::Name => Edit::Name { file, change: None, settles, keeps, terms },
+            }
         };
         for some in edits.chunks(RETRACTED_AT_ONCE) {
             let signed =
@@ -189,16 +186,15 @@ impl Outbox {
                 terms: Some(Box::new(series)),
                 ..Saving::default()
             };
-            self.in_flight = Some(tokio::spawn(save(client, self.meeting_place.take(), saving)));
+            self.in_flight =
+                Some(tokio::spawn(async move { client.save(saving).await.into_iter().collect() }));
         }
         Ok(())
     }
 
     async fn wait(&mut self) -> Result<()> {
         let Some(sending) = self.in_flight.take() else { return Ok(()) };
-        let (meeting_place, saved) = sending.await.expect("sending does not panic");
-        self.meeting_place = meeting_place;
-        let saved = saved?;
+        let saved = sending.await.expect("sending does not panic")?;
         if saved.iter().any(|it| matches!(it, Saved::Stale(_))) {
             return Err(another_import());
         }
@@ -230,17 +226,6 @@ impl Outbox {
         let after = self.heads.iter().map(|&op| Ack { op, receipt: Receipt::default() }).collect();
         About { after, ..about.clone() }
     }
-}
-
-async fn save(client: Client, meeting_place: Option<Client>, saving: Saving) -> Sent {
-    if let Some(there) = &meeting_place {
-        let saved = Result::from_iter(there.save(saving.clone()).await);
-        if !saved.as_ref().is_err_and(Error::retryable) {
-            return (meeting_place, saved);
-        }
-    }
-    let saving = Saving { is_repeat: meeting_place.is_some(), ..saving };
-    (None, client.save(saving).await.into_iter().collect())
 }
 
 pub(super) fn another_import() -> Error {

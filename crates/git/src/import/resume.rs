@@ -1,32 +1,49 @@
-//! What an interrupted import has left: the side commits of a merge, without that merge.
+//! What an interrupted import has left: the side commits of a merge without that merge, or a visit to a tag without the return.
 //!
 //! They are undone, so that the stretch can be made afresh. But people may have worked on a file since, or taken its old path. That one stays
-//! as it is, and what Git does to it is measured from the side commit that it has.
+//! as it is, and what Git does to it is measured from the commit that it has.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
 use ogv_client::Client;
 use ogv_core::api::Target;
-use ogv_core::{Code, Entry, FileId, FileView, RepoPath, Result, Wanted, WantedConflicts};
+use ogv_core::{Code, Entry, FileId, FileView, OpId, RepoPath, Result, Wanted, WantedConflicts};
 use ogv_edit::{About, Draft};
 
+use super::blame::Blame;
+use super::combine::holds;
 use super::importer::Importer;
 use super::outbox::Outbox;
+use super::past::Past;
 use super::touched::{Exported, path_of};
 use crate::record::{self, Record};
 use crate::remote;
-use crate::source::Change;
+use crate::source::{Change, Version};
 
 pub(super) const TAKE_BACK: &str = "Take back the part of a merge that an interrupted import left";
 
-/// The files that stay, by the last side commit that each has, and with the path that this gave it.
-pub(super) type LeftOver = BTreeMap<ObjectId, BTreeMap<FileId, RepoPath>>;
+/// Files that stay, by the last commit that each has.
+type Staying = BTreeMap<ObjectId, BTreeMap<FileId, Stays>>;
+
+pub(super) struct Stays {
+    /// What that commit calls it.
+    path: RepoPath,
+    /// The first operation on it that is not taken back.
+    first: OpId,
+}
+
+#[derive(Default)]
+pub(super) struct LeftOver {
+    pub of_sides: Staying,
+    pub of_visits: Staying,
+}
 
 /// A file that side commits have changed.
 struct Left<'a> {
     view: FileView,
-    /// The last of them.
+    /// The first of them, and the last.
+    first: &'a Record,
     last: &'a Record,
     /// Where undoing them would put it, if they have changed its name.
     old_path: Option<RepoPath>,
@@ -54,7 +71,7 @@ pub(super) async fn take_back(
 ) -> Result<LeftOver> {
     let records = BTreeMap::from_iter(unfinished.iter().map(|record| (record.summary.id, record)));
     let undone: ogv_edit::Undone = records.keys().map(|&op| (op, op)).collect();
-    let (client, mut draft, mut left_over) = (client.snapshot().await?, Draft::new(), LeftOver::new());
+    let (client, mut draft, mut left_over) = (client.snapshot().await?, Draft::new(), LeftOver::default());
     let (mut untouched, mut touched) = (Vec::new(), Vec::new());
     for file in files_of(unfinished) {
         let wanted = Wanted {
@@ -70,19 +87,21 @@ pub(super) async fn take_back(
         let history = remote::history(&client, file).await?;
         let own = history.iter().filter_map(|op| records.get(&op.id));
         let own = Vec::from_iter(own.take_while(|record| record.summary.message != TAKE_BACK));
-        let Some((last, first)) = own.first().zip(own.last()) else { continue };
+        // A return that was cut short is made again, from the commit that was visited.
+        let whole = own.iter().find(|it| !it.is_visit() || it.has_tree());
+        let Some((last, first)) = whole.or(own.first()).zip(own.last()) else { continue };
         let (before, _) = client.at(first.token(&client)).cut().await?;
         let is_untouched =
             history.iter().all(|op| records.contains_key(&op.id) || before.contains(op.position));
         // A held edit has all of its commit's change, and may have replaced an earlier one.
-        if record::held_blobs(&last.summary.labels).is_some() {
-            touched.push(Left { view, last, old_path: None });
+        if record::held_blobs(&own[0].summary.labels).is_some() {
+            touched.push(Left { view, first, last, old_path: None });
             continue;
         }
         let mut undo = Draft::new();
         undo.undo(&view, &undone, &Default::default())?;
         let old_path = undo.edits().find_map(|edit| Some(edit.entry()?.path.clone()));
-        if is_untouched { &mut untouched } else { &mut touched }.push(Left { view, last, old_path });
+        if is_untouched { &mut untouched } else { &mut touched }.push(Left { view, first, last, old_path });
     }
     if untouched.iter().any(|it| it.old_path.is_some()) {
         let tree = remote::tree(&client).await?;
@@ -91,9 +110,10 @@ pub(super) async fn take_back(
         }
     }
     untouched.iter().try_for_each(|it| draft.undo(&it.view, &undone, &Default::default()))?;
-    for Left { view, last, .. } in touched {
+    for Left { view, first, last, .. } in touched {
         let path = remote::view(&client.at(last.token(&client)), view.file).await?.last_entry.path;
-        left_over.entry(last.commit).or_default().insert(view.file, path);
+        let staying = if last.is_visit() { &mut left_over.of_visits } else { &mut left_over.of_sides };
+        staying.entry(last.commit).or_default().insert(view.file, Stays { path, first: first.summary.id });
     }
     if let (Some(first), false) = (unfinished.first(), draft.is_empty()) {
         let about = About {
@@ -129,13 +149,33 @@ fn files_of(records: &[Record]) -> BTreeSet<FileId> {
 }
 
 impl Importer<'_> {
-    /// Brings the files that stay into the stretch.
-    pub(super) async fn take_over(&mut self, left_over: LeftOver) -> Result<()> {
+    /// Returns from a visit in the files that stay. As with any commit, what clashes with people's work is held.
+    pub(super) async fn end_visits(&mut self, left_over: Staying, signer: &str) -> Result<()> {
+        let Some(home) = self.last.filter(|_| !left_over.is_empty()) else { return Ok(()) };
+        // The lines that come back have the writers that they had before the visit.
+        for (&file, Stays { first, .. }) in left_over.values().flatten() {
+            if let Some(view) = Past::new(self.client, file, None).before(*first).await?
+                && let Some(Version { entry, blob }) = self.git.find(self.tree, &view.last_entry.path)?
+                && holds(&view, &self.git.blob(blob)?)
+                && let Some(blames) = self.ancestry.get_mut(home)
+            {
+                blames.insert_mut(entry.path, (blob, Blame::of_view(&view)));
+            }
+        }
+        self.take_over(left_over, true).await?;
+        self.go_through(&[], home, signer).await
+    }
+
+    /// Brings the files that stay into the stretch. A side commit adds to what the tree had, but a visit replaces that.
+    pub(super) async fn take_over(&mut self, left_over: Staying, is_visit: bool) -> Result<()> {
         for (commit, files) in left_over.into_iter().filter(|(commit, _)| self.git.has(*commit)) {
-            let base = self.last.map(|last| self.git.merge_base(last, commit)).transpose()?.flatten();
+            let base = match self.last {
+                Some(last) if !is_visit => self.git.merge_base(last, commit)?,
+                last => last,
+            };
             let changes = self.git.changes(self.git.tree(base)?, self.git.tree(Some(commit))?)?.files;
             let (changes, mut found) = (self.git.with_moves(changes)?, BTreeMap::new());
-            let by_path = BTreeMap::from_iter(files.iter().map(|(file, path)| (path, *file)));
+            let by_path = BTreeMap::from_iter(files.iter().map(|(file, it)| (&it.path, *file)));
             self.find_owners(&changes).await?;
             for Change { before, after } in changes {
                 let owner = match &before {
@@ -166,9 +206,9 @@ impl Importer<'_> {
         Ok(())
     }
 
-    /// Whether a side commit may put a file at this path.
-    pub(super) fn is_free(&self, path: &RepoPath) -> bool {
+    /// Whether a side commit may put a new file at this path, or else the `moved` one.
+    pub(super) fn is_free(&self, path: &RepoPath, moved: Option<FileId>) -> bool {
         let named = self.stretch.named.get(path).and_then(|file| self.stretch.files.get(file));
-        self.files.is_free(path) && !named.is_some_and(|file| file.is_left_over())
+        self.files.is_free_for(path, moved) && !named.is_some_and(|file| file.is_left_over())
     }
 }

@@ -1,6 +1,8 @@
 //! A commit that was made beside others that are already in. Its change is replayed on the files as they
 //! stand, as far as it fits. The exact commit that ends the stretch puts right whatever did not.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use ogv_core::{Entry, FileId, FileView, Result};
 use ogv_edit::{About, Draft};
 
@@ -37,13 +39,24 @@ impl Importer<'_> {
         let repeated = self.repeated_files(added.collect()).await?;
 
         // Two of the commit's paths can lead to one file, and a draft takes one change to each.
-        let mut drafted = std::collections::BTreeSet::new();
+        let mut drafted = BTreeSet::new();
         let (mut draft, mut bytes, start) = (Draft::new(), 0, self.outbox.signed());
-        for (change, file) in changes.iter().zip(targets) {
+        let (mut todo, mut put_off) = (VecDeque::from_iter(changes.iter().zip(targets)), 0);
+        while let Some((change, file)) = todo.pop_front() {
+            // Another of its changes may clear the way, as when a file becomes a directory.
+            let is_new =
+                |new: &&Version| change.before.as_ref().is_none_or(|old| old.entry.path != new.entry.path);
+            if change.after.as_ref().filter(is_new).is_none_or(|new| self.is_free(&new.entry.path, file)) {
+                put_off = 0;
+            } else if put_off < todo.len() {
+                todo.push_back((change, file));
+                put_off += 1;
+                continue;
+            }
             bytes += match (file, change) {
                 (Some(file), _) if drafted.insert(file) => self.replay(&mut draft, commit, file, change)?,
                 (None, Change { before: None, after: Some(new) })
-                    if self.is_free(&new.entry.path)
+                    if self.is_free(&new.entry.path, None)
                         && !repeated.contains(&new.entry.path)
                         && self.in_other_parents(commit, new)?.is_empty() =>
                 {
@@ -109,7 +122,9 @@ impl Importer<'_> {
             }
             _ => 0,
         };
-        let is_taken = change.after.as_ref().is_some_and(|new| !self.is_free(&new.entry.path));
+        let is_taken = change.after.as_ref().is_some_and(|Version { entry: Entry { path, .. }, .. }| {
+            self.files.standing_at(path).is_some() || !self.is_free(path, Some(id))
+        });
         let file = self.stretch.files.get_mut(&id).expect("it was touched");
         let (Some(own), false) = (&file.known.view.entry, file.is_diverged) else {
             // The merge will move it, and must know where Git has taken it.
@@ -127,6 +142,7 @@ impl Importer<'_> {
         });
         file.path = entry.as_ref().map(|entry| entry.path.clone());
         self.stretch.named.extend(change.after.as_ref().filter(|_| !is_taken).map(|new| (path_of(new), id)));
+        self.files.stands(id, Some(own), entry.as_ref());
         match entry {
             Some(entry) => draft.restore(&file.known.view, entry)?,
             None => draft.delete(&file.known.view)?,

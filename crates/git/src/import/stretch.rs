@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use ogv_core::api::Target;
-use ogv_core::{Edit, EditId, FileId, FileView, RepoPath, Result, Wanted};
+use ogv_core::{Edit, EditId, FileId, FileView, RepoPath, Result, TrackKind, Wanted};
 use ogv_edit::{Draft, Sealed, predict};
 use rustc_hash::FxHashMap;
 
@@ -115,9 +115,12 @@ impl Importer<'_> {
                             if let Some(unvisited) = &mut self.unvisited {
                                 let start = || (file.start.clone(), Vec::new());
                                 let (known, edits) = unvisited.entry(edit.file(id)).or_insert_with(start);
-                                match edit.hunks() {
-                                    [] => predict::apply(&mut known.view, signed, index, &text),
-                                    _ => edits.push(id),
+                                match (edit, edit.hunks()) {
+                                    (Edit::Name { change: Some(_), .. }, _) => {
+                                        edits.push((TrackKind::Name, id))
+                                    }
+                                    (_, []) => predict::apply(&mut known.view, signed, index, &text),
+                                    _ => edits.push((TrackKind::Content, id)),
                                 }
                             }
                             changed.extend(

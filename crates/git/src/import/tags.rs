@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use gix::ObjectId;
 use ogv_client::Client;
-use ogv_core::{Code, Hash, LtHash, Result, Token};
+use ogv_core::{Code, Hash, Held, LtHash, Result, Token};
 use ogv_edit::About;
 use rustc_hash::FxHashMap;
 
@@ -70,6 +70,15 @@ impl Importer<'_> {
     /// Visits these commits, and returns to the last exact one.
     pub(super) async fn visit(&mut self, commits: &[ObjectId], signer: &str) -> Result<()> {
         let Some(home) = self.last.filter(|_| !commits.is_empty()) else { return Ok(()) };
+        self.go_through(commits, home, signer).await
+    }
+
+    pub(super) async fn go_through(
+        &mut self,
+        commits: &[ObjectId],
+        home: ObjectId,
+        signer: &str,
+    ) -> Result<()> {
         let stamp = record::about(&self.git.commit(home)?, 0, true).stamp;
         self.ancestry.need(home);
         self.unvisited = self.files.has_a_past.then(BTreeMap::new);
@@ -100,15 +109,17 @@ impl Importer<'_> {
         Ok(())
     }
 
-    /// People may be editing what they read before the visits. To write those lines again would make their edits stale.
+    /// People may be editing what they read before the visits. To write those lines and names again would make their edits stale.
     async fn retract_visits(&mut self, about: &About) -> Result<()> {
         let (mut unvisited, mut retracted) = (self.unvisited.take().unwrap_or_default(), Vec::new());
         unvisited.retain(|_, (known, edits)| !edits.is_empty() && known.view.open_conflicts == 0);
         self.touch(unvisited.keys().copied().collect()).await?;
         for (id, (known, edits)) in unvisited {
             if let Some(file) = self.stretch.files.get_mut(&id).filter(|file| !file.is_diverged) {
+                self.files.stands(id, file.known.view.entry.as_ref(), known.view.entry.as_ref());
+                file.path = known.view.entry.as_ref().map(|entry| entry.path.clone());
                 (file.start, file.known) = (known.clone(), known);
-                retracted.extend(edits.into_iter().map(|edit| (id, edit)));
+                retracted.extend(edits.into_iter().map(|(track, edit)| Held { file: id, track, edit }));
             }
         }
         self.outbox.retract(&retracted, about).await

@@ -12,4 +12,8 @@ Area: Whole changes
 
 **Cost.** One new call between nodes.
 
-The script's set-up failed twice on a busy machine, as the stalled witness was not asked first. My first guess was that both were equally far away, but with different distances it still failed 5 of 9 runs. East had noticed the stall, and rightly asked the other. The stall now spares the witness's copy of east's log. That passed 8 of 8 runs, and still fails with 0.4.0.
+The script's set-up failed six times on busy machines, once in a CI that mattered: the stalled witness was not asked first.
+My first guess was right, that both were equally far away. But the distances that I then gave had no effect, as only a local cluster's nodes read `faults.toml`.
+So I blamed east for noticing the stall, and took 8 passes of 8 for proof. Printing who had sealed what showed the order flipping in 17 of 96 runs.
+The nodes now heed the distances, and the script lands again until the stalled witness is asked. With real distances it then showed
+[two more bugs](stalled-witness-keeps-a-change-in-doubt.md). Since their fix it has passed 16 of 16 runs, twelve at once on three busy cores.

@@ -4,7 +4,7 @@ use axum::Json;
 use futures::{StreamExt, TryStreamExt, future};
 use ogv_client::{Client, Listing, report};
 use ogv_core::api::Target;
-use ogv_core::{ConflictId, OpId, Result, Wanted, WantedConflicts};
+use ogv_core::{ConflictId, ConflictKind, OpId, Result, Wanted, WantedConflicts};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -14,7 +14,7 @@ use crate::query::{Caller, Paging, Params, Scope, When, Which, Within, next_on};
 
 #[derive(Serialize, ToSchema)]
 pub struct Conflict {
-    id: String,
+    pub id: String,
     file: String,
     /// The file's path, or the last that it had.
     path: Text,
@@ -125,7 +125,12 @@ pub async fn conflicts_within(
         let wanted = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
         own = client.read(Target::File(file), wanted).await?.conflicts;
     }
-    let is_meant = |it: &&report::Conflict| within.has(it.file) || own.iter().any(|own| own.id == it.id);
+    let is_meant = |it: &&report::Conflict| {
+        let is_rival = matches!(it.kind, ConflictKind::PathTaken | ConflictKind::HeldChange)
+            && within.is_at(&it.paths)
+            && it.contenders.iter().any(|side| side.in_tree);
+        within.has(it.file) || is_rival || own.iter().any(|own| own.id == it.id)
+    };
     Ok(found.iter().filter(is_meant).map(Conflict::from).collect())
 }
 

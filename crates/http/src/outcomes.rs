@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use axum::Json;
-use ogv_client::{Landed, Watching};
+use ogv_client::{Happened, Landed, Watching};
+use ogv_core::ConflictId;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -166,13 +167,17 @@ pub async fn watch(
         file.ops.extend(update.ops.get(&changed.file).into_iter().flatten().map(Credit::from));
         file
     });
-    let notices = update.notices.iter().filter(|it| within.has(it.file)).map(|it| Notice {
+    let is_listed = |id: ConflictId| conflicts.iter().any(|it| it.id == id.to_string());
+    let notices = update.notices.iter().filter(|it| {
+        within.has(it.file) || it.happened == Happened::Contested && it.conflict.is_some_and(is_listed)
+    });
+    let notices = notices.map(|it| Notice {
         op: it.op.to_string(),
         path: Text::of(&it.path.0),
         happened: word(it.happened),
         conflict: it.conflict.map(|id| id.to_string()),
         by: it.by.as_ref().map(Credit::from),
     });
-    let token = update.token.to_string();
-    Ok(Json(Update { changes: changes.collect(), conflicts, notices: notices.collect(), token }))
+    let (notices, token) = (notices.collect(), update.token.to_string());
+    Ok(Json(Update { changes: changes.collect(), conflicts, notices, token }))
 }

@@ -224,6 +224,11 @@ impl Within {
     pub fn has(&self, file: FileId) -> bool {
         self.file.is_none_or(|own| own == file)
     }
+
+    /// Whether the file is in the tree at one of these paths, so that others contend with it there.
+    pub fn is_at(&self, paths: &[RepoPath]) -> bool {
+        !self.is_gone && paths.contains(&self.path)
+    }
 }
 
 pub async fn parse_body<T: DeserializeOwned + Send + 'static>(body: Bytes) -> Result<T> {

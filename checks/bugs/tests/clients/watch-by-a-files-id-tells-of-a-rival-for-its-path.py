@@ -1,4 +1,3 @@
-# Known issue: Over HTTP, `conflicts` and `watch` with a file's id leave out a conflict over that file's path, and its `contested` notice. [wrong answer]
 """Ada creates `p`. Bob's new file of that name is held. She asks over HTTP for her file's conflicts and notices, by its id.
 Wrong: there are none. Right: she gets the conflict, in which her file contends, and the notice `contested`, as by its path.
 CONTROL=1 asks by the path.

@@ -77,8 +77,8 @@ pub enum PeerCall {
     Stages(Vec<OpId>),
     /// To a retired witness of this attempt: a cut with all that it will ever have signed for it.
     LastWord(OpId),
-    /// To a witness: whether it has signed a `Publish` of this attempt, saved or not.
-    IsPublishing(OpId),
+    /// To a witness: what it has signed for this attempt, saved or not.
+    Word(OpId),
     /// The machine's own clock, in milliseconds since 1970.
     Clock,
     /// To the driver of an attempt: this rival will not be published before that is over.

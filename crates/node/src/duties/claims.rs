@@ -89,7 +89,7 @@ impl Duties {
 
     async fn end(&self, live: &LiveView, claim: &PendingClaim) -> Result<()> {
         if claim.attempt.is_some_and(|it| self.claims.is_witnessed(&it)) {
-            return self.claims.refuse(live, claim.id).await;
+            return self.claims.conclude(live, claim).await;
         }
         // A witness that is not heard must not delay the ends of other claims, as an error would.
         if self.claims.hear_retired(live, claim).await.is_err() || live.view.has_ended(claim.id) {
@@ -130,7 +130,7 @@ impl Duties {
         }
         let (topology, me) = (self.peers.topology(), self.peers.me);
         let other = self.claims.other_witness(claim);
-        if other.is_some() && claim.refusals.contains(&me) {
+        if other.is_some_and(|it| self.peers.is_down(it)) && claim.refusals.contains(&me) {
             return false;
         }
         // Those who may end it take turns, so that as a rule one `Void` is signed.

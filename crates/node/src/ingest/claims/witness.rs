@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::tuning::{FRESH_LOOK, LONG_TRIAL, WITNESS_WAIT};
-use super::{Claims, reach};
+use super::{Claims, Stage, reach};
 use crate::cluster::PeerCall;
 use crate::views::LiveView;
 
@@ -30,9 +30,10 @@ pub struct Book {
     rest: Option<Cut>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Word {
-    Publish,
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum Word {
+    /// Once it is sealed, with the cut that the attempt was tried on. Until then it may be taken back.
+    Publish(Option<Cut>),
     Refuse,
 }
 
@@ -119,7 +120,7 @@ impl Claims {
     pub fn last_word(&self, attempt: OpId) -> Result<Cut> {
         let (peers, mut book) = (&self.query.peers, self.book.lock());
         let may_publish = peers.topology().layout().takes_writes(peers.me)
-            || book.words.get(&attempt).is_some_and(|(word, _)| *word == Word::Publish);
+            || book.words.get(&attempt).is_some_and(|(word, _)| *word != Word::Refuse);
         match self.signed_before(&mut book) {
             Some(cut) if !may_publish => Ok(cut),
             _ => fail!(Behind, "this seat may still publish the attempt"),
@@ -148,8 +149,10 @@ impl Claims {
             fail!(Behind, "this seat does not have all that it has signed before");
         }
         match live.view.pending_claim(attempt).filter(|it| it.attempt.is_some_and(|it| self.witnesses(&it))) {
-            Some(pending) if book.words.get(&attempt).is_none_or(|it| [it.0, word] == [Word::Refuse; 2]) => {
-                if word == Word::Publish && pending.refusals.contains(&self.query.peers.me) {
+            Some(pending)
+                if book.words.get(&attempt).is_none_or(|it| [&it.0, &word] == [&Word::Refuse; 2]) =>
+            {
+                if word != Word::Refuse && pending.refusals.contains(&self.query.peers.me) {
                     fail!(Invalid, "this seat has refused the attempt");
                 }
                 book.words.insert(attempt, (word, pending.at));
@@ -199,7 +202,7 @@ impl Claims {
         let is_old = match in_doubt {
             // To wait for one that has failed does not make the trial old, or that one fault could leave it in doubt.
             Some((other, waited)) if age > FRESH_LOOK && age <= FRESH_LOOK + waited => {
-                self.has_withheld(other, attempt).await
+                matches!(self.word_of(other, attempt).await, Some(Ok(None | Some(Word::Refuse))))
             }
             _ => age > FRESH_LOOK,
         };
@@ -223,12 +226,21 @@ impl Claims {
                 return Ok(Err(changed));
             }
         }
-        let publish = Body::Step { claim: attempt, step: Step::Publish };
-        let signed = self.signer.sign_on(&live, publish, &[], cut.clone()).await?.0;
-        self.give_word(&live, attempt, Word::Publish)?;
         // A call that has waited out a freeze of this node comes with a trial that is stale.
-        let sealed = self.seal(&live, signed, cut, asked.checked_sub(FRESH_LOOK).unwrap_or(asked)).await;
-        sealed.inspect_err(|_| _ = self.book.lock().words.remove(&attempt)).map(Ok)
+        self.publish(&live, attempt, cut, asked.checked_sub(FRESH_LOOK).unwrap_or(asked)).await.map(Ok)
+    }
+
+    async fn publish(&self, live: &LiveView, attempt: OpId, cut: Cut, checked: Instant) -> Result<Position> {
+        let publish = Body::Step { claim: attempt, step: Step::Publish };
+        let signed = self.signer.sign_on(live, publish, &[], cut.clone()).await?.0;
+        self.give_word(live, attempt, Word::Publish(None))?;
+        let sealed = self.seal(live, signed, cut.clone(), checked).await;
+        let words = &mut self.book.lock().words;
+        match sealed {
+            Ok(_) => _ = words.entry(attempt).and_modify(|it| it.0 = Word::Publish(Some(cut))),
+            Err(_) => _ = words.remove(&attempt),
+        }
+        sealed
     }
 
     /// Others land while a wide attempt is tried. If its trial at `token` has taken long, this moves the token on, and gives
@@ -248,18 +260,18 @@ impl Claims {
         Ok(self.query.trial(attempt, Some(&since.packs), token).await?.obstacles)
     }
 
-    /// Whether this seat has given its word to publish an attempt. Its disk may yet take long to save that.
-    pub fn is_publishing(&self, attempt: OpId) -> bool {
-        self.book.lock().words.get(&attempt).is_some_and(|(word, _)| *word == Word::Publish)
+    /// This seat's word on an attempt. Its disk may yet take long to save that.
+    pub fn word(&self, attempt: OpId) -> Option<Word> {
+        self.book.lock().words.get(&attempt).map(|it| it.0.clone())
     }
 
-    /// Whether the other witness answers, and has signed no `Publish`.
-    async fn has_withheld(&self, node: NodeId, attempt: OpId) -> bool {
-        let (peers, call) = (&self.query.peers, PeerCall::IsPublishing(attempt));
+    /// The other witness's word, unless its answer is overdue.
+    async fn word_of(&self, node: NodeId, attempt: OpId) -> Option<Result<Option<Word>>> {
+        let (peers, call) = (&self.query.peers, PeerCall::Word(attempt));
         tokio::select! {
             biased;
-            answer = peers.call::<bool>(node, &call) => answer == Ok(false),
-            () = peers.overdue(node, WITNESS_WAIT + peers.round_trip(node).unwrap_or_default()) => false,
+            answer = peers.call(node, &call) => Some(answer),
+            () = peers.overdue(node, WITNESS_WAIT + peers.round_trip(node).unwrap_or_default()) => None,
         }
     }
 
@@ -267,12 +279,43 @@ impl Claims {
         self.signer.packer.seal_here(self.signer.entrant(live, signed, needs).await?, checked).await
     }
 
-    /// Takes this seat's next step towards voiding an attempt whose driver is silent. The view has
-    /// any `Publish` of a witness that has lost its seat.
-    pub async fn refuse(&self, live: &LiveView, id: OpId) -> Result<()> {
+    /// Takes this seat's next step towards ending an attempt whose driver is silent. The view has any `Publish` of a witness
+    /// that has lost its seat. It goes by the word of one that answers, so that no attempt waits for one stalled disk.
+    pub async fn conclude(&self, live: &LiveView, claim: &PendingClaim) -> Result<()> {
+        let (peers, id) = (&self.query.peers, claim.id);
+        let Some(other) = self.other_witness(claim).filter(|&it| !peers.is_down(it)) else {
+            return self.refuse(live, id, false).await;
+        };
+        // A restart ends a refusal that is not saved. So that counts only if the driver had stopped asking before.
+        let is_given_up = claim.refusals.contains(&peers.me) && self.is_given_up(claim).await;
+        match self.word_of(other, id).await {
+            // A refusal is final, so it waits until the other has answered or is found down.
+            None => Ok(()),
+            Some(Ok(Some(Word::Publish(Some(cut)))))
+                if self.word(id).is_none() && claim.refusals.is_empty() =>
+            {
+                reach(live, &cut).await?;
+                let pack = self.publish(live, id, cut, Instant::now()).await?;
+                self.see_saved(live, pack).await
+            }
+            Some(word) => self.refuse(live, id, is_given_up && word == Ok(Some(Word::Refuse))).await,
+        }
+    }
+
+    /// Whether an attempt's driver answers that it asks no witness about it any more.
+    async fn is_given_up(&self, claim: &PendingClaim) -> bool {
+        let (peers, driver) =
+            (&self.query.peers, claim.attempt.expect("only an attempt has witnesses").driver);
+        let stages = peers
+            .call_within::<Vec<Option<Stage>>>(FRESH_LOOK, driver, &PeerCall::Stages(vec![claim.id]))
+            .await;
+        stages.is_ok_and(|it| it == [None])
+    }
+
+    async fn refuse(&self, live: &LiveView, id: OpId, has_other_refused: bool) -> Result<()> {
         let (me, pending) = (self.query.peers.me, self.give_word(live, id, Word::Refuse)?);
         let attempt = pending.attempt.expect("only an attempt has witnesses");
-        let body = match self.other_witness(&pending).is_some() {
+        let body = match self.other_witness(&pending).is_some() && !has_other_refused {
             true if pending.refusals.contains(&me) => return Ok(()),
             true => Body::Refuse { attempt: id, seat: me },
             false => {
@@ -282,6 +325,10 @@ impl Claims {
         };
         let signed = self.signer.sign(live, body, &[]).await?.0;
         let pack = self.seal(live, signed, Cut::clone(&live.view.cut()), Instant::now()).await?;
+        self.see_saved(live, pack).await
+    }
+
+    async fn see_saved(&self, live: &LiveView, pack: Position) -> Result<()> {
         self.query.store.saved(pack).await?;
         reach(live, &Cut::from_iter([pack])).await
     }

@@ -6,8 +6,8 @@ Area: Branches and review
 
 **Cause.** By reading: `displaces` counts every edit that a work gives up, even one that was held and so in no tree.
 
-**Fix.** None yet. To know which edits are held takes the branch's base, which that check lacks. The refusal loses nothing, and the decision can be made again.
+**Fix.** The check predicted what laying would do, and had been mended for three cases already. It is gone. The node lays the branch with and without the late change, and refuses that if an edit becomes stuck or a file loses its path. It does the same without the newer work, since whatever is displaced there was meant, as by a redo. With no newer work, nothing is laid.
 
 **Test.** `checks/bugs/tests/branches/late-drop-that-displaces-nothing-is-taken.py`.
 
-**Cost.** None.
+**Cost.** For late work on a branch that has newer work, a node reads the files that both change, and those that the branch deletes, within the budget of a merge.

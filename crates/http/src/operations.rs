@@ -102,11 +102,17 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
     } else {
         client
     };
+    let mut acts = Vec::new();
+    for bytes in &sent {
+        acts.extend(decode(bytes.clone()).await.ok().filter(|it| it.op.branch().is_some()));
+    }
+    Box::pin(client.refuse_late_beginning(&acts)).await?;
+    acts.retain(|it| it.op.work().is_none());
     let mut saved = client.live().save(saving).await;
-    for (bytes, result) in sent.iter().zip(&mut saved) {
+    for result in &mut saved {
         if let Ok(api::Saved::Acked(Ack { op, .. })) = *result
-            && let Body::Branch(act) = decode(bytes.clone()).await?.op.body
-            && let Err(error) = Box::pin(client.require_in_time(op, &act)).await
+            && let Some(act) = acts.iter().find(|it| it.id == op).and_then(|it| it.op.branch())
+            && let Err(error) = Box::pin(client.require_in_time(op, act)).await
         {
             *result = Err(error);
         }

@@ -3,8 +3,6 @@ He posts it late, one operation in each call.
 Wrong: his file takes the path, or only part of his change is saved. Right: hers stays, and the branch has all of his change or none.
 `CONTROL=1` posts it in one call."""
 
-# Known issue: On a branch, a large late change that is posted over HTTP in several calls can push newer work into a conflict. Post it in one call. [broken promise]
-
 from desk import *
 
 ada = up()

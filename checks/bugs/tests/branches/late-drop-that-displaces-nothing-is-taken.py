@@ -1,4 +1,3 @@
-# Known issue: On a branch, a late decision to drop a held edit is refused if the contested line has changed since, though it displaces nothing. [wrong answer]
 """On a branch, Cy's edit is held behind Ada's. She drafts its drop, and Bob edits her line. Over two seconds later she posts it.
 Wrong: it is refused as displacing newer work, though a drop "leaves the tree as it is" (http.md). Right: the conflict ends.
 CONTROL=1 has Bob edit another line.

@@ -1,4 +1,3 @@
-# Known issue: On a branch, a late new file still pushes out a newer one if a directory's move leads it to that path. [broken promise]
 """On a branch, Bob signs a new `src/n`. Ada moves `src` to `lib`, and lands `lib/n`. Over two seconds later he sends his.
 Wrong: it follows the move, takes `lib/n`, and pushes her file into a conflict. Right: hers stays, and his is refused or held.
 CONTROL=1 has him sign `lib/n`.

@@ -1,4 +1,3 @@
-# Known issue: On a branch, the late undo of a delete or a move still pushes a newer file at that path into a conflict. [broken promise]
 """On a branch, Ada deletes `f`, and drafts the undo of that. Bob lands a new `f`. Over two seconds later she posts her undo.
 Wrong: the old file takes the path, and his is held. Right: his stays, and the undo is refused or held.
 CONTROL=1 drafts the undo after his land.

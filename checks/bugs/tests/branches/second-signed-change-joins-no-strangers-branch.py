@@ -2,8 +2,6 @@
 Bob sends the second through a new `on("fix")`.
 Wrong: it goes to Cy's branch. Right: it is refused. `CONTROL=1` sends the first."""
 
-# Known issue: Of two changes that were signed for a branch that has ended, the second can join another's new branch of that name, if it is sent within 2 s, over HTTP, or through a new `on(name)`. [wrong answer]
-
 from desk import *
 
 ada = up()

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 pub use checks::check_name;
 pub use needs::*;
-pub use refusals::{displacing, namesake};
+pub use refusals::namesake;
 use serde::{Deserialize, Serialize};
 pub use series::{incomplete, series_nonce};
 pub use settling::Settling;

@@ -9,11 +9,3 @@ pub fn namesake(name: &str) -> Error {
         "start another branch, or join theirs by a new `switch` or `on`, and make the change again"
     )
 }
-
-/// For work that would push a newer edit into a conflict.
-pub fn displacing(name: &str) -> Error {
-    error!(
-        Invalid, "nothing is saved, as the branch {name} has had other work in the same place since this was signed";
-        "land it again, and it will wait in a conflict"
-    )
-}

@@ -4,15 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{OpId, Operation, Signed};
 
-/// The nonce that `count` works share.
-pub fn series_nonce(count: usize, random: &str) -> String {
-    format!("{count}/{random}")
+/// The nonce that `count` works share. It ends with their [`Operation::first_unseen`], if one is given.
+pub fn series_nonce(count: usize, random: &str, first_unseen: Option<u64>) -> String {
+    format!("{count}/{random}{}", first_unseen.map(|it| format!("@{it}")).unwrap_or_default())
 }
 
 impl Operation {
     /// How many works its change has. Work of 0.4.0 does not say, and keeps the rules of laying that it was signed under.
     pub fn series(&self) -> Option<usize> {
         self.nonce.as_ref()?.split_once('/')?.0.parse().ok()
+    }
+
+    /// The number from which its author had seen no act on its branch. That is its own, unless it has counted past unsent work.
+    pub fn first_unseen(&self) -> Option<u64> {
+        let said = || self.nonce.as_ref()?.rsplit_once('@')?.1.parse().ok();
+        self.branch().map(|it| it.number.min(said().unwrap_or(u64::MAX)))
     }
 
     /// Whether both are works of one change.

@@ -30,7 +30,7 @@ mod work;
 
 pub use base::{Base, Needs};
 pub use fit::LaidFile;
-pub use late::{displaces, is_late};
+pub use late::{is_late, is_newer};
 pub use lay::{Laid, conflict_id};
 pub use net::{Netted, is_outdated};
 pub use sides::{OnClash, Sides, renews};

@@ -27,6 +27,8 @@ pub struct Onto {
     pub name: String,
     /// More than that of every act which its author has seen under the name.
     pub number: u64,
+    /// The lowest such number. It is less if the author has signed work that is not saved yet.
+    pub first_unseen: u64,
     /// The tag that the branch starts from, if it is a release line.
     pub tag: Option<OpId>,
 }
@@ -115,7 +117,9 @@ impl Draft {
         }
         let works = packed(files)?;
         let count = works.len() + tails.iter().map(Vec::len).sum::<usize>();
-        let about = &About { nonce: about.nonce.as_ref().map(|it| series_nonce(count, it)), ..about.clone() };
+        let unseen = Some(onto.first_unseen).filter(|&it| it < onto.number);
+let nonce = about.nonce.as_ref().map(|it| series_nonce(count, it, unseen));
+let about = &About { nonce, ..about.clone() };
         let (mut after, mut op, mut number) = (about.after.clone(), OpId::default(), onto.number);
         let mut sign = |edits: Anchored| {
             let (edits, anchors) = edits.into_iter().unzip();

@@ -52,9 +52,10 @@ impl Admission {
         claims: Arc<Claims>,
     ) -> Self {
         let (packer, peers, vitals) = (signer.packer.clone(), query.peers.clone(), signer.vitals.clone());
+        let clients = claims.gate.clients.clone();
         Self {
             finder: Finder { packer: packer.clone(), query: query.clone(), vitals: vitals.clone() },
-            rights: Rights { keys, query: query.clone(), feeds: feeds.clone(), peers: peers.clone() },
+            rights: Rights { keys, query: query.clone(), feeds: feeds.clone(), peers: peers.clone(), clients },
             repository: signer.repository,
             receipts: query.receipts,
             tagging: Mutex::default(),

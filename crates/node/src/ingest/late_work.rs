@@ -1,13 +1,14 @@
 //! Changes that were made from a read of a branch, and that no longer have a place where they are sent.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use ogv_core::api::{BranchReading, OpenBranch};
-use ogv_core::branch::{Branch, displacing, namesake};
-use ogv_core::{Result, Signed, fail};
-use ogv_edit::branch::{displaces, is_late};
+use ogv_core::branch::{Branch, namesake};
+use ogv_core::{OpId, Result, Signed, fail};
+use ogv_edit::branch::is_late;
 
 use crate::feed::{Feeds, Wait};
+use crate::ingest::OwnClients;
 use crate::ingest::rights::{Context, fetch};
 use crate::query::Query;
 
@@ -16,7 +17,8 @@ use crate::query::Query;
 pub async fn check_opening(
     query: &Query,
     feeds: &Feeds,
-    signed: &Signed,
+    clients: &OwnClients,
+    signed: &Arc<Signed>,
     context: Context<'_>,
 ) -> Result<()> {
     let Some((branch, work)) = signed.op.branch().zip(signed.op.work()) else { return Ok(()) };
@@ -33,8 +35,8 @@ pub async fn check_opening(
     // With an empty state, no work is sent.
     let outline = read(false, Some(Vec::new()), Vec::new()).await?;
     let Some(last) = outline.last_work else { return Ok(()) };
-    // A session numbers what it has signed and not sent, so it may have counted past a close.
-    if outline.next_number <= branch.number
+    // A signer need not say that it has counted past unsent work, and so perhaps past a close.
+    if Some(outline.next_number) <= signed.op.first_unseen()
         && (work.edits.is_empty()
             || read(false, Some(vec![last]), vec![last]).await?.open.is_some_and(|it| it.tag == work.tag))
     {
@@ -62,33 +64,23 @@ pub async fn check_opening(
             )
         }
         (Some(open), _) if !open.works.contains(&signed.id) && (is_late || is_others(&open)) => {
-            let (mut page, mut works) = (facts.works, BTreeMap::new());
-            loop {
-                for stored in page.items {
-                    let work = Signed::decode(stored.op)?;
-                    works.insert(work.id, work);
-                }
-                if !page.more {
-                    break;
-                }
-                page = read(false, None, works.keys().copied().collect()).await?.works;
-            }
+            let exact = (*context.live.snapshot(&token, false).await?.token).clone();
+            let main = clients.under(context.live, OpId::default()).at(exact);
+            let at = main.branches_at(std::slice::from_ref(name)).await?.remove(0);
+            let works = at.branch().works();
             // To refuse the rest of a change would leave half of it.
-            if works.values().any(|it| it.op.is_fellow_of(&signed.op)) {
+            if works.iter().any(|it| it.id == signed.id || it.op.is_fellow_of(&signed.op)) {
                 return Ok(());
             }
-            let fellows = context.beside.values().map(|it| &**it).filter(|it| it.op.is_fellow_of(&signed.op));
-            let change = Vec::from_iter(fellows.filter(|it| it.id != signed.id).chain([signed]));
-            let start =
-                open.works.first().and_then(|it| works.get(it)).filter(|it| it.op.body.written().is_empty());
-            let number = |it: &Signed| it.op.branch().map(|it| it.number);
-            if is_others(&open)
-                && start.is_some_and(|start| change.iter().any(|it| number(it) <= number(start)))
-            {
+            let fellows = context.beside.values().filter(|it| it.op.is_fellow_of(&signed.op));
+            let change = Vec::from_iter(fellows.filter(|it| it.id != signed.id).chain([signed]).cloned());
+            let start = works.first().filter(|it| it.op.body.written().is_empty());
+            let start = start.and_then(|it| it.op.branch()).map(|it| it.number);
+            if is_others(&open) && change.iter().any(|it| it.op.first_unseen() <= start) {
                 return Err(namesake(name));
             }
-            if is_late && change.iter().any(|it| displaces(it, works.values())) {
-                return Err(displacing(name));
+            if is_late {
+                Box::pin(at.refuse_displacing(&change)).await?;
             }
             Ok(())
         }

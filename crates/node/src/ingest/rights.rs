@@ -12,6 +12,7 @@ use ogv_core::{PublicKey, Raise, Result, Signed, Step, Token, error, fail};
 
 use crate::cluster::{PeerCall, Peers};
 use crate::feed::Feeds;
+use crate::ingest::OwnClients;
 use crate::ingest::adoption::AdoptionCheck;
 use crate::ingest::copies::check_copies;
 use crate::ingest::keys::Keys;
@@ -29,6 +30,7 @@ pub struct Rights {
     pub query: Arc<Query>,
     pub feeds: Arc<Feeds>,
     pub peers: Arc<Peers>,
+    pub clients: Arc<OwnClients>,
 }
 
 /// Where the operations that one names are found: in its own call, or else at a cut.
@@ -106,7 +108,7 @@ impl Rights {
                         .await?;
                 }
                 if !context.is_import {
-                    Box::pin(check_opening(&self.query, &self.feeds, signed, context)).await?;
+                    Box::pin(check_opening(&self.query, &self.feeds, &self.clients, signed, context)).await?;
                 }
             }
             Body::Tag(tag) => {

@@ -356,7 +356,7 @@ impl Snapshot {
         &self,
         branch: &Branch,
         base: &mut Base,
-        is_wanted: fn(FileId) -> bool,
+        is_wanted: impl Fn(FileId) -> bool + Copy,
     ) -> Result<Laid> {
         let mut bytes: usize = branch.works().iter().map(|work| work.bytes.len()).sum();
         loop {

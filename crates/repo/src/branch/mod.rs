@@ -3,7 +3,7 @@
 //! `at` has a branch at one cut. `lens`, `tree`, `changed`, `search` and `log` read it, `work` lands on it, `report`
 //! describes it, and `acts`, `merge`, `queue` and `protect` see to the way from there to main. `stuck`, `conflicts` and `decide` are for
 //! edits that do not fit, `pick` and `undo` make a change again or take it back, and `unsynced` serves working copies.
-//! `placing` finds the paths of picked files, and `merged_log` puts merged work in the log of main.
+//! `late` refuses work that would displace newer work, `placing` finds the paths of picked files, and `merged_log` puts merged work in the log of main.
 
 mod acts;
 mod at;
@@ -11,6 +11,7 @@ mod changed;
 mod conflicts;
 mod decide;
 mod imported;
+mod late;
 mod lens;
 mod log;
 mod merge;

@@ -59,7 +59,7 @@ impl Snapshot {
 }
 
 /// Those that it edits, and those of which it settles an edit.
-fn files_of(work: &Signed, branch: &Branch) -> BTreeSet<FileId> {
+pub(super) fn files_of(work: &Signed, branch: &Branch) -> BTreeSet<FileId> {
     let settled = work.op.body.written().iter().flat_map(Edit::settles);
     let settled = BTreeSet::from_iter(settled.map(|it| (it.op, it.index)));
     let mut files = BTreeSet::new();

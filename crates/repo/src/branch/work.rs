@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::api::{Response, Saving, Target};
-use ogv_core::branch::displacing;
 use ogv_core::{Cut, Edit, EditId, FileId, FileView, OpId, Result, Signed, Wanted, fail};
-use ogv_edit::branch::{Onto, conflict_id, displaces, is_late};
+use ogv_edit::branch::{Onto, conflict_id};
 use ogv_edit::{About, Draft, Sealed, Why, predict};
 
 use super::BranchAt;
@@ -29,7 +28,8 @@ impl Client {
         overlay.stay_on(&at, self.signer().key.public()).await?;
         let number =
             at.facts().next_number.max(self.known.next_numbers.lock().get(at.name()).copied().unwrap_or(0));
-        plan.onto = Some(Box::new(Onto { name: at.name().into(), number, tag }));
+        let first_unseen = at.facts().next_number;
+ plan.onto = Some(Box::new(Onto { name: at.name().into(), number, first_unseen, tag }));
         let is_known =
             |file: &FileId| plan.bases.get(file).is_some_and(|(view, _)| plan.draft.stands_on(view));
         let (mut rest, files) =
@@ -205,24 +205,6 @@ impl Client {
         let files = Vec::from_iter(changed.chain(created));
         let held = files.iter().any(Outcome::is_held);
         Ok((Landed { held, files, ..self.accounted(&plan.draft.account).await? }, Some(plan)))
-    }
-
-    /// What no node can see of late work. It gets a large change one work at a time, and does not know which branch of
-    /// that name a work was meant for.
-    async fn refuse_late(&self, overlay: &Overlay, sealed: &Sealed) -> Result<()> {
-        let works = Vec::from_iter(sealed.operations().filter(|it| it.op.work().is_some()));
-        if works.len() < 2 && overlay.joined().is_none() || !is_late(works[0], self.cluster().now()) {
-            return Ok(());
-        }
-        let at = self.latest_of(&overlay.name).await?;
-        if at.main().counts(&[works[0].id]).await?[0] {
-            return Ok(());
-        }
-        overlay.stay_on(&at, self.signer().key.public()).await?;
-        if works.iter().any(|it| displaces(it, at.branch().works().iter().map(|it| &**it))) {
-            return Err(displacing(&overlay.name));
-        }
-        Ok(())
     }
 
     /// Saves what was signed for the branch `name`, and reads back its outcome.

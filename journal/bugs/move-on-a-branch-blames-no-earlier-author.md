@@ -10,4 +10,4 @@ Area: Keys
 
 **Test.** `checks/bugs/tests/keys/move-on-a-branch-blames-no-earlier-author.py`.
 
-**Cost.** Such an edit of a new file still stops the merge, until the work is landed again under a key that may. `move-of-a-new-file-blames-no-earlier-editor.py` shows that. A fix needs proof that the mover had seen the edit.
+**Cost.** Such an edit of a new file stopped the merge, until [a later fix](move-of-a-new-file-blames-no-earlier-editor.md).

@@ -6,7 +6,7 @@ Area: Branches and review
 
 **Cause.** A pass ends only if the rule's paths change on main, and that file lay outside them.
 
-**Fix.** No pass is recorded while the branch takes a file of main into the paths of a rule that has tests. Such a tree could not be merged anyway, and the queue never tested one. The tester's client checks this, so a pass that is signed by hand, or before the rule, is still taken at its word. `pass-from-before-a-rule-counts-only-for-what-it-saw.py` shows that. To close it, the gate must count the sources of such moves among the tested paths.
+**Fix.** No pass is recorded while the branch takes a file of main into the paths of a rule that has tests. Such a tree could not be merged anyway, and the queue never tested one. A pass that is signed by hand, or before the rule, [came later](pass-from-before-a-rule-counts-only-for-what-it-saw.md).
 
 **Test.** `checks/bugs/tests/branches/pass-counts-only-for-the-protected-files-that-it-saw.py`.
 

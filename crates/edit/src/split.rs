@@ -86,7 +86,10 @@ pub(crate) fn attach(link: &mut Edit, id: EditId, previous: &Edit) {
     if let Edit::Content { file, hunks, terms, .. } = link {
         let last_gap = lines + previous.hunks().len().saturating_sub(1) as u32;
         hunks[0].spends.insert(0, Span { edit: id, start: last_gap, count: 1 });
-        (*file, terms.after) = (previous.file(id).0, vec![id]);
+        *file = previous.file(id).0;
+        // Its other hunks must still go below what their author saw.
+        terms.after.retain(|_| hunks.len() > 1);
+        terms.after.insert(0, id);
     }
 }
 

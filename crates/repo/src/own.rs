@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{self, Notices, OpenConflict, Subject};
-use ogv_core::{Body, EditId, Fate, FileView, OpId, RepoPath, Result, Shard, Signed, Token};
+use ogv_core::{Fate, FileView, OpId, RepoPath, Result, Shard, Token};
 use ogv_transport::in_order;
 
 use crate::report::{Conflict, Contender, Credit};
@@ -108,42 +108,18 @@ impl Snapshot {
         Ok(update)
     }
 
-    /// The contenders that an author's key has signed. Failing those, the merges of its lines, each as the work that wrote them.
+    /// The contenders that an author's key has signed. Failing those, the merges of its work, each as that work.
     pub async fn contenders_of(&self, author: OpId, conflict: &Conflict) -> Result<Vec<Contender>> {
         let all = conflict.contenders.iter();
         let own = self.of_same_key(author, all.clone().map(|it| it.credit.grant).collect()).await?;
         let mut found = Vec::from_iter(all.clone().filter(|it| own.contains(&it.credit.grant)).cloned());
         if found.is_empty() {
             for each in all.filter(|it| it.in_tree) {
-                let work = Box::pin(self.work_merged_by(each.edit, author)).await?;
-                found.extend(work.map(|credit| Contender { credit, ..each.clone() }));
+                let works = Box::pin(self.works_contested(each.edit, author, conflict)).await?;
+                found.extend(works.into_iter().map(|credit| Contender { credit, ..each.clone() }));
             }
         }
         Ok(found)
-    }
-
-    /// A work of the author's key whose lines an edit has merged.
-    async fn work_merged_by(&self, edit: EditId, author: OpId) -> Result<Option<Credit>> {
-        let part = self.operation(edit.op).await?;
-        Ok(self.works_merged_by(&part, author).await?.into_iter().find(|it| it.0 == edit).map(|it| it.1))
-    }
-
-    /// The same for each edit of an operation.
-    pub(crate) async fn works_merged_by(&self, part: &Signed, author: OpId) -> Result<Vec<(EditId, Credit)>> {
-        let mut credited = Vec::new();
-        for (index, edit) in (0..).zip(part.op.edits()).filter(|_| matches!(part.op.body, Body::Part(_))) {
-            credited
-                .extend(edit.terms().credits.iter().map(|it| (EditId { op: part.id, index }, it.source())));
-        }
-        let own = self.of_same_key(author, credited.iter().map(|it| it.1.author).collect()).await?;
-        credited.retain(|it| own.contains(&it.1.author));
-        if credited.is_empty()
-            || self.operation(self.whole_of_edits(part.id).await?).await?.op.merging().is_none()
-        {
-            return Ok(Vec::new());
-        }
-        let authors = self.authors(own).await?;
-        Ok(credited.into_iter().map(|(edit, work)| (edit, Credit::of(&work, &authors))).collect())
     }
 
     async fn as_outlined(&self, (conflicts, token): Outlines) -> Result<Vec<Conflict>> {

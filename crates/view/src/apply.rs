@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::LogCursor;
+use ogv_core::branch::{Merge, Uncredited};
 use ogv_core::{ClaimKind, Edit, EditId, OpId, Patch, Result, Role, ShardSet, Step, TrackKind};
 use rustc_hash::FxHashMap;
 
@@ -222,6 +223,7 @@ impl<'a> Batch<'a> {
             }
             Item::Refuse(attempt, seat) => sets.add_refusal(attempt, seat),
             Item::Event(event) => self.events.push(*event),
+            Item::Uncredited(work) => self.view.conflicts.purposes.add_uncredited(&work),
             Item::Deed(deed) => self.view.branches.add_deed(*deed, pack)?,
         }
         Ok(())
@@ -326,7 +328,7 @@ impl<'a> Batch<'a> {
 
     /// Tells the tracks of the edits that a claim lists of other operations, and notes its set.
     fn add_claim(&mut self, claim: ClaimOutline) -> Result<()> {
-        claim.driver.merging().inspect(|it| self.view.conflicts.purposes.add_merge(it));
+        claim.driver.merging().iter().flat_map(|it| &it.merges).try_for_each(|it| self.add_merge(it))?;
         let change = claim.attempt().map(|it| it.change);
         let mut members = self.gathered.remove(&claim.id).unwrap_or_default();
         let mut of_change = std::mem::replace(&mut self.last_members, members.clone());
@@ -376,6 +378,28 @@ impl<'a> Batch<'a> {
         self.add_to_logs(&claim)?;
         self.view.branches.add_claim(&claim, self.pack, self.pass)?;
         self.view.sets.add_claim(claim, members, self.pack, self.pass)
+    }
+
+    /// Notes whose work the edits of a merge are, where no credit says that.
+    fn add_merge(&self, merge: &Merge) -> Result<()> {
+        let View { sets, files, history, conflicts, .. } = self.view;
+        conflicts.purposes.add_merge(merge);
+        let works = conflicts.purposes.uncredited(merge)?;
+        let tracks = Uncredited::by_track(&works);
+        for &op in merge.parts.iter().filter(|_| !tracks.is_empty()) {
+            for Member { ix, track, edits, .. } in sets.get(op)?.unwrap_or_default().members {
+                let file = files.get(ix).id;
+                let Some(works) = tracks.get(&(file, track)) else { continue };
+                let authors = BTreeSet::from_iter(works.iter().map(|it| it.author));
+                for (_, index) in edits {
+                    conflicts.purposes.add_authors(EditId { op, index }, &authors);
+                }
+                if self.pass.has_track(file, TrackKind::Content) {
+                    authors.into_iter().for_each(|author| history.add_work(Work::Edited, author, ix));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A change is in the logs of the files of its parts too.

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use ogv_core::branch::Uncredited;
 use ogv_core::{
     Age, Basis, Body, Claimant, Cut, Driver, EditId, FileId, Listing, OpId, Patch, Position, Shard, ShardSet,
     Signed, Step, TrackKind,
@@ -48,6 +49,7 @@ pub(crate) enum Item {
     Event(Box<Event>),
     /// For the shard of its branch.
     Deed(Box<Deed>),
+    Uncredited(Box<Uncredited>),
 }
 
 /// What the indexes of operations need of one.
@@ -181,6 +183,7 @@ pub fn pieces(
             Body::Publish(parts) => Some(Item::Publish(id, parts.clone())),
             &Body::Step { claim, step } => Some(Item::Step { op: id, claim, step }),
             &Body::Refuse { attempt, seat } => Some(Item::Refuse(attempt, seat)),
+            _ if op.work().is_some() => Uncredited::of(&signed).map(Box::new).map(Item::Uncredited),
             _ => Event::of(&signed, position).map(Box::new).map(Item::Event),
         };
         item.into_iter().for_each(|item| give(None, item));
@@ -240,6 +243,7 @@ impl Slice {
             Item::Publish(_, parts) => size_of_val(&parts[..]),
             Item::Event(_) => size_of::<Event>(),
             Item::Deed(deed) => size_of::<Deed>() + ogv_core::codec::size(deed),
+            Item::Uncredited(work) => size_of::<Uncredited>() + ogv_core::codec::size(work),
             Item::Operation(_) | Item::Part(..) | Item::Step { .. } | Item::Refuse(..) => 0,
         });
         128 + 16 * self.rests_on.iter().len() + size_of_val(&self.pieces[..]) + pieces.sum::<usize>()

@@ -1,4 +1,3 @@
-# Known issue: A failure that is recorded just after the queue's test, while it sends its merge, stops a branch only if that is the last of its batch. [wrong answer]
 """`src` needs the test `unit`. The queue has tested `first` and `second`, and stalls before its merge has arrived. An admin runs
 `unit` on `first`, which fails, and `ogv branch` shows it as open and blocked.
 Wrong: the nodes then take the merge. Right: they refuse it, as "a later failure on that state takes [a pass] back".

@@ -1,4 +1,3 @@
-# Known issue: If a branch moves a directory, a pass from before its new path was protected can count after main has dropped a file that the test needed. Test it again. [wrong answer]
 """Bob's branch moves `vendor`, which only it has, to `src/vendor`. Main gains `vendor/shim`, which follows the move, and the test
 passes only because of that. The file is deleted on main, `src` gets a rule that asks for the test, and Bob submits.
 Wrong: the pass counts, so main gets a `src` that was never tested.

@@ -1,8 +1,6 @@
 """On a branch, Ada moves `src` to `lib`, adds `lib/new`, and undoes the move.
 Wrong: the new file stays in `lib`. Right: it goes back with the others, as on main."""
 
-# Known issue: Undoing a branch's own directory move leaves behind a file that the branch has added there since. Move it by hand. [broken promise]
-
 from desk import *
 
 ada = up()

@@ -1,4 +1,3 @@
-# Known issue: If a key that is limited to paths edits a file that a branch has added, and someone else moves that away there, the merge is refused. Land the work on another branch. [broken promise]
 """Ada's branch adds `docs/guide`, and an agent that may write only `docs` edits it there. Ada then renames `docs`, and submits.
 Wrong: it is refused, as the agent "may not change manual/guide", a path that it never wrote.
 Right: the branch is merged.

@@ -1,8 +1,6 @@
 """Bob's branch only removes a line, and Ada submits it. Cy's stale edit of that line is held.
 Wrong: the conflict is not among Bob's. Right: it is, as it would be had he changed the line."""
 
-# Known issue: If someone else submits your branch, a conflict with one of its edits that only deletes or moves is under their `--mine`, and not yours. [broken promise]
-
 from desk import *
 
 ada = up()

@@ -1,4 +1,3 @@
-# Known issue: If several of your works on a merged branch changed one file, a `contested` notice can name the wrong one. [wrong answer]
 """On a branch, Bob changes line 2 of a file, and in another land line 7. Ada submits it. Cy's stale edit of line 7 is held.
 Wrong: Bob is told that his change of line 2 is contested. Right: the notice names the other.
 CONTROL=1 has Cy edit line 2.

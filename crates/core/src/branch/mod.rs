@@ -5,6 +5,7 @@ mod needs;
 mod refusals;
 mod series;
 mod settling;
+mod uncredited;
 
 use std::collections::BTreeSet;
 
@@ -15,6 +16,7 @@ pub use refusals::namesake;
 use serde::{Deserialize, Serialize};
 pub use series::{incomplete, series_nonce};
 pub use settling::Settling;
+pub use uncredited::Uncredited;
 
 use crate::edit::{Form, each};
 use crate::{

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::branch::{Need, Protect};
 use ogv_core::{
-    ConflictId, Edit, EditId, Entry, FileId, FileView, Hash, Note, NoteSet, OpId, RepoPath, Span, codec,
+    ConflictId, Edit, EditId, Entry, FileId, FileView, Hash, Note, NoteSet, OpId, Position, RepoPath, Span,
+    codec,
 };
 use rustc_hash::FxHashSet;
 
@@ -165,7 +166,13 @@ impl Laid {
     }
 
     /// The same, by the grant of each author who has an edit of that file. A file that a move takes along is the mover's.
-    pub fn paths_by_author(&self, branch: &Branch, base: &Base) -> BTreeMap<OpId, BTreeSet<RepoPath>> {
+    /// `saved_at` says where a work is stored.
+    pub fn paths_by_author(
+        &self,
+        branch: &Branch,
+        base: &Base,
+        saved_at: impl Fn(OpId) -> Option<Position>,
+    ) -> BTreeMap<OpId, BTreeSet<RepoPath>> {
         let mut paths = BTreeMap::<OpId, BTreeSet<RepoPath>>::new();
         for (old, new) in self.changes(base) {
             let [from, to] = [old, Some(new)].map(|view| Some(&view?.entry.as_ref()?.path));
@@ -180,11 +187,23 @@ impl Laid {
                 it.anchor.was.as_ref().zip(it.edit.entry()).is_some_and(|(was, is)| was.path != is.path)
             };
             let last_move = edits.iter().rposition(moves).filter(|_| to.is_some());
+            let mover =
+                last_move.filter(|_| from.is_none()).map(|last| (edits[last], branch.before(edits[last])));
             for (place, each) in edits.iter().enumerate() {
-                // A signer chooses the place of its edit. So that spares it a path only where an edit of main would get there too.
+                let mover = mover.as_ref().filter(|(mover, before)| {
+                    before.contains(&each.id)
+                        || saved_at(each.id.op)
+                            .is_some_and(|at| at.number > 0 && mover.anchor.seen.contains(at))
+                });
+                // A signer chooses the place of its edit. So that spares it a path only where an edit of main would get there
+                // too, or if the mover had seen it.
                 let own = match (last_move, each.edit) {
                     (Some(_), Edit::Create { entry, .. }) => [Some(&entry.path), None],
                     (Some(last), _) if place < last && from.is_some() => [from, None],
+                    (Some(last), _) if place < last && mover.is_some() => {
+                        let named = edits[place..].iter().find_map(|it| it.anchor.was.as_ref());
+                        [named, each.edit.entry()].map(|entry| entry.map(|it| &it.path))
+                    }
                     (Some(last), _) if place > last && !each.names() => [None, to],
                     _ => [from, to],
                 };
@@ -218,6 +237,21 @@ impl Laid {
     pub fn directories_moved(&self, base: &Base) -> Vec<Note> {
         let moved = |(_, new): (_, &FileView)| Some(Note { to: self.target_of(new)?, ..note_of(new)? });
         self.changes(base).filter_map(moved).collect()
+    }
+
+    /// The paths outside a rule's from which its moves would take files of main in there. A test may have seen such files.
+    pub fn inlets(&self, base: &Base, rule: &Protect) -> Vec<RepoPath> {
+        let notes = BTreeSet::from_iter(self.changes(base).filter_map(|(_, new)| note_of(new)));
+        let mut inlets = BTreeSet::<RepoPath>::new();
+        for Note { from, to, .. } in notes.into_iter().rev() {
+            if rule.covers(&to) || inlets.iter().any(|it| it.clashes_with(&to)) {
+                inlets.insert(from);
+            } else {
+                inlets
+                    .extend(rule.paths.iter().filter(|it| it.is_within(&to)).map(|it| it.moved(&to, &from)));
+            }
+        }
+        inlets.into_iter().filter(|it| !rule.covers(it)).collect()
     }
 
     /// The old and the new path of each file that it moves, or that a move of main's takes elsewhere.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
     Credit, Edit, EditId, Entry, Error, FileId, FileView, Manner, OpId, Piece, RepoPath, Result, Signed,
-    Source, SourceIx, Span, Terms, error, fail,
+    SourceIx, Span, Terms, error, fail,
 };
 
 use super::base::{note_of, path_of};
@@ -19,6 +19,9 @@ use crate::replacement::Replacement;
 use crate::split::Size;
 use crate::swaps::{moved_among, spending};
 use crate::{About, Change, Draft, Sealed, Signer, apply_signed};
+
+/// The most makers that an edit names above its insertions if it must be cut up, as each of its parts names them all.
+const MAKERS: usize = 30_000;
 
 /// One branch's share of a merge.
 #[derive(Clone, Debug)]
@@ -77,7 +80,7 @@ impl Base {
         };
         let creates = sealed.edits().filter(|(_, edit)| matches!(edit, Edit::Create { .. }));
         let made = Vec::from_iter(created.into_iter().zip(creates.map(|(id, _)| FileId(id))));
-        self.put_parts(laid, &Vec::from_iter(sealed.operations()), &made, |_, _, _| false)?;
+        self.put_parts(laid, &Vec::from_iter(sealed.operations()), &made, |_, _| false)?;
         Ok(Netted { parts: sealed.operations().map(|part| part.id).collect(), sealed, made })
     }
 
@@ -143,18 +146,17 @@ impl Base {
                 return Err(differs(self.file(file)));
             }
         }
+        let mut crowded = crowded.iter().filter_map(|&file| self.file(file)).map(|it| &it.last_entry.path);
+        if let Some(path) = crowded.find(|path| seen_until(path) > 0) {
+            fail!(TooLarge, "the merge inserts lines in too many places of {path:?}"; "land them in parts, each on a new branch");
+        }
         // One that does not name the maker above it goes wherever its stamp puts it.
-        let may_rise = |view: &FileView, part: &Signed, edit: &Edit| {
+        let may_rise = |view: &FileView, edit: &Edit| {
             let until = seen_until(&view.last_entry.path);
-            let is_below = |it: &Source| {
-                edit.terms().after.contains(&it.edit)
-                    || crowded.contains(&view.file)
-                        && (it.stamp < part.op.stamp || parts.iter().any(|own| own.id == it.edit.op))
-            };
             makers_above(view, edit)
                 .into_iter()
                 .map(|it| view.source(it))
-                .any(|it| it.stamp < until && !is_below(it))
+                .any(|it| it.stamp < until && !edit.terms().after.contains(&it.edit))
         };
         self.put_parts(laid, parts, made, may_rise)
     }
@@ -165,14 +167,14 @@ impl Base {
         laid: &Laid,
         parts: &[&Signed],
         made: &[(FileId, FileId)],
-        may_rise: impl Fn(&FileView, &Signed, &Edit) -> bool,
+        may_rise: impl Fn(&FileView, &Edit) -> bool,
     ) -> Result<()> {
         let mut after = BTreeMap::<FileId, FileView>::new();
         for part in parts {
             for (index, edit) in (0..).zip(part.op.edits()) {
                 let file = edit.file(EditId { op: part.id, index });
                 let view = after.remove(&file).or_else(|| self.file(file).cloned());
-                if view.as_ref().is_some_and(|it| may_rise(it, part, edit)) {
+                if view.as_ref().is_some_and(|it| may_rise(it, edit)) {
                     return Err(differs(view.as_ref()));
                 }
                 after.insert(file, applied(view, part, index).ok_or_else(|| differs(self.file(file)))?);
@@ -312,10 +314,11 @@ impl FileDraft {
         let mut makers = BTreeSet::from_iter(above.iter().map(|&it| view.source(it).edit));
         makers.retain(|it| !edit.terms().after.contains(it));
         edit.terms_mut().after.extend(makers);
-        if !Size::of(&edit, &|_| 0).fits(self.receipts.len() + above.len()) {
+        let fits = Size::of(&edit, &|_| 0).fits(self.receipts.len() + above.len());
+        if above.len() > MAKERS && !fits {
             return false;
         }
-        if as_entry && edit.can_be_entry() {
+        if as_entry && fits && edit.can_be_entry() {
             edit.terms_mut().manner = Manner::Entry;
         }
         above.into_iter().for_each(|it| _ = self.refer(view, it));

@@ -176,6 +176,17 @@ impl Branch {
         places.filter_map(|&(work, index)| WorkEdit::of(&self.works[work as usize], index))
     }
 
+    /// The edits of its file that an edit names in `after`, directly or not. Its author has seen those.
+    pub(super) fn before(&self, edit: WorkEdit) -> BTreeSet<EditId> {
+        let mut before = BTreeSet::from([edit.id]);
+        for each in Vec::from_iter(self.all_edits(self.on_main(edit.edit.file(edit.id)))).into_iter().rev() {
+            if before.contains(&each.id) {
+                before.extend(&each.edit.terms().after);
+            }
+        }
+        before
+    }
+
     pub fn is_settled(&self, edit: EditId) -> bool {
         self.settled.contains_key(&edit)
     }

@@ -118,8 +118,8 @@ impl Draft {
         let works = packed(files)?;
         let count = works.len() + tails.iter().map(Vec::len).sum::<usize>();
         let unseen = Some(onto.first_unseen).filter(|&it| it < onto.number);
-let nonce = about.nonce.as_ref().map(|it| series_nonce(count, it, unseen));
-let about = &About { nonce, ..about.clone() };
+        let nonce = about.nonce.as_ref().map(|it| series_nonce(count, it, unseen));
+        let about = &About { nonce, ..about.clone() };
         let (mut after, mut op, mut number) = (about.after.clone(), OpId::default(), onto.number);
         let mut sign = |edits: Anchored| {
             let (edits, anchors) = edits.into_iter().unzip();

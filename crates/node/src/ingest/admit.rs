@@ -29,7 +29,7 @@ use self::batch::{Batch, Candidate};
 use self::driving::refuse_copied_step;
 use self::repeats::is_refused;
 use crate::feed::{Entrant, Feeds};
-use crate::ingest::binding::{await_all_merges, await_binding, await_merges};
+use crate::ingest::binding::{await_binding, await_changes, await_merges};
 use crate::ingest::claims::Claims;
 use crate::ingest::keys::Keys;
 use crate::ingest::parents::{Finder, Parents};
@@ -55,7 +55,13 @@ impl Admission {
         let clients = claims.gate.clients.clone();
         Self {
             finder: Finder { packer: packer.clone(), query: query.clone(), vitals: vitals.clone() },
-            rights: Rights { keys, query: query.clone(), feeds: feeds.clone(), peers: peers.clone(), clients },
+            rights: Rights {
+                keys,
+                query: query.clone(),
+                feeds: feeds.clone(),
+                peers: peers.clone(),
+                clients,
+            },
             repository: signer.repository,
             receipts: query.receipts,
             tagging: Mutex::default(),
@@ -79,7 +85,7 @@ impl Admission {
                     return Ok(());
                 }
                 await_binding(&self.peers, Cut::from_iter([at])).await?;
-                await_all_merges(&self.query, &self.feeds, live).await
+                await_changes(&self.query, &self.feeds, live).await
             }
             Body::Branch(it) if matches!(it.act, Act::Close(_)) || it.act.objection().is_some() => {
                 await_merges(&self.query, &self.feeds, live, &it.name).await

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{PeerCall, Peers};
 use crate::feed::{Feeds, Wait};
+use crate::ingest::paths::Bounds;
 use crate::ingest::rights::{Context, fetch};
 use crate::ingest::tuning::{BINDING_WAIT, MERGING_PAUSE};
 use crate::query::Query;
@@ -29,28 +30,29 @@ pub async fn await_merges(query: &Query, feeds: &Feeds, live: &LiveView, name: &
     fail!(NotConfirmed, "that is saved, but a merge of the branch {name} is under way, and may still land"; "try again")
 }
 
-/// The same for a rule, which any merge may have missed.
-pub async fn await_all_merges(query: &Query, feeds: &Feeds, live: &LiveView) -> Result<()> {
-    let (began, mut merging) = (Instant::now(), Vec::new());
+/// The same for a rule, which any pending change may have missed. Only one that is no merge and that the rules allow is let go.
+pub async fn await_changes(query: &Query, feeds: &Feeds, live: &LiveView) -> Result<()> {
+    let (began, mut awaited) = (Instant::now(), Vec::new());
     live.reach(&feeds.latest(Wait::InReach).await.cut).await.ok();
     for claim in live.view.pending_claims() {
-        let Some(attempt) = claim.attempt.filter(|_| claim.has_condition) else { continue };
-        let change = async {
+        let Some(attempt) = live.view.pending_claim(claim.id).and_then(|it| it.attempt) else { continue };
+        let is_allowed = async {
             let token = live.view.now()?.token.clone();
-            fetch(
-                query,
-                &[attempt.change],
-                Context { live, beside: &Default::default(), token: &token, is_import: false },
-            )
-            .await
+            let context = Context { live, beside: &Default::default(), token: &token, is_import: false };
+            let change = fetch(query, &[attempt.change], context).await?.remove(0);
+            if change.op.merging().is_some() {
+                return Ok(false);
+            }
+            let bounds = Bounds::of(&live.view.catalog(), &change);
+            Box::pin(bounds.check(&change, query, context)).await.map(|_| true)
         };
-        if !change.await.is_ok_and(|it| it[0].op.merging().is_none()) {
-            merging.push(claim.id);
+        if !is_allowed.await.unwrap_or(false) {
+            awaited.push(claim.id);
         }
     }
-    while merging.iter().any(|&attempt| live.view.pending_claim(attempt).is_some()) {
+    while awaited.iter().any(|&attempt| live.view.pending_claim(attempt).is_some()) {
         if began.elapsed() >= 2 * BINDING_WAIT {
-            fail!(NotConfirmed, "the rule is saved, but a merge that is under way may still land without it"; "try again");
+            fail!(NotConfirmed, "the rule is saved, but a change that is under way may still land without it"; "try again");
         }
         sleep(MERGING_PAUSE).await;
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use ogv_core::api::{BranchFacts, BranchReading, OpenBranch, Protection, Said};
 use ogv_core::branch::{Act, Merge, Merging, Need, Protect, Settling, Test};
-use ogv_core::{Basis, Claim, Hash, Listing, OpId, Result, Signed, Token, fail};
+use ogv_core::{Basis, Claim, Cut, Hash, Listing, OpId, Position, RepoPath, Result, Signed, Token, fail};
 use ogv_edit::branch::{Base, Branch, Laid, Needs};
 use ogv_view::Snapshot;
 
@@ -22,6 +22,9 @@ pub struct Gate {
     pub query: Arc<Query>,
     pub clients: Arc<OwnClients>,
 }
+
+/// A branch as it is to be merged, and where each of its works is stored.
+type State = (OpenBranch, Branch, BTreeMap<OpId, Position>);
 
 /// One merge at one cut.
 struct Passage<'a> {
@@ -73,13 +76,16 @@ impl Passage<'_> {
         if self.lists.iter().any(|it| parts[&it.op].op.edits().len() != it.count as usize) {
             fail!(Invalid, "the merge does not list all the edits of its parts"; "submit the branch again");
         }
-        // A merge names only passes. A failure of the same states is kept with the last of them.
-        let recorded = branches.last().map_or(&[][..], |(open, _)| &open.tests);
-        tests.extend(recorded.iter().filter(|it| !it.what.passed).cloned());
+        // A merge names only passes. They are numbered along with the failures of its last branch, but not of the others.
+        let failures =
+            |open: &OpenBranch| Vec::from_iter(open.tests.iter().filter(|it| !it.what.passed).cloned());
+        let mut failures = branches.iter().map(|(open, ..)| failures(open));
+        tests.extend(failures.next_back().unwrap_or_default());
+        let failures = Vec::from_iter(failures.flatten());
         let (rules, states) =
             (self.live.view.catalog().rules(&self.at), Vec::from_iter(merges.iter().map(Merge::state)));
-        let mut passed = BTreeMap::<OpId, BTreeSet<&str>>::new();
-        for (merge, (open, branch)) in merges.iter().zip(branches) {
+        let mut passed = BTreeMap::<(OpId, Vec<RepoPath>), BTreeSet<&str>>::new();
+        for (merge, (open, branch, places)) in merges.iter().zip(branches) {
             let laid = self.main.lay(&branch, &mut base).await?;
             if !laid.is_clean() {
                 let name = &merge.name;
@@ -87,17 +93,20 @@ impl Passage<'_> {
             }
             let changed = laid.paths(&base);
             let met = Vec::from_iter(rules.iter().filter(|it| it.rule.met_by(&changed).is_some()));
+            let mut counted = Vec::new();
             for Protection { op, rule, .. } in &met {
-                if !passed.contains_key(op) {
-                    passed.insert(*op, self.passed(rule, &states, &tests).await?);
+                let key = (*op, laid.inlets(&base, rule));
+                if !passed.contains_key(&key) {
+                    passed.insert(key.clone(), self.passed(rule, &key.1, &states, &tests, &failures).await?);
                 }
+                counted.extend(passed[&key].iter().map(|&name| (rule, name)));
             }
-            let has_passed = |rule: &Protect, name: &str| {
-                met.iter().any(|it| it.rule == *rule && passed[&it.op].contains(name))
-            };
+            let has_passed = |rule: &Protect, name: &str| counted.contains(&(rule, name));
             let brings = |rule: &Protect, writer| laid.brings(&branch, &base, rule, writer);
             let mut needs = open.needs(met.iter().map(|it| &it.rule), &changed, has_passed, brings);
-            needs.extend(open.rights_needed(&laid.paths_by_author(&branch, &base)));
+            needs.extend(
+                open.rights_needed(&laid.paths_by_author(&branch, &base, |it| places.get(&it).copied())),
+            );
             needs.extend(laid.move_refused(&base, met.iter().map(|it| &it.rule)));
             needs.extend(self.room_made(&laid, &base)?);
             Need::refusal(&needs, &merge.name).map_or(Ok(()), Err)?;
@@ -119,7 +128,7 @@ impl Passage<'_> {
     }
 
     /// Each in the state that is to be merged, and most of what laying them needs.
-    async fn branches(&self) -> Result<(Vec<(OpenBranch, Branch)>, Base)> {
+    async fn branches(&self) -> Result<(Vec<State>, Base)> {
         let (merges, mut branches, mut needs) = (&self.merging.merges, Vec::new(), Needs::default());
         while let rest @ [_, ..] = &merges[branches.len()..] {
             let asked = rest.iter().map(|merge| asking(merge, Vec::new())).collect();
@@ -132,13 +141,14 @@ impl Passage<'_> {
         self.main.supply(needs, &mut base).await.map(|()| (branches, base))
     }
 
-    async fn branch(&self, merge: &Merge, facts: BranchFacts) -> Result<(OpenBranch, Branch)> {
+    async fn branch(&self, merge: &Merge, facts: BranchFacts) -> Result<State> {
         let (BranchFacts { open, works: mut page, merges, applied, .. }, name) = (facts, &merge.name);
         let Some(open) = open.filter(|open| open.works.len() == merge.works.len()) else {
             fail!(Invalid, "that work is not open on the branch {name}: it may be merged or closed"; "see `ogv branch {name}`");
         };
-        let mut works = Vec::<Arc<Signed>>::new();
+        let (mut works, mut places) = (Vec::<Arc<Signed>>::new(), Vec::new());
         loop {
+            places.extend(page.items.iter().map(|it| it.receipt.position));
             let size = page.items.iter().map(|it| it.op.len()).sum();
             let ops: Vec<_> =
                 page.items.into_iter().map(|it| self.main.counted_operation(it.op)).collect::<Result<_>>()?;
@@ -146,7 +156,8 @@ impl Passage<'_> {
             works.extend::<Vec<_>>(sized::<Result<_>>(size, decode).await?);
             if !page.more {
                 self.require_whole(merge, &works).await?;
-                return Ok((open, Branch::new(works, &merges, &applied)));
+                let places = works.iter().map(|it| it.id).zip(places).collect();
+                return Ok((open, Branch::new(works, &merges, &applied), places));
             }
             let known = BTreeSet::from_iter(works.iter().map(|work| work.id)).into_iter().collect();
             page =
@@ -201,12 +212,15 @@ impl Passage<'_> {
     }
 
     /// The tests of a rule that have passed on just these states, with its paths as they are. The merge's condition
-    /// must keep them so until it is published.
+    /// must keep them so until it is published. A pass also ends with a change in the `inlets`, and with any of the `failures`
+    /// that its cut lacks.
     async fn passed<'r>(
         &self,
         rule: &'r Protect,
+        inlets: &[RepoPath],
         states: &[Hash],
         tests: &[Said<Test>],
+        failures: &[Said<Test>],
     ) -> Result<BTreeSet<&'r str>> {
         let mut passed = BTreeSet::new();
         if !rule.paths.iter().all(|path| self.read.paths.iter().any(|read| path.is_within(read))) {
@@ -214,10 +228,13 @@ impl Passage<'_> {
         }
         for name in &rule.tests {
             let cuts = rule.passes(name, states, tests).map(|test| &test.what.cut);
+            let failures = failures.iter().filter(|it| it.what.name == *name && rule.takes_test(it));
+            let failures = Vec::from_iter(failures.map(|it| it.op));
             for cut in Vec::from_iter(cuts.filter(|cut| self.at.cut.covers(cut))) {
-                let since = Basis { cut: cut.clone(), paths: rule.paths.clone() };
-                if *cut == self.read.cut
-                    || self.query.changed_within(&since, &self.at.token).await?.is_empty()
+                let then = self.main.at(Token { packs: cut.clone(), ..self.main.token() });
+                if (*cut == self.read.cut || self.is_unchanged(cut, &rule.paths).await?)
+                    && self.is_unchanged(cut, inlets).await?
+                    && (failures.is_empty() || !then.counts(&failures).await?.contains(&false))
                 {
                     passed.insert(name.as_str());
                     break;
@@ -225,6 +242,11 @@ impl Passage<'_> {
             }
         }
         Ok(passed)
+    }
+
+    async fn is_unchanged(&self, since: &Cut, paths: &[RepoPath]) -> Result<bool> {
+        let since = Basis { cut: since.clone(), paths: paths.to_vec() };
+        Ok(paths.is_empty() || self.query.changed_within(&since, &self.at.token).await?.is_empty())
     }
 
     fn room_made(&self, laid: &Laid, base: &Base) -> Result<Option<Need>> {

@@ -68,7 +68,12 @@ impl Track {
         self.ledger.conflicts.get(&id).map_or(Ok(&[]), |open| Ok(&self.parties_of(open, archive)?.credited))
     }
 
-    /// The conflicts from `first` on that are of a change, or that have this grant among their [authors](Self::authors_in)
+    /// The claimed edits that are in its way.
+    pub fn firm_in(&self, id: ConflictId, archive: &dyn Archive) -> Result<&[ogv_core::EditId]> {
+        self.ledger.conflicts.get(&id).map_or(Ok(&[]), |open| Ok(&self.parties_of(open, archive)?.firm))
+    }
+
+    /// The conflicts from `first` on that are of a change or with one, or that have this grant among their [authors](Self::authors_in)
     /// or the [credited](Self::credited_in).
     pub fn conflicts_of_changes_or<'a>(
         &'a self,
@@ -81,8 +86,10 @@ impl Track {
             Place::Slot(..) => self
                 .parties_of(open, archive)
                 .map(|it| {
-                    (it.authors.contains(&author) || it.credited.iter().any(|it| it.0 == author))
-                        .then_some(id)
+                    (it.authors.contains(&author)
+                        || !it.firm.is_empty()
+                        || it.credited.iter().any(|it| it.0 == author))
+                    .then_some(id)
                 })
                 .transpose(),
         })
@@ -103,14 +110,16 @@ impl Track {
                 reader.spenders(record.shape.others_slots(), &mut edits)?;
             }
         }
-        let (mut authors, mut credited) = (BTreeSet::new(), BTreeSet::new());
+        let (mut authors, mut credited, mut firm) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for edit in edits {
+            let record = reader.record(edit)?;
+            firm.extend((record.is_claimed() && record.applied()).then(|| record.id()));
             let header = reader.header(edit)?;
             authors.insert(header.source.author);
             credited.extend(header.credits.iter().map(|it| (it.author, header.source.edit.op)));
         }
         let (authors, credited) = (authors.into_iter().collect(), credited.into_iter().collect());
-        Ok(open.memo.authors.get_or_init(|| Parties { authors, credited }))
+        Ok(open.memo.authors.get_or_init(|| Parties { authors, credited, firm: firm.into_iter().collect() }))
     }
 
     /// The stamp of the first attempt, if this is the conflict of a change that is still landing.

@@ -77,6 +77,8 @@ pub struct Parties {
     pub authors: Box<[OpId]>,
     /// Each grant that one of the edits credits with lines, and that edit's operation. Ascending.
     pub credited: Box<[(OpId, OpId)]>,
+    /// Those of the edits that are claimed and applied.
+    pub firm: Box<[ogv_core::EditId]>,
 }
 
 impl Open {

@@ -7,8 +7,8 @@ use futures::TryStreamExt;
 use ogv_core::api::{BranchFacts, BranchReading, Call, Listed, OpenBranch, Query, Response, Target};
 use ogv_core::branch::check_name;
 use ogv_core::{
-    Code, Edit, EditId, Error, FileId, FileView, OpId, PublicKey, Receipt, Result, Signed, Token, Wanted,
-    error,
+    Code, Edit, EditId, Error, FileId, FileView, OpId, Position, PublicKey, Receipt, Result, Signed, Token,
+    Wanted, error,
 };
 use ogv_edit::branch::{Base, Branch, Laid, LaidFile, Needs};
 use ogv_transport::answer;
@@ -126,6 +126,11 @@ impl BranchAt {
     /// Its work.
     pub fn branch(&self) -> &Branch {
         &self.state.works.branch
+    }
+
+    /// Where one of its works is stored.
+    pub(super) fn saved_at(&self, work: OpId) -> Option<Position> {
+        self.state.works.signed.get(&work).map(|it| it.1.position)
     }
 
     /// Main at its cut.

@@ -72,7 +72,9 @@ impl Client {
 
     /// The branch of a work that is late, and not saved yet.
     async fn branch_if_late(&self, work: &Signed) -> Result<Option<BranchAt>> {
-        let Some(of) = work.op.branch().filter(|_| is_late(work, self.cluster().now())) else { return Ok(None) };
+        let Some(of) = work.op.branch().filter(|_| is_late(work, self.cluster().now())) else {
+            return Ok(None);
+        };
         let at = self.latest_of(&of.name).await?;
         Ok((!at.main().counts(&[work.id]).await?[0]).then_some(at))
     }

@@ -3,7 +3,8 @@
 //! `at` has a branch at one cut. `lens`, `tree`, `changed`, `search` and `log` read it, `work` lands on it, `report`
 //! describes it, and `acts`, `merge`, `queue` and `protect` see to the way from there to main. `stuck`, `conflicts` and `decide` are for
 //! edits that do not fit, `pick` and `undo` make a change again or take it back, and `unsynced` serves working copies.
-//! `late` refuses work that would displace newer work, `placing` finds the paths of picked files, and `merged_log` puts merged work in the log of main.
+//! `late` refuses work that would displace newer work, `placing` finds the paths of picked files, `renewed` follows
+//! files into protected paths, `merged_log` puts merged work in the log of main, and `merged_work` finds it for notices.
 
 mod acts;
 mod at;
@@ -16,11 +17,13 @@ mod lens;
 mod log;
 mod merge;
 mod merged_log;
+mod merged_work;
 mod pick;
 mod placing;
 mod protect;
 mod queue;
 mod reach;
+mod renewed;
 mod report;
 mod search;
 mod stuck;

@@ -1,18 +1,17 @@
 //! Making a change again elsewhere, or its reverse, from each file as it was just before that change and just after.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use ogv_core::api::Target;
 use ogv_core::{
     Code, EditId, Fate, FileId, FileView, OpId, Position, RepoPath, Result, Signed, Token, Wanted, fail,
 };
-use ogv_edit::branch::{Base, Branch, OnClash, Sides, WorkEdit, renews};
+use ogv_edit::branch::{Base, Branch, OnClash, Sides, WorkEdit};
 use ogv_edit::{Draft, Grain, apply_signed, predict};
 
 use super::at::{edits_of, if_found};
 use super::decide::by_tool;
+use super::renewed::Renewals;
 use crate::{Client, Landed, Plan, Snapshot, Tool};
 
 /// What an operation did to each of its files and notes.
@@ -134,35 +133,6 @@ impl Snapshot {
         Ok(changes)
     }
 
-    /// The file that stands for a deleted one, if that was only moved into a protected path.
-    /// `deletes` has the changes that have been fetched, each by the operation that deletes a file.
-    async fn renewed(
-        &self,
-        deleted: &FileView,
-        deletes: &mut BTreeMap<OpId, Vec<Arc<Signed>>>,
-    ) -> Result<Option<FileView>> {
-        let (mut view, mut passed) = (deleted.clone(), BTreeSet::new());
-        while view.entry.is_none() && passed.insert(view.file) {
-            let op = view.source(view.named_by).edit.op;
-            if let Entry::Vacant(unknown) = deletes.entry(op) {
-                let change = self.on_main().change_of(op).await?.share_of(op);
-                unknown.insert(match change.work() {
-                    Some((_, work)) => self.works_of_change(work).await?,
-                    None => change.operations.into_iter().map(Arc::new).collect(),
-                });
-            }
-            let mut heirs = Vec::new();
-            for signed in &deletes[&op] {
-                let creates = (0..).zip(signed.op.body.written()).filter(|(_, edit)| renews(edit, &view));
-                heirs.extend(creates.map(|(index, _)| FileId(EditId { op: signed.id, index })));
-            }
-            let [heir] = heirs[..] else { break };
-            let Some(next) = if_found(self.read(Target::File(heir), Wanted::default()).await)? else { break };
-            view = next;
-        }
-        Ok(Some(view).filter(|it| it.in_tree))
-    }
-
     /// A plan that makes these changes in this tree, which is exact. It is empty if the tree has them already.
     pub(super) async fn plan_changes(
         &self,
@@ -172,16 +142,19 @@ impl Snapshot {
     ) -> Result<Plan> {
         let reads = Vec::from_iter(changes.keys().map(|file| (Target::File(*file), Wanted::default())));
         let (mut draft, mut views) = (Draft::new(), Vec::<FileView>::new());
-        let mut deletes = BTreeMap::new();
+        let mut renewals = Renewals::in_tree(self);
         for (sides, own) in changes.values().zip(self.read_each(reads).await?) {
             let mut now = if_found(own)?.filter(|view| !view.gaps.is_empty());
             let is_free = |it: &FileView| {
                 !changes.contains_key(&it.file) && views.iter().all(|other| other.file != it.file)
             };
-            if let Some(deleted) = now.as_ref().filter(|it| it.entry.is_none())
-                && sides.base.as_ref().is_some_and(|it| it.entry.is_some())
-            {
-                now = Box::pin(self.renewed(deleted, &mut deletes)).await?.filter(is_free).or(now);
+            if let Some(base) = sides.base.as_ref().filter(|it| it.entry.is_some()) {
+                let other = match &now {
+                    Some(deleted) if deleted.entry.is_none() => Box::pin(renewals.later(deleted)).await?,
+                    Some(_) => None,
+                    None => Box::pin(renewals.earlier(base.file)).await?,
+                };
+                now = other.filter(is_free).or(now);
             }
             // A file that an earlier pick has created has an id of its own.
             for path in Vec::from_iter(paths_of(sides)) {

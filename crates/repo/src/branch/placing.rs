@@ -9,6 +9,7 @@ use ogv_edit::branch::{Sides, WorkEdit};
 
 use super::at::if_found;
 use super::pick::Changes;
+use super::renewed::Renewals;
 use crate::log::no_lines;
 use crate::{Left, Snapshot};
 
@@ -19,6 +20,7 @@ impl Snapshot {
     /// Has each new path of the changes of `op` follow the files that were beside it. Gives those whose neighbours are apart here.
     pub(super) async fn place_beside(&self, op: OpId, changes: &mut Changes) -> Result<Vec<Left>> {
         let (mut homes, mut left) = (BTreeMap::new(), Vec::new());
+        let mut renewals = Renewals::in_tree(self);
         if !changes.values().any(|it| it.changes_name()) {
             return Ok(left);
         }
@@ -27,23 +29,24 @@ impl Snapshot {
         for (Sides { base, ours }, here) in changes.values_mut().zip(self.read_each(reads).await?) {
             let here = if_found(here)?.and_then(|it| it.entry);
             let is_here = |path: &RepoPath| here.as_ref().is_some_and(|it| it.path == *path);
-            let Some(new) = ours.as_mut().filter(|it| it.entry.is_some()) else { continue };
-            let path = new.last_entry.path.clone();
-            if is_here(&path)
-                || base.as_ref().is_some_and(|old| old.entry.is_some() && old.last_entry.path == path)
-            {
-                continue;
+            if let Some(new) = ours.as_mut().filter(|it| it.entry.is_some()) {
+                let path = new.last_entry.path.clone();
+                if is_here(&path)
+                    || base.as_ref().is_some_and(|old| old.entry.is_some() && old.last_entry.path == path)
+                {
+                    continue;
+                }
+                if let Some(directory) = self.put_in_home(new, &source, &mut homes, &mut renewals).await? {
+                    let reason = format!(
+                        "the other files of {directory:?} are in several directories here; move it to one"
+                    );
+                    left.push(Left { path, line: None, reason });
+                }
             }
-            if let Some(directory) = self.put_in_home(new, &source, &mut homes).await? {
-                let reason = format!(
-                    "the other files of {directory:?} are in several directories here; move it to one"
-                );
-                left.push(Left { path, line: None, reason });
-            }
-            // A move starts from where the file is here, if that differs only by its directory's name.
+            // A move or a delete starts from where the file is here, if that differs only by its directory's name.
             if let Some(old) = base.as_mut().filter(|it| it.entry.is_some() && !is_here(&it.last_entry.path))
             {
-                self.put_in_home(old, &source, &mut homes).await?;
+                self.put_in_home(old, &source, &mut homes, &mut renewals).await?;
             }
         }
         Ok(left)
@@ -55,10 +58,11 @@ impl Snapshot {
         view: &mut FileView,
         source: &Snapshot,
         homes: &mut BTreeMap<RepoPath, Vec<RepoPath>>,
+        renewals: &mut Renewals<'_>,
     ) -> Result<Option<RepoPath>> {
         for directory in Vec::from_iter(view.last_entry.path.directories()).into_iter().rev() {
             if !homes.contains_key(&directory) {
-                homes.insert(directory.clone(), self.homes_of(&directory, source).await?);
+                homes.insert(directory.clone(), self.homes_of(&directory, source, renewals).await?);
             }
             match &homes[&directory][..] {
                 [] => continue,
@@ -81,13 +85,22 @@ impl Snapshot {
     }
 
     /// The directories of this tree that stand for one of `source`.
-    async fn homes_of(&self, directory: &RepoPath, source: &Snapshot) -> Result<Vec<RepoPath>> {
+    async fn homes_of(
+        &self,
+        directory: &RepoPath,
+        source: &Snapshot,
+        renewals: &mut Renewals<'_>,
+    ) -> Result<Vec<RepoPath>> {
         let listed: Vec<Listed> = source.list(directory.clone(), true).take(NEIGHBOURS).try_collect().await?;
         let files = Vec::from_iter(listed.into_iter().filter_map(|it| Some((it.file?.0, it.path))));
         let reads = Vec::from_iter(files.iter().map(|it| (Target::File(it.0), no_lines())));
         let mut homes = BTreeSet::new();
-        for (view, (_, path)) in self.read_each(reads).await?.into_iter().zip(files) {
-            let (entry, rest) = (if_found(view)?.and_then(|it| it.entry), &path.0[directory.0.len()..]);
+        for (view, (file, path)) in self.read_each(reads).await?.into_iter().zip(files) {
+            let view = match if_found(view)? {
+                None => Box::pin(renewals.earlier(file)).await?,
+                found => found,
+            };
+            let (entry, rest) = (view.and_then(|it| it.entry), &path.0[directory.0.len()..]);
             let home =
                 entry.as_ref().filter(|_| !rest.is_empty()).and_then(|it| it.path.0.strip_suffix(rest));
             homes.extend(home.map(RepoPath::new));

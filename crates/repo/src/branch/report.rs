@@ -299,10 +299,11 @@ impl BranchAt {
         let met =
             Vec::from_iter(rules.iter().map(|it| &it.rule).filter(|rule| rule.met_by(&changed).is_some()));
         for &rule in &met {
+            let paths = [&rule.paths[..], &laid.inlets(base, rule)].concat();
             for name in &rule.tests {
                 for test in Vec::from_iter(rule.passes(name, &[open.state], &open.tests)).into_iter().rev() {
                     let since = Token { cluster: self.token().cluster, packs: test.what.cut.clone() };
-                    if self.is_unchanged(since, &rule.paths).await? {
+                    if self.is_unchanged(since, &paths).await? {
                         passed.push((rule, name));
                         tests.insert(test.op);
                         tested.extend(rule.paths.iter().cloned());
@@ -314,7 +315,7 @@ impl BranchAt {
         let brings = |rule: &Protect, writer| laid.brings(self.branch(), base, rule, writer);
         let mut needs =
             open.needs(met.iter().copied(), &changed, |rule, name| passed.contains(&(rule, name)), brings);
-        needs.extend(open.rights_needed(&laid.paths_by_author(self.branch(), base)));
+        needs.extend(open.rights_needed(&laid.paths_by_author(self.branch(), base, |it| self.saved_at(it))));
         needs.extend(laid.move_refused(base, met.iter().copied()));
         needs.extend(super::merge::size_refused(open, laid, base));
         Ok(Judged { needs, tests, tested })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
 use ogv_core::api::{BranchReading, By, Filter, LogFilter, Merged, Summary, Target};
-use ogv_core::{Code, Error, FileId, OpId, RepoPath, Result, Signed, Wanted, fail};
+use ogv_core::{Code, Error, FileId, FileView, OpId, RepoPath, Result, Signed, Wanted, fail};
 use ogv_edit::branch::{Base, Branch, Laid, Sides, Undoing, WorkEdit};
 use ogv_edit::{Account, Grain, Loss};
 
@@ -211,6 +211,43 @@ impl Client {
         Ok(Plan { summary: format!("Undo {what}"), ..plan })
     }
 
+    /// An undo as work on the branch. If an undone move had made a directory, the files added there since go back too.
+    async fn plan_trial(&self, trial: &Trial, branch: &Branch, what: &str) -> Result<Plan> {
+        let (mut plan, Trial { before, after, .. }) = (trial.plan(branch, what)?, trial);
+        let (mut strays, mut undone) = (BTreeMap::<FileId, (FileView, RepoPath)>::new(), BTreeSet::new());
+        undone.extend(before.notes.iter().filter(|note| !after.notes.contains(note)));
+        for note in undone.into_iter().rev() {
+            // It may have gone back with a later move already.
+            for (_, path) in strays.values_mut().filter(|it| it.1.is_within(&note.to)) {
+                *path = path.moved(&note.to, &note.from);
+            }
+            let mut left = self.left_in(&plan.draft, &note.to).await?;
+            let stays = |it: &FileView| match after.files.get(&it.file) {
+                Some(laid) => laid.view.as_ref().is_some_and(|view| view.entry == it.entry),
+                None => !before.files.contains_key(&it.file),
+            };
+            left.retain(|it| {
+                stays(it) && !strays.contains_key(&it.file) && !it.last_entry.path.is_within(&note.from)
+            });
+            if !note.from.is_within(&note.to) && left.iter().all(|it| it.source(0).stamp > note.stamp) {
+                for view in left.into_iter().filter(|it| branch.edits(it.file).any(|edit| edit.names())) {
+                    let path = view.last_entry.path.moved(&note.to, &note.from);
+                    strays.insert(view.file, (view, path));
+                }
+            }
+        }
+        if !strays.is_empty() {
+            let has_room = |path: &RepoPath| {
+                after.views().all(|it| !it.in_tree || !it.last_entry.path.clashes_with(path))
+            };
+            self.take_along(&mut plan.draft, strays.into_values().filter(|it| has_room(&it.1)).collect())
+                .await?;
+            plan.draft.pass(&self.notes_over(plan.draft.paths()).await?);
+            plan.knows_notes = true;
+        }
+        Ok(plan)
+    }
+
     /// The grants that a filter's author stands for.
     async fn grants_in(&self, filter: &Filter) -> Result<Option<Vec<OpId>>> {
         let Some(who) = &filter.author else { return Ok(None) };
@@ -309,7 +346,9 @@ impl Client {
         };
         let works = self.works_of_change(work).await?;
         let trial = at.base.try_undo(at.branch(), &works.iter().map(|it| it.id).collect(), paths).await?;
-        let Some(path) = trial.obstacle(at.branch()) else { return trial.plan(at.branch(), &what) };
+        let Some(path) = trial.obstacle(at.branch()) else {
+            return exact.plan_trial(&trial, at.branch(), &what).await;
+        };
         if !stand_as_made(at.branch(), &works) {
             return Err(built_upon(&what, &path));
         }
@@ -352,7 +391,7 @@ impl Client {
         }
         let trial = at.base.try_undo(at.branch(), &works, paths).await?;
         match trial.obstacle(at.branch()) {
-            None => trial.plan(at.branch(), what),
+            None => self.at(at.token().clone()).plan_trial(&trial, at.branch(), what).await,
             Some(_) => {
                 fail!(Ambiguous, "other work on the branch builds on {what}"; "undo them one at a time, newest first")
             }

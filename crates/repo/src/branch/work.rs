@@ -29,7 +29,7 @@ impl Client {
         let number =
             at.facts().next_number.max(self.known.next_numbers.lock().get(at.name()).copied().unwrap_or(0));
         let first_unseen = at.facts().next_number;
- plan.onto = Some(Box::new(Onto { name: at.name().into(), number, first_unseen, tag }));
+        plan.onto = Some(Box::new(Onto { name: at.name().into(), number, first_unseen, tag }));
         let is_known =
             |file: &FileId| plan.bases.get(file).is_some_and(|(view, _)| plan.draft.stands_on(view));
         let (mut rest, files) =

@@ -107,6 +107,11 @@ impl Conflicts {
             if track.authors_in(id, archive)?.binary_search(&author).is_ok() {
                 return Ok(true);
             }
+            for &edit in track.firm_in(id, archive)? {
+                if self.purposes.authors(edit)?.contains(&author) {
+                    return Ok(true);
+                }
+            }
             for &(_, op) in track.credited_in(id, archive)?.iter().filter(|it| it.0 == author) {
                 if self.purposes.merges(op)? {
                     return Ok(true);

@@ -1,6 +1,6 @@
 //! Every kind of row in a view's table. Numbers are big-endian, so that rows sort by them.
 
-use ogv_core::{OpId, PublicKey, RepoPath, StreamId, TrackKind};
+use ogv_core::{EditId, OpId, PublicKey, RepoPath, StreamId, TrackKind};
 
 use super::log::Space;
 use super::table::KeyBytes;
@@ -57,6 +57,10 @@ pub enum Key<'a> {
     Merge(OpId, BranchKey),
     /// That this part is of a merge.
     MergedPart(OpId),
+    /// The grants whose uncredited work this edit has merged.
+    MergedFor(EditId),
+    /// The edits of a work that write no line.
+    Uncredited(OpId),
     /// That a note is, or has been, at this path.
     Note(&'a RepoPath, FileIx),
     /// The number of an author or a stream, by the kind of its other row.
@@ -96,6 +100,8 @@ impl Key<'_> {
             Key::ClosedBranch(tick, branch) => join(&[b"X", &tick.to_be_bytes(), &branch]),
             Key::Merge(change, branch) => join(&[b"M", &change.0[..SET_ID], &branch]),
             Key::MergedPart(op) => join(&[b"P", &op.0[..SET_ID]]),
+            Key::MergedFor(edit) => join(&[b"V", &edit.op.0[..SET_ID], &edit.index.to_be_bytes()]),
+            Key::Uncredited(op) => join(&[b"U", &op.0[..SET_ID]]),
             Key::Ousted(ix, op) => join(&[b"Q", &ix.to_be_bytes(), &op.0[..SET_ID]]),
             Key::OpenBranch(name) => join(&[b"O", name.as_bytes()]),
             Key::Work(branch, op) => join(&[b"W", &op.0[..SET_ID], &branch]),
@@ -150,7 +156,7 @@ impl Key<'_> {
 pub fn filtered(key: &[u8]) -> Option<&[u8]> {
     match key.first()? {
         b'g' | b'k' | b'o' => key.get(..33),
-        b'A' | b'B' | b'L' | b'M' | b'S' | b'W' => key.get(..1 + SET_ID),
+        b'A' | b'B' | b'L' | b'M' | b'S' | b'U' | b'V' | b'W' => key.get(..1 + SET_ID),
         b's' => key.get(..6 + SPILLED_KEY),
         b'b' => key.get(..17),
         b'l' => key.get(..5),

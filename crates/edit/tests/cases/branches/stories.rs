@@ -242,3 +242,29 @@ fn a_part_that_is_not_just_its_branch_is_refused() {
     }
     base.check_part(&laid, &[&right], &[], |_| u64::MAX).unwrap();
 }
+
+#[test]
+fn an_insertion_of_several_parts_must_name_the_entry_above_it() {
+    let mut world = World::with(&[("list", "a")]);
+    world.write("B", "", "list", "a deny");
+    let mut all = text("a deny").to_vec();
+    for letter in ["x", "y"] {
+        all.extend((0..3500).flat_map(|it| format!("{it}{}\n", letter.repeat(1000)).into_bytes()));
+        let (view, mut draft) = (world.now.read("x", "list"), Draft::new());
+        draft.write(&view, all.clone()).unwrap();
+        world.work("A", "x", &mut world.now.clone(), draft);
+    }
+    let (branch, mut base, about) = (world.now.branch("x"), Base::default(), world.about());
+    let laid = world.now.supply(&mut base, |base| branch.lay(base));
+    let net = base.clone().sign_part(&laid, &signer("queue"), &about).unwrap();
+    let mut parts = Vec::from_iter(net.sealed.operations().cloned());
+    assert!(parts.len() > 1);
+    base.clone().check_part(&laid, &Vec::from_iter(&parts), &[], |_| u64::MAX).unwrap();
+
+    // Its later stamp is not enough, as the entry may have a later turn than its own stamp.
+    for part in &mut parts {
+        let ogv_core::Body::Part(edits) = &mut part.op.body else { panic!("it is no part") };
+        edits.iter_mut().for_each(|edit| edit.terms_mut().after.clear());
+    }
+    assert!(base.check_part(&laid, &Vec::from_iter(&parts), &[], |_| u64::MAX).is_err());
+}

@@ -159,7 +159,8 @@ impl World {
         let earlier =
             seen.merges.iter().flat_map(|it| &it.merge.works).chain(branch.works().iter().map(|it| &it.id));
         let number = earlier.map(|it| self.operations[it].op.branch().unwrap().number + 1).max().unwrap_or(0);
-        let (onto, about) = (Onto { name: name.into(), number, first_unseen: number, tag: None }, self.about());
+        let (onto, about) =
+            (Onto { name: name.into(), number, first_unseen: number, tag: None }, self.about());
         let sealed =
             draft.seal_work(&onto, |file| Some((views.get(&file)?, &cut)), &cut, &signer(author), &about);
         let sealed = sealed.unwrap();

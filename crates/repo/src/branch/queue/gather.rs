@@ -147,7 +147,7 @@ impl Queue {
             paths,
         }));
         let mut needs = Vec::from_iter(asked.iter().flat_map(|it| it.needs(open, |name| name == self.test)));
-        needs.extend(open.rights_needed(&laid.paths_by_author(at.branch(), base)));
+        needs.extend(open.rights_needed(&laid.paths_by_author(at.branch(), base, |it| at.saved_at(it))));
         needs.extend(laid.move_refused(base, met.iter().map(|rule| rule.as_ref())));
         if let Some(why) =
             needs.first().map(Need::to_string).or(changed.is_empty().then(|| "it changes nothing".into()))

@@ -8,25 +8,13 @@ Right: his line waits in a conflict, as after any other undone decision. Or the 
 CONTROL=1 undoes the decision on the branch, with no submit.
 """
 
-from desk import *
+from merged_decision import *
 
-ada = up()
-create(ada, {"f": "a\nb\n"})
-ada.start_branch("b")
-bob = agent(ada, "bob").on("b")
-bob.land(bob.read("f").splice(1, 1, "bob\n"), message="Bob")
-ada.land(ada.read("f").splice(1, 1, "ada\n"), message="Ada")
-ada.latest()
-conflict, *_ = ada.on("b").conflicts() or unset("the branch has no conflict")
-decision = ada.on("b").decide(conflict, keep_all=True, message="Both")
-CONTROL or ada.submit("b")
-where = ada.on("b") if CONTROL else ada
-"bob" in where.read("f").text or unset("Bob's line was not kept")
-
+where, decision = keep_both(submits=not CONTROL)
 try:
     undone = where.undo(decision.op)
 except ogv.Error as error:
     verdict("bob" in where.read("f").text, f"it was refused: {error.message}")
 text, named = where.read("f").text, [it.author for it in undone.removed + undone.dropped]
-held = [it.author for each in where.conflicts() for it in each.contenders if not it.in_tree]
+held = held_authors(where)
 verdict("bob" in text or "bob" in held + named, f"f is {text!r}, conflicts hold {held}, and the result names {named}")

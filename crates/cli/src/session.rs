@@ -13,7 +13,7 @@ use crate::options::{NOW, ReadArgs, TreeArgs};
 use crate::output::hint;
 
 /// For an empty answer, which a misspelt path would give too.
-pub async fn hint_if_absent(client: &Client, scope: &RepoPath) -> Result<()> {
+pub async fn hint_if_absent(client: &Client, scope: &RepoPath) -> ogv_core::Result<()> {
     if !client.has(scope).await? {
         hint(format!("the tree has nothing at {scope:?}; check its spelling"));
     }
@@ -106,6 +106,15 @@ impl Context {
             );
         }
         Ok(client)
+    }
+
+    /// The same, for a command that sends the copy's unconfirmed land again. A failure says nothing about that one.
+    pub async fn connect_for(&self, copy: &ogv_workdir::WorkingCopy) -> Result<Client> {
+        match (self.connect_origin().await, copy.unconfirmed()) {
+            (Err(cause), Ok(Some(op))) => Err(cause
+                .context(format!("your land {} may have been saved, and cannot be confirmed", op.short()))),
+            (connected, _) => connected,
+        }
     }
 
     pub async fn connect_to(&self, url: &str) -> Result<Client> {

@@ -220,7 +220,7 @@ impl Client {
                 fail!(Invalid, "an earlier call has granted {file}, for longer"; "revoke it, and choose another file")
             }
             Ok(signed) => Ok((read_key(file)?.public(), signed.id)),
-            Err(refusal) if is_made && !refusal.retryable() => {
+            Err(refusal) if is_made && self.sent_for(&request)?.is_none() => {
                 std::fs::remove_file(file).ok();
                 Err(refusal)
             }

@@ -36,6 +36,9 @@ impl InFlight<'_> {
             && let Some(change) = self.change.take()
         {
             self.client.give_up(change.parcel.op());
+            if answer.is_ok() && change.request.is_some() {
+                *self.client.session.outbox.confirmed.lock() = Some(change);
+            }
         }
         answer
     }
@@ -186,6 +189,17 @@ impl Client {
             Ok(landed) => Ok(Landed { earlier, ..landed }),
             Err(cause) => Err(after(&earlier, cause)),
         }
+    }
+
+    /// Does the `rest` of a request whose operation `op` has just been confirmed. If its caller is told to try again,
+    /// the repeat is answered with `op`, as if that had not been confirmed.
+    pub async fn finish<T>(&self, op: OpId, rest: impl Future<Output = Result<T>>) -> Result<T> {
+        let confirmed = self.session.outbox.confirmed.lock().take_if(|it| it.parcel.op() == op);
+        let ended = rest.await;
+        if let Some(change) = confirmed.filter(|_| ended.as_ref().is_err_and(Error::retryable)) {
+            drop(self.in_flight(change));
+        }
+        ended
     }
 
     /// Sends again each change that could not be confirmed.

@@ -50,6 +50,8 @@ pub(crate) struct Outbox {
     pub kept: Mutex<BTreeMap<OpId, Unconfirmed>>,
     /// Those that were confirmed by another call, oldest first. The caller who asked for each has yet to hear of it.
     pub overtaken: Mutex<VecDeque<Unconfirmed>>,
+    /// The last one that was confirmed for a request.
+    pub confirmed: Mutex<Option<Unconfirmed>>,
     /// So that changes made at once after an outage do not each send all the kept ones.
     pub resending: tokio::sync::Mutex<()>,
     pub has_sent: AtomicBool,

@@ -36,7 +36,7 @@ impl Client {
             let frontier = self.at(token).on_main().digest_from_anywhere().await?.0.frontier;
             Ok(Body::Tag(Tag { name: name.into(), cut, frontier }))
         };
-        let request = ("tag", name, self.is_exact().then(|| self.token()));
+        let request = ("tag", name, self.branch_name(), self.is_exact().then(|| self.token()));
         // One that never arrived names less than there is by now.
         if let Some(op) = self.sent_for(&request)?.filter(|_| !self.is_exact()).map(|it| it.parcel.op())
             && self.tags_named(Some(name.into())).await?.is_empty()

@@ -4,8 +4,6 @@ Wrong: she gets the final error that the branch has been closed. Then the group 
 Right: her repeat is not confirmed until the merge has ended, or else the merge never lands. CONTROL=1 leaves out the close.
 """
 
-# Known issue: If a branch is closed while its merge is in doubt, a repeated `submit` from Python gets the final error that it is closed, and the merge then lands. [wrong answer]
-
 import urllib.request
 
 from clusterlab import *

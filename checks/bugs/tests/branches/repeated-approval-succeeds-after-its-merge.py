@@ -2,8 +2,6 @@
 Wrong: it exits with 1 and `not_found`, as if he had not approved. Right: the repeat of what was saved succeeds.
 `CONTROL=1` repeats it before the merge."""
 
-# Known issue: If `approve` is saved but exits with 75, and the branch is then merged, the repeat fails with `not_found`. [broken promise]
-
 from wires import *
 
 confine()

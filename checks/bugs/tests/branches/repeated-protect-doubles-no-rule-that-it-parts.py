@@ -2,8 +2,6 @@
 Wrong: the repeat saves that rule again, so it is listed twice. Right: each path has one rule.
 `CONTROL=1` loses no answer."""
 
-# Known issue: If `protect` takes a path out of a rule for several, and is repeated after 75, the other paths can have their rule twice. Protect them again. [broken promise]
-
 from wires import *
 
 confine()

@@ -2,8 +2,6 @@
 Wrong: that succeeds and prints a token of `rel`, but the tag names main's tree, for good. Right: it names the branch's, or fails.
 `CONTROL=1` leaves the first command out."""
 
-# Known issue: After `ogv tag NAME` has got no answer, the same name with another `--branch` sends the first tag, and says that it has tagged that branch. The tag names the wrong tree for good. [wrong answer]
-
 from wires import *
 
 confine()

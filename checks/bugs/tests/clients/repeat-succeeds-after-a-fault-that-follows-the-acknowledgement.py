@@ -2,8 +2,6 @@
 Wrong: run again, it exits with 1. Right: the first succeeds, or its repeat does.
 `CONTROL=1` loses the acknowledgement itself."""
 
-# Known issue: If the node is lost just after it has acknowledged `close` or `protect --off`, that exits with 75, and its repeat with 1. The first has taken effect. [broken promise]
-
 from wires import *
 
 confine()

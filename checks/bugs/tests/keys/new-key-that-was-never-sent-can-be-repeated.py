@@ -2,8 +2,6 @@
 Wrong: every repeat fails because the file exists, and that key is not granted. Right: the repeat gives a key that works.
 `CONTROL=1` fails the link once the grant is signed."""
 
-# Known issue: If `key new` loses the node just after making its file, it exits with 75, and each repeat fails because the file exists. The key is not granted: remove the file. [broken promise]
-
 from wires import *
 
 confine()

@@ -2,8 +2,6 @@
 Wrong: that is refused for good, like a land that saved nothing, though the edit is in the tree. Right: it succeeds, or
 its error speaks of the earlier land. `CONTROL=1` gives the key an hour."""
 
-# Known issue: If a `land` is saved but exits with 75, and its key then expires, the repeat is refused as `forbidden` with no word of that land. [broken promise]
-
 from wires import *
 
 confine()

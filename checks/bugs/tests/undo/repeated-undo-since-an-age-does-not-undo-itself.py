@@ -3,8 +3,6 @@ work is older than AGE and the undo is not.
 Wrong: the repeat undoes the undo, and says `Landed`. The bad line is in the tree. Right: it changes nothing more.
 `CONTROL=1` gives the same moment as a time."""
 
-# Known issue: If `undo --author YOU --since AGE` exits with 75, and is run again once the work is older than AGE, it undoes its own undo and says `Landed`. Give a time instead. [wrong answer]
-
 from wires import *
 
 confine()

@@ -67,7 +67,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let mut copy = cx.working_copy().await?;
     copy.check_known(&scopes)?;
     copy.check_known(read.as_deref().unwrap_or_default())?;
-    let client = cx.connect_origin().await?.with_labels(args.labels.map());
+    let client = cx.connect_for(&copy).await?.with_labels(args.labels.map());
     if !args.dry_run {
         cx.resend(&client).await?;
     }

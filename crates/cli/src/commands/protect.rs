@@ -47,23 +47,29 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (paths, message) = (cx.paths(&args.paths)?, args.message.unwrap_or_default());
     let client = cx.connect_latest().await?;
-    if args.off {
+    let rules = if args.off {
         cx.repeatable(&client, &("unprotect", &paths), async |client| {
-            client.unprotect(&paths, &message).await
+            client.finish(client.unprotect(&paths, &message).await?, client.protection_rules()).await
         })
-        .await?;
+        .await?
     } else if !paths.is_empty() {
         let (reviewers, testers) =
             (keys_of(&client, &args.reviewers).await?, keys_of(&client, &args.testers).await?);
         let (approvals, tests) = (args.approvals.unwrap_or(1), args.tests);
         let rule = Protect { paths, approvals, reviewers, tests, testers, ..Protect::default() };
-        cx.repeatable(&client, &("protect", &rule), async |it| it.protect(rule.clone(), &message).await)
-            .await?;
-        for path in &rule.paths {
-            crate::session::hint_if_absent(&client, path).await?;
-        }
-    }
-    let rules = client.protection_rules().await?;
+        let rest = async {
+            for path in &rule.paths {
+                crate::session::hint_if_absent(&client, path).await?;
+            }
+            client.protection_rules().await
+        };
+        cx.repeatable(&client, &("protect", &rule), async |it| {
+            it.finish(it.protect(rule.clone(), &message).await?, rest).await
+        })
+        .await?
+    } else {
+        client.protection_rules().await?
+    };
     let as_json = |ProtectionRule { op, paths, approvals, reviewers, tests, testers }: &ProtectionRule| {
         let paths = Vec::from_iter(paths.iter().map(ToString::to_string));
         json!({"op": op, "paths": paths, "approvals": approvals, "reviewers": reviewers, "tests": tests, "testers": testers})

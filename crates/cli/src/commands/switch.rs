@@ -28,7 +28,7 @@ pub struct Args {
 
 pub async fn run(Args { name, new, merge, tool }: Args, cx: &Context) -> Result<()> {
     let mut copy = cx.working_copy().await?;
-    let client = cx.connect_origin().await?.following(&name)?;
+    let client = cx.connect_for(&copy).await?.following(&name)?;
     cx.resend(&client).await?;
     if new {
         client.latest().await?;

@@ -69,7 +69,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             cx.follow_token(&client)?;
             Ok(client)
         }
-        None if discard.is_empty() || after.is_some() || args.at.is_some() => Ok(cx.connect_origin().await?),
+        None if discard.is_empty() || after.is_some() || args.at.is_some() => {
+            Ok(cx.connect_for(&copy).await?)
+        }
         None => reach(cx).await?,
     };
     if !discard.is_empty() {

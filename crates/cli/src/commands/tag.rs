@@ -28,11 +28,8 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let Some(name) = args.name else { return list(&cx.read(&args.cut).await?, cx).await };
     let client = cut_to_name(&name, &args.on, &args.cut, cx).await?;
-    let (ack, token) = cx
-        .repeatable(&client, &("tag", &name, client.is_exact().then(|| client.token())), async |client| {
-            client.tag(&name).await
-        })
-        .await?;
+    let request = ("tag", &name, client.branch_name(), client.is_exact().then(|| client.token()));
+    let (ack, token) = cx.repeatable(&client, &request, async |client| client.tag(&name).await).await?;
     let token = token.text_on(client.branch_name());
     cx.print(&json!({"name": name, "op": ack.op, "token": token}), |out| {
         Ok(writeln!(out, "Tagged {} at {token}", Safe::new(&name))?)

@@ -1,8 +1,9 @@
 //! Starting, reviewing, testing and closing a branch.
 
-use ogv_core::api::{Ack, BranchReading, OpenBranch};
+use futures::TryStreamExt;
+use ogv_core::api::{Ack, BranchReading, By, LogFilter, OpKind, OpenBranch};
 use ogv_core::branch::{Act, Branch, Merge, Need, Review, Test, Work, hash_of_state};
-use ogv_core::{Body, Hash, OpId, PublicKey, Result, Token, error, fail};
+use ogv_core::{Body, Code, Hash, OpId, PublicKey, Result, Token, error, fail};
 use ogv_edit::{Outgoing, Sealed};
 use serde::Serialize;
 
@@ -259,7 +260,49 @@ impl Client {
         state: Option<&str>,
         message: &str,
     ) -> Result<Acted> {
-        self.carry_out(name, Deed::Review { approves, state: state.map(Into::into) }, message).await
+        match (
+            self.carry_out(name, Deed::Review { approves, state: state.map(Into::into) }, message).await,
+            state,
+        ) {
+            (Err(ended), Some(state)) if approves && ended.code == Code::NotFound => {
+                Box::pin(self.merged_approval(name, state)).await?.ok_or(ended)
+            }
+            (acted, _) => acted,
+        }
+    }
+
+    /// This key's approval of the state `seen`, if the branch has been merged since. Its answer may have been lost.
+    async fn merged_approval(&self, name: &str, seen: &str) -> Result<Option<Acted>> {
+        let (main, at) = (self.live().on_main(), self.latest_of(name).await?);
+        let (Some(merge), Some(work)) = (at.merged_as().await?, at.facts().last_work) else {
+            return Ok(None);
+        };
+        let (merge, work) = futures::try_join!(main.operation(merge), main.operation(work))?;
+        let mut merges = merge.op.merging().into_iter().flat_map(|it| &it.merges);
+        let is_seen = |state: &Hash| {
+            seen.len() >= STATE_DIGITS && state.to_string().starts_with(&seen.to_ascii_lowercase())
+        };
+        let Some(state) = merges.find(|it| it.name == name).map(Merge::state).filter(is_seen) else {
+            return Ok(None);
+        };
+        let grants = self.all_called(&self.signing_key().await?.to_string()).await?;
+        let by = Some(By { grants: grants.iter().map(|it| it.id).collect(), vouched: None });
+        let stamps = Some(work.op.stamp..u64::MAX);
+        let mut own = main.snapshot().await?.indexed(LogFilter {
+            on_branches: true,
+            by,
+            stamps,
+            ..LogFilter::default()
+        });
+        while let Some(logged) = own.try_next().await? {
+            let (op, approval) = (logged.id, Act::Review(Review { state, approves: true }));
+            if logged.kind == OpKind::Branch
+                && main.operation(op).await?.op.branch().is_some_and(|it| it.act == approval)
+            {
+                return Ok(Some(Acted { op, state, token: main.token() }));
+            }
+        }
+        Ok(None)
     }
 
     /// Fails if a saved act is a close, a rejection or a failed test, and a merge has beaten it.
@@ -317,13 +360,16 @@ impl Client {
     pub async fn close_branch(&self, name: &str, state: Option<&str>, message: &str) -> Result<Acted> {
         let deed = Deed::Close { state: state.map(Into::into) };
         let op = self.carry_out_once(&("close", name, state), name, deed, message).await?;
-        match self.live().operation(op).await?.op.branch() {
-            Some(close @ Branch { act: Act::Close(works), .. }) => {
-                Box::pin(self.require_in_time(op, close)).await?;
-                Ok(Acted { op, state: hash_of_state(works.iter().copied()), token: self.live().token() })
+        let rest = async {
+            match self.live().operation(op).await?.op.branch() {
+                Some(close @ Branch { act: Act::Close(works), .. }) => {
+                    Box::pin(self.require_in_time(op, close)).await?;
+                    Ok(Acted { op, state: hash_of_state(works.iter().copied()), token: self.live().token() })
+                }
+                _ => Err(wrong_reply()),
             }
-            _ => Err(wrong_reply()),
-        }
+        };
+        self.finish(op, rest).await
     }
 }
 

@@ -56,7 +56,7 @@ fn sorted<T: Ord>(items: Vec<T>) -> Vec<T> {
 
 impl Client {
     /// Makes `rule` the one for its paths, in place of any that names just those. For admins.
-    pub async fn protect(&self, rule: Protect, message: &str) -> Result<()> {
+    pub async fn protect(&self, rule: Protect, message: &str) -> Result<OpId> {
         let Protect { paths, approvals, reviewers, tests, testers, .. } = rule;
         let (paths, reviewers, tests, testers) =
             (sorted(paths), sorted(reviewers), sorted(tests), sorted(testers));
@@ -80,7 +80,7 @@ impl Client {
             Ok(Body::Protect(Box::new(Protect { replaces, ..rule.clone() })))
         };
         self.review_unconfirmed_rule(&("protect", &rule), &rule.paths).await?;
-        self.say_once(&("protect", &rule), body, message).await.map(drop)
+        self.say_once(&("protect", &rule), body, message).await
     }
 
     /// Gives up the unconfirmed operation of `request`, if another has changed the rules for `paths` since.
@@ -103,7 +103,7 @@ impl Client {
     }
 
     /// Ends the rules for these paths. For admins.
-    pub async fn unprotect(&self, paths: &[RepoPath], message: &str) -> Result<()> {
+    pub async fn unprotect(&self, paths: &[RepoPath], message: &str) -> Result<OpId> {
         let body = || async {
             let rules = self.live().protections().await?;
             if let Some(path) = paths.iter().find(|path| rules.iter().all(|it| !it.rule.paths.contains(path)))
@@ -114,18 +114,19 @@ impl Client {
             Ok(Body::Protect(Box::new(rule)))
         };
         self.review_unconfirmed_rule(&("unprotect", paths), paths).await?;
-        self.say_once(&("unprotect", paths), body, message).await.map(drop)
+        self.say_once(&("unprotect", paths), body, message).await
     }
 
     /// The rules that name any of `paths`. Their other paths first get rules of their own, so those are never open.
     async fn set_apart(&self, paths: &[RepoPath], message: &str) -> Result<Vec<OpId>> {
-        let mut named = Vec::new();
-        for Protection { op, mut rule, .. } in self.live().protections().await? {
+        let (mut named, mut rules) = (Vec::new(), self.live().protections().await?);
+        rules.iter_mut().for_each(|it| it.rule.replaces.clear());
+        for Protection { op, mut rule, .. } in rules.clone() {
             if rule.paths.extract_if(.., |path| paths.contains(path)).count() > 0 {
                 named.push(op);
-                if !rule.paths.is_empty() {
-                    self.say(Body::Protect(Box::new(Protect { replaces: Vec::new(), ..rule })), message)
-                        .await?;
+                // An earlier call may have got so far.
+                if !rule.paths.is_empty() && rules.iter().all(|it| it.rule != rule) {
+                    self.say(Body::Protect(Box::new(rule)), message).await?;
                 }
             }
         }

@@ -166,14 +166,17 @@ impl Reader<'_> {
         if a.shape.spends != b.shape.spends || !places.eq(others) || entries[0] != entries[1] {
             return Ok(false);
         }
-        let mut texts = [Vec::new(), Vec::new()];
-        for (text, record) in texts.iter_mut().zip([a, b]) {
-            for (_, span) in &record.shape.pieces {
-                text.extend_from_slice(self.text(*span)?);
+        let mut written = [(Vec::new(), Vec::new()), (Vec::new(), Vec::new())];
+        for ((text, blobs), record) in written.iter_mut().zip([a, b]) {
+            for &(_, span) in &record.shape.pieces {
+                let bytes = self.text(span)?;
+                text.extend_from_slice(bytes);
+                if bytes.is_empty() {
+                    blobs.extend(self.record(span.edit)?.shape.blob(span.start).map(|blob| blob.hash));
+                }
             }
         }
-        let [blobs, other_blobs] = [a, b].map(|it| it.shape.blobs.iter().map(|(_, blob)| blob.hash));
-        Ok(texts[0] == texts[1] && blobs.eq(other_blobs))
+        Ok(written[0] == written[1])
     }
 
     fn dropped(&mut self, edit: Ref, by: Ref, sources: &mut Sources) -> Result<Dropped> {

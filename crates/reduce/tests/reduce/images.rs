@@ -278,6 +278,27 @@ fn check_orders(seed: u64) {
     }
 }
 
+/// The definition has no sides, so their blobs are compared with those that were signed. A credit may be a lie.
+fn check_blobs(seed: u64, view: &FileView, patches: &[Patch]) {
+    let edits = || patches.iter().flat_map(|it| it.edits.iter().map(|(index, edit)| (it.op, *index, edit)));
+    let contenders = view.conflicts.iter().flat_map(|it| &it.contenders);
+    let sides =
+        contenders.flat_map(|it| if let Proposal::Hunks(all) = &it.proposal { &all[..] } else { &[] });
+    for lines in sides.flat_map(|side| [&side.base, &side.lines]).chain([&view.lines]) {
+        let (Some(blob), [origin]) = (&lines.blob, &lines.origins[..]) else { continue };
+        let EditId { op, index } = view.source(origin.edit).edit;
+        if edits().all(|(.., edit)| edit.terms().credits.is_empty()) {
+            let (.., writer) = edits().find(|it| (it.0, it.1) == (op, index)).unwrap();
+            let mut each = writer.pieces().flat_map(|it| std::iter::repeat_n(it, it.line_count() as usize));
+            assert_eq!(
+                each.nth(origin.start as usize),
+                Some(&Piece::Blob(blob.clone())),
+                "blob, seed {seed}"
+            );
+        }
+    }
+}
+
 fn check_batches(seed: u64, file: FileId, patches: &[Patch], rng: &mut StdRng, is_shown: bool) {
     let (mut kept, mut spills) = (Kept::new(file), MemoryArchive::default());
     let (mut done, mut picture, mut past) = (0, None::<Picture>, Vec::<(Still, _)>::new());
@@ -366,6 +387,7 @@ fn check_batches(seed: u64, file: FileId, patches: &[Patch], rng: &mut StdRng, i
         let view =
             now.fill(image.head(&wanted).unwrap().unwrap_or_else(by_track), wanted.lines.clone()).unwrap();
         assert_eq!(spelt_out(&view), spelt_out(&track.view(&wanted).unwrap()), "view, seed {seed}");
+        check_blobs(seed, &view, patches);
         past.push((
             kept.image.still(past.last().map(|it| &it.0)).unwrap(),
             (by_track(), wanted.lines.clone(), view),

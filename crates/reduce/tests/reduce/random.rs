@@ -1,4 +1,4 @@
-//! Seeded random histories. `OGV_SEEDS=N` runs more of them.
+//! Seeded random histories. `OGV_SEEDS=N` runs more of them, and `OGV_FIRST_SEED=N` others.
 
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -11,20 +11,23 @@ use ogv_reduce::{FileState, MemoryArchive, Recent, Repository, Track};
 use rand::prelude::*;
 
 use crate::story::{Story, hunk};
-use crate::world::{WIDE, World, everything, patches_at, shuffled, singly};
+use crate::world::{AIMED, WIDE, World, everything, patches_at, shuffled, singly};
 
 pub fn seeds(usual: u64) -> std::ops::Range<u64> {
-    0..std::env::var("OGV_SEEDS").map_or(usual, |count| count.parse().unwrap())
+    let given = |name, usual| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
+    let first = given("OGV_FIRST_SEED", 0);
+    first..first + given("OGV_SEEDS", usual)
 }
 
-/// Checks four times as many wide worlds as others, on all cores, and names the shortest history for each way of failing.
+/// Checks four wide and four aimed worlds for each other one, on all cores, and names the shortest history for each way of failing.
 /// `OGV_SEED=N` checks and prints just that one.
 pub fn for_worlds(usual: u64, check: impl Fn(u64) + Sync) {
     if let Ok(seed) = std::env::var("OGV_SEED") {
         return check(seed.parse().unwrap());
     }
     let all = Vec::from_iter(seeds(usual).flat_map(|seed| {
-        [seed, WIDE + 4 * seed, WIDE + 4 * seed + 1, WIDE + 4 * seed + 2, WIDE + 4 * seed + 3]
+        let four = |kind| kind + 4 * seed..kind + 4 * (seed + 1);
+        [seed].into_iter().chain(four(WIDE)).chain(four(AIMED))
     }));
     let (threads, failed) = (std::thread::available_parallelism().unwrap().get(), Mutex::new(Vec::new()));
     std::thread::scope(|scope| {

@@ -1,5 +1,7 @@
 //! Makes random histories: authors on replicas that rarely meet, some of whom lie.
 
+mod aimed;
+
 use bytes::Bytes;
 use ogv_core::api::Target;
 use ogv_core::*;
@@ -26,6 +28,9 @@ pub struct World {
 
 /// Seeds from here on give one short file, mostly a list, whose authors are always a few operations behind.
 pub const WIDE: u64 = 1 << 32;
+
+/// Seeds from here on give the worlds of [`aimed`].
+pub const AIMED: u64 = 2 << 32;
 
 #[derive(Clone, Copy)]
 struct Wide {
@@ -101,7 +106,9 @@ impl World {
     }
 
     fn with_meetings(seed: u64, is_calm: bool) -> Self {
-        if seed >= WIDE {
+        if seed >= AIMED {
+            return Self::aimed(seed);
+        } else if seed >= WIDE {
             return Self::wide(seed);
         }
         let mut rng = StdRng::seed_from_u64(seed);

@@ -139,8 +139,13 @@ impl Cluster {
     /// Another cluster with the same admin.
     #[track_caller]
     pub fn another(&self, options: &[&str]) -> Self {
+        Self::of(&self.ogv, options)
+    }
+
+    #[track_caller]
+    pub fn of(admin: &Ogv, options: &[&str]) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        Self::up_as(Ogv { dir: dir.path().into(), ..self.ogv.clone() }, dir, options)
+        Self::up_as(Ogv { dir: dir.path().into(), ..admin.clone() }, dir, options)
     }
 
     #[track_caller]

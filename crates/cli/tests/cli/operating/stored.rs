@@ -5,8 +5,11 @@
 //! and a claim that lists what it read. The third was written by release 0.2.0, which was killed before it could send
 //! a land on top of a held change, and again before it could send an undo. The fourth was written by 0.3.0, and has a
 //! pending claim, and a held change with a list entry and a new file in a directory that has since been moved.
+//! The fifth was written by 0.4.0. It has a protected path, a release line, and an open, a merged and a closed branch, with
+//! tags of each. Its `tags.json` has the files that 0.4.0 gave for every tag, and its working copy is on the open branch.
 //! Their keys and certificates were made for them, and guard nothing.
 
+use std::collections::BTreeMap;
 use std::process::Command;
 
 use serde_json::Value;
@@ -14,7 +17,7 @@ use tempfile::TempDir;
 
 use super::processes::Process;
 use super::{assert_refused, without_token};
-use crate::harness::Ogv;
+use crate::harness::{Cluster, Ogv};
 
 const SERVE: [&str; 4] = ["serve", "repo", "--listen", "127.0.0.1:0"];
 
@@ -26,14 +29,20 @@ fn unpack(name: &str) -> (TempDir, Ogv) {
     (dir, ogv)
 }
 
-#[test]
-fn a_data_directory_a_bundle_and_a_working_copy_of_version_1_open() {
-    let (_dir, ogv) = unpack("v1");
+/// Serves an archive, and requires its recorded digests of the node, of a full replay and of its bundle.
+fn open(name: &str) -> (TempDir, Process, Ogv) {
+    let (dir, ogv) = unpack(name);
     let digests: Value = serde_json::from_str(&ogv.read("digests.json")).unwrap();
     let mut node = Process::start(&ogv, &SERVE);
     let ogv = ogv.with("OGV_URL", node.url());
     assert_eq!(ogv.json(&["verify", "--at", digests["token"].as_str().unwrap()]), digests);
     assert_eq!(without_token(ogv.json(&["replay", "backup.bundle"])), without_token(digests));
+    (dir, node, ogv)
+}
+
+#[test]
+fn a_data_directory_a_bundle_and_a_working_copy_of_version_1_open() {
+    let (_dir, _node, ogv) = open("v1");
     assert_eq!(ogv.ok(&["cat", "notes", "--at", "start"]), "a\r\nb");
 
     let work = ogv.cd("work");
@@ -45,16 +54,10 @@ fn a_data_directory_a_bundle_and_a_working_copy_of_version_1_open() {
 
 #[test]
 fn a_repository_at_level_4_its_bundle_a_limited_key_and_a_working_copy_of_version_2_open() {
-    let (_dir, ogv) = unpack("v2");
-    let digests: Value = serde_json::from_str(&ogv.read("digests.json")).unwrap();
-    let mut node = Process::start(&ogv, &SERVE);
-    let url = node.url();
-    let ogv = ogv.with("OGV_URL", &url);
-    assert_eq!(ogv.json(&["verify", "--at", digests["token"].as_str().unwrap()]), digests);
-    assert_eq!(without_token(ogv.json(&["replay", "backup.bundle"])), without_token(digests));
+    let (_dir, _node, ogv) = open("v2");
     assert_eq!(ogv.ok(&["cat", "src/one", "--at", "start"]), "one\n");
 
-    ogv.ok(&["clone", "--key", "limited.json", &url, "limited"]);
+    ogv.ok(&["clone", "--key", "limited.json", ogv.variable("OGV_URL").unwrap(), "limited"]);
     let limited = ogv.cd("limited");
     limited.write("own/z", "z");
     limited.ok(&["land", "-m", "Within its paths"]);
@@ -73,12 +76,7 @@ fn a_repository_at_level_4_its_bundle_a_limited_key_and_a_working_copy_of_versio
 
 #[test]
 fn what_version_2_had_signed_and_not_sent_lands_once() {
-    let (_dir, ogv) = unpack("v2-unconfirmed");
-    let digests: Value = serde_json::from_str(&ogv.read("digests.json")).unwrap();
-    let mut node = Process::start(&ogv, &SERVE);
-    let ogv = ogv.with("OGV_URL", node.url());
-    assert_eq!(ogv.json(&["verify", "--at", digests["token"].as_str().unwrap()]), digests);
-    assert_eq!(without_token(ogv.json(&["replay", "backup.bundle"])), without_token(digests));
+    let (_dir, _node, ogv) = open("v2-unconfirmed");
 
     let work = ogv.cd("work");
     work.ok(&["sync"]);
@@ -99,12 +97,7 @@ fn what_version_2_had_signed_and_not_sent_lands_once() {
 
 #[test]
 fn what_release_0_3_left_pending_and_held_can_be_kept() {
-    let (_dir, ogv) = unpack("0.3");
-    let digests: Value = serde_json::from_str(&ogv.read("digests.json")).unwrap();
-    let mut node = Process::start(&ogv, &SERVE);
-    let ogv = ogv.with("OGV_URL", node.url());
-    assert_eq!(ogv.json(&["verify", "--at", digests["token"].as_str().unwrap()]), digests);
-    assert_eq!(without_token(ogv.json(&["replay", "backup.bundle"])), without_token(digests));
+    let (_dir, _node, ogv) = open("0.3");
 
     for op in ["8201b1c25733", "623b2fb75cb0"] {
         let holds_it = |it: &&Value| it["kind"] == "held_change" && it.to_string().contains(op);
@@ -131,6 +124,41 @@ fn what_release_0_3_left_pending_and_held_can_be_kept() {
     );
     assert!(["first\nada\nheld\n", "first\nheld\nada\n"].contains(&&*work.read("CHANGES")));
     assert_eq!(ogv.ok(&["find", "**/new"]).lines().count(), 1);
+}
+
+#[test]
+fn tags_of_release_0_4_keep_their_trees_also_in_a_restored_backup() {
+    let (_dir, _node, ogv) = open("0.4");
+    let trees: BTreeMap<String, BTreeMap<String, String>> =
+        serde_json::from_str(&ogv.read("tags.json")).unwrap();
+    let bundle = ogv.dir.join("backup.bundle");
+    let restored = Cluster::of(&ogv, &["--nodes", "1", "--restore", bundle.to_str().unwrap()]);
+    assert_eq!(trees.len(), 13);
+    for ogv in [&ogv, &restored.ogv] {
+        for (tag, tree) in &trees {
+            let read = |path: &str| (path.to_owned(), ogv.ok(&["cat", path, "--at", tag]));
+            let paths = ogv.ok(&["find", "**", "--at", tag]);
+            assert_eq!(BTreeMap::from_iter(paths.lines().map(read)), *tree, "{tag}");
+        }
+    }
+}
+
+#[test]
+fn a_branch_of_release_0_4_can_be_merged_and_its_rule_binds() {
+    let (_dir, _node, ogv) = open("0.4");
+    let status = |name| ogv.json(&["branch", name])["status"].take();
+    assert_eq!(["topic", "release", "merged", "closed"].map(status), ["open", "open", "merged", "closed"]);
+
+    let work = ogv.cd("work");
+    work.ok(&["land", "-m", "Add a file"]);
+    work.ok(&["submit", "topic"]);
+    assert_eq!(
+        ["settings", "CHANGES", "lib/one", "lib/three", "local"].map(|path| ogv.ok(&["cat", path])),
+        ["retries = 3\na\nb\nc\ntimeout = 9\n", "first\nmain\ntopic\n", "one\n1\n", "three\n", "local\n"]
+    );
+    work.ok(&["switch", "main"]);
+    work.write("safe/gate", "forced\n");
+    assert_eq!(work.error(&["land", "-m", "Get round the rule"])["code"], "forbidden");
 }
 
 #[test]

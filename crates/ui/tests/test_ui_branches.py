@@ -60,6 +60,35 @@ def test_only_what_is_on_show_is_approved_or_submitted(page, work, scope, button
     expect(page.locator(".changed").last).to_contain_text("A large or binary file of 7 bytes")
 
 
+def test_an_unconfirmed_approval_says_so_and_a_rejection_replaces_it(browser, serving, cluster, work, scope):
+    cluster.run("protect", scope)
+    with serving(cluster.key("decider", agent=False), "--timeout", "3") as link:
+        page = browser.new_page(base_url=link.split("#")[0])
+        page.goto(link)
+        expect(page.locator("#me")).to_have_text("decider")
+        page.goto(f"#/branches/{scope}")
+        alert, status = (page.locator("main").get_by_role(role) for role in ("alert", "status"))
+
+        def review(button):
+            with page.expect_response("**/api/review", timeout=120_000):
+                press(page, button)
+            expect(page.locator("fieldset:enabled")).to_be_visible()
+
+        page.get_by_label("Why").fill("Fine")
+        with cluster.frozen(but=1):
+            while not alert.filter(has_text="it may still land").count():
+                review("Approve")
+                expect(status).to_have_count(0)
+        expect(page.get_by_label("Why")).to_have_value("Fine")
+        cluster.wait_until_ready()
+        while not status.count():
+            page.get_by_label("Why").fill("Not fine")
+            review("Reject")
+        page.close()
+    work.latest()
+    assert [it.approves for it in work.branch(scope).reviews if it.current] == [False]
+
+
 def test_a_branchs_files_are_browsed_apart_from_mains(page, work, scope):
     page.goto(f"#/branches/{scope}")
     page.locator(".changed .path").click()

@@ -7,6 +7,7 @@ from collections import defaultdict
 from typing import Any
 
 from ..second.second.decoding import decode
+from ..second.second.operations import Change
 from .access import Api, GaveUp, Shell
 from .formats import SIGNATURE_BYTES, bundle_packs, parents_of
 from .load import Load
@@ -129,6 +130,8 @@ class Ending:
         if is_ours:
             described["parents"] = parents_of(encoded)
             described["stray"] = described["op"] not in known and "sequel" not in described
+        elif named := {it for edit in op.edits if isinstance(edit, Change) for it in edit.referenced}:
+            described["builds_on"] = sorted(it.hex() for it in named)
         return described
 
     def _known(self) -> set[str]:

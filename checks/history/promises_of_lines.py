@@ -3,6 +3,7 @@
 A *scene* is an era's files and conflicts at one cut. An *act* is what an author meant, was shown and was told.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import cache
@@ -13,6 +14,7 @@ from .record import Json
 Found = Iterator[Violation]
 LATE_S = 2
 STALL_S = 1
+NOTED_S = 3
 MENDED_S = 5
 """The manual says about a round trip. This allows for a busy machine."""
 SAVED = (True, None)
@@ -246,49 +248,59 @@ def displacements(history: History) -> Iterator[tuple[Json, Json, Json]]:
             yield act, last, scene
 
 
-def met_a_stalled_rival(history: History, act: Json, last: Json, scene: Json) -> bool:
-    """Whether a side of its conflict was sent in time, stalled, and was still unanswered when it was last in the tree."""
+def stalled_rivals(history: History, act: Json, last: Json, scene: Json) -> list[Json]:
+    """The sides of its conflict that were sent in time, stalled, and were still unanswered when it was last in the tree."""
     acts = account(history).acts
     sides = ({each["mark"] for each in conflict["contenders"]} for conflict in scene["conflicts"])
     rivals = (acts[it] for marks in sides if act["mark"] in marks for it in marks & acts.keys())
-    return any(
-        it["start"] < min(act["end"] + LATE_S, it["end"] - STALL_S) and last["start"] <= it["end"]
+    return [
+        it
         for it in rivals
-    )
+        if it["start"] < min(act["end"] + LATE_S, it["end"] - STALL_S) and last["start"] <= it["end"]
+    ]
 
 
 def landed_edits_stay(history: History) -> Found:
     for case in displacements(history):
-        if not met_a_stalled_rival(history, *case):
+        if not stalled_rivals(history, *case):
             yield violation("it was displaced by an edit that landed 2 s or more after it", *case)
 
 
-def may_stay_out(history: History, act: Json, last: Json, scene: Json) -> bool:
-    """No node of its file has run through the stall, or a claimed change has landed on top of the late edit."""
-    stops = (it for it in history.events("stop") if act["start"] - LATE_S < it["end"] < scene["end"])
-    stopped = {region for stop in stops for region in stop["regions"]}
-    marks = ({each["mark"] for each in conflict["contenders"]} for conflict in scene["conflicts"])
-    rivals = {mark for named in marks if act["mark"] in named for mark in named} - {act["mark"]}
-    acts = account(history).by_era[act["era"]]
-    late = {line for it in acts if it["mark"] in rivals for line in written(it)}
-    files = ({text.rstrip("\r\n") for text, _ in lines} for lines in scene["files"].values())
-    beside = late.union(*(lines for lines in files if lines & late))
-    on_top = (
-        (len(it["adds"]) > 1 or it["kind"] not in ("edit", "append"))
-        and (it["kind"] != "edit" or beside & (written(it) | set(it["removes"])))
-        for it in acts
-        if it.get("applied")
-        and it["mark"] not in rivals
-        and last["start"] < it["end"]
-        and it["start"] < scene["end"]
-    )
-    return any(stopped >= set(stop["of"]) for stop in history.events("stop")) or any(on_top)
+def its_nodes_stopped(history: History, act: Json) -> bool:
+    """Whether all nodes of its file may have stopped within 3 s of its landing.
+
+    A file has a node in each region, and no client is told which. One of them ran as the edit landed.
+    """
+    stops = history.events("stop")
+    for last in (it for it in stops if act["start"] < it["end"] < act["end"] + NOTED_S):
+        recoveries = (it["end"] for it in history.events("recovery") if it["end"] < last["end"])
+        ready = max(recoveries, default=-math.inf)
+        down = {region for it in stops if ready <= it["end"] <= last["end"] for region in it["regions"]}
+        if down >= set(last["of"]):
+            return True
+    return False
+
+
+def a_change_is_on_top(history: History, late: list[Json], scene: Json) -> bool:
+    """Whether a claimed change that is built on a late edit, directly or not, had been sent by a scene, and landed."""
+    below, above = {it.get("op") for it in late}, set[str]()
+    for operation in history.operations:
+        if any(it in below or it in above for it in operation.get("builds_on", ())):
+            above.add(operation["op"])
+    landed = (it for it in account(history).acts.values() if it.get("applied") and it["start"] < scene["end"])
+    return any(it["op"] in above and it["op"] in history.claims for it in landed)
+
+
+def may_stay_out(history: History, act: Json, late: list[Json], scene: Json) -> bool:
+    """The manual's two exceptions."""
+    return its_nodes_stopped(history, act) or a_change_is_on_top(history, late, scene)
 
 
 def displaced_work_returns(history: History) -> Found:
     """Nodes take back the displacements that `landed_edits_stay` leaves out."""
     for act, last, scene in displacements(history):
-        if met_a_stalled_rival(history, act, last, scene) and not may_stay_out(history, act, last, scene):
+        late = stalled_rivals(history, act, last, scene)
+        if late and not may_stay_out(history, act, late, scene):
             faults = (it for it in history.events("recovery") if it["start"] < scene["end"] + LATE_S)
             due = max(it["end"] for it in (scene, *faults)) + MENDED_S
             for later in history.events("scene"):

@@ -2,12 +2,14 @@
 
 import base64
 import copy
+import math
 from unittest import mock
 
 import pytest
 
 from ..ending import Ending
 from ..model import History
+from ..promises_of_lines import displaced_work_returns
 from ..record import load
 from ..report import CHECKS, report, violations
 from ..runs import Shape, local_cluster
@@ -575,7 +577,8 @@ def a_stale_author_pushes_out_an_old_edit(history, events):
 def an_old_edit_is_pushed_out_while_another_stalls_elsewhere(history, events):
     append = act(history, "append")
     append["start"], append["end"] = append["start"] - 3, append["end"] - 3
-    events.append(append | {"mark": "stalled", "adds": [], "end": history.events("scene")[-1]["start"]})
+    stalled = {"mark": "stalled", "op": "stalled", "adds": [], "end": history.events("scene")[-1]["start"]}
+    events.append(append | stalled)
     a_stale_author_pushes_out_an_old_edit(history, events)
 
 
@@ -593,11 +596,66 @@ def test_a_stalled_edit_may_displace_another_for_a_moment(sound):
 
 
 @lie("displaced_work_returns")
-def what_a_stalled_edit_pushed_out_stays_out_though_one_region_ran(history, events):
+def displaced_work_stays_out(history, events):
     an_edit_that_has_stalled_pushes_out_an_old_one(history, events)
     scene = history.events("scene")[-1]
-    events.append({"type": "stop", "end": scene["start"], "regions": ["east"], "of": ["east", "west"]})
     events.append(scene | {"start": scene["end"] + 6, "end": scene["end"] + 7})
+
+
+def stopping(*steps):
+    """Each step is so many seconds after the work's landing: nodes of these regions stop, or with none, all are ready."""
+
+    def doctor(history, events):
+        displaced_work_stays_out(history, events)
+        for seconds, *regions in steps:
+            kind, at = "stop" if regions else "recovery", act(history, "append")["end"] + seconds
+            fields = {"start": at, "end": at, "split": False, "regions": regions, "of": ["east", "west"]}
+            events.append({"type": kind, **fields})
+
+    return doctor
+
+
+def landing(builds_on, is_claim=True, **fields):
+    """A change to two files follows the stalled edit. So does the plain edit `between`, which is built on that."""
+
+    def doctor(history, events):
+        displaced_work_stays_out(history, events)
+        change = {"mark": "change", "op": "change", "kind": "move", "adds": [[], []]}
+        events.append(act(history, "append") | change | fields)
+        history.events("pack")[-1]["ops"] += [
+            {"op": "between", "builds_on": ["stalled"]},
+            {"op": "change", "builds_on": [builds_on], "is_claim": is_claim},
+        ]
+
+    return doctor
+
+
+@pytest.mark.parametrize(
+    ("doctor", "is_excused"),
+    [
+        pytest.param(stopping((2.9, "east", "west")), True, id="all stop in time"),
+        pytest.param(stopping((1, "east"), (2, "west")), True, id="all stop in turn"),
+        pytest.param(stopping((1, "east")), False, id="one region runs"),
+        pytest.param(stopping((3.1, "east", "west")), False, id="all stop too late"),
+        pytest.param(stopping((1, "east"), (1.5,), (2, "west")), False, id="one is back first"),
+        pytest.param(landing("stalled"), True, id="a change on top"),
+        pytest.param(landing("between"), True, id="a change further up"),
+        pytest.param(landing("another"), False, id="a change elsewhere"),
+        pytest.param(landing("stalled", is_claim=False), False, id="plain edits on top"),
+        pytest.param(landing("stalled", applied=False), False, id="a held change on top"),
+        pytest.param(landing("stalled", start=math.inf), False, id="a change on top too late"),
+    ],
+)
+def test_only_the_manuals_exceptions_let_displaced_work_stay_out(sound, doctor, is_excused):
+    events = copy.deepcopy(sound)
+    doctor(History(events), events)
+    assert any(displaced_work_returns(History(events))) != is_excused
+
+
+def test_the_record_says_what_a_change_is_built_on(sound):
+    history = History(sound)
+    change = next(it for it in history.operations if it["op"] == act(history, "edit")["op"])
+    assert change["is_claim"] and change["builds_on"]
 
 
 def beside_other_exceptions(history):

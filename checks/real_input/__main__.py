@@ -1,6 +1,7 @@
 """Imports a Git repository into nine nodes, and lands and decides colliding changes while they fail.
 
-It then requires that no line is lost or doubled, that every region verifies, and that a backup restores to the same digests.
+It then requires that no line is lost or doubled, that every region verifies before and after a view is rebuilt,
+and that a backup restores to the same digests.
 """
 
 import argparse
@@ -91,6 +92,14 @@ def decide_the_rest(agent: Agent) -> int:
     return len(agent.repo.conflicts())
 
 
+def rebuild_view(cluster: Cluster, name: str) -> None:
+    """The new view takes the history in large batches, where the others took it as it came."""
+    cluster.kill([name])
+    shutil.rmtree(Path(cluster.nodes[name]["dir"], "views"))
+    cluster.restart()
+    cluster.await_all("ready", lambda node: node["health"] == "ready")
+
+
 def restores(cluster: Cluster) -> bool:
     command(cluster, "bundle", "export", bundle := cluster.scratch / "backup.bundle")
     copy = Cluster(cluster.ogv, cluster.scratch, cluster.recorder, PATIENCE_S)
@@ -131,8 +140,11 @@ def run(cluster: Cluster, source: Path, seed: int, seconds: float) -> Json:
     still_open = decide_the_rest(agents[-1])
     files = repo.at(repo.latest()).checkout()
     tree = Counter(lines_of(*(file.text for file in files)))
-    command(cluster, "verify", "--every-region")
+    verified = command(cluster, "verify", "--every-region")
+    rebuild_view(cluster, rng.choice(sorted(cluster.nodes)))
+    again = command(cluster, "verify", "--every-region", "--at", verified["token"])
     wrong = {
+        "a rebuilt view differs": again != verified,
         "lost": account.lost(tree),
         "doubled": account.doubled(tree),
         "open conflicts": still_open,

@@ -1,10 +1,11 @@
 """Rewrites the lists that are made from other files: `python3 -m checks.indexes`.
 
-The known issues come from the marks in the scripts of `checks/bugs`, and the journal's list of bugs
-from the `Area:` line of its pages.
+The known issues and the verdicts on promises come from the marks in the scripts of `checks/bugs`,
+and the journal's list of bugs from the `Area:` line of its pages.
 """
 
 import re
+from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -12,6 +13,21 @@ from checks.bugs.scripts import AREAS, HARMS, all_scripts
 
 TOP = Path(__file__).resolve().parent.parent
 BEGIN, END = "<!-- Made by `python3 -m checks.indexes`. -->\n", "<!-- End of what it made. -->\n"
+
+# Each group of promises in docs/promises.md, with the areas whose bugs can break it.
+PROMISES = {
+    "Saved, same and causal": ["feed", "limits", "backups", "decisions", "undo"],
+    "Reads and results": ["clients", "watches", "feed", "large"],
+    "Whole and lasting changes": ["whole", "watches", "decisions", "undo", "git"],
+    "Decisions and undo": ["decisions", "undo", "large", "page"],
+    "Faults and operating": ["feed", "limits", "backups"],
+    "Keys": ["keys", "page"],
+    "Working copies and agents": ["copies", "clients", "backups", "watches"],
+    "Git and search": ["git", "clients", "backups"],
+    "Branches": ["branches", "backups"],
+    "Reviews, protection and the queue": ["branches", "keys", "page"],
+    "Releases": ["backups", "limits"],
+}
 
 
 def under_headings(lines: dict[str, list[str]], areas: Iterable[str]) -> str:
@@ -42,6 +58,22 @@ def known_issues() -> str:
     return under_headings(lines, AREAS.values())
 
 
+def link(title: str, page: str = "") -> str:
+    return f"[{title}]({page}#{title.lower().replace(',', '').replace(' ', '-')})"
+
+
+def verdicts() -> str:
+    marked = Counter(area for area, _ in issues(""))
+    if left_out := AREAS.keys() - {area for areas in PROMISES.values() for area in areas}:
+        raise ValueError(f"say which promises a bug of {left_out} can break")
+    rows = ["", "| Promises | Open bugs that can break them |", "|---|---|"]
+    for group, areas in PROMISES.items():
+        titles = (AREAS[area] for area in areas)
+        found = ", ".join(f"{marked[it]} in {link(it, 'known-issues.md')}" for it in titles if marked[it])
+        rows.append(f"| {link(group)} | {found or 'None with a script'} |")
+    return "\n".join(rows) + "\n\n"
+
+
 def journal_of_bugs() -> str:
     areas = [*AREAS.values(), "Checks"]
     lines: dict[str, list[str]] = {}
@@ -56,6 +88,7 @@ def journal_of_bugs() -> str:
 LISTS = {
     "README.md": worst_first,
     "docs/known-issues.md": known_issues,
+    "docs/promises.md": verdicts,
     "journal/bugs/README.md": journal_of_bugs,
 }
 

@@ -16,7 +16,7 @@ for name in ("main", "topic"):
     for who in (A, B):
         now(who).land(file.write(lines(f"1 {who.name} 3 4")), message="Edit")
     [conflict] = now(C).conflicts()
-    seen = until(lambda: page.call("conflict", id=conflict.id).get("seen"), 60)  # noqa: B023
+    seen = until(lambda: page.call("conflict", id=conflict.id).get("seen"), 60)
     [held] = [it.op for it in conflict.contenders if not it.in_tree]
     first = page.unconfirmed("decide", seen=seen, keep={"edit": held}, words="keep B", message="")
     pending = page.call("pending", id=conflict.id)

@@ -86,8 +86,8 @@ impl<'a> Blend<'a> {
         Ok(())
     }
 
-    /// Whether a decision has kept another edit against one of `rivals`, and has changed no line that `versions` change.
-    /// It contends with them only because it guards the lines around a copy.
+    /// Whether a decision has kept another edit against one of `rivals`, and has changed nothing at a gap where `versions`
+    /// do. It contends with them only because it guards the lines around a copy.
     fn only_guards(&self, decision: &Contender, versions: &[Version], rivals: &[&Contender]) -> bool {
         if !is_decision(self.view, decision) || sides(decision).is_empty() {
             return false;
@@ -98,6 +98,21 @@ impl<'a> Blend<'a> {
         let mut beaten = beaten.map(|side| Version::of(self.view, side));
         beaten.any(|rival| own.iter().any(|it| it.touches(&rival)))
             && versions.iter().all(|it| it.difference()[1].is_disjoint(&removed))
+            && self.parted_by(&own).is_disjoint(&self.parted_by(versions))
+    }
+
+    /// The neighbours in the bases of `versions` that are none in their lines. `None` is an end of the file.
+    fn parted_by(&self, versions: &[Version]) -> FxHashSet<[Option<LineId>; 2]> {
+        let line = |at: u32| self.rewrite.now(&(at..at + 1)).ok()?.first()?.id();
+        let parted = versions.iter().flat_map(|Version { at, base, lines, .. }| {
+            let (above, below) = (at.start.checked_sub(1).and_then(line), line(at.end));
+            let [old, new] = [base, lines].map(|lines| {
+                let row = Vec::from_iter([above].into_iter().chain(ids(lines).map(Some)).chain([below]));
+                FxHashSet::from_iter(row.windows(2).map(|pair| [pair[0], pair[1]]))
+            });
+            &old - &new
+        });
+        parted.collect()
     }
 
     /// Takes out the lines that `versions` remove, and that an undo or a decision has put back outside their stretches.

@@ -3,8 +3,6 @@ against that keep, and is kept too. Nothing is undone.
 Wrong: `1` is in the file twice. Right: once, as a rival's move "is taken back at both ends" (conflicts.md).
 CONTROL=1: B makes the same file by a plain edit."""
 
-# Known issue: Keeping an edit against an earlier keep that had moved the line beside it leaves that line twice. [wrong answer]
-
 from story import *
 
 A, B, C, D = start("ABCD")

@@ -11,9 +11,11 @@ use rustc_hash::FxHashSet;
 pub enum Sign {
     /// The old line is still there with a new value, as in `timeout = 60`. That is no move.
     Reset,
+    /// It has changed places with a line of another file, or the two files have had opposite edits. Nothing tells which.
+    Traded,
     /// It took another line's place, and another took its own. That is a move if its file has the text once.
     Replaced,
-    /// The same, and the two have changed places. That also counts between files.
+    /// The same, and the two have changed places.
     Swapped,
     /// It left among other changes. That is also a move if nothing new arrived with it.
     Mixed,

@@ -110,17 +110,17 @@ fn balance_by_text<'r>(rewrite: &'r Rewrite) -> FxHashMap<&'r [u8], isize> {
     balance
 }
 
-/// The number of a line that `is_swapped`, and that a rewrite leaves fewer of, for one that `returns` in its place.
+/// The number of a line with a `swapped` text that a rewrite leaves fewer of, if what takes its place `counts`.
 fn half_a_swap(
     rewrite: &Rewrite,
-    is_swapped: impl Fn(&Line) -> bool,
-    returns: impl Fn(&Line) -> bool,
+    swapped: &FxHashSet<Vec<u8>>,
+    counts: impl Fn(&[Line]) -> bool,
 ) -> Option<u32> {
     let balance = LazyCell::new(|| balance_by_text(rewrite));
-    let returning = rewrite.changes().iter().filter(|(_, new)| new.iter().any(&returns));
+    let returning = rewrite.changes().iter().filter(|(_, new)| !swapped.is_empty() && counts(new));
     let mut going = returning.flat_map(|(at, _)| at.clone().zip(rewrite.now(at).unwrap_or_default()));
     going
-        .find(|(_, line)| is_worded(&line.text) && is_swapped(line) && balance[text(line)] < 0)
+        .find(|(_, line)| is_worded(&line.text) && swapped.contains(text(line)) && balance[text(line)] < 0)
         .map(|it| it.0)
 }
 
@@ -203,7 +203,7 @@ impl Draft {
                 .max(by_its_writer.filter(|_| !their_side.like(line).any(is_rivals)))
                 .map_or(Sign::Reset, |it| *it)
         };
-        let is_moved = |line: &Line| sign(line) > Sign::Reset;
+        let is_moved = |line: &Line| sign(line) > Sign::Traded;
         let stays = |line: &Line| if base.has(line) { side.has(line) } else { is_moved(line) };
         let (standing, [mut lost, mut doubled]) = (&rewrite.standing, lost_and_doubled(rewrite, stays));
         lost.retain(|&at| stays(standing.at(at)));
@@ -215,13 +215,15 @@ impl Draft {
 
         let (staying, going) =
             (with_neighbours(standing, lost, is_moved), with_neighbours(standing, doubled, is_back));
-        let swapped =
-            rewrite.balance().filter(|it| it.1 < 0 && !base.has(it.0) && sign(it.0) == Sign::Swapped);
-        let swapped = FxHashSet::from_iter(swapped.map(|(line, _)| text(line).to_vec()));
+        let [swapped, traded] = [Sign::Swapped, Sign::Traded].map(|wanted| {
+            let going = rewrite.balance().filter(|it| it.1 < 0 && !base.has(it.0) && sign(it.0) == wanted);
+            FxHashSet::from_iter(going.map(|(line, _)| text(line).to_vec()))
+        });
         staying.iter().for_each(|&at| rewrite.spare(at));
         going.into_iter().for_each(|at| rewrite.take_out(at));
         let returns = |line: &Line| base.has_this(line) && their_base.has_this(line);
-        if let Some(at) = half_a_swap(rewrite, |line| swapped.contains(text(line)), returns) {
+        let half = half_a_swap(rewrite, &swapped, |new| new.iter().any(returns));
+        if let Some(at) = half.or_else(|| half_a_swap(rewrite, &traded, |_| true)) {
             fail!(
                 Ambiguous, "line {} of {:?} may have changed places with another, and keeping this side would lose it", at + 1, view.last_entry.path;
                 "give the merged file"

@@ -56,6 +56,10 @@ impl Snapshot {
                     } else {
                         // That one file has a text once says nothing of another.
                         found.retain(|_, sign| *sign > Sign::Replaced);
+                        found
+                            .values_mut()
+                            .filter(|it| **it == Sign::Swapped)
+                            .for_each(|it| *it = Sign::Traded);
                         if let Some((_, conflict)) = reading.case().files().find(|it| it.0.file == from) {
                             texts_taken_over(conflict).for_each(|text| _ = found.remove(text));
                         }

@@ -3,8 +3,6 @@ B's stale edit rewrites that line of the first file, or removes it, and is kept.
 Wrong: A's `deny()` stays there too, as it "had only been moved there". Right: the file is as B wrote it, or the keep is refused.
 "A line that was rewritten in its place has not moved" (conflicts.md). CONTROL=1: A writes `log()` in the other file."""
 
-# Known issue: If one change makes opposite edits in two files, keeping a rival's rewrite or removal of one of those lines leaves the loser's line in the file, and calls it moved. [wrong answer]
-
 from story import *
 
 A, B, C = start("ABC")

@@ -356,7 +356,10 @@ impl Draft {
         let is_moved_again = !left_of_names.is_empty();
         left.extend(left_of_names);
         exposed.retain(|_| view.entry.is_some());
-        exposed.extend(undo.closed_edits());
+        let (mut redone, closed): (Vec<_>, Vec<_>) = undo.closed_edits().partition(|&it| undo.is_undone(it));
+        // An undo that closed the conflict has taken over the gaps of the edits in it.
+        redone.retain(|&it| undo.voids.is_undo(view.source(it).edit.op));
+        exposed.extend(closed);
         // A file goes with its creator's lines, and so does one that a decision made of them.
         let original = undo.edit(view.file.0).and_then(Edit::held_again).filter(|_| was_empty(view));
         let mut creations = original.map(|it| it.lines.edit).into_iter().chain([view.file.0]);
@@ -429,22 +432,20 @@ impl Draft {
                 let (unseen, echoes) =
                     (delete.filter(|_| !goes).into_iter().flat_map(|it| &it.unseen), undo.echoes());
                 let unseen = unseen.copied().filter(|&it| !echoes.contains(&view.source(it).edit.op));
-                let unseen = &Vec::from_iter(unseen)[..];
-                let is_last = delete.is_some_and(|delete| delete.source == view.named_by);
+                redone.retain(|_| !goes && !rewrite.is_empty());
+                let is_last =
+                    redone.is_empty() && delete.is_some_and(|delete| delete.source == view.named_by);
+                let unseen = &Vec::from_iter(BTreeSet::from_iter(unseen.chain(redone)))[..];
                 let edited = view.conflicts.iter().filter(|it| it.kind == ConflictKind::DeletedAndEdited);
                 let editors =
                     edited.flat_map(|it| &it.contenders).filter(|each| !each.in_tree).map(|each| each.source);
                 let (own, others): (Vec<_>, Vec<_>) = editors.partition(|&each| undo.is_undone(each));
                 exposed.retain(|maker| !goes && !unseen.contains(maker));
                 let standing = rewrite.standing.clone();
-                let mut writing =
-                    trace.edits.iter().filter(|it| !it.hunks.is_empty() && undo.is_undone(it.source));
-                // New gaps would hide those edits from a redo, once another decision has deleted the file again.
-                let only_closes = !own.is_empty() && writing.all(|it| own.contains(&it.source));
                 // Whoever restores the file would otherwise restore what is undone, too.
                 let changes_lines = !rewrite.is_empty() && !goes;
                 let replacements = (changes_lines
-                    && (view.entry.is_some() || self.edits_deleted && !only_closes && exposed.is_empty()))
+                    && (view.entry.is_some() || self.edits_deleted && exposed.is_empty()))
                 .then(|| rewrite.replacements(self.file(view)).ok())
                 .flatten();
                 if view.entry.is_some()
@@ -692,9 +693,7 @@ impl<'a> Undo<'a> {
     fn closed_edits(&self) -> impl Iterator<Item = SourceIx> {
         let deletes = self.trace.names.rsplit(|named| !named.deletes).next().unwrap_or_default();
         let closings = deletes.windows(2).filter(|pair| self.is_undone(pair[1].source));
-        let closed =
-            closings.flat_map(|pair| pair[0].unseen.iter().filter(|it| !pair[1].unseen.contains(it)));
-        closed.copied().filter(|&edit| !self.is_undone(edit))
+        closings.flat_map(|pair| pair[0].unseen.iter().filter(|it| !pair[1].unseen.contains(it))).copied()
     }
 
     /// The path and the mode, each as the last change that stays left it; or else the delete that stays.

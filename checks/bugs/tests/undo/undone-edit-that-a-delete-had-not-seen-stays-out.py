@@ -2,8 +2,6 @@
 A keep of Dan's stale move restores the file.
 Wrong: it has `bad`. Right: it lacks that. CONTROL=1: there is no partition, so her edit is held."""
 
-# Known issue: If an edit and a delete met across a partition, and only that edit is undone, a keep that restores the file restores the edit too. [wrong answer]
-
 from clusterlab import *
 
 confine()

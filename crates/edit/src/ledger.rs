@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{EditId, FileView, OpId, Signed, SourceIx, Span, Trace, Traced, TrackKind};
+use ogv_core::{Dropped, EditId, FileView, OpId, Signed, SourceIx, Span, Trace, Traced, TrackKind};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::line::LineId;
@@ -452,6 +452,8 @@ impl<'a> Ledger<'a> {
                 .find(|it| Some(&it.edit.source) == settled.rivals.first() && it.at < step.at)?;
             first = first.min(rival.at);
         }
+        let rivals = BTreeSet::from_iter(self.settlings(step).flat_map(|it| &it.rivals));
+        let first = self.steps.iter().find(|it| rivals.contains(&it.edit.source)).map_or(first, |it| it.at);
         let intact = self.intact_rivals(tally, step);
         let is_rival = |it: &&Step| match &intact {
             Some(rivals) => rivals.contains(&it.edit.source) || movers.contains(&it.id),
@@ -460,7 +462,40 @@ impl<'a> Ledger<'a> {
         let hunks =
             self.steps.iter().take_while(|it| it.at < step.at).filter(is_rival).flat_map(|it| &it.hunks);
         let placed = hunks.flat_map(|it| it.new.iter().chain(it.kept.iter().map(|(id, _)| id)));
-        Some(placed.chain(step.taken.iter().flat_map(Step::old)).copied().collect())
+        let mut contested = FxHashSet::from_iter(placed.copied());
+        self.bystanders(step, first, movers).iter().for_each(|id| _ = contested.remove(id));
+        contested.extend(step.taken.iter().flat_map(Step::old));
+        Some(contested)
+    }
+
+    /// The lines that surely have no part in the contest which a decision ended, and which began at `first`. They are
+    /// older, or only rewrite such lines, and neither a contender nor the decision has touched any that they descend from.
+    fn bystanders(&self, step: &Step, first: Moment, movers: &BTreeSet<EditId>) -> FxHashSet<LineId> {
+        let rivals = BTreeSet::from_iter(self.settlings(step).flat_map(|it| &it.rivals));
+        let earlier = || self.steps.iter().take_while(|it| it.at < step.at);
+        let contending = earlier().filter(|it| rivals.contains(&it.edit.source)).chain(&step.taken);
+        let touched = FxHashSet::from_iter(contending.flat_map(|it| it.old().chain(it.new_lines())));
+        let mut found = FxHashSet::default();
+        for each in earlier().filter(|it| !rivals.contains(&it.edit.source) && !movers.contains(&it.id)) {
+            for Net { old, new, .. } in each.hunks.iter().filter(|it| each.at < first || !it.old.is_empty()) {
+                if old
+                    .iter()
+                    .all(|id| !touched.contains(id) && (id.0 == self.view.file.0 || found.contains(id)))
+                {
+                    found.extend(new.iter().filter(|id| id.0 == each.id && !touched.contains(id)));
+                }
+            }
+        }
+        found
+    }
+
+    /// How a decision has settled its held edits, and how earlier ones had settled those that they are copies of.
+    fn settlings<'l>(&'l self, step: &'l Step) -> impl Iterator<Item = &'l Dropped> {
+        let originals = BTreeSet::from_iter(step.taken.iter().flat_map(|it| self.stands_for(it)));
+        let earlier = self.steps.iter().take_while(|it| it.at < step.at).flat_map(|it| &it.edit.settles);
+        earlier
+            .filter(move |it| originals.contains(&self.view.source(it.source).edit.op))
+            .chain(&step.edit.settles)
     }
 
     /// The rivals of a decision's held edits, if it found them just as they were written. No other edit has then taken the

@@ -1,8 +1,6 @@
 """D rewrites A's contested line, and the one below it to `secret`. C's merge by hand adds B's held line, and removes `secret`. B is undone.
 Wrong: `secret` comes back. Right: only B's line goes. CONTROL=1: D leaves A's line."""
 
-# Known issue: An undo can bring back a line that a merge by hand removed, if the rival's lines had been rewritten before that merge. [wrong answer]
-
 from story import *
 
 A, B, C, D = start("ABCD")

@@ -11,6 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::contest::{contenders, copied_lines, lines_by};
 use crate::diff::diff;
 use crate::line::{Line, LineId, ids, line_ids};
+use crate::repeats::keep_first;
 use crate::version::{Version, weave};
 
 /// The number of a line of the tree, and how many lines had been given when one was offered above that.
@@ -41,6 +42,7 @@ impl Given {
         let removed = FxHashSet::from_iter(stretches.iter().flat_map(|it| it.difference()[1].clone()));
         for version in stretches {
             leave_out_repeats(version);
+            [&mut version.base, &mut version.lines].into_iter().for_each(keep_first);
             let is_known = |id: LineId| old.contains(&id) || self.0.contains_key(&id);
             let known =
                 Vec::from_iter(version.lines.iter().filter(|it| it.id().is_some_and(is_known)).cloned());

@@ -9,7 +9,7 @@ use ogv_core::{
     ConflictId, ConflictKind, Entry, FileView, Hash, Lines, Mode, OpId, Proposal, Signed, Source,
 };
 use ogv_core::{SourceIx, Span, TrackKind};
-use ogv_edit::{Implied, LineStarts, chosen_by, held_name, is_binary, is_taken_back, only_adds};
+use ogv_edit::{Implied, LineStarts, chosen_by, held_name, is_binary, is_taken_back, only_adds, shown_text};
 
 use crate::decide::sides_to_merge;
 use crate::reading::Reading;
@@ -330,12 +330,13 @@ impl Reporter<'_> {
         let around = |lines| if is_binary(&view.lines.text) { Bytes::new() } else { page.text(lines) };
         // Keeping an applied edit leaves the tree as it is, so it offers no lines that have been taken back.
         let lines = if in_tree && is_taken_back(view, side) { &side.base } else { &side.lines };
+        let [base, text] = [&side.base, lines].map(|it| it.blob.is_none().then(|| shown_text(view, it)));
         Side {
             path: view.last_entry.path.clone(),
             start: at.start,
             end: at.end,
-            base: text_of(&side.base),
-            text: text_of(lines),
+            base,
+            text,
             now: (view.lines.blob.is_none() && has_room).then_some(now),
             rewritten_by,
             above: around(at.start.saturating_sub(CONTEXT)..at.start),

@@ -1,5 +1,6 @@
 //! Taking back one operation, one author's or one run's.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
@@ -9,7 +10,9 @@ use ogv_core::{
     Body, Code, Edit, EditId, Fate, FileId, FileView, Format, Kind, Level, OpId, RepoPath, Result, Signed,
     fail,
 };
-use ogv_edit::{Draft, Left, UNDO_LABEL, Unsettled, adopter, first_writers, needs_operations, outlived};
+use ogv_edit::{
+    Draft, Left, UNDO_LABEL, Unsettled, adopter, first_writers, needs_operations, outlived, trace_joined,
+};
 use serde::Serialize;
 
 use crate::files::files_of;
@@ -370,6 +373,8 @@ impl Client {
         // For each copy of a chosen new file that an undo has made: the chosen operations and that undo's. Likewise for a
         // file in which a decision has made chosen edits again.
         let mut copies = BTreeMap::<FileId, ogv_edit::Undone>::new();
+        // For each file in which a decision has made chosen edits again among others: the traces of where those waited.
+        let mut joined = BTreeMap::<FileId, BTreeMap<(FileId, OpId), FileView>>::new();
         // The edit that had named each file before the chosen operations, with its stamp.
         let (mut namings, mut over_paths) = (BTreeMap::new(), PathDecisions::default());
         // The same, or a later edit if the file gets that one's path back.
@@ -394,7 +399,11 @@ impl Client {
             for view in views.iter().filter(|view| chosen.only_held(view)) {
                 copies.entry(view.file).or_insert_with(|| chosen.ops.clone()).remove(&view.file.0.op);
             }
-            let fuller = client.with_histories(&views, &chosen.ops, &undos).await?;
+            let mut fuller = client.with_histories(&views, &chosen.ops, &undos).await?;
+            for (view, _) in &mut fuller {
+                let others = joined.get(&view.file).into_iter().flat_map(BTreeMap::values);
+                others.for_each(|other| trace_joined(view, other));
+            }
             let needed = fuller.iter().flat_map(|(view, _)| needs_operations(view, &chosen.ops));
             let mut operations = client.with_claims(client.by_id(needed.collect()).await?).await?;
             while let lacking = ogv_edit::lacking_originals(&operations)
@@ -455,19 +464,22 @@ impl Client {
             }
             let mut is_outdated = false;
             for view in &views {
-                for (file, decision, is_alone) in client.taken_elsewhere(view, &chosen.ops).await? {
+                for (file, decision, taken) in client.taken_elsewhere(view, &chosen.ops).await? {
                     todo.extend((!chosen.files.contains_key(&file)).then_some(file));
-                    if !is_alone {
-                        chosen.files.entry(file).or_default();
-                        let reason =
-                            "any line that it removed stays out, as it was kept with other edits".into();
-                        draft
-                            .account
-                            .left
-                            .push((Left { path: view.last_entry.path.clone(), line: None, reason }, None));
+                    chosen.add_file(file, decision, false);
+                    if !taken.iter().all(|op| chosen.ops.contains_key(op)) {
+                        if let Entry::Vacant(place) =
+                            joined.entry(file).or_default().entry((view.file, decision))
+                            && !chosen.ops.contains_key(&decision)
+                            && let Some(traced) =
+                                client.traces(vec![(view.file, taken.clone(), true)]).await?.pop()
+                        {
+                            place.insert(traced);
+                            taken.into_iter().for_each(|op| chosen.add_file(file, op, false));
+                            is_outdated |= planned.contains_key(&file);
+                        }
                         continue;
                     }
-                    chosen.add_file(file, decision, false);
                     let undone = copies.entry(file).or_insert_with(|| chosen.ops.clone());
                     is_outdated |= undone.insert(decision, decision).is_none() && planned.contains_key(&file);
                 }
@@ -647,12 +659,12 @@ impl Client {
     }
 
     /// The decisions that took `chosen` edits of a deleted file. Each comes with the file that it had been joined to, and
-    /// whether it took no others.
+    /// all the operations that it took there.
     async fn taken_elsewhere(
         &self,
         view: &FileView,
         chosen: &ogv_edit::Undone,
-    ) -> Result<Vec<(FileId, OpId, bool)>> {
+    ) -> Result<Vec<(FileId, OpId, Vec<OpId>)>> {
         let fates = view.fates.iter().filter(|_| view.entry.is_none());
         let settlers =
             fates.filter_map(|(_, fate)| if let Fate::Settled(by) = fate { Some(by.op) } else { None });
@@ -660,17 +672,20 @@ impl Client {
         for (id, decision) in self.by_id(settlers.collect()).await? {
             let taking = decision.op.edits().iter().filter(|edit| edit.keeps() == [view.file.0; 2]);
             let taken = Vec::from_iter(taking.flat_map(Edit::settles));
-            let own = taken.iter().filter(|edit| chosen.contains_key(&edit.op)).count();
             // The change may have edited the other file too, and others' edits may have waited with it there.
-            let is_alone_in = |file: FileId| {
+            let taken_in = |file: FileId| {
                 let there = files_of(&decision).zip(decision.op.edits()).filter(|(it, _)| *it == file);
-                there.flat_map(|(_, edit)| edit.settles()).all(|edit| chosen.contains_key(&edit.op))
+                there
+                    .flat_map(|(_, edit)| edit.settles())
+                    .chain(taken.iter().copied())
+                    .map(|it| it.op)
+                    .collect()
             };
-            if own > 0 {
+            if taken.iter().any(|edit| chosen.contains_key(&edit.op)) {
                 found.extend(
                     (&self.carriers(view).await? & &decision.op.files(id))
                         .into_iter()
-                        .map(|file| (file, id, own == taken.len() && is_alone_in(file))),
+                        .map(|file| (file, id, taken_in(file))),
                 );
             }
         }

@@ -6,12 +6,11 @@ use std::mem::discriminant;
 use futures::TryStreamExt;
 use ogv_core::api::{By, LogFilter, OpKind, Summary, Target};
 use ogv_core::{
-    Code, Edit, EditId, Fate, FileId, FileView, OpId, Result, Signed, SourceIx, Trace, Wanted,
-    WantedConflicts,
+    Code, Edit, EditId, Fate, FileId, FileView, OpId, Result, Signed, Trace, Wanted, WantedConflicts,
 };
 use ogv_edit::{
     Earlier, TARGETS_LABEL, TargetPage, UNDO_KIND, UNDO_LABEL, Undone, drops_of_removals, forget_dropped,
-    needs_lines, reversals, witnesses,
+    needs_lines, reversals, source_in, witnesses,
 };
 
 use crate::Snapshot;
@@ -424,21 +423,10 @@ fn carried_out(view: &FileView) -> BTreeSet<OpId> {
 
 /// What a delete has not seen is told without the traced edits. Only the undo's own targets may be left out of that.
 fn keep_unseen(first: &FileView, fuller: &mut FileView) {
-    let (Some(narrow), Some(wide)) = (&first.trace, &mut fuller.trace) else { return };
-    let (sources, carried) = (&mut fuller.sources, &fuller.carried);
-    for named in narrow.names.iter().filter(|named| named.deletes) {
-        let mut index_of = |source: SourceIx| {
-            let is_credited = |at: SourceIx| carried.iter().any(|it| it.writer == at);
-            let known = (0..)
-                .zip(&*sources)
-                .find(|(at, it)| it.edit == first.source(source).edit && !is_credited(*at));
-            known.map(|(at, _)| at).unwrap_or_else(|| {
-                sources.push(first.source(source).clone());
-                sources.len() as SourceIx - 1
-            })
-        };
-        let (source, unseen) =
-            (index_of(named.source), Vec::from_iter(named.unseen.iter().map(|&it| index_of(it))));
-        wide.names.iter_mut().filter(|it| it.source == source).for_each(|it| it.unseen.clone_from(&unseen));
+    for named in first.trace.iter().flat_map(|it| &it.names).filter(|named| named.deletes) {
+        let source = source_in(fuller, first, named.source);
+        let unseen = Vec::from_iter(named.unseen.iter().map(|&it| source_in(fuller, first, it)));
+        let names = fuller.trace.iter_mut().flat_map(|it| &mut it.names);
+        names.filter(|it| it.source == source).for_each(|it| it.unseen.clone_from(&unseen));
     }
 }

@@ -1,8 +1,6 @@
 """Two decisions on one conflict put B's line in different places, and one of them loses. The whole file is then rewritten.
 Wrong: the loser's side shows `b` twice. Right: once. CONTROL=1: the file is not rewritten."""
 
-# Known issue: The side of a decision that lost can show a line twice, if the winner put that line elsewhere. [wrong answer]
-
 from story import *
 
 A, B, C, D = start("ABCD")

@@ -1,8 +1,6 @@
 """Two edits are held against A's. A merge by hand of one brings `2` back in another place. The whole file is then rewritten.
 Wrong: the sides of the other conflict show `2` twice. Right: once. CONTROL=1: the merge leaves `2` out."""
 
-# Known issue: If a merge by hand has moved a line and the file is then rewritten, the sides of another conflict show that line twice. [wrong answer]
-
 from story import *
 
 A, B, C, D = start("ABCD")

@@ -207,7 +207,7 @@ fn one_of_two_edits_that_were_kept_in_a_joined_file_is_undone_alone() {
         let second = world.land('D', [put(&first.applied_to(&f).unwrap().into(), "1 c d 2")]).await;
         world.decide('A', ogv_client::Choice::All).await;
         assert_eq!(world.blame("new").await, "a@A 1 c@C d@D 2");
-        assert_eq!(world.undo(second.op).await.left.len(), 1);
+        assert_eq!(world.undo(second.op).await.left.len(), 0);
         assert_eq!(world.tree().await, "g: b@B | new: a@A 1 c@C 2");
     })
 }

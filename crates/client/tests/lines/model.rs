@@ -107,7 +107,7 @@ pub struct State {
     pub deleted: Vec<FileView>,
     /// The very lines that held edits would add, and that their files do not have.
     pub offered: BTreeSet<Line>,
-    /// Whether the base or the text of some side has one line twice.
+    /// Whether the base or the text of some side is shown with one line twice.
     pub is_side_doubled: bool,
 }
 
@@ -164,16 +164,19 @@ impl State {
         let reads = contested.into_iter().map(|file| (api::Target::File(file), sided())).collect();
         let contested = reader.read_all(reads).await.unwrap();
         let offered = contested.iter().flat_map(offered).collect();
+        let conflicts = world.conflicts(&reader).await;
+        let shown = conflicts.iter().flat_map(|it| &it.contenders).flat_map(|it| &it.sides);
+        let shown = Vec::from_iter(shown.flat_map(|it| [&it.base, &it.text]).flatten());
         let is_side_doubled = contested.iter().any(|view| {
             let all = view.conflicts.iter().flat_map(|it| &it.contenders);
             let sides =
                 all.flat_map(|it| if let Proposal::Hunks(sides) = &it.proposal { &sides[..] } else { &[] });
-            let mut texts = sides.flat_map(|it| [&it.base, &it.lines]).map(|it| lines_in(view, it));
-            texts.any(|lines| BTreeSet::from_iter(&lines).len() < lines.len())
+            let texts = sides.flat_map(|it| [&it.base, &it.lines]).filter(|it| shown.contains(&&it.text));
+            texts.map(|it| lines_in(view, it)).any(|lines| BTreeSet::from_iter(&lines).len() < lines.len())
         });
         let mut files = world.files(&reader).await;
         files.retain(|view| view.last_entry.path != ".ogvrules".into());
-        Self { token, offered, is_side_doubled, files, conflicts: world.conflicts(&reader).await, deleted }
+        Self { token, offered, is_side_doubled, files, conflicts, deleted }
     }
 
     /// As it is once the last lines of some files have been ended, each like the line above it. An only line
@@ -356,6 +359,11 @@ impl Model {
                 !is_link || is_named || !text.contains('\n'),
                 "a link is a document: {path} is {text:?}"
             );
+        }
+        let sides = state.conflicts.iter().flat_map(|it| &it.contenders).flat_map(|it| &it.sides);
+        for text in sides.flat_map(|it| [&it.base, &it.text]).flatten().map(|it| words(it)) {
+            let count = |word| text.iter().filter(|it| *it == word).count();
+            require!(text.iter().all(|it| count(it) <= self.writers[it].len()), "a side has a line twice");
         }
         let reachable = state.reachable();
         match self.writers.keys().find(|word| !reachable.contains(*word) && !self.excuses(word)) {

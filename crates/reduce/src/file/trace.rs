@@ -99,7 +99,8 @@ impl Reader<'_> {
     }
 
     /// The edit that a drop settles, if that removes lines and is no twin of what the drop keeps. The decider may have
-    /// taken it and found its work done, which only the drop's operation shows.
+    /// taken it and found its work done, which only the drop's operation shows. One that keeps just the file's creation
+    /// may have taken any edit, into the file that this one was joined to.
     fn dropped_removal(&mut self, by: Ref) -> Result<Option<Ref>> {
         let drop = self.record(by)?;
         let ([subject], [], [_, ..]) =
@@ -107,6 +108,9 @@ impl Reader<'_> {
         else {
             return Ok(None);
         };
+        if drop.shape.keeps.iter().all(|&kept| kept == CREATE) {
+            return Ok(Some(*subject));
+        }
         let held = self.record(*subject)?;
         let mut is_removal =
             held.shape.settles.is_empty() && held.shape.hunks.iter().any(|hunk| hunk.lines == 0);

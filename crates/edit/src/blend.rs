@@ -1,5 +1,6 @@
 //! The text that a decision leaves: one side, every block, or a merge. Lines keep their writers.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -40,6 +41,8 @@ pub(crate) struct Blend<'a> {
     copied: FxHashSet<LineId>,
     /// The runs of gaps that their rivals made.
     rivals_gaps: Vec<Range<u32>>,
+    /// The runs of gaps that may be entries': the last of each is above a line of its maker's, and not below.
+    entries_gaps: OnceCell<Vec<Range<u32>>>,
 }
 
 impl<'a> Blend<'a> {
@@ -59,6 +62,7 @@ impl<'a> Blend<'a> {
             present,
             copied,
             rivals_gaps,
+            entries_gaps: OnceCell::new(),
             settled: edits.map(|each| view.source(each.source).edit).collect(),
         }
     }
@@ -82,7 +86,7 @@ impl<'a> Blend<'a> {
         if require_whole(self.view).is_ok() {
             self.take_back_moves(&versions, rivals)?;
         }
-        self.remove_elsewhere(&versions);
+        self.take_out(&self.removed_elsewhere(&versions));
         Ok(())
     }
 
@@ -115,19 +119,21 @@ impl<'a> Blend<'a> {
         parted.collect()
     }
 
-    /// Takes out the lines that `versions` remove, and that an undo or a decision has put back outside their stretches.
-    fn remove_elsewhere(&mut self, versions: &[Version<'a>]) {
-        let removing = versions.iter().filter(|it| it.removes);
-        let mut going = FxHashSet::from_iter(removing.flat_map(|it| ids(&it.base)));
-        for Version { at, lines, .. } in versions {
-            ids(lines)
-                .chain(ids(self.rewrite.now(at).unwrap_or_default()))
-                .for_each(|id| _ = going.remove(&id));
+    /// The lines that `versions` remove, and that an undo or a decision has put back outside their stretches.
+    fn removed_elsewhere(&self, versions: &[Version<'a>]) -> FxHashSet<LineId> {
+        let mut going = FxHashSet::default();
+        for Version { at, base, .. } in versions.iter().filter(|it| it.removes) {
+            let here = LineSet::from_iter(ids(self.rewrite.now(at).unwrap_or_default()));
+            going.extend(ids(base).filter(|id| !here.contains(id)));
         }
-        if going.is_empty() {
-            return;
+        versions.iter().flat_map(|it| ids(&it.lines)).for_each(|id| _ = going.remove(&id));
+        going
+    }
+
+    fn take_out(&mut self, lines: &FxHashSet<LineId>) {
+        if !lines.is_empty() {
+            self.rewrite.standing.places_of(lines).into_iter().for_each(|at| self.rewrite.take_out(at));
         }
-        self.rewrite.standing.places_of(&going).into_iter().for_each(|at| self.rewrite.take_out(at));
     }
 
     /// Takes back the other end of each rival's move into or out of the stretches of `versions`.
@@ -196,6 +202,7 @@ impl<'a> Blend<'a> {
         }
         let [old, standing, own] = [base, now, lines].map(id_set);
         let (mut live, mut going, mut returning) = (Vec::new(), &old - &own, FxHashSet::default());
+        let mut decided = None;
         for rival in rivals.iter().map(|side| Version::of(self.view, side)) {
             // What stands there after an undo is the base again, and no later work on the rival's lines.
             let (there, [added, removed]) = (self.rewrite.now(&rival.at)?, rival.difference());
@@ -212,6 +219,8 @@ impl<'a> Blend<'a> {
                 going.extend(&added - &own);
                 returning.extend(removed);
                 live.push(rival);
+            } else if rival.at == *at && added.difference(&old).any(|id| standing.contains(id)) {
+                decided = Some(rival.lines);
             }
         }
         // Of rivals that have had one stretch in turn, it is compared with the one whose lines stand.
@@ -239,7 +248,14 @@ impl<'a> Blend<'a> {
             own.contains(&id) && !standing.contains(&id) && (!old.contains(&id) || returning.contains(&id))
         };
         contested.retain(|line| !line.id().is_some_and(comes_back));
-        let lines = &version.sparing_ends(now, |id| going.contains(&id) || returning.contains(&id));
+        let mut lines = version.sparing_ends(now, |id| going.contains(&id) || returning.contains(&id));
+        // What others have added since beside the lines of such a decision is no part of a clash with those.
+        if let Some(mut decided) = decided.filter(|_| live.is_empty()) {
+            decided.retain(|line| !line.id().is_some_and(comes_back));
+            lines = overlay(&contested, &decided, &lines);
+            contested = decided;
+        }
+        let lines = &lines;
         let mut merged = overlay(&contested, now, lines);
         // A later diff may have taken a line that all sides have for a new one, among the rival's, which go.
         let [left, shared] = [&merged, &contested].map(|lines| id_set(lines));
@@ -295,6 +311,7 @@ impl<'a> Blend<'a> {
         let is_open = |id: LineId| self.settled.contains(&id.0) || theirs.contains(&id);
         draft.use_twins(&mut versions, &self.rewrite.standing, is_open);
         let doubts = [rivals, edits].map(|edits| Doubts::of(view, if grain.is_some() { edits } else { &[] }));
+        let elsewhere = self.removed_elsewhere(&versions);
         for (at, mut cluster) in clusters(versions) {
             let now = self.rewrite.now(&at)?;
             // Any other line is from an edit that it was built on, and that a decision has dropped.
@@ -333,6 +350,7 @@ impl<'a> Blend<'a> {
                 self.rewrite.leave_unfinished();
             }
         }
+        self.take_out(&elsewhere);
         Ok(())
     }
 
@@ -436,9 +454,24 @@ impl<'a> Blend<'a> {
         if !self.settled.contains(&line.0) {
             let around = if self.copied.contains(&line) { OTHER_PLACES } else { 0 };
             let (first, count) = (self.view.first_line, self.rewrite.standing.len() as u32);
-            let end = (at.end + around).max(self.rivals_gap(at).unwrap_or(0));
+            let end = (at.end + around).max(self.rivals_gap(at).unwrap_or(0)).max(self.below_entries(at.end));
             self.rewrite.spend(at.start.saturating_sub(around).max(first)..end.min(first + count));
         }
+    }
+
+    /// Where the entries that stand at a gap have pushed the one that a removal had left there.
+    fn below_entries(&self, gap: u32) -> u32 {
+        let runs = self.entries_gaps.get_or_init(|| {
+            let (view, mut end) = (self.view, self.view.first_line);
+            Vec::from_iter(view.gaps.iter().filter_map(|run| {
+                end += run.count;
+                let (writer, _) = self.rewrite.standing.get((end - 1 - view.first_line) as usize)?.id()?;
+                (run.edit != 0 && writer == view.source(run.edit).edit).then_some(end - run.count..end)
+            }))
+        });
+        let near = runs[runs.partition_point(|it| it.end <= gap)..].iter();
+        let near = near.take_while(|it| it.end <= gap + OTHER_PLACES);
+        near.fold(gap, |end, run| if run.start == end { run.end } else { end })
     }
 
     /// The first gap that a rival has left in a stretch, or near below it, where a list's entries push it. An undo of

@@ -139,7 +139,12 @@ impl Tally<'_> {
     /// Whoever has since removed what a hunk wrote answers for what it replaced, too: line by line if it replaced
     /// line for line, and else once nothing that it wrote is left.
     fn pass_on(&mut self, hunk: &Net) {
-        let heirs = Vec::from_iter(hunk.new.iter().map(|id| self.against(id)));
+        self.pass_on_until(hunk, NOW)
+    }
+
+    /// The same, for the removals up to some moment.
+    fn pass_on_until(&mut self, hunk: &Net, end: Moment) {
+        let heirs = Vec::from_iter(hunk.new.iter().map(|id| self.against(id).filter(|it| it.at <= end)));
         let of_all = heirs.first().copied().flatten().filter(|_| heirs.iter().all(Option::is_some));
         for (number, &id) in hunk.old.iter().enumerate() {
             if let Some(heir) = if heirs.len() == hunk.old.len() { heirs[number] } else { of_all } {
@@ -281,7 +286,9 @@ impl<'a> Ledger<'a> {
                 }
             }
             if voids.undone_at(step.id.op).is_some() || repeats.contains(&step.id) {
-                step.hunks.iter().filter(replaces).for_each(|hunk| tally.pass_on(hunk));
+                // After its redo, an undo's lines no longer stand for those that it had taken out.
+                let end = voids.undone_at(step.id.op).filter(|_| voids.is_undo(step.id.op)).unwrap_or(NOW);
+                step.hunks.iter().filter(replaces).for_each(|hunk| tally.pass_on_until(hunk, end));
                 tally.void.extend(step.hunks.iter().map(|hunk| Void { step, hunk, by: step.edit.source }));
             } else if voids.is_undo(step.id.op) {
                 // Format 1 cannot credit a line, so an undo that gives one a newline writes it anew.

@@ -18,7 +18,8 @@ pub fn witnesses(view: &FileView, is_target: impl Fn(OpId) -> bool) -> BTreeSet<
         (Ledger::new(view, trace, &copiers), FxHashSet::default(), Vec::new());
     for step in &ledger.steps {
         let settled = step.edit.settles.iter().filter(|_| !step.hunks.is_empty());
-        found.extend(settled.map(|it| it.source));
+        // Only its rival shows where a held edit was.
+        found.extend(settled.flat_map(|it| it.rivals.first().copied().into_iter().chain([it.source])));
         if !step.taken.iter().chain([step]).any(|each| is_target(each.id.op)) {
             continue;
         }

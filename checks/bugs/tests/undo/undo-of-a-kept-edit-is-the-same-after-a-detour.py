@@ -2,8 +2,6 @@
 C's is kept too, and then B's edit is undone.
 Wrong: `2` stays. Right: it goes, as it does if the keep is left alone. CONTROL=1 leaves it alone."""
 
-# Known issue: If a keep was undone and redone, and an equal edit was kept too, undoing the first edit leaves a line that its rival had removed. [wrong answer]
-
 from story import *
 
 A, B, C, D = start("ABCD")

@@ -1,7 +1,7 @@
 //! A detour changes nothing: a history gives the same files with and without two steps that cancel out.
 //!
-//! Every decision and undo is made from the newest cut. It allows the one difference that the manual states: a keep may
-//! be shown other rivals. `OGV_CASES` and `OGV_SEED` make a longer run.
+//! Every decision and undo is made from the newest cut. It allows the two differences that the manual states: a keep may
+//! be shown other rivals, and two lines keep the order in which the detour had them. `OGV_CASES` and `OGV_SEED` make a longer run.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -48,6 +48,12 @@ fn holders(conflict: &Conflict) -> Vec<String> {
     let mut names = Vec::from_iter(held.map(|it| it.credit.author.clone()));
     names.sort();
     names
+}
+
+/// Each line with each that is below it.
+fn orders((files, _): &Sight) -> BTreeSet<[String; 2]> {
+    let tails = files.values().flat_map(|lines| (0..lines.len()).map(|at| &lines[at..]));
+    tails.flat_map(|tail| tail[1..].iter().map(|below| [tail[0].clone(), below.clone()])).collect()
 }
 
 async fn sight(world: &World) -> (Sight, Vec<Conflict>) {
@@ -137,7 +143,7 @@ fn judge(is_list: bool, steps: &Steps) -> (usize, Option<(&'static str, String)>
     let Some(long) = play(is_list, steps) else { return (0, None) };
     let short = play(is_list, &steps.iter().filter(|it| !it.2).cloned().collect()).unwrap();
     let (count, mut short, mut story) = (long.len() + short.len(), short.iter(), String::new());
-    let (mut is_inside, mut last) = (false, None);
+    let (mut is_inside, mut last, mut stood) = (false, None, BTreeSet::new());
     for ((number, act, is_detour), (seen, said, sides)) in steps.iter().zip(&long) {
         let tell = |(files, held): &Sight| {
             format!(
@@ -147,7 +153,11 @@ fn judge(is_list: bool, steps: &Steps) -> (usize, Option<(&'static str, String)>
         };
         story +=
             &format!("  {}{number} {act:?} -> {} {said}\n", if *is_detour { "*" } else { " " }, tell(seen));
+        story.extend(
+            sides.iter().map(|[base, text]| format!("      [{} > {}]\n", base.join(" "), text.join(" "))),
+        );
         is_inside ^= is_detour;
+        stood.extend(orders(seen).into_iter().filter(|_| is_inside));
         last = if *is_detour { last } else { short.next() };
         let Some((plain, told, plain_sides)) = last.filter(|_| !is_inside) else { continue };
         let parts = seen != plain;
@@ -168,16 +178,25 @@ fn judge(is_list: bool, steps: &Steps) -> (usize, Option<(&'static str, String)>
             all.sort();
             all
         };
+        let (turned, same) = (&orders(seen) - &orders(plain), &orders(seen) & &orders(plain));
+        let leads = |a: &String, b: &String| a == b || same.contains(&[a.clone(), b.clone()]);
+        let follows =
+            |[a, b]: &[String; 2]| turned.intersection(&stood).any(|it| leads(a, &it[0]) && leads(&it[1], b));
+        let is_undo = matches!(act, Act::Undo(_)) && !is_detour;
+        let is_as_it_stood = is_undo && !turned.is_empty() && turned.iter().all(follows);
         let kind = match () {
             _ if sorted(plain).iter().any(|it| !sorted(seen).contains(it)) => "lacks-a-line",
             _ if sorted(plain) != sorted(seen) => "has-a-line-more",
-            _ if plain.0 != seen.0 => "other-order",
+            _ if plain.0 != seen.0 && !is_as_it_stood => "other-order",
             _ if held(plain).iter().any(|it| !held(seen).contains(it)) => "lacks-a-held-edit",
             _ if held(plain) != held(seen) => "has-a-held-edit-more",
             _ => "",
         };
         if !kind.is_empty() {
-            return (count, Some((kind, format!("{story}   without the detour: {} {told}", tell(plain)))));
+            return (
+                count,
+                Some((kind, format!("{story}   without the detour: {} {told} {plain_sides:?}", tell(plain)))),
+            );
         }
         // An undo that finds nothing to do is not recorded, and one conflict may open again as two. The histories then part.
         if parts || !is_detour && said.starts_with("REFUSED") != told.starts_with("REFUSED") {
@@ -273,6 +292,15 @@ fn a_keep_spares_an_edit_that_was_held_again_and_kept_against_the_same_rival() {
         world.decide('D', keep("C")).await;
         assert_eq!(world.tree().await, "f: 1 b@B 4 | g: c@C");
     })
+}
+
+#[test]
+fn the_histories_that_have_differed_agree() {
+    for seed in [200612, 201728, 300175, 301661, 110012229, 310002008, 310005018, 310005370] {
+        let dice = &mut StdRng::seed_from_u64(seed);
+        let (count, fault) = judge(dice.gen_bool(0.25), &history(dice));
+        assert!(count > 0 && fault.is_none(), "seed {seed}: {}", fault.unwrap_or_default().1);
+    }
 }
 
 #[test]

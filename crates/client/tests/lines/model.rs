@@ -215,7 +215,8 @@ impl State {
     pub fn deleted_by(&self, held: &Contender) -> Words {
         let deletes = held.does.as_ref().is_some_and(|it| it.contains("deleted"));
         let empties = |side: &&Side| {
-            let mut files = self.files.iter().filter(|it| it.last_entry.path == side.path);
+            let files = self.files.iter().map(|it| &**it).chain(&self.deleted);
+            let mut files = files.filter(|it| it.last_entry.path == side.path);
             side.text.as_deref() == Some(b"") && files.any(|it| (side.start, side.end) == (0, it.total_lines))
         };
         let paths = Vec::from_iter(held.sides.iter().filter(empties).map(|side| &side.path));

@@ -45,6 +45,8 @@ pub(super) struct Follower {
     todo: BTreeSet<(Ref, u32)>,
     /// By gap, in order.
     ghosts: BTreeMap<(Ref, u32), Vec<Ghost>>,
+    /// Each line that has stuck to another until that was taken back, with that one. It sticks to it again after a redo.
+    successors: Set<[LineId; 2]>,
     moves: usize,
 }
 
@@ -166,6 +168,13 @@ impl Follower {
         is_below: impl Fn(&Ghost) -> bool,
     ) -> Result<Vec<(usize, Ghost)>> {
         let (mut moved, count, last) = (Vec::<(usize, Ghost)>::new(), removed.len(), added.len());
+        let record = reader.record(edit)?;
+        let brings_back = added.iter().any(|line| may_be_old(&record, line));
+        for (ghosts, &line) in gaps.iter().zip(removed).filter(|it| brings_back && !it.0.is_empty()) {
+            let next = reader.identify(line)?;
+            let stuck = ghosts.iter().filter(|it| it.sticks && self.followed.contains(&it.id));
+            self.successors.extend(stuck.map(|it| [it.id, next]));
+        }
         for (at, ghosts) in gaps.into_iter().enumerate() {
             let place = |ghost: &Ghost| match at {
                 _ if count == 0 => usize::from(ghost.sticks || is_below(ghost)) * last,
@@ -196,9 +205,11 @@ impl Follower {
         if self.moves > MOVES {
             fail!(TooLarge, "the lines to take back have been changed too often to follow"; "undo fewer operations");
         }
-        let record = reader.record(edit)?;
-        if added.iter().any(|line| may_be_old(&record, line)) {
+        if brings_back {
             moved = Self::bring_back(reader, edit, added, moved)?;
+            for (gap, ghost) in moved.iter_mut().filter(|(gap, _)| *gap < last) {
+                ghost.sticks |= self.successors.contains(&[ghost.id, reader.identify(added[*gap])?]);
+            }
         }
         Ok(moved)
     }

@@ -10,7 +10,7 @@ use ogv_core::{Result, Span};
 
 use super::base::NO_FILE;
 use super::budget::Budget;
-use super::gone::may_be_old;
+use super::gone::{added_by, may_be_old};
 use super::reader::Reader;
 use crate::Set;
 use crate::track::Lookup;
@@ -234,7 +234,7 @@ impl Reader<'_> {
                 }
             }
         }
-        let mut found = BTreeSet::new();
+        let (mut found, mut withdrawals) = (BTreeSet::new(), Vec::new());
         for (edit, index) in removers.into_iter().filter(|(edit, _)| !edits.contains(edit)) {
             let record = self.record(edit)?;
             let hunk = &record.shape.hunks[index as usize];
@@ -257,7 +257,27 @@ impl Reader<'_> {
             }
             if is_apart && !self.track.runs.iter().any(|run| has_one(run.lines())) {
                 found.extend(lines);
+                withdrawals.push((edit, index));
             }
+        }
+        Ok(&found - &self.rewritten_after(withdrawals, budget)?)
+    }
+
+    /// The lines that have been replaced by the hunks which are built on these.
+    fn rewritten_after(
+        &mut self,
+        mut todo: Vec<(Ref, u32)>,
+        budget: &mut Budget,
+    ) -> Result<BTreeSet<(Ref, u32)>> {
+        let (mut found, mut seen) = (BTreeSet::new(), Set::default());
+        while let Some((edit, index)) = todo.pop().filter(|_| budget.spend(1, 0)) {
+            let record = self.record(edit)?;
+            let hunk = &record.shape.hunks[index as usize];
+            if added_by(&record, edit, hunk).iter().any(|line| !may_be_old(&record, line)) {
+                found.extend(self.removed_by(&record, hunk)?.iter().map(|it| it.origin));
+            }
+            let next = record.spent_among(hunk.gaps(edit)).map(|spent| (spent.by, spent.hunk));
+            todo.extend(next.filter(|it| seen.insert(*it)));
         }
         Ok(found)
     }

@@ -1,8 +1,6 @@
 """Ada changes one line of a file, and Bob changes another and moves a third. A commit of Git's changes the first two, and is held.
 Wrong: the conflict names only Bob's edit. Right: each of them finds it under `--mine`. `CONTROL=1` leaves the move out."""
 
-# Known issue: When an imported Git commit clashes with two authors' edits in a file where one has also moved lines, only one of them sees it in `conflicts --mine`. [broken promise]
-
 from single import *
 
 serve()

@@ -113,10 +113,13 @@ impl<'a> Comparison<'a> {
         Some(Vec::from_iter(finished.chain(last)).concat())
     }
 
-    /// Whether people have taken a line from one region to another.
+    /// Whether people have moved a line into a [taken](Self::taken) region, or out of one.
     pub fn has_moves(&self) -> bool {
-        let mut ends = self.unique.iter().map(|line| self.regions_of(line));
-        ends.any(|[base, ours, theirs]| ours.is_some() && ours != base.or(theirs))
+        let taken = FxHashSet::from_iter(self.taken().into_iter().map(|region| region.base.start));
+        let is_taken = |at: &usize| taken.contains(&self.regions[*at].base.start);
+        self.unique.iter().map(|line| self.regions_of(line)).any(|ends @ [base, ours, theirs]| {
+            ours.is_some() && ours != base.or(theirs) && ends.iter().flatten().any(is_taken)
+        })
     }
 
     pub fn clashes(&self) -> bool {

@@ -4,20 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
 use ogv_client::Client;
-use ogv_core::{Cut, EditId, FileId, RepoPath, Token, TrackKind};
+use ogv_core::{Cut, RepoPath, Token};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::blames::{Ancestry, Tracing};
-use super::files::{Files, Known};
+use super::files::Files;
 use super::outbox::Outbox;
 use super::report::Imported;
-use super::touched::Stretch;
+use super::touched::{Stretch, Visits};
 use crate::source::{Git, Version};
 
 /// Content in one draft. A larger commit is signed and sent in parts.
 pub(super) const DRAFT_BYTES: usize = 16 << 20;
-
-type Edits = Vec<(TrackKind, EditId)>;
 
 pub(super) struct Importer<'a> {
     pub git: &'a Git,
@@ -48,8 +46,8 @@ pub(super) struct Importer<'a> {
     pub unmerged: Unmerged,
     pub files: Files,
     pub stretch: Stretch,
-    /// While the tree visits tags and will retract that: each file without the visits' edits, and those edits.
-    pub unvisited: Option<BTreeMap<FileId, (Known, Edits)>>,
+    /// While the tree visits tags, and will retract that.
+    pub visits: Option<Visits>,
     pub ancestry: Ancestry,
     pub tracing: Tracing,
     pub outbox: Outbox,

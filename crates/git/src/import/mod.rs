@@ -172,7 +172,7 @@ impl<'a> Importer<'a> {
             unmerged: Unmerged::default(),
             files: Files::load(client, resumed.map(|last| last.token(client))).await?,
             stretch: Stretch::default(),
-            unvisited: None,
+            visits: None,
             ancestry,
             tracing: Tracing::default(),
             outbox,

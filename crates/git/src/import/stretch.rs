@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use ogv_core::api::Target;
-use ogv_core::{Edit, EditId, FileId, FileView, RepoPath, Result, TrackKind, Wanted};
+use ogv_core::{Edit, EditId, FileId, FileView, RepoPath, Result, Wanted};
 use ogv_edit::{Draft, Sealed, predict};
 use rustc_hash::FxHashMap;
 
@@ -112,16 +112,8 @@ impl Importer<'_> {
                             let text =
                                 file.drafted.as_ref().map(|it| it.text.bytes.clone()).unwrap_or_default();
                             predict::apply(&mut file.known.view, signed, index, &text);
-                            if let Some(unvisited) = &mut self.unvisited {
-                                let start = || (file.start.clone(), Vec::new());
-                                let (known, edits) = unvisited.entry(edit.file(id)).or_insert_with(start);
-                                match (edit, edit.hunks()) {
-                                    (Edit::Name { change: Some(_), .. }, _) => {
-                                        edits.push((TrackKind::Name, id))
-                                    }
-                                    (_, []) => predict::apply(&mut known.view, signed, index, &text),
-                                    _ => edits.push((TrackKind::Content, id)),
-                                }
+                            if let Some(visits) = &mut self.visits {
+                                visits.note(&file.start, signed, index);
                             }
                             changed.extend(
                                 matches!(edit, Edit::Content { hunks, .. } if !hunks.is_empty())
@@ -133,6 +125,9 @@ impl Importer<'_> {
                     };
                 self.files.stands(view.file, old.as_ref(), view.entry.as_ref());
             }
+        }
+        if let Some(visits) = &mut self.visits {
+            visits.created.extend(created.iter().map(|view| view.file));
         }
         for file in changed {
             let Touched { known, drafted, .. } = self.stretch.files.get_mut(&file).expect("it was changed");

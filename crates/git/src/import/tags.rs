@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use gix::ObjectId;
 use ogv_client::Client;
-use ogv_core::{Code, Hash, Held, LtHash, Result, Token};
+use ogv_core::{Code, Hash, LtHash, Result, Token};
 use ogv_edit::About;
 use rustc_hash::FxHashMap;
 
 use super::blames::Tracing;
 use super::importer::Importer;
 use super::report::Imported;
+use super::touched::Visits;
 use crate::record::{self, Progress, Record};
 use crate::source::Git;
 
@@ -81,7 +82,7 @@ impl Importer<'_> {
     ) -> Result<()> {
         let stamp = record::about(&self.git.commit(home)?, 0, true).stamp;
         self.ancestry.need(home);
-        self.unvisited = self.files.has_a_past.then(BTreeMap::new);
+        self.visits = self.files.has_a_past.then(Visits::default);
         for &id in commits.iter().chain([&home]) {
             let commit = self.git.commit(id)?;
             self.number += 1;
@@ -111,15 +112,21 @@ impl Importer<'_> {
 
     /// People may be editing what they read before the visits. To write those lines and names again would make their edits stale.
     async fn retract_visits(&mut self, about: &About) -> Result<()> {
-        let (mut unvisited, mut retracted) = (self.unvisited.take().unwrap_or_default(), Vec::new());
-        unvisited.retain(|_, (known, edits)| !edits.is_empty() && known.view.open_conflicts == 0);
-        self.touch(unvisited.keys().copied().collect()).await?;
-        for (id, (known, edits)) in unvisited {
+        let (Visits { mut changed, created }, mut retracted) =
+            (self.visits.take().unwrap_or_default(), Vec::new());
+        changed.retain(|_, (known, edits)| !edits.is_empty() && known.view.open_conflicts == 0);
+        let created = Vec::from_iter(created.into_iter().filter(|&file| self.files.path(file).is_some()));
+        self.touch(changed.keys().chain(&created).copied().collect()).await?;
+        // Each path goes back to the file that had it.
+        for id in &created {
+            self.stretch.files.get_mut(id).expect("it was touched").path = None;
+        }
+        for (id, (known, edits)) in changed {
             if let Some(file) = self.stretch.files.get_mut(&id).filter(|file| !file.is_diverged) {
                 self.files.stands(id, file.known.view.entry.as_ref(), known.view.entry.as_ref());
                 file.path = known.view.entry.as_ref().map(|entry| entry.path.clone());
                 (file.start, file.known) = (known.clone(), known);
-                retracted.extend(edits.into_iter().map(|(track, edit)| Held { file: id, track, edit }));
+                retracted.extend(edits);
             }
         }
         self.outbox.retract(&retracted, about).await

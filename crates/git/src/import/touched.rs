@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
-use ogv_core::{FileId, RepoPath};
+use ogv_core::{Edit, EditId, FileId, Held, RepoPath, Signed, TrackKind};
+use ogv_edit::predict;
 
 use super::blame::Text;
 use super::files::Known;
@@ -56,6 +57,32 @@ impl Touched {
     /// Whether the stretch has signed an edit of it.
     pub fn is_edited(&self) -> bool {
         self.known.view.sources.len() > self.start.view.sources.len()
+    }
+}
+
+/// What visits to tags have done to the tree.
+#[derive(Default)]
+pub(super) struct Visits {
+    /// Each older file as it is without their edits, and those edits.
+    pub changed: BTreeMap<FileId, (Known, Vec<Held>)>,
+    pub created: BTreeSet<FileId>,
+}
+
+impl Visits {
+    /// Notes an edit of a file, which the visit in hand found as `start`.
+    pub fn note(&mut self, start: &Known, signed: &Signed, index: u32) {
+        let (file, edit) = (start.view.file, EditId { op: signed.id, index });
+        if self.created.contains(&file) {
+            return;
+        }
+        let (known, edits) = self.changed.entry(file).or_insert_with(|| (start.clone(), Vec::new()));
+        match &signed.op.edits()[index as usize] {
+            Edit::Name { change: Some(_), .. } => edits.push(Held { file, track: TrackKind::Name, edit }),
+            idle if idle.hunks().is_empty() => {
+                predict::apply(&mut known.view, signed, index, &Default::default())
+            }
+            _ => edits.push(Held { file, track: TrackKind::Content, edit }),
+        }
     }
 }
 

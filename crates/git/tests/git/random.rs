@@ -1,5 +1,7 @@
 //! Seeded graphs of commits, imported a few at a time.
 
+use futures::TryStreamExt;
+use gix::refs::transaction::PreviousValue;
 use ogv_core::{Proposal, split_lines};
 use ogv_edit::Grain;
 use ogv_git::ObjectId;
@@ -109,6 +111,34 @@ async fn every_exact_commit_has_gits_tree() {
                 world.tree_at(record.commit).await.unwrap() == world.git_tree(record.commit),
                 "seed {seed}"
             );
+        }
+    }
+}
+
+#[tokio::test]
+async fn visits_to_tags_leave_each_file_as_it_was() {
+    for seed in 0..SEEDS {
+        let world = World::new().await;
+        let (mut graph, client) = (Graph::new(&world, seed, true), &world.client);
+        let tag = |commit: ObjectId| {
+            world.repo.tag_reference(format!("v{commit}"), commit, PreviousValue::Any).unwrap();
+        };
+        let files = async || {
+            let listed = client.list(Default::default(), true).map_ok(|it| (it.path, it.file));
+            listed.try_collect::<Vec<_>>().await.unwrap()
+        };
+        for _ in 0..3 {
+            graph.branches.iter().for_each(|(commit, _)| tag(*commit));
+            let tip = graph.grow(&world, 20);
+            let first = world.import(tip).await;
+            let (before, records) = (files().await, ogv_git::records(client).await.unwrap());
+            records.choose_multiple(&mut graph.random, 6).for_each(|it| tag(it.commit));
+            for imported in [first, world.import(tip).await] {
+                assert!(imported.not_tagged.is_empty(), "seed {seed}: {:?}", imported.not_tagged);
+            }
+            assert_eq!(world.conflicts().await, [""; 0], "seed {seed}");
+            assert!(world.tree().await == world.git_tree(tip), "seed {seed}");
+            assert_eq!(files().await, before, "seed {seed}");
         }
     }
 }

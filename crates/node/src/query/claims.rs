@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use ogv_core::api::{SetFacts, Verdict};
 use ogv_core::{Basis, ClaimKind, EditId, Step};
-use ogv_core::{Cut, FileId, OpId, Result, Shard, ShardSet, Signed, Token, TrackKind, fail};
+use ogv_core::{Cut, Edit, FileId, Held, OpId, Result, Shard, ShardSet, Signed, Token, fail};
 use ogv_net::HEDGE_DELAY;
 use ogv_view::{Checked, Checking, Effort};
 
@@ -32,8 +32,13 @@ impl Query {
         // A file whose move or delete is stale stays, and may be in the way of another.
         loop {
             let (all, before) = (self.check_once(operations, cut, (&staying, doubted)).await?, staying.len());
-            let stale = all.iter().filter(|it| !it.is_saved).flat_map(|it| &it.stale);
-            staying.extend(stale.filter(|it| it.track == TrackKind::Name).map(|it| it.file));
+            for (signed, checked) in operations.iter().zip(&all).filter(|(_, it)| !it.is_saved) {
+                let renames = |it: &&Held| {
+                    let edit = signed.op.edits().get(it.edit.index as usize);
+                    matches!(edit, Some(Edit::Name { change: Some(_), .. }))
+                };
+                staying.extend(checked.stale.iter().filter(renames).map(|it| it.file));
+            }
             if !gives_paths || staying.len() == before {
                 return Ok(all);
             }

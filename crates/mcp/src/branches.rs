@@ -85,6 +85,10 @@ impl Agent {
             return Ok(format!("The branch {name} has been {}.", report.status.in_words(report.merged_as)));
         };
         let mut rows = standing(&report);
+        for moved in report.files.iter().filter(|it| it.path.0.ends_with(b"/")) {
+            let (from, to) = (one_line(moved.from().unwrap_or(&moved.path)), one_line(&moved.path));
+            rows.push(format!("it also moves whatever main has in {from} by its merge to {to}"));
+        }
         let differences = client.on_branch(name)?.branch_differences(args::path(&asked.path)).await?;
         rows.extend(differences.iter().flat_map(changed_lines));
         let (number, base) = (asked.page.unwrap_or(1).max(1), one_line(&report.base));

@@ -115,7 +115,8 @@ impl Agent {
     /// What it has read elsewhere is no ground for a change there.
     fn go_to(&self, there: Client, memory: &mut Memory) {
         *self.place.lock() = Some(there);
-        (memory.reader, memory.searches) = Default::default();
+        memory.searches = Default::default();
+        memory.reader.leave();
     }
 
     /// A client for one call that signs, with the labels of this run.

@@ -10,12 +10,21 @@ use ogv_edit::diff_lines;
 
 use crate::page::{self, one_line};
 
-/// What is shown of one line.
+/// A longer line goes on in rows that start with `>`.
 const LINE_BYTES: usize = 2000;
 const BINARY: &str = "@ replaces a large or binary file";
 
 fn marked(mark: char, lines: impl IntoIterator<Item = impl AsRef<[u8]>>) -> impl Iterator<Item = String> {
-    lines.into_iter().map(move |line| format!("{mark}{}", page::line(line.as_ref(), LINE_BYTES)))
+    lines.into_iter().flat_map(move |line| {
+        let (whole, mut rows) = (page::line(line.as_ref(), usize::MAX), Vec::new());
+        let mut rest = whole.as_str();
+        while rows.is_empty() || !rest.is_empty() {
+            let row;
+            (row, rest) = rest.split_at(rest.floor_char_boundary(LINE_BYTES));
+            rows.push(format!("{}{row}", if rows.is_empty() { mark } else { '>' }));
+        }
+        rows
+    })
 }
 
 /// A listing may show only the first rows, so those say whose work a decision could remove.

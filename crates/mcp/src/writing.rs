@@ -115,7 +115,10 @@ impl Agent {
         }
         let has_condition = plan.draft.claiming.read.is_some();
         let landed = unless_cancelled_unsent(call, &client, client.land(plan, &message)).await?;
-        intended.iter().for_each(|intended| memory.reader.sending(intended));
+        intended
+            .iter()
+            .filter(|_| landed.is_ok() || client.has_sent())
+            .for_each(|it| memory.reader.sending(it));
         let (op, paths) = (Default::default(), intended.iter().flat_map(Intended::paths).cloned().collect());
         let sent = Sent {
             call: call.id.clone(),

@@ -1,4 +1,3 @@
-# Known issue: MCP's `branch` does not show a directory's move that no renamed file shows, so a reviewer approves one that takes others' files out of a protected path. [wrong answer]
 """`src` is protected. On her branch, Bea adds `src/checks/demo`, and renames that directory to `examples`. An agent reviews it
 through MCP, is shown one added file, and approves. Bob's reviewed branch adds `src/checks/auth`. Both are merged, hers last.
 Wrong: her merge takes Bob's file out of `src`, and her reviewer was shown no move.

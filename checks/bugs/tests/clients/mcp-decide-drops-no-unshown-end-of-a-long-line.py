@@ -1,4 +1,3 @@
-# Known issue: MCP shows only the first 2,000 bytes of each line of a conflict, yet `decide` drops a rival's change beyond them. [broken promise]
 """A paragraph is on one line of 2,500 bytes. The agent changes its end, and Bob's change of that end is held.
 The agent reads every page of the conflict, and keeps the tree.
 Wrong: all sides look alike, no page has Bob's words, and the decision drops them.

@@ -2,8 +2,6 @@
 Wrong: once the node is back, the same call is refused, as if the file had not been read. Right: it lands.
 `CONTROL=1` has no outage."""
 
-# Known issue: On a branch, an MCP `edit` that fails as `unavailable (retryable)` forgets the read, so its repeat is refused. Read the file again. [broken promise]
-
 from desk import Mcp
 from wires import *
 

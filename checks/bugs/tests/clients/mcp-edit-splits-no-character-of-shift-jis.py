@@ -1,4 +1,3 @@
-# Known issue: In a Shift-JIS, GBK or Big5 file, an MCP `edit` with `all` also replaces the second byte of a character, and so garbles it. [wrong answer]
 """A batch file is in Shift-JIS, where the second byte of 表 is that of a backslash. The agent turns backslashes into slashes.
 Wrong: it says `Landed`, and the file is no longer Shift-JIS.
 Right: such bytes "survive edits around them. Text that would be garbled in it is refused" (mcp.md).

@@ -1,4 +1,3 @@
-# Known issue: After any MCP `switch`, even to the same branch, one conversation's `write` with no `version` removes lines that only another has read. Give the version. [lost work]
 """Two conversations share a server, and both work on main. The first reads a file, and Bob adds a line to it. The second
 makes sure that it is on main, and reads the file. The first writes the file, from what it has read.
 Wrong: that lands, and takes Bob's line out with no conflict.

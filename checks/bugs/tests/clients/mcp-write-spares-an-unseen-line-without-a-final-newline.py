@@ -1,4 +1,3 @@
-# Known issue: If a file lacks its final newline and two MCP conversations `write` it with one, the second removes the first's lines. Give the `version`. [lost work]
 """A file has no final newline. Two conversations of one server read it. Each writes it with a new last line, and ends
 its text with a newline, as models do. Neither gives a `version`.
 Wrong: both are `Landed`, and the first one's line is gone, with no conflict.

@@ -1,4 +1,3 @@
-# Known issue: If another file takes a path between two MCP conversations' reads, the first one's `write` with no `version` replaces all of that file. Give the version. [lost work]
 """Two conversations share a server. The first reads `config`. Bob moves that away, and writes a new `config`, which the
 second reads. The first writes `config`, from what it has read.
 Wrong: that lands, and replaces all of Bob's file, with no conflict.

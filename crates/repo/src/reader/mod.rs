@@ -79,6 +79,17 @@ impl Reader {
         }
     }
 
+    /// From now on, every change needs another read. Whoever asks for it may still know only what was read before.
+    pub fn leave(&mut self) {
+        self.conflicts = Recent::default();
+        for file in Vec::from_iter(self.files.keys().copied()) {
+            if let Some(versions) = self.files.get_mut(&file) {
+                *versions =
+                    Versions { all: versions.all.iter().map(Version::past).collect(), has_default: false };
+            }
+        }
+    }
+
     /// Whether the file at this path has been read or changed since it was last forgotten.
     pub fn knows(&self, path: &RepoPath) -> bool {
         self.base(path, None).is_ok()
@@ -86,7 +97,12 @@ impl Reader {
 
     fn put(&mut self, mut versions: Versions, version: Version) {
         let file = version.view.file;
-        self.paths.insert(version.path().clone(), file);
+        // A change to this path may come from one who has read another file there.
+        if let Some(former) = self.paths.insert(version.path().clone(), file).filter(|&it| it != file) {
+            let unknown = [Version::unknown(&version.view)];
+            let all = self.files.get(&former).map_or(&unknown[..], |it| &it.all);
+            versions.all.splice(..0, all.iter().filter(|it| it.path() == version.path()).map(Version::past));
+        }
         versions.all.push(version);
         versions.has_default = true;
         while versions.all.len() > VERSIONS {

@@ -82,3 +82,15 @@ pub fn keep_encoding(known: &Bytes, meant: &Bytes) -> Result<()> {
         None => Ok(()),
     }
 }
+
+/// In Shift-JIS, GBK and Big5, the second byte of a character can look like ASCII. It is no place of `old`.
+pub fn keep_characters(known: &[u8], old: &[u8]) -> Result<()> {
+    let may_split = |at: usize| at > 0 && known[at - 1] > 0x80 && known.get(at).is_some_and(|&it| it >= b'@');
+    if str::from_utf8(known).is_err() && memchr::memmem::find_iter(known, old).any(may_split) {
+        fail!(
+            Invalid, "the file is not UTF-8, and one place of that text may be half of a character";
+            "quote more before it, or replace each place by itself"
+        );
+    }
+    Ok(())
+}

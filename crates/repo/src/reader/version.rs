@@ -11,7 +11,7 @@ use ogv_core::{EditId, FileView, OpId, RepoPath, Result, Source, fail, split_lin
 use ogv_edit::{Change, Grain, diff_lines, merge};
 
 use super::gaps::Unseen;
-use super::typed::{keep_encoding, require_text};
+use super::typed::{keep_characters, keep_encoding, require_text};
 
 #[derive(Clone)]
 pub struct Version {
@@ -69,14 +69,15 @@ impl Version {
 
     /// Whoever has written one of the `foreign` lines that this lacks has read more than this.
     fn may_write(&self, meant: &[u8], foreign: &BTreeSet<&[u8]>) -> bool {
-        let had = BTreeSet::from_iter(split_lines(&self.known));
-        let is_informed = split_lines(meant).any(|line| !had.contains(line) && foreign.contains(line));
+        let had = BTreeSet::from_iter(split_lines(&self.known).map(bare));
+        let is_informed =
+            split_lines(meant).map(bare).any(|line| !had.contains(line) && foreign.contains(line));
         self.unread.is_none() && !is_informed
     }
 
     fn lines_by(&self, is_meant: impl Fn(&Source) -> bool) -> BTreeSet<&[u8]> {
         let written = self.view.authors(&self.view.lines).zip(split_lines(&self.view.lines.text));
-        written.filter(|(by, _)| is_meant(by)).map(|(_, line)| line).collect()
+        written.filter(|(by, _)| is_meant(by)).map(|(_, line)| bare(line)).collect()
     }
 
     /// Whether a whole new text that names no version may come from one who takes the path for free.
@@ -161,6 +162,11 @@ impl Version {
             let (path, start) = (self.path(), line + 1);
             fail!(Invalid, "you have not read all of {path:?}"; "read on from line {start}, or replace only a part");
         }
+        for wish in wishes {
+            if let Wish::Replace { old, every: true, .. } = wish {
+                keep_characters(&self.known, old)?;
+            }
+        }
         let meant = rewritten(&self.view, &self.known, wishes)?;
         meant.iter().try_for_each(|meant| keep_encoding(&self.known, meant))?;
         Ok(meant)
@@ -231,17 +237,19 @@ impl Version {
         if !older.is_empty() {
             let [own, foreign] = [true, false]
                 .map(|own| self.lines_by(|by| !is_known(by) && agent.contains(&by.author) == own));
-            let (lines, made) = (Vec::from_iter(split_lines(&self.known)), diff_lines(&self.known, meant));
+            let (known, meant) = (&ended(&self.known), &ended(meant));
+            let (lines, made) = (Vec::from_iter(split_lines(known).map(bare)), diff_lines(known, meant));
             let removed = BTreeSet::from_iter(made.iter().flat_map(|it| it.before.clone()));
             let older =
                 BTreeSet::from_iter(older.iter().map(|it| (&it.known, it.may_write(meant, &foreign))));
             for (old, may_write) in older {
+                let old = &ended(old);
                 let from_old = diff_lines(old, meant);
                 let is_kept = |line: usize| {
                     let next = from_old.get(from_old.partition_point(|it| it.before.end <= line));
                     next.is_none_or(|it| !it.before.contains(&line))
                 };
-                for unseen in diff_lines(old, &self.known) {
+                for unseen in diff_lines(old, known) {
                     let loses = |those: &BTreeSet<_>| {
                         removed.range(unseen.after.clone()).any(|&line| those.contains(lines[line]))
                     };
@@ -268,6 +276,17 @@ impl Version {
             "give the `version` from your own read of it, or read it again and give that one"
         )
     }
+}
+
+fn bare(line: &[u8]) -> &[u8] {
+    line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(line)
+}
+
+/// A last line that only gains its ending is the same line.
+fn ended(text: &[u8]) -> Vec<u8> {
+    let first = split_lines(text).next().unwrap_or_default();
+    let ending = if first.ends_with(b"\r\n") { "\r\n" } else { "\n" };
+    [text, if text.is_empty() || text.ends_with(b"\n") { b"" } else { ending.as_bytes() }].concat()
 }
 
 /// Whether one of `changes` alters these lines of its old text, or adds to them.

@@ -174,8 +174,19 @@ impl Token {
         )
     }
 
-    /// Parts such text into the token's own, and the branch.
+    /// As text that tells which branch was read at it. Unlike a tag's, it leads no later read there.
+    pub fn text_read_on(&self, branch: Option<&str>) -> String {
+        self.text_on(branch).replace('~', "~~")
+    }
+
+    /// The branch that either kind of text names.
+    pub fn read_on(text: &str) -> Option<String> {
+        Self::split_branch(&text.replace("~~", "~")).1
+    }
+
+    /// Parts such text into the token's own, and the branch of a tag.
     pub fn split_branch(text: &str) -> (&str, Option<String>) {
+        let text = text.split_once("~~").map_or(text, |(own, _)| own);
         let name = |encoded| String::from_utf8(URL_SAFE_NO_PAD.decode(encoded).ok()?).ok();
         text.split_once('~').and_then(|(own, rest)| Some((own, Some(name(rest)?)))).unwrap_or((text, None))
     }

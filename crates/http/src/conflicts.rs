@@ -202,6 +202,7 @@ pub struct Whole {
 #[utoipa::path(get, path = "/v1/conflict", params(Named, When), responses((status = OK, body = Whole)))]
 pub async fn conflict(Caller(client): Caller, Params(Named { id }): Params<Named>) -> Answer<Whole> {
     let found = client.conflict(&id).await?;
-    let (text, token) = (found.text.as_deref().map(Text::of), found.seen.token.to_string());
+    let (text, token) =
+        (found.text.as_deref().map(Text::of), found.seen.token.text_read_on(client.branch_name()));
     Ok(Json(Whole { conflict: (&found).into(), text, token }))
 }

@@ -266,7 +266,8 @@ impl Wish {
         let mut plan = self.plan(&client, given).await?;
         if let Some(Unchanged { since, paths }) = condition {
             let since = Box::pin(client.at_named(&since)).await?.token();
-            client.require_unchanged(&mut plan, &since, client.without_patterns(typed(paths)?).await?)?;
+            let paths = paths.into_iter().map(|it| it.into_bytes().map(RepoPath)).collect::<Result<_>>()?;
+            client.require_unchanged(&mut plan, &since, client.without_patterns(paths).await?)?;
         }
         let (foreseen, plan) = if dry_run || takes_away || !plan.draft.account.left.is_empty() {
             let (foreseen, plan) = Box::pin(client.foresee(plan)).await?;
@@ -379,7 +380,27 @@ impl FileChange {
         let spliced =
             self.splices.iter().flatten().map(|each| each.start.saturating_sub(2)..each.end.max(each.start));
         let lines = spliced.reduce(|all, next| all.start.min(next.start)..all.end.max(next.end));
-        let view = client.at(self.at.parse()?).read(target, Wanted { lines, ..Wanted::default() }).await?;
+        let (client, wanted) = (client.at(self.at.parse()?), Wanted { lines, ..Wanted::default() });
+        let view = client.read(target.clone(), wanted.clone()).await?;
+        let read_on = Token::read_on(&self.at);
+        if read_on.as_deref() != client.branch_name() {
+            let there = read_on.as_deref().unwrap_or(ogv_client::MAIN);
+            let is_same = match client.following(there)?.read(target, wanted).await {
+                // It cannot have been read there.
+                Err(error) if error.code == ogv_core::Code::NotFound => true,
+                seen => {
+                    seen.map(|it| (it.lines.text, it.lines.blob))?
+                        == (view.lines.text.clone(), view.lines.blob.clone())
+                }
+            };
+            if !is_same {
+                let path = &view.last_entry.path;
+                fail!(
+                    Invalid, "that `at` is from a read of {there}, where {path:?} has other lines";
+                    "read it where the draft is to land, and give that answer's `token`"
+                );
+            }
+        }
         let splice = |each: Splice| Ok(Step::Splice(each.start..each.end, each.text.into_bytes()?));
         let mut steps = match (self.text, self.splices, self.delete) {
             (None, splices, false) => splices.into_iter().flatten().map(splice).collect::<Result<_>>()?,

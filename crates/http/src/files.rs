@@ -101,7 +101,7 @@ pub async fn file(
         authors: runs.collect(),
         open_conflicts: view.open_conflicts,
         fates: view.fates.iter().map(edit_fate).collect(),
-        token: token.to_string(),
+        token: token.text_read_on(client.branch_name()),
     }))
 }
 
@@ -119,7 +119,11 @@ pub async fn raw(Caller(client): Caller, Params(which): Params<Which>) -> Result
     };
     let inert =
         [(header::CONTENT_TYPE, "application/octet-stream"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")];
-    Ok((inert, [("content-length", size.to_string()), ("ogv-token", token.to_string())], body)
+    Ok((
+        inert,
+        [("content-length", size.to_string()), ("ogv-token", token.text_read_on(client.branch_name()))],
+        body,
+    )
         .into_response())
 }
 
@@ -151,7 +155,11 @@ pub async fn list(
     let after = paging.cursor(|cursor| hex::decode(cursor).ok().map(RepoPath::new))?;
     let (client, within) = scope.find(&client).await?;
     if within.is_gone {
-        return Ok(Json(Page { items: Vec::new(), next: None, token: client.token().to_string() }));
+        return Ok(Json(Page {
+            items: Vec::new(),
+            next: None,
+            token: client.token().text_read_on(client.branch_name()),
+        }));
     }
     let response =
         client.call(Call::List { scope: within.path, recursive, after, limit: paging.limit() }).await?;
@@ -162,7 +170,11 @@ pub async fn list(
         file: listed.file.map(|(file, _)| file.to_string()),
     });
     let next = page.items.last().filter(|_| page.more).map(|last| hex::encode(&last.path.0));
-    Ok(Json(Page { items: items.collect(), next: next_on(&client, next), token: response.token.to_string() }))
+    Ok(Json(Page {
+        items: items.collect(),
+        next: next_on(&client, next),
+        token: response.token.text_read_on(client.branch_name()),
+    }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -214,5 +226,9 @@ pub async fn changes(
     let page = reply!(response.reply, Changed);
     let items = page.items.iter().filter(|it| within.has(it.file)).map(ChangedFile::from);
     let next = page.items.last().filter(|_| page.more).map(|last| last.file.to_string());
-    Ok(Json(Page { items: items.collect(), next: next_on(&client, next), token: response.token.to_string() }))
+    Ok(Json(Page {
+        items: items.collect(),
+        next: next_on(&client, next),
+        token: response.token.text_read_on(client.branch_name()),
+    }))
 }

@@ -106,7 +106,10 @@ pub async fn search(
     let (client, within) = scope.find(&client).await?;
     let searching = sought.searching(within.path)?;
     if within.is_gone {
-        return Ok(Json(Found { token: client.token().to_string(), ..Found::default() }));
+        return Ok(Json(Found {
+            token: client.token().text_read_on(client.branch_name()),
+            ..Found::default()
+        }));
     }
     let found = client.search(&searching, from, paging.limit() as usize, PATIENCE).await?;
     let items = found.files.iter().map(|file| {
@@ -118,7 +121,8 @@ pub async fn search(
     });
     let skipped =
         found.skipped.iter().map(|(path, why)| Skipped { path: Text::of(&path.0), reason: word(why) });
-    let (next, token) = (found.next.as_ref().map(ToString::to_string), found.token.to_string());
+    let (next, token) =
+        (found.next.as_ref().map(ToString::to_string), found.token.text_read_on(client.branch_name()));
     Ok(Json(Found {
         items: items.collect(),
         skipped: skipped.collect(),

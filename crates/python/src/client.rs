@@ -437,7 +437,8 @@ impl Client {
             let mut plan = plan.await?;
             if let Some(since) = if_unchanged {
                 let since = client.at_named(&since).await?.token();
-                let paths = client.without_patterns(Place::scopes(within.unwrap_or_default())).await?;
+                let paths =
+                    client.without_patterns(within.into_iter().flatten().map(|it| it.0).collect()).await?;
                 client.require_unchanged(&mut plan, &since, paths)?;
             }
             Ok(plan)

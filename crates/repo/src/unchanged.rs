@@ -24,11 +24,19 @@ impl Client {
         Ok(())
     }
 
-    /// Refuses what looks like a pattern and names nothing, as a condition on that would guard nothing.
-    pub async fn without_patterns(&self, paths: Vec<RepoPath>) -> Result<Vec<RepoPath>> {
-        for path in &paths {
-            if path.0.iter().any(|byte| b"*?".contains(byte)) && !self.has(path).await? {
-                fail!(Invalid, "a condition takes no pattern, and the tree has nothing at {path:?}"; "name files or directories");
+    /// The paths that were typed for a condition or a rule. One that names nothing would guard nothing, so it is refused if it
+    /// looks like a pattern or a path on a disk.
+    pub async fn without_patterns(&self, typed: Vec<RepoPath>) -> Result<Vec<RepoPath>> {
+        let paths = Vec::from_iter(typed.iter().map(|it| RepoPath::as_typed(&it.0)));
+        for (typed, path) in typed.iter().zip(&paths).filter(|(_, path)| !path.0.is_empty()) {
+            let is_odd = typed.0.starts_with(b"/")
+                || path.0.starts_with(b"../")
+                || path.0.iter().any(|byte| b"*?[{\\".contains(byte));
+            if is_odd && !self.has(path).await? {
+                fail!(
+                    Invalid, "the tree has nothing at {typed:?}, and this takes no pattern";
+                    "name each file or directory, counted from the tree's root"
+                );
             }
         }
         Ok(paths)

@@ -1,4 +1,3 @@
-# Known issue: Over HTTP, a change that was read on main and is drafted for a branch replaces that branch's lines, which its author never saw. Read it on the branch. [lost work]
 """Bob has added a line on a branch. A program reads that file on main, and its change is refused, as the path is protected.
 It posts the same draft for the branch.
 Wrong: its `at` now means the branch's text, so Bob's line is removed, with no conflict.

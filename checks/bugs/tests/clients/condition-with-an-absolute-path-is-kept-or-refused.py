@@ -1,4 +1,3 @@
-# Known issue: If `within` has an absolute path, a backslash or a pattern with `[]` or `{}`, `if_unchanged` guards nothing, and the change lands. Count paths from the root. [wrong answer]
 """A program tests a tree, and lands on the condition that `src` is unchanged. Bob has changed it meanwhile.
 Wrong: if it names `src` by the folder that it tested in, or in another way that fits no file, the change lands with no word.
 Right: it is not saved, or the path is refused, as one with `*` is.

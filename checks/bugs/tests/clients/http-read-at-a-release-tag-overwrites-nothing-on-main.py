@@ -1,4 +1,3 @@
-# Known issue: Over HTTP, a change with the token of a read at a branch's tag is made against main's text, and replaces lines that its author never saw. [lost work]
 """Bob adds a line on main. A release line, which lacks it, gets the tag `v1.1`. A program reads the file with `at=v1.1`,
 and replaces its first line, with that answer's token as `at`.
 Wrong: that token reads main, so the splice replaces Bob's line, and is called applied.

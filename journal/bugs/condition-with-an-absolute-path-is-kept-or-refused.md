@@ -1,0 +1,13 @@
+# A condition with an absolute path guards nothing
+
+Area: Clients
+
+**Found by** a tester of Python. With a path on a disk, a backslash or brackets in `within`, a stale change landed.
+
+**Cause.** The check for patterns knew only `*` and `?`, and came after the leading slash was dropped.
+
+**Fix.** It looks at the path as typed, and knows those forms too. Rules had a copy of it, and now share it.
+
+**Test.** `checks/bugs/tests/clients/condition-with-an-absolute-path-is-kept-or-refused.py`.
+
+**Cost.** A path with such a character cannot be guarded before it exists. Its directory can.

@@ -6,7 +6,7 @@ Area: Clients
 
 **Cause.** The check for patterns knew only `*` and `?`, and came after the leading slash was dropped.
 
-**Fix.** It looks at the path as typed, and knows those forms too. Rules had a copy of it, and now share it.
+**Fix.** It looks at the path as typed, and knows those forms too. I tried the same for rules, but `app/[id]` must be open to protection before it exists, and `protect` says when a path names nothing.
 
 **Test.** `checks/bugs/tests/clients/condition-with-an-absolute-path-is-kept-or-refused.py`.
 

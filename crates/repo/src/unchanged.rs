@@ -24,7 +24,7 @@ impl Client {
         Ok(())
     }
 
-    /// The paths that were typed for a condition or a rule. One that names nothing would guard nothing, so it is refused if it
+    /// The paths that were typed for a condition. One that names nothing would guard nothing, so it is refused if it
     /// looks like a pattern or a path on a disk.
     pub async fn without_patterns(&self, typed: Vec<RepoPath>) -> Result<Vec<RepoPath>> {
         let paths = Vec::from_iter(typed.iter().map(|it| RepoPath::as_typed(&it.0)));
@@ -34,7 +34,7 @@ impl Client {
                 || path.0.iter().any(|byte| b"*?[{\\".contains(byte));
             if is_odd && !self.has(path).await? {
                 fail!(
-                    Invalid, "the tree has nothing at {typed:?}, and this takes no pattern";
+                    Invalid, "the tree has nothing at {typed:?}, and a condition takes no pattern";
                     "name each file or directory, counted from the tree's root"
                 );
             }

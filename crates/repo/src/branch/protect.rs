@@ -63,7 +63,14 @@ impl Client {
         if paths.is_empty() {
             fail!(Invalid, "a rule needs a path"; "give the root for the whole tree");
         }
-        self.without_patterns(paths.clone()).await?;
+        for path in paths.iter().filter(|path| path.0.iter().any(|byte| b"*?".contains(byte))) {
+            if !self.has(path).await? {
+                fail!(
+                    Invalid, "the tree has nothing at {path:?}, and a rule takes no patterns";
+                    "name each file, or a directory to protect all that is in it"
+                );
+            }
+        }
         if !reviewers.is_empty() && reviewers.len() < approvals as usize {
             fail!(Invalid, "no branch could get {approvals} approvals from so few reviewers"; "name more, or ask for fewer");
         }

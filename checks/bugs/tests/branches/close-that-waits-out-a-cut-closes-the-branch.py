@@ -1,0 +1,25 @@
+"""The west is cut off. In the east, a branch gains work. Bob then runs `ogv close` in the west, which waits, and the cut heals.
+Wrong: it says "Closed" with no warning, and the branch is open, with only its later work. Right: it is closed, or he is told.
+`CONTROL=1` heals the cut first."""
+
+# Known issue: A `close` that waits out a partition succeeds with no warning, but leaves the branch open with the work that its region lacked. Close it again. [wrong answer]
+
+from clusterlab import *
+
+confine()
+c = Cluster(*PATIENT).as_default()
+ada, bob = c.client("ada"), c.client("bob", "west-1")
+ada.start_branch("b"), ada.on("b").land(ogv.create("src/f", "f\n"), message="Add")
+until_healed(bob), bob.ls()
+cli("cluster", "cut", c.dir, "west")
+until_apart(bob)
+ada.on("b").land(ogv.create("src/g", "g\n"), message="Add more")
+heal = lambda: (cli("cluster", "heal", c.dir), until_healed(ada, bob))
+CONTROL and heal()
+options = "-m", "No", "--url", c.url("west-1"), "--key", c.known_key("bob"), *PATIENT
+his = spawn(OGV, "close", "b", *options, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+until(lambda: his.poll() is not None, 4)  # It waits for a majority.
+heal()
+said = his.communicate()[0]
+status = cli("branch", "b")["status"]
+verdict(status == "closed" or his.returncode != 0 or "may be missing" in said, f"{said!r}, and it is {status}")

@@ -6,7 +6,7 @@ Area: Branches and review
 
 **Cause.** The edits that the decision had settled are stuck again without it, but a merged branch has no conflicts, and only the trees were compared.
 
-**Fix.** The result names their authors under `dropped`, and their works under `left`. No conflict opens, as main cannot hold a branch's edit. A refusal would leave no way on, since the undo of a kept work may ask for that of the decision first.
+**Fix.** The result names their authors under `dropped`, and their works under `left`. No conflict opens, as main cannot hold a branch's edit: reduction reports a waiting copy under its author only if the original is on the same track. `undo-of-a-merged-decision-opens-its-conflict.py` shows that. A refusal would leave no way on, since the undo of a kept work may ask for that of the decision first.
 
 **Test.** `branches/undo-of-a-merged-decision-loses-no-line-in-silence.py`.
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{Ack, Submission};
+use ogv_core::branch::series_nonce;
 use ogv_core::{
     Body, Cut, Edit, EditId, FileId, Level, NONCE_LABEL, OpId, Operation, Receipt, RepoPath, Result,
     SecretKey, Signed, fail, limits,
@@ -130,12 +131,13 @@ impl Signer {
         if about.level >= Level::FORMAT_2 {
             shorten_deletes(&mut body, receipts, &mut rests_on);
         }
+        let of_start = body.work().filter(|it| it.edits.is_empty()).map(|_| series_nonce(1, "", None));
         let others = Vec::from_iter(after.iter().map(|ack| ack.op));
         let op = Operation {
             vouched: about.vouched.clone(),
             message: about.message.clone(),
             labels: about.labels.clone(),
-            nonce: about.nonce.clone().filter(|_| about.labels.len() < limits::LABELS),
+            nonce: about.nonce.clone().or(of_start).filter(|_| about.labels.len() < limits::LABELS),
             rests_on,
             ..Operation::new(self.repository, self.author, about.stamp, body, &others)
         };

@@ -4,8 +4,6 @@ Wrong: the result names only Ada under `dropped`, but her file now has the path,
 Right: his file stays, and the conflict ends. CONTROL=1 moves just her file.
 """
 
-# Known issue: On a branch, dropping a new file that a directory's move has led to a taken path can put it in the tree, and push out the file that was kept. [wrong answer]
-
 from clusterlab import *
 
 c = Cluster(*ONE)

@@ -1,8 +1,6 @@
 """Bob's three new lines are held in a conflict on a branch, and someone drops them.
 Wrong: the result says that 0 of his lines were dropped. Right: 3, as on main, which `CONTROL=1` uses."""
 
-# Known issue: On a branch, a decision that drops held lines reports 0 of them, however many there were. [wrong answer]
-
 from wires import *
 
 repo = up()

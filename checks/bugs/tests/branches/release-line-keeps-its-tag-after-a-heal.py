@@ -4,8 +4,6 @@ Wrong: the release line now follows main, so its next tag has main's unreleased 
 Right: it keeps its tag. CONTROL=1 leaves out Bob's edit.
 """
 
-# Known issue: With `regional` placement, a cut-off region's work for a closed branch gives a later branch of that name the old one's base. So a release line can come to follow main. [wrong answer]
-
 from clusterlab import *
 
 confine()

@@ -4,8 +4,6 @@ Wrong: the stalled edit joins the release line, and turns it into a branch that 
 Right: the release line keeps its tag, and has none of main's later work. CONTROL=1 does not post the edit.
 """
 
-# Known issue: An edit that stalled in a fault joins a later branch of the same name, and gives it the old one's base. So a release line can come to follow main. [wrong answer]
-
 from storelab import *
 
 c = Cluster(proxied=True)

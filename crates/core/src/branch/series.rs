@@ -21,6 +21,11 @@ impl Operation {
         self.branch().map(|it| it.number.min(said().unwrap_or(u64::MAX)))
     }
 
+    /// Whether it is a start that gives its branch its base, if it is the last such. With none, the first work does that.
+    pub fn sets_base(&self) -> bool {
+        self.series().is_some() && self.work().is_some_and(|it| it.edits.is_empty())
+    }
+
     /// Whether both are works of one change.
     pub fn is_fellow_of(&self, other: &Operation) -> bool {
         self.nonce.is_some()

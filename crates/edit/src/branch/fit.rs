@@ -96,7 +96,7 @@ impl Moves<'_> {
             let before = together.iter().any(retypes).then(|| (file.clone(), stuck.len()));
             for &each in together {
                 let fits = !self.branch.comes_too_late(each.edit)
-                    && !self.branch.is_incomplete(each.id.op)
+                    && !self.branch.is_barred(each.id.op)
                     && self.apply(&mut file, each);
                 stuck.extend((!fits).then_some(each.id));
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ogv_core::api::Merged;
 use ogv_core::branch::{Anchor, Settling, incomplete};
-use ogv_core::{Edit, EditId, FileId, OpId, Signed, Source};
+use ogv_core::{Edit, EditId, FileId, OpId, Piece, Signed, Source};
 
 use crate::predict::source_of;
 
@@ -16,8 +16,8 @@ pub struct Branch {
     made: BTreeMap<FileId, FileId>,
     /// The edits that it settles, although a merge has applied them.
     applied: BTreeSet<EditId>,
-    /// The works of a change whose others have not arrived.
-    incomplete: BTreeSet<OpId>,
+    /// The works of a change whose others have not arrived, and those that were made for another base.
+    barred: BTreeSet<OpId>,
     /// Each edit that is given up, with the one that does so.
     settled: BTreeMap<EditId, EditId>,
     /// Each file's edits in order: the place of the work, and the edit's index there.
@@ -35,6 +35,14 @@ pub struct WorkEdit<'a> {
 
 pub(super) fn order(work: &Signed) -> (u64, OpId) {
     (work.op.branch().map_or(0, |it| it.number), work.id)
+}
+
+fn start_of(works: &[Arc<Signed>]) -> Option<&Arc<Signed>> {
+    works.iter().filter(|it| it.op.sets_base()).max_by_key(|it| order(it))
+}
+
+fn tag_of(work: &Signed) -> Option<OpId> {
+    work.op.work()?.tag
 }
 
 impl<'a> WorkEdit<'a> {
@@ -59,6 +67,12 @@ impl<'a> WorkEdit<'a> {
         self.names() || !self.edit.hunks().is_empty()
     }
 
+    /// How many lines it writes and credits to no other.
+    pub fn own_lines(&self) -> u32 {
+        let credited = self.edit.terms().credits.iter().map(|it| it.lines.count).sum::<u32>();
+        self.edit.pieces().map(Piece::line_count).sum::<u32>() - credited
+    }
+
     pub(super) fn order(&self) -> (u64, EditId) {
         (order(self.work).0, self.id)
     }
@@ -68,9 +82,11 @@ impl Branch {
     /// `works` may come in any order. The others are as in [`BranchFacts`](ogv_core::api::BranchFacts).
     pub fn new(works: Vec<Arc<Signed>>, merges: &[Merged], applied: &[EditId]) -> Self {
         let made = merges.iter().flat_map(|it| it.merge.made.iter().copied()).collect();
-        let incomplete = incomplete(works.iter().map(|it| &**it));
-        Self { made, incomplete, applied: applied.iter().copied().collect(), ..Self::default() }
-            .with_only(works)
+        let mut barred = incomplete(works.iter().map(|it| &**it));
+        if let Some(start) = start_of(&works) {
+            barred.extend(works.iter().filter(|it| tag_of(it) != tag_of(start)).map(|it| it.id));
+        }
+        Self { made, barred, applied: applied.iter().copied().collect(), ..Self::default() }.with_only(works)
     }
 
     fn with_only(&self, mut works: Vec<Arc<Signed>>) -> Self {
@@ -79,7 +95,7 @@ impl Branch {
         let mut branch = Self {
             made: self.made.clone(),
             applied: self.applied.clone(),
-            incomplete: self.incomplete.clone(),
+            barred: self.barred.clone(),
             ..Self::default()
         };
         works.into_iter().for_each(|work| branch.push(work));
@@ -144,7 +160,7 @@ impl Branch {
 
     /// The tag that it starts from, if it is a release line.
     pub fn tag(&self) -> Option<OpId> {
-        self.works.first()?.op.work()?.tag
+        tag_of(start_of(&self.works).or(self.works.first())?)
     }
 
     /// Each file that merged work has created, and main's file that stands for it.
@@ -196,9 +212,9 @@ impl Branch {
         self.settled.get(&edit).copied()
     }
 
-    /// Whether the work waits for the rest of its change.
-    pub(super) fn is_incomplete(&self, work: OpId) -> bool {
-        self.incomplete.contains(&work)
+    /// Whether all of a work is stuck, however it fits.
+    pub(super) fn is_barred(&self, work: OpId) -> bool {
+        self.barred.contains(&work)
     }
 
     /// Whether it gives up an edit that a merge has put in main already.

@@ -103,6 +103,11 @@ impl Undoing {
         self.edits.keys().copied()
     }
 
+    /// Whether it takes back a decision or an undo in this file.
+    pub fn revokes(&self, file: FileId) -> bool {
+        self.edits.get(&file).is_some_and(|edits| edits.values().any(|revokes| *revokes))
+    }
+
     /// For each decision of `old` that goes along with what it has kept: the file, its edits, and the undone ones that it gave up.
     pub fn decisions<'a>(&self, old: &'a Branch) -> Vec<(FileId, [Vec<WorkEdit<'a>>; 2])> {
         let with_edits = |&(file, op): &(FileId, OpId)| {

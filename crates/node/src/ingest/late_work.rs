@@ -36,11 +36,13 @@ pub async fn check_opening(
     let outline = read(false, Some(Vec::new()), Vec::new()).await?;
     let Some(last) = outline.last_work else { return Ok(()) };
     // A signer need not say that it has counted past unsent work, and so perhaps past a close.
-    if Some(outline.next_number) <= signed.op.first_unseen()
-        && (work.edits.is_empty()
-            || read(false, Some(vec![last]), vec![last]).await?.open.is_some_and(|it| it.tag == work.tag))
-    {
-        return Ok(());
+    if Some(outline.next_number) <= signed.op.first_unseen() {
+        let open = read(false, Some(vec![last]), vec![last]).await?.open;
+        if open.is_some_and(|it| it.tag == work.tag && !work.edits.is_empty())
+            || work.edits.is_empty() && read(false, None, Vec::new()).await?.open.is_none()
+        {
+            return Ok(());
+        }
     }
     let facts = read(false, None, Vec::new()).await?;
     let key = context.live.view.catalog().author(signed.op.author).map(|it| it.grant.key);

@@ -179,8 +179,8 @@ async fn decide_stuck(
     for each in
         contest.file.stuck.iter().filter(|it| settles_all && !is_given && (drops || !edits.contains(it)))
     {
-        let source = contest.at.edit(*each).map(|it| it.source());
-        draft.account.dropped.extend(source.map(|source| Loss { path: path.clone(), source, lines: 0 }));
+        let loss = |it: WorkEdit| Loss { path: path.clone(), source: it.source(), lines: it.own_lines() };
+        draft.account.dropped.extend(contest.at.edit(*each).map(loss));
     }
     if !settles_all && all.len() > 1 {
         let reason = "another edit of it is still stuck, so decide it again".into();
@@ -210,7 +210,7 @@ async fn decide_path(contest: &Contest, choice: Choice, draft: &mut Draft) -> Re
     }
 }
 
-/// Gives up what has brought a file to its path. One that was moved there is then where it was before.
+/// Gives up what has brought a file to its path. One that was moved there is then where it was before, if there is room.
 async fn drop_path(contest: &Contest, view: &FileView, draft: &mut Draft) -> Result<()> {
     let on_main = contest.at.laid().await?.0.file(contest.id).and_then(|it| it.entry.clone());
     let (namings, path) =
@@ -222,15 +222,22 @@ async fn drop_path(contest: &Contest, view: &FileView, draft: &mut Draft) -> Res
     let is_the_cause = |&at: &usize| {
         on_main.is_none() || !contest.at.state.works.moves_directories && namings[..at].iter().any(moves)
     };
-    match (namings.iter().rposition(moves).filter(is_the_cause), on_main.clone()) {
-        (Some(at), _) => {
+    if let Some(at) = namings.iter().rposition(moves).filter(is_the_cause) {
+        let (dropped, branch) =
+            (BTreeSet::from_iter(namings[at..].iter().map(|it| it.id)), contest.at.branch());
+        let after = contest.at.base.supplied(|base| branch.lay_without(base, |_| false, &dropped)).await?;
+        // Its directory's move may only lead it there again, or another file may have its old path by now.
+        let (own, names) = (&after.files[&contest.id], contest.at.names().await?);
+        if !own.is_pathless && names.displaced(&after).iter().all(|it| own.stuck.contains(it)) {
             let loss = |it: &WorkEdit| Loss { path: path.clone(), source: it.source(), lines: 0 };
             draft.account.dropped.extend(namings[at..].iter().map(loss));
-            draft.settle_work(contest.id, namings[at..].iter().map(|it| it.id));
-            Ok(())
+            draft.settle_work(contest.id, dropped);
+            return Ok(());
         }
-        (None, Some(entry)) => draft.restore(view, entry),
-        (None, None) => draft.evict(view),
+    }
+    match on_main {
+        Some(entry) => draft.restore(view, entry),
+        None => draft.evict(view),
     }
 }
 

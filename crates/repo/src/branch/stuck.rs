@@ -39,21 +39,22 @@ pub(super) struct AsLeft {
 
 impl AsLeft {
     pub async fn sides(&self, edit: WorkEdit<'_>, among: &[EditId]) -> Result<Option<(Sides, Vec<EditId>)>> {
-        self.supplied(|base| self.branch.sides(base, edit, among)).await
-    }
-
-    async fn supplied<T>(&self, lay: impl Fn(&Base) -> Result<T, Needs>) -> Result<T> {
-        let mut base = Base::default();
-        loop {
-            match lay(&base) {
-                Ok(laid) => return Ok(laid),
-                Err(needs) => self.base.supply(needs, &mut base).await?,
-            }
-        }
+        self.base.supplied(|base| self.branch.sides(base, edit, among)).await
     }
 }
 
 impl Snapshot {
+    /// Reads what `lay` needs of this snapshot, which is exact.
+    pub(super) async fn supplied<T>(&self, lay: impl Fn(&Base) -> Result<T, Needs>) -> Result<T> {
+        let mut base = Base::default();
+        loop {
+            match lay(&base) {
+                Ok(laid) => return Ok(laid),
+                Err(needs) => self.supply(needs, &mut base).await?,
+            }
+        }
+    }
+
     /// A branch at `seen`, with the later work `ops`.
     pub(super) async fn as_left(&self, name: &str, seen: &Cut, ops: BTreeSet<OpId>) -> Result<AsLeft> {
         let (live, cut) =
@@ -135,7 +136,9 @@ impl BranchAt {
     async fn stuck_up_to(&self, edit: WorkEdit<'_>, file: &LaidFile) -> Result<Stuck> {
         let found = match self.base.as_left_by(&[edit]).await? {
             Some(then) => {
-                then.supplied(|base| then.branch.sides_by_now(self.branch(), base, edit, &file.stuck)).await?
+                then.base
+                    .supplied(|base| then.branch.sides_by_now(self.branch(), base, edit, &file.stuck))
+                    .await?
             }
             None => None,
         };

@@ -222,21 +222,26 @@ impl Client {
                 *path = path.moved(&note.to, &note.from);
             }
             let mut left = self.left_in(&plan.draft, &note.to).await?;
-            let stays = |it: &FileView| match after.files.get(&it.file) {
-                Some(laid) => laid.view.as_ref().is_some_and(|view| view.entry == it.entry),
-                None => !before.files.contains_key(&it.file),
-            };
-            left.retain(|it| {
-                stays(it) && !strays.contains_key(&it.file) && !it.last_entry.path.is_within(&note.from)
-            });
+            left.retain(|it| !before.files.contains_key(&it.file) && !after.files.contains_key(&it.file));
+            left.extend(
+                after.views().filter(|it| it.in_tree && it.last_entry.path.is_within(&note.to)).cloned(),
+            );
+            left.retain(|it| !strays.contains_key(&it.file) && !it.last_entry.path.is_within(&note.from));
             if !note.from.is_within(&note.to) && left.iter().all(|it| it.source(0).stamp > note.stamp) {
-                for view in left.into_iter().filter(|it| branch.edits(it.file).any(|edit| edit.names())) {
+                let is_added = |it: &FileView| {
+                    it.last_entry.path != note.to
+                        && trial.undoing.branch.edits(it.file).any(|edit| edit.names())
+                        && !trial.undoing.revokes(it.file)
+                };
+                for view in left.into_iter().filter(is_added) {
                     let path = view.last_entry.path.moved(&note.to, &note.from);
                     strays.insert(view.file, (view, path));
                 }
             }
         }
         if !strays.is_empty() {
+            let bases = strays.iter().map(|(file, it)| (*file, (Arc::new(it.0.clone()), self.token().packs)));
+            plan.bases.extend(bases);
             let has_room = |path: &RepoPath| {
                 after.views().all(|it| !it.in_tree || !it.last_entry.path.clashes_with(path))
             };
@@ -441,7 +446,11 @@ impl Trial {
             let comes_back = |it: &WorkEdit| branch.is_settled(it.id) && file.stuck.contains(&it.id);
             for edit in self.undoing.branch.edits(id).filter(comes_back) {
                 if !gone.contains(&edit.id) {
-                    account.dropped.push(Loss { path: path.clone(), source: edit.source(), lines: 0 });
+                    account.dropped.push(Loss {
+                        path: path.clone(),
+                        source: edit.source(),
+                        lines: edit.own_lines(),
+                    });
                 }
                 let op = edit.id.op.short();
                 let reason = format!(

@@ -196,7 +196,10 @@ impl Client {
         self.refuse_what_only_main_has(&plan)?;
         let views = self.bring_up_to_date(&mut plan).await?;
         let changed = views.into_iter().map(|view| {
-            let why = (!plan.draft.stands_on(&view)).then(|| why_stuck(&view));
+            // If it gives up the file's name, it was made on the file as that leaves it.
+            let unnames =
+                || plan.draft.edits().any(|it| it.settles().contains(&view.source(view.named_by).edit));
+            let why = (!plan.draft.stands_on(&view) && !unnames()).then(|| why_stuck(&view));
             Outcome::foreseen(view, why)
         });
         let created = plan.draft.edits().filter_map(|edit| predict::created(EditId::default(), edit));

@@ -49,6 +49,7 @@ enum Gist {
     /// `files` are the operations that created those which it changes, and `credited` the grants of its credits.
     Work {
         tag: Option<OpId>,
+        sets_base: bool,
         files: BTreeSet<OpId>,
         /// The notes that it passes, unless it is laid by the rules of old work.
         passes: BTreeSet<ShortId>,
@@ -97,6 +98,7 @@ impl Deed {
                 let passes = work.edits.iter().flat_map(|edit| &edit.terms().passes);
                 Gist::Work {
                     tag: work.tag,
+                    sets_base: op.sets_base(),
                     files: files.filter(|&op| op != signed.id).collect(),
                     passes: passes.filter(|_| op.series().is_some()).copied().collect(),
                     credited: work

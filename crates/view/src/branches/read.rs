@@ -214,7 +214,11 @@ impl View {
         snapshot: &Snapshot,
     ) -> Result<Option<OpenBranch>> {
         let works = || acts.open.iter().map(|(work, ..)| work);
-        let Some(&Outline { number: first, gist: Gist::Work { tag, .. }, .. }) = works().next() else {
+        let start =
+            works().rfind(|it| matches!(it.gist, Gist::Work { sets_base: true, .. })).or(works().next());
+        let (Some(first), Some(&Gist::Work { tag, .. })) =
+            (works().next().map(|it| it.number), start.map(|it| &it.gist))
+        else {
             return Ok(None);
         };
         let catalog = self.catalog();

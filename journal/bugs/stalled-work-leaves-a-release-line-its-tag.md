@@ -1,0 +1,13 @@
+# Stalled work leaves a release line its tag
+
+Area: Branches and review
+
+**Found by** a tester of the promises. Work for a closed branch arrived after a partition, and a release line of the same name then followed main.
+
+**Cause.** A branch had the base of its open work with the lowest number. Admission refuses work for another base, but this work had been admitted before.
+
+**Fix.** The last start gives the base, and work for another base is stuck, so it waits in a conflict. Only a start whose nonce has a count does that, which none of 0.4.0 has: otherwise the tree of a stored tag could change.
+
+**Test.** `checks/bugs/tests/branches/stalled-work-leaves-a-release-line-its-tag.py`, `checks/bugs/tests/branches/release-line-keeps-its-tag-after-a-heal.py`.
+
+**Cost.** A branch that 0.4.0 has started keeps the old rule. Stalled work for the same base still joins a namesake.

@@ -1,4 +1,3 @@
-# Known issue: If an outage begins just after a `close_branch` is saved, that fails as `unavailable`, and its repeat is refused for good, though the branch is closed. [broken promise]
 """The link to the node breaks at each answer of a `close_branch` in turn. When it is back, the program repeats the call.
 Wrong: for the last few answers, the repeat of a retryable call is refused, with the advice to start the branch again.
 Right: a sound request fails only retryably, and succeeds after the fault, as `submit` and `start_branch` do.

@@ -70,6 +70,9 @@ impl Snapshot {
             Some(outlines) => self.as_outlined(outlines).await?,
             None => Box::pin(self.waited_in(&notices)).await?,
         };
+        // A held change may have hundreds of rivals, whose authors all hear of it. None must look into them all.
+        let holders = notices.iter().filter_map(|it| it.holder.filter(|(_, writer)| own.contains(writer)));
+        let holders = BTreeSet::from_iter(holders.map(|(edit, _)| edit.op));
         for api::Notice { file, path, edit, before, fate, holder, decision, are_whole, .. } in notices {
             let named = [Some(edit.edit.op), holder.map(|(edit, _)| edit.op)].into_iter().zip(are_whole);
             wholes.extend(named.filter_map(|(op, is_whole)| op.filter(|_| is_whole)).map(|op| (op, op)));
@@ -93,7 +96,7 @@ impl Snapshot {
             }
         }
         for conflict in opened {
-            let own = self.contenders_of(author, &conflict).await?;
+            let own = self.contenders_among(author, &conflict, |op| holders.contains(&op)).await?;
             update.notices.extend(own.iter().filter(|it| it.in_tree).map(|each| Notice {
                 op: each.credit.op,
                 file: conflict.file,
@@ -110,11 +113,20 @@ impl Snapshot {
 
     /// The contenders that an author's key has signed. Failing those, the merges of its work, each as that work.
     pub async fn contenders_of(&self, author: OpId, conflict: &Conflict) -> Result<Vec<Contender>> {
+        self.contenders_among(author, conflict, |_| true).await
+    }
+
+    async fn contenders_among(
+        &self,
+        author: OpId,
+        conflict: &Conflict,
+        may_have_merged: impl Fn(OpId) -> bool,
+    ) -> Result<Vec<Contender>> {
         let all = conflict.contenders.iter();
         let own = self.of_same_key(author, all.clone().map(|it| it.credit.grant).collect()).await?;
         let mut found = Vec::from_iter(all.clone().filter(|it| own.contains(&it.credit.grant)).cloned());
         if found.is_empty() {
-            for each in all.filter(|it| it.in_tree) {
+            for each in all.filter(|it| it.in_tree && may_have_merged(it.edit.op)) {
                 let works = Box::pin(self.works_contested(each.edit, author, conflict)).await?;
                 found.extend(works.into_iter().map(|credit| Contender { credit, ..each.clone() }));
             }

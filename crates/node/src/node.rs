@@ -90,6 +90,7 @@ impl Node {
             receipts,
             vitals: vitals.clone(),
             clock: clock.clone(),
+            scheduler: scheduler.clone(),
             mailboxes: crate::mail::Mailboxes::new(views.clone(), peers.clone()),
         });
 

@@ -2,11 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::try_join_all;
 use ogv_core::api::Target;
 use ogv_core::{Edit, EditId, Result, Wanted, split_lines};
 use ogv_edit::{Arrivals, Decision, Exchange, MovedLines, Sign, later_writers, texts_taken_over};
-use ogv_transport::PARALLEL;
 
 use crate::Snapshot;
 use crate::decide::contenders;
@@ -27,29 +25,31 @@ impl Snapshot {
         let writers = &later | &rivals.map(|(source, _)| source.edit).collect();
         let (operations, mut tracer) =
             (self.by_id(writers.iter().map(|it| it.op).collect()).await?, Tracer::new(self));
-        for (op, signed) in operations {
-            let mut added = Vec::new();
-            for writer in Vec::from_iter(writers.iter().filter(|it| it.op == op)) {
-                if let Some(edit) = signed.op.edits().get(writer.index as usize) {
-                    let hunks = Box::pin(tracer.hunks(edit)).await?;
-                    added.push((*writer, edit.file(*writer), hunks));
-                }
+        let edit_of = |writer: &EditId| operations[&writer.op].op.edits().get(writer.index as usize);
+        let (writers, written): (Vec<EditId>, Vec<&Edit>) =
+            writers.iter().filter_map(|it| Some((*it, edit_of(it)?))).unzip();
+        let (traced, mut by_op) =
+            (Box::pin(tracer.hunks_of_each(&written)).await?, BTreeMap::<_, Vec<_>>::new());
+        for ((writer, edit), hunks) in writers.into_iter().zip(written).zip(traced) {
+            if hunks.iter().any(|it| !it.added.is_empty()) {
+                by_op.entry(writer.op).or_default().push((writer, edit.file(writer), hunks));
             }
-            added.retain(|(.., hunks)| hunks.iter().any(|it| !it.added.is_empty()));
-            let change = match signed.op.is_claimed() && !added.is_empty() {
-                true => self.change_of(op).await?.operations,
-                false => vec![signed],
+        }
+        for (op, added) in by_op {
+            let change = match operations[&op].op.is_claimed() {
+                true => self.change_with(operations[&op].clone()).await?.operations,
+                false => vec![operations[&op].clone()],
             };
             let mut edits = Vec::from_iter(change.iter().flat_map(|it| it.op.edits()));
             edits.retain(|edit| !edit.hunks().is_empty() || deletes(edit));
             if matches!(edits[..], [only] if only.hunks().len() == 1) {
                 continue;
             }
+            let traced = Box::pin(self.hunks_and_deletes(&mut tracer, &edits)).await?;
+            let sources = Vec::from_iter(traced.iter().map(|it| exchanges(it)));
             for (writer, file, hunks) in added {
                 let to = Arrivals::of(&exchanges(&hunks));
-                let shares =
-                    Vec::from_iter(edits.chunks(edits.len() / PARALLEL + 1).map(|it| self.signs_in(it, &to)));
-                for (edit, mut found) in edits.iter().zip(try_join_all(shares).await?.concat()) {
+                for (edit, mut found) in edits.iter().zip(sources.iter().map(|it| to.signs(it))) {
                     let from = edit.file(EditId::default());
                     if from == file {
                         found.retain(|_, _| later.contains(&writer) && edit.hunks().len() > 1);
@@ -74,19 +74,21 @@ impl Snapshot {
         Ok(moved)
     }
 
-    /// For each edit, the texts that `to` adds and it removes, by its hunks or with its file.
-    async fn signs_in(&self, edits: &[&Edit], to: &Arrivals<'_>) -> Result<Vec<BTreeMap<Vec<u8>, Sign>>> {
-        let (mut tracer, mut found) = (Tracer::new(self), Vec::new());
-        for edit in edits {
-            found.push(if deletes(edit) {
-                let view = self.read(Target::File(edit.file(EditId::default())), Wanted::default()).await?;
-                let lines = Vec::from_iter(split_lines(&view.lines.text).filter(|_| view.entry.is_none()));
-                to.signs(&[Exchange::new(&lines, &[])])
-            } else {
-                to.signs(&exchanges(&Box::pin(tracer.hunks(edit)).await?))
-            });
+    /// The hunks of each edit. A delete has one, which removes all of its file's lines.
+    async fn hunks_and_deletes(
+        &self,
+        tracer: &mut Tracer<'_>,
+        edits: &[&Edit],
+    ) -> Result<Vec<Vec<TracedHunk>>> {
+        let mut traced = tracer.hunks_of_each(edits).await?;
+        let deleting = Vec::from_iter((0..edits.len()).filter(|&at| deletes(edits[at])));
+        let read = |&at: &usize| (Target::File(edits[at].file(EditId::default())), Wanted::default());
+        let views = self.read_all(deleting.iter().map(read).collect()).await?;
+        for (at, view) in deleting.into_iter().zip(views).filter(|(_, view)| view.entry.is_none()) {
+            let removed = split_lines(&view.lines.text).map(|it| view.lines.text.slice_ref(it)).collect();
+            traced[at] = vec![TracedHunk { removed, ..TracedHunk::default() }];
         }
-        Ok(found)
+        Ok(traced)
     }
 }
 

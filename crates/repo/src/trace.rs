@@ -1,7 +1,7 @@
 //! The lines that an edit removed. It names only the gaps between them, so they are looked up in its
 //! ancestors. That needs no cut, and so works for a held edit too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -68,30 +68,60 @@ pub struct Tracer<'a> {
     client: &'a Snapshot,
     operations: BTreeMap<OpId, Vec<Edit>>,
     made: BTreeMap<EditId, Arc<Made>>,
+    /// The operations for want of which a line has just been left unknown.
+    missing: BTreeSet<OpId>,
 }
 
 impl<'a> Tracer<'a> {
     /// With nothing fetched yet.
     pub fn new(client: &'a Snapshot) -> Self {
-        Self { client, operations: BTreeMap::new(), made: BTreeMap::new() }
+        Self { client, operations: BTreeMap::new(), made: BTreeMap::new(), missing: BTreeSet::new() }
     }
 
     /// The lines that an edit removes and adds.
     pub async fn hunks(&mut self, edit: &Edit) -> Result<Vec<TracedHunk>> {
+        Ok(self.hunks_of_each(&[edit]).await?.remove(0))
+    }
+
+    /// The same for many edits. Their ancestors are fetched together, a generation at a time.
+    pub(crate) async fn hunks_of_each(&mut self, edits: &[&Edit]) -> Result<Vec<Vec<TracedHunk>>> {
+        let (mut traced, mut todo) = (vec![Vec::new(); edits.len()], Vec::from_iter(0..edits.len()));
+        while !todo.is_empty() {
+            let mut wanted = BTreeSet::new();
+            todo.retain(|&at| {
+                traced[at] = self.trace(edits[at]);
+                let is_unfinished = !self.missing.is_empty();
+                wanted.extend(std::mem::take(&mut self.missing));
+                is_unfinished
+            });
+            self.fetch(wanted).await?;
+        }
+        Ok(traced)
+    }
+
+    async fn fetch(&mut self, mut ops: BTreeSet<OpId>) -> Result<()> {
+        ops.retain(|op| !self.operations.contains_key(op));
+        let found = self.client.by_id(ops).await?;
+        self.operations.extend(found.into_iter().map(|(id, signed)| (id, signed.op.body.written().to_vec())));
+        Ok(())
+    }
+
+    /// As far as the operations at hand tell.
+    fn trace(&mut self, edit: &Edit) -> Vec<TracedHunk> {
         let mut hunks = Vec::new();
-        for (spends, pieces) in Vec::from_iter(hunks_of(edit)) {
+        for (spends, pieces) in hunks_of(edit) {
             let (mut removed, mut added) = (Vec::new(), Vec::new());
             for pair in Vec::from_iter(spends.iter().flat_map(slots).take(LONGEST)).windows(2) {
-                removed.push(self.between(pair[0], pair[1]).await?);
+                removed.push(self.between(pair[0], pair[1]));
             }
             for line in Vec::from_iter(lines_of(pieces).take(LONGEST)) {
-                added.push(self.text(line).await?);
+                added.push(self.text(line));
             }
             let is_cut_short = removed.len() + 1 >= LONGEST || added.len() == LONGEST;
             let line = matches!(edit, Edit::Create { .. }).then_some(0);
             hunks.push(TracedHunk { line, removed, added, is_cut_short, ..TracedHunk::default() });
         }
-        Ok(hunks)
+        hunks
     }
 
     /// The same for an edit on a branch, whose rows name the lines that it removes.
@@ -100,10 +130,10 @@ impl<'a> Tracer<'a> {
         hunks.truncate(hunks.len().saturating_sub(anchor.rows_and_marks(edit).1.len()));
         for (hunk, row) in hunks.iter_mut().zip(&anchor.rows) {
             for line in Vec::from_iter(row.removes.iter().flat_map(slots).take(LONGEST)) {
-                hunk.removed.push(match self.text(Line::Copy(line)).await {
+                hunk.removed.push(match self.fetch([line.0.op].into()).await {
                     // A row may name any operation, saved or not.
                     Err(error) if error.code == ogv_core::Code::NotFound => UNKNOWN,
-                    text => text?,
+                    fetched => fetched.map(|()| self.text(Line::Copy(line)))?,
                 });
             }
             hunk.is_cut_short |= hunk.removed.len() == LONGEST;
@@ -112,33 +142,34 @@ impl<'a> Tracer<'a> {
     }
 
     /// Follows both gaps back in turn, until one has the line that they share beside it.
-    async fn between(&mut self, above: Slot, below: Slot) -> Result<Bytes> {
+    fn between(&mut self, above: Slot, below: Slot) -> Bytes {
         let mut gaps = [Some(below), Some(above)];
         for side in (0..DEEPEST).map(|step| step % 2) {
             let Some((edit, number)) = gaps[side] else { continue };
-            match self.made(edit).await?.gaps.get(number as usize).map(|gap| gap[side].clone()) {
-                Some(Side::Line(line)) => return self.text(line).await,
+            match self.made(edit).gaps.get(number as usize).map(|gap| gap[side].clone()) {
+                Some(Side::Line(line)) => return self.text(line),
                 Some(Side::AsBefore(earlier)) => gaps[side] = earlier,
                 None => break,
             }
         }
-        Ok(UNKNOWN)
+        UNKNOWN
     }
 
-    async fn text(&mut self, line: Line) -> Result<Bytes> {
+    fn text(&mut self, line: Line) -> Bytes {
         let line = match line {
-            Line::Copy((edit, number)) => self.made(edit).await?.lines.get(number as usize).cloned(),
+            Line::Copy((edit, number)) => self.made(edit).lines.get(number as usize).cloned(),
             written => Some(written),
         };
-        Ok(if let Some(Line::Text(text)) = line { text } else { UNKNOWN })
+        if let Some(Line::Text(text)) = line { text } else { UNKNOWN }
     }
 
-    async fn made(&mut self, id: EditId) -> Result<Arc<Made>> {
-        if !self.operations.contains_key(&id.op) {
-            self.operations.insert(id.op, self.client.operation(id.op).await?.op.body.written().to_vec());
-        }
-        let edit = self.operations[&id.op].get(id.index as usize);
-        Ok(self.made.entry(id).or_insert_with(|| Arc::new(edit.map(Made::by).unwrap_or_default())).clone())
+    fn made(&mut self, id: EditId) -> Arc<Made> {
+        let Some(edits) = self.operations.get(&id.op) else {
+            self.missing.insert(id.op);
+            return Arc::default();
+        };
+        let edit = edits.get(id.index as usize);
+        self.made.entry(id).or_insert_with(|| Arc::new(edit.map(Made::by).unwrap_or_default())).clone()
     }
 }
 

@@ -85,7 +85,11 @@ impl Snapshot {
     }
 
     pub(crate) async fn change_of(&self, op: OpId) -> Result<Whole> {
-        let head = self.head_of(op).await?;
+        self.change_with(self.operation(op).await?).await
+    }
+
+    pub(crate) async fn change_with(&self, signed: Signed) -> Result<Whole> {
+        let head = self.head_with(signed).await?;
         let (id, mut attempts) = (id_of(&head), BTreeSet::new());
         if head.op.claim().is_some() {
             attempts.extend(

@@ -8,7 +8,7 @@ use crate::cluster::Ask;
 use crate::cluster::SLOW_HEDGE_DELAY;
 use crate::query::Query;
 use crate::query::bounds::merge;
-use crate::scheduler::Work;
+use crate::scheduler::{Work, Yielding};
 
 const CONFLICTS_PER_PAGE: u32 = 1000;
 /// Each view is asked for its share of a page and this many more, as conflicts' ids are spread evenly.
@@ -101,7 +101,9 @@ impl Query {
         if listing.filter.one_change().is_none() && live.shards.iter().all(|it| listing.shards.contains(it)) {
             live.materialise_by(&snapshot).await?;
         }
-        live.slowly(move |view| view.conflicts(&listing, &snapshot)).await
+        self.scheduler
+            .giving_way(Yielding::Lists, live.slowly(move |view| view.conflicts(&listing, &snapshot)))
+            .await
     }
 
     pub async fn happened(

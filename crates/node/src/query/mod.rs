@@ -27,6 +27,7 @@ use crate::clock::Clock;
 use crate::cluster::Peers;
 use crate::feed::{Losses, Places};
 use crate::mail::Mailboxes;
+use crate::scheduler::Scheduler;
 use crate::views::Views;
 use crate::vitals::Vitals;
 
@@ -39,6 +40,7 @@ pub struct Query {
     pub genesis: Arc<Signed>,
     pub receipts: ReceiptKey,
     pub vitals: Arc<Vitals>,
+    pub scheduler: Arc<Scheduler>,
     pub clock: Arc<Clock>,
     pub mailboxes: Mailboxes,
 }

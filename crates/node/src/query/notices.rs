@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::mail::{Mail, Reader};
 use crate::query::Query;
 use crate::query::bounds::ANSWER_BYTES;
+use crate::scheduler::{Work, Yielding};
 use crate::views::LiveView;
 
 /// A watcher who has news of more files reads their conflicts itself, in pages. So it does if they take longer.
@@ -45,8 +46,18 @@ impl Query {
                 Subject::Author(grant) if subscription.knows_own => Some(grant),
                 _ => None,
             };
-            let outlining = timeout(OUTLINING, Box::pin(self.outlines(live, &notices, lander, &token)));
-            outlines = outlining.await.ok().and_then(Result::ok);
+            let outlining = async {
+                timeout(OUTLINING, Box::pin(self.outlines(live, &notices, lander, &token))).await.ok()?.ok()
+            };
+            // Each of a held change's rivals is told of all its files.
+            let may_be_wide =
+                |it: &Notice| matches!(it.fate, Fate::Open(_)) && Some(it.edit.author) != lander;
+            outlines = if notices.iter().any(may_be_wide) {
+                let _turn = timeout_at(deadline, self.scheduler.turn_if_pressed(Work::News)).await;
+                self.scheduler.giving_way(Yielding::News, outlining).await
+            } else {
+                outlining.await
+            };
             outlines.iter().for_each(|(_, shown)| token.packs.join(&shown.packs));
         }
         let notices =

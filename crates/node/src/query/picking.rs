@@ -11,7 +11,7 @@ use ogv_core::{Pack, Position, Result, StreamId};
 use crate::feed::bytes_of;
 use crate::query::Query;
 use crate::query::bounds::ANSWER_BYTES;
-use crate::scheduler::errand;
+use crate::scheduler::{Turn, Work, Yielding, errand};
 
 /// Packs are close if their numbers differ by no more than this.
 const CLOSE: u64 = 4;
@@ -27,20 +27,32 @@ pub struct Picker<'a> {
     untried: BTreeSet<Key>,
     kept: BTreeMap<Key, Arc<Pack>>,
     kept_bytes: usize,
+    turn: Option<Turn<'a>>,
 }
 
 impl<'a> Picker<'a> {
     pub fn new(query: &'a Query, wanted: impl Iterator<Item = Position>) -> Self {
         let untried = wanted.filter(|at| at.number > 0).map(|at| (at.stream, at.number)).collect();
-        Self { query, untried, kept: BTreeMap::new(), kept_bytes: 0 }
+        Self { query, untried, kept: BTreeMap::new(), kept_bytes: 0, turn: None }
     }
 
     /// Fails once nobody waits for the answer.
-    pub async fn pack(&mut self, Position { stream, number }: Position) -> Result<Arc<Pack>> {
-        if let Some(pack) = self.kept.get(&(stream, number)) {
-            return Ok(pack.clone());
+    pub async fn pack(&mut self, at: Position) -> Result<Arc<Pack>> {
+        if let Some(pack) =
+            self.kept.get(&(at.stream, at.number)).cloned().or_else(|| self.query.store.in_memory(at))
+        {
+            return Ok(pack);
         }
         errand::unless_abandoned(async {}).await?;
+        // One decision can need hundreds of old operations.
+        let scheduler = &self.query.scheduler;
+        if self.turn.is_none() {
+            self.turn = scheduler.turn_if_pressed(Work::Past).await?;
+        }
+        Box::pin(scheduler.giving_way(Yielding::OldPacks, self.read(at))).await
+    }
+
+    async fn read(&mut self, Position { stream, number }: Position) -> Result<Arc<Pack>> {
         if self.kept_bytes > ANSWER_BYTES / 2 {
             (self.kept, self.kept_bytes) = Default::default();
         }

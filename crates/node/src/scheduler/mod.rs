@@ -23,6 +23,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::scheduler::door::Door;
 pub use crate::scheduler::door::{ComeBack, Place};
 use crate::scheduler::occupancy::Occupancy;
+pub use crate::scheduler::rest::Yielding;
+use crate::scheduler::rest::{Rests, SharedRest};
 use crate::scheduler::shares::{Share, Shares};
 use crate::scheduler::tuning::*;
 use crate::scheduler::turns::Turns;
@@ -37,6 +39,7 @@ pub struct Scheduler {
     shares_of_sweeps: Arc<Shares>,
     door: Arc<Door>,
     arrived: Notify,
+    rests: Rests,
 }
 
 /// A request's place, for as long as it is in hand.
@@ -64,6 +67,7 @@ impl Scheduler {
             shares_of_sweeps,
             door: Door::new(cores),
             arrived,
+            rests: std::array::from_fn(|_| SharedRest::new(cores)),
         });
         tokio::spawn(scheduler.clone().keep_probing());
         scheduler

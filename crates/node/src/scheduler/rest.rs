@@ -3,12 +3,18 @@
 //! A low priority would stop it in the middle of a step instead, with a file's lock or the table's in hand, and for as long
 //! as anything else on the machine wanted the core. See `journal/busy-nodes.md`.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::time::Duration;
 
+use ogv_core::Result;
 use ogv_disk::{Account, blocking, is_repeatable};
+use ogv_net::pause_until;
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use crate::scheduler::Scheduler;
-use crate::scheduler::tuning::{CALM_QUEUE, LONGEST_REST, MOST_REST, TARGET};
+use crate::scheduler::tuning::{CALM_QUEUE, LONGEST_REST, MOST_REST, PRESSED, TARGET};
+use crate::scheduler::{Scheduler, Turn, Work};
 
 impl Scheduler {
     /// Runs one step off the threads that answer requests, and then rests.
@@ -19,8 +25,65 @@ impl Scheduler {
         }
         let account = Account::default();
         let (done, used) = blocking(move || (account.charge(step), account.sum())).await;
-        ogv_net::pause_until(tokio::time::Instant::now() + rest(used, self.door.queue_delay())).await;
+        pause_until(Instant::now() + rest(used, self.door.queue_delay())).await;
         done
+    }
+
+    /// The same for work that piles up in an overload, such as telling of held changes and deciding them. All of a kind
+    /// shares one rest, so that it takes a small part of a pressed node, however much of it waits.
+    pub async fn giving_way<T>(&self, kind: Yielding, work: impl Future<Output = T>) -> T {
+        if !self.is_pressed() {
+            return work.await;
+        }
+        let (account, mut work) = (Account::default(), pin!(work));
+        let done = poll_fn(|cx| account.charge(|| work.as_mut().poll(cx))).await;
+        // Most of the queue may stand at the clients.
+        let queue = self.door.queue_delay() + self.door.delay();
+        pause_until(self.rests[kind as usize].book(rest(account.sum(), queue))).await;
+        done
+    }
+
+    pub async fn turn_if_pressed(&self, work: Work) -> Result<Option<Turn<'_>>> {
+        Ok(if self.is_pressed() { Some(self.turn(work).await?) } else { None })
+    }
+
+    /// This outlasts the queue, or all that has given way would be let loose at once.
+    fn is_pressed(&self) -> bool {
+        let has_queue = || self.is_overloaded() || self.door.queue_delay().as_secs_f64() > CALM_QUEUE;
+        !is_repeatable() && (self.rests.iter().any(SharedRest::is_recent) || has_queue())
+    }
+}
+
+/// The kinds of work that give way. Each has a rest of its own, so that none starves another.
+#[derive(Clone, Copy)]
+pub enum Yielding {
+    OldPacks,
+    News,
+    Lists,
+    Sweeps,
+}
+
+pub type Rests = [SharedRest; Yielding::Sweeps as usize + 1];
+
+pub struct SharedRest {
+    ends: Mutex<Option<Instant>>,
+    lanes: u32,
+}
+
+impl SharedRest {
+    pub fn new(cores: usize) -> Self {
+        Self { ends: Mutex::default(), lanes: cores.div_ceil(2) as u32 }
+    }
+
+    /// When a piece of work may go on that would `rest` for so long on one core.
+    fn book(&self, rest: Duration) -> Instant {
+        let (now, mut ends) = (Instant::now(), self.ends.lock());
+        let begins = ends.map_or(now, |ends| ends.max(now));
+        if rest.is_zero() { now } else { *ends.insert(begins + rest / self.lanes) }
+    }
+
+    fn is_recent(&self) -> bool {
+        self.ends.lock().is_some_and(|ends| ends.elapsed() < PRESSED)
     }
 }
 
@@ -35,4 +98,13 @@ fn work_rests_only_while_requests_queue_and_never_for_long() {
     let ms = Duration::from_millis;
     assert_eq!([0, 3, 30, 5000].map(|queue| rest(ms(10), ms(queue))), [0, 0, 90, 90].map(ms));
     assert_eq!(rest(ms(60_000), ms(20)), LONGEST_REST);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_rests_of_all_work_that_gives_way_add_up() {
+    let (ms, shared, now) = (Duration::from_millis, SharedRest::new(4), Instant::now());
+    assert_eq!([90, 0, 10].map(|rest| shared.book(ms(rest)) - now), [45, 0, 50].map(ms));
+    assert!(shared.is_recent());
+    tokio::time::sleep(PRESSED + ms(50)).await;
+    assert!(!shared.is_recent());
 }

@@ -33,6 +33,8 @@ pub const FILE_WAIT: Duration = Duration::from_secs(1);
 pub const CALM_QUEUE: f64 = 0.004;
 pub const MOST_REST: f64 = 9.0;
 pub const LONGEST_REST: Duration = Duration::from_secs(1);
+/// Work that gives way goes on taking turns for this long after its last rest.
+pub const PRESSED: Duration = Duration::from_secs(10);
 
 /// How often the window is steered.
 pub const TICK: Duration = Duration::from_millis(100);

@@ -25,6 +25,10 @@ pub enum Work {
     CatchUp,
     /// Searching some files. All searches together take half of the cores at most.
     Search,
+    /// Reading packs that are no longer in memory, on an overloaded node.
+    Past,
+    /// Outlining a held change for a watcher, on an overloaded node.
+    News,
     Digest,
     /// Hashing files ahead of an audit.
     Audit,
@@ -36,7 +40,7 @@ pub enum Work {
 }
 
 pub struct Turns {
-    classes: [Semaphore; 10],
+    classes: [Semaphore; 12],
     files: [Semaphore; FILE_LANES],
 }
 
@@ -53,6 +57,8 @@ impl Turns {
             cores.clamp(4, 8),
             half.div_ceil(2),
             half,
+            half,
+            half,
             1,
             1,
             STAGING_BYTES,
@@ -65,7 +71,8 @@ impl Turns {
 
     /// Work that clients can pile up is refused after a while.
     pub async fn take(&self, work: Work) -> Result<Turn<'_>> {
-        let [slow, load, checkout, list, find, catch_up, search, digest, audit, stage] = &self.classes;
+        let [slow, load, checkout, list, find, catch_up, search, past, news, digest, audit, stage] =
+            &self.classes;
         let (class, count, patience) = match work {
             Work::Slow => (slow, 1, Duration::MAX),
             Work::Load => (load, 1, Duration::MAX),
@@ -74,6 +81,8 @@ impl Turns {
             Work::Find => (find, 1, ROOM_WAIT),
             Work::CatchUp => (catch_up, 1, ROOM_WAIT),
             Work::Search => (search, 1, ROOM_WAIT),
+            Work::Past => (past, 1, Duration::MAX),
+            Work::News => (news, 1, Duration::MAX),
             Work::Digest => (digest, 1, Duration::MAX),
             Work::Audit => (audit, 1, Duration::MAX),
             Work::Stage(bytes) => (stage, bytes.min(STAGING_BYTES) as u32, Duration::MAX),

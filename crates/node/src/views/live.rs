@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::scheduler::{Queue, Scheduler, Turn, Work};
+use crate::scheduler::{Queue, Scheduler, Turn, Work, Yielding};
 use crate::views::lag::Lag;
 use crate::views::listeners::Listeners;
 use crate::views::waiters::Waiters;
@@ -206,13 +206,15 @@ impl LiveView {
         self.watch(blocking(job).await)
     }
 
-    /// The same for work that goes through file after file. It [rests](Scheduler::gently) while requests queue.
+    /// The same for work that goes through file after file. It [rests](Scheduler::giving_way) while requests queue.
     pub async fn gently<T: Send + 'static>(
         &self,
         read: impl FnOnce(&View) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let view = self.view.clone();
-        self.watch(self.scheduler.gently(move || read(&view)).await)
+        self.watch(
+            self.scheduler.giving_way(Yielding::Sweeps, async { blocking(move || read(&view)).await }).await,
+        )
     }
 
     /// A read of many conflicts waits for its file's lane, so that one contested file cannot take the node.

@@ -56,6 +56,12 @@ fn stop_if(done: bool) -> Result<ControlFlow<()>> {
 }
 
 impl Store {
+    /// A saved pack, if it is among the newest.
+    pub fn in_memory(&self, at: Position) -> Option<Arc<Pack>> {
+        let is_saved = self.state.lock().frontier.contains(at);
+        self.recent.lock().get(at.stream, at.number..at.number + 1, 0).pop().filter(|_| is_saved)
+    }
+
     /// Saved packs from `packs.start` on, until they come to `max_bytes`: at least one if there is one.
     pub async fn read(
         &self,

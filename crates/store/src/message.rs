@@ -88,6 +88,8 @@ pub struct Report {
     pub is_assured: bool,
     /// Whether all of the sender's own unsaved packs have [stalled](ogv_core::periods::PACK_STALLED).
     pub has_stalled: bool,
+    /// Whether one of those that it has synced may be acknowledged by a node that knows sooner that it is saved.
+    pub is_publishing: bool,
     /// Counts the changes to the sender's streams.
     pub clock: u64,
     /// The latest `clock` that the sender has had from the receiver.

@@ -4,8 +4,6 @@ Wrong: both lack her change, and `latest` calls itself complete. North has voted
 saved before any other node does. Right: both have all that was acknowledged. CONTROL=1 leaves the disk alone.
 """
 
-# Known issue: While one seat's disk is slow, a tag or a complete `latest` can lack a change to several files that has just been acknowledged in another region. [wrong answer]
-
 from storelab import *
 
 c = Cluster(start=False)

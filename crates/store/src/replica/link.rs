@@ -59,6 +59,7 @@ pub struct Session {
     /// As they last reported.
     pub is_full: bool,
     pub is_retired: bool,
+    pub has_stalled_publishing: bool,
     /// When it was confirmed.
     pub began: Duration,
 
@@ -107,7 +108,7 @@ impl Link {
     }
 
     /// The last that they hold of each stream which their node has written.
-    pub fn own_packs(&self) -> impl Iterator<Item = Position> {
+    pub fn own_packs(&self) -> impl Iterator<Item = Position> + Clone {
         let own = self.session.held.range(StreamId::new(self.node, 0)..=StreamId::new(self.node, u64::MAX));
         own.map(|(&stream, &number)| Position { stream, number })
     }
@@ -166,6 +167,7 @@ impl Link {
         }
         session.was_blank |= report.is_blank;
         (session.is_full, session.is_retired) = (report.is_full, report.is_retired);
+        session.has_stalled_publishing = report.has_stalled && report.is_publishing;
         session.mutual |= report.confirmed;
         let began_voting = self.seated && report.confirmed && report.voting && !session.voting;
         session.voting |= began_voting;

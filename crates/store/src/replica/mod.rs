@@ -376,6 +376,7 @@ impl Replica {
             is_retired: self.is_retired,
             is_assured: self.is_assured,
             has_stalled: self.has_stalled(),
+            is_publishing: self.is_publishing(),
             clock: self.clock,
             heard: session.heard,
             claims: self

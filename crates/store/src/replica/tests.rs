@@ -29,6 +29,7 @@ fn report(generation: u64, held: u64) -> Report {
         is_retired: false,
         is_assured: true,
         has_stalled: false,
+        is_publishing: false,
         clock: 1,
         heard: 0,
         claims,

@@ -3,6 +3,8 @@
 //! An acknowledged pack is on a majority of the seats. So a holder has them all, as of some time, once it has what
 //! a majority of ready seats held after that time. A seat that is recovering may have lost its share, so it counts
 //! only if every seat does. The answers to pushes and reports say all this already, and it takes no further message.
+//!
+//! As a rule a pack is acknowledged only once its writer knows it to be saved. A writer that is *publishing* cannot say that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -28,6 +30,7 @@ pub struct AsOf<T> {
     /// that this seat knew.
     pub nearby: Option<(T, u64)>,
     /// The seats that proved `acknowledged` have all restarted since they heard from a copy, so their disks may be old.
+    /// Or one of them has stalled in publishing, and a seat that is out of reach may have voted for that.
     pub is_doubtful: bool,
 }
 
@@ -136,13 +139,22 @@ impl Replica {
         self.witness.review(&self.streams, &self.given_up);
         let seats = self.incarnations.iter().fold(0, |all, it| all ^ it.random.wrapping_add(it.generation));
         let for_good = self.is_closed.then_some(now);
+        let unsaved_since = self.unsaved_since().unwrap_or(now);
+        let own_time = if self.is_publishing() { unsaved_since } else { now };
         self.as_of.join(AsOf {
-            acknowledged: for_good.or(self.by_majority(now, |it| &it.acknowledged)),
-            saved: for_good.or(self.by_majority(self.unsaved_since().unwrap_or(now), |it| &it.saved)),
-            is_doubtful: !self.is_assured,
+            acknowledged: for_good.or(self.by_majority(own_time, |it| &it.acknowledged)),
+            saved: for_good.or(self.by_majority(unsaved_since, |it| &it.saved)),
+            is_doubtful: !self.is_assured || self.may_miss_a_publication(now),
             nearby: self.witness.ready.map(|time| (time, seats)),
         });
         self.as_of
+    }
+
+    fn may_miss_a_publication(&self, now: Duration) -> bool {
+        let seats = || self.links.iter().filter(|link| link.seated);
+        let has_stalled = self.has_stalled() && self.is_publishing()
+            || seats().any(|link| link.session.has_stalled_publishing && link.is_reachable(now));
+        has_stalled && seats().any(|link| !link.is_reachable(now))
     }
 
     /// Whether it has had all that was acknowledged, at some time since it started.
@@ -200,7 +212,7 @@ impl Replica {
 
     /// Takes the answer of the current session to a call that was sent at `sent_at`.
     pub(super) fn witnessed(&mut self, link: usize, sent_at: Duration, word: Word, report: &Report) {
-        let &Report { has_stalled, is_assured, .. } = report;
+        let &Report { has_stalled, is_assured, is_publishing, .. } = report;
         let mut witnesses = std::mem::take(&mut self.links[link].witnesses);
         let seat = &self.links[link];
         let theirs =
@@ -212,10 +224,17 @@ impl Replica {
             .filter(|last| !has_stalled && self.streams[&last.stream].announced < last.number);
         if has_stalled {
             let is_saved = |pack: &Position| pack.number <= self.streams[&pack.stream].saved;
-            witnesses.saved.awaited.retain(|(.., packs)| packs.iter().all(is_saved));
+            for witness in [&mut witnesses.saved, &mut witnesses.acknowledged] {
+                witness.awaited.retain(|(.., packs)| packs.iter().all(is_saved));
+            }
         }
-        witnesses.saved.hear(sent_at, word, is_assured, lacking.clone().chain(unsure));
-        witnesses.acknowledged.hear(sent_at, word, is_assured, lacking);
+        witnesses.saved.hear(sent_at, word, is_assured, lacking.clone().chain(unsure.clone()));
+        witnesses.acknowledged.hear(
+            sent_at,
+            word,
+            is_assured,
+            lacking.chain(unsure.filter(|_| is_publishing)),
+        );
         self.links[link].witnesses = witnesses;
     }
 

@@ -24,11 +24,14 @@ pub struct Own {
     /// With the time that each was sealed.
     unsaved: VecDeque<(Record, Duration)>,
     unsaved_bytes: usize,
+    /// See [`Store::publishing`](crate::Store::publishing): how many such calls are sealing, and the last pack of any.
+    publishers: usize,
+    last_published: u64,
 }
 
 impl Own {
     pub fn new(stream: StreamId) -> Self {
-        Self { stream, unsaved: VecDeque::new(), unsaved_bytes: 0 }
+        Self { stream, unsaved: VecDeque::new(), unsaved_bytes: 0, publishers: 0, last_published: 0 }
     }
 }
 
@@ -85,6 +88,23 @@ impl Replica {
     /// Whether it has unsaved packs of its own, and all of them have stalled.
     pub(super) fn has_stalled(&self) -> bool {
         self.own.unsaved.back().is_some_and(|(_, sealed)| *sealed + PACK_STALLED <= self.now)
+    }
+
+    pub fn begin_publishing(&mut self) {
+        self.own.publishers += 1;
+    }
+
+    pub fn end_publishing(&mut self, pack: u64) {
+        self.own.publishers -= 1;
+        self.own.last_published = self.own.last_published.max(pack);
+    }
+
+    pub(super) fn is_publishing(&self) -> bool {
+        let last = if self.own.publishers > 0 { u64::MAX } else { self.own.last_published };
+        self.own
+            .unsaved
+            .front()
+            .is_some_and(|(first, _)| first.number <= last.min(self.held(self.own.stream)))
     }
 
     /// When the first own pack was sealed that other seats may hold, and that is neither known to be saved nor stalled.

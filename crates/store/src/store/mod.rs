@@ -332,6 +332,18 @@ impl Store {
         Ok(silences)
     }
 
+    /// Runs `sealing`, whose pack any node may acknowledge as soon as it knows that to be saved. That can be before this
+    /// one does. It must run to its end.
+    pub async fn publishing(&self, sealing: impl Future<Output = Result<Position>>) -> Result<Position> {
+        let at_seat = |act: &dyn Fn(&mut Replica)| {
+            self.state.lock().replicas.values_mut().find(|it| it.is_seated()).map(act)
+        };
+        let begun = at_seat(&Replica::begin_publishing);
+        let sealed = sealing.await;
+        begun.and_then(|()| at_seat(&|it| it.end_publishing(sealed.as_ref().map_or(0, |pack| pack.number))));
+        sealed
+    }
+
     /// Whether this node holds that group, and knows that it will save nothing more.
     pub fn is_closed(&self, group: u16) -> bool {
         self.state.lock().replicas.get(&group).is_some_and(Replica::is_closed)

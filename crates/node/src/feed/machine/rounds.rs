@@ -87,12 +87,12 @@ impl Machine {
         (0..self.routes.groups.len()).filter(is_unheard).collect()
     }
 
-    /// Fails if the seats of some group may all be on old disks.
+    /// Fails if the seats of some group may all be on old disks, or a stalled `Publish` may have been acknowledged.
     pub fn check_assured(&self) -> Result<()> {
         if let Some(group) = self.listed_groups().iter().position(|it| it.as_of.is_doubtful) {
             fail!(
                 Unavailable,
-                "the seats of replica group {group} have all restarted, and none has heard from a copy of its packs since";
+                "a holder of replica group {group} is out of reach, and may have acknowledged work that the others do not know of";
                 "start or replace the nodes that are down"
             );
         }

@@ -234,7 +234,7 @@ impl Claims {
         let publish = Body::Step { claim: attempt, step: Step::Publish };
         let signed = self.signer.sign_on(live, publish, &[], cut.clone()).await?.0;
         self.give_word(live, attempt, Word::Publish(None))?;
-        let sealed = self.seal(live, signed, cut.clone(), checked).await;
+        let sealed = self.query.store.publishing(self.seal(live, signed, cut.clone(), checked)).await;
         let words = &mut self.book.lock().words;
         match sealed {
             Ok(_) => _ = words.entry(attempt).and_modify(|it| it.0 = Word::Publish(Some(cut))),

@@ -3,8 +3,6 @@ Wrong: a change to two files never lands, however often it is sent, and no node 
 Right: the fault only costs time. CONTROL=1 makes a sync take 0.3 s.
 """
 
-# Known issue: While a sync takes a second or more on most seats, no change to several files lands, and no alarm says why. Edits of one file go on. [crash or hang]
-
 from storelab import *
 
 c = Cluster()

@@ -65,6 +65,11 @@ impl Replica {
             && self.own.unsaved_bytes < self.tuning.window_bytes)
     }
 
+    pub fn may_be_saving(&self, now: Duration) -> bool {
+        let voters = self.links.iter().filter(|it| it.seated && it.is_reachable(now) && !it.session.is_full);
+        !self.is_full() && 1 + voters.count() >= self.majority
+    }
+
     pub fn reaches_any(&self, holders: &[NodeId], now: Duration) -> bool {
         self.links.iter().any(|link| holders.contains(&link.node) && link.is_reachable(now))
     }

@@ -344,6 +344,11 @@ impl Store {
         sealed
     }
 
+    /// Whether most seats of this node's group answer and have room, so that its packs need only time.
+    pub fn may_be_saving(&self) -> bool {
+        self.state.lock().seat().is_ok_and(|(_, it)| it.may_be_saving(self.started.elapsed()))
+    }
+
     /// Whether this node holds that group, and knows that it will save nothing more.
     pub fn is_closed(&self, group: u16) -> bool {
         self.state.lock().replicas.get(&group).is_some_and(Replica::is_closed)

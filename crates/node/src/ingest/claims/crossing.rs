@@ -33,8 +33,8 @@ impl From<Position> for Saved {
 pub struct LastPack(Mutex<Option<Saved>>);
 
 impl Claims {
-    /// Saves an attempt. Its look begins as soon as its pack is sealed.
-    pub(super) async fn save(&self, entrant: Entrant, checked: Instant) -> Result<Saved> {
+    /// Saves an attempt. Its look begins as soon as its pack is sealed. Slow disks are waited for `until` then.
+    pub(super) async fn save(&self, entrant: Entrant, checked: Instant, until: Instant) -> Result<Saved> {
         let began = Instant::now();
         let (pack, store) = (self.signer.packer.begin_saving(entrant, checked).await?, &self.query.store);
         if pack.stream != store.stream() {
@@ -46,7 +46,11 @@ impl Claims {
             last.get_or_insert_with(|| Saved { pack, glances: self.glance(pack).map(FutureExt::shared) })
                 .clone()
         };
-        store.saved(pack).await?;
+        while let Err(error) = store.saved(pack).await {
+            if Instant::now() > until || !store.may_be_saving() {
+                return Err(error);
+            }
+        }
         // Rivals have stopped waiting for a pack that has stalled, so only a whole look will do.
         let has_stalled = saved.glances.is_some() && began.elapsed() >= PACK_STALLED;
         Ok(if has_stalled { Saved { pack, glances: Some(ready(None).boxed().shared()) } } else { saved })

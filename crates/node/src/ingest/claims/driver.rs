@@ -142,7 +142,7 @@ impl Claims {
         }
         entrant.needs.add(granted_at);
         entrant.seen = live.reach(&entrant.needs).await?;
-        let position = own.saved_in.insert(self.save(entrant, checked).await?).pack;
+        let position = own.saved_in.insert(self.save(entrant, checked, checked).await?).pack;
         Ok(Ok((position, driver.spawn(Some(own)).await?)))
     }
 
@@ -272,7 +272,8 @@ impl Driver {
     async fn save_attempt(&self) -> Result<Own> {
         let ((mut own, signed, _), signer) = (self.sign_attempt().await?, &self.claims.signer);
         let entrant = signer.entrant(&self.live, signed, Cut::clone(&self.live.view.cut())).await?;
-        own.saved_in = Some(self.claims.save(entrant, Instant::now()).await?);
+        // A repeat finds the change saved, but would make yet another attempt.
+        own.saved_in = Some(self.claims.save(entrant, Instant::now(), self.deadline).await?);
         Ok(own)
     }
 

@@ -129,7 +129,10 @@ impl PeerCall {
         match self {
             Self::Answer { request, .. } => request.call.is_long_read(),
             Self::Contents { .. } | Self::Fetch(_) | Self::Summarise(_) => true,
-            Self::Ask(_, Ask::Search { .. } | Ask::Changes { .. } | Ask::Summarise(..)) => true,
+            Self::Ask(
+                _,
+                Ask::Search { .. } | Ask::Changes { .. } | Ask::Summarise(..) | Ask::Trial { .. },
+            ) => true,
             Self::Ask(_, ask) => matches!(ask, Ask::Conflicts(_) | Ask::Happened { .. } | Ask::Grep(_)),
             _ => false,
         }

@@ -13,6 +13,7 @@ use ogv_view::{Checked, Checking, Effort};
 use crate::cluster::Ask;
 use crate::cluster::{PeerCall, SLOW_HEDGE_DELAY};
 use crate::query::Query;
+use crate::scheduler::Work;
 use crate::views::LiveView;
 use crate::work::sized;
 
@@ -199,6 +200,7 @@ impl Query {
         let mut verdict =
             live.watch(live.view.trial(claim, shards, since.as_ref(), &snapshot, Effort::Quick))?;
         if verdict.is_none() {
+            let _turn = live.turn(Work::Trial).await?;
             verdict = live
                 .slowly(move |view| view.trial(claim, shards, since.as_ref(), &snapshot, Effort::Full))
                 .await?;

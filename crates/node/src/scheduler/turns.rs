@@ -29,6 +29,8 @@ pub enum Work {
     Past,
     /// Outlining a held change for a watcher, on an overloaded node.
     News,
+    /// Trying a wide change. More at once would only make each so slow that it has to be tried again.
+    Trial,
     Digest,
     /// Hashing files ahead of an audit.
     Audit,
@@ -40,7 +42,7 @@ pub enum Work {
 }
 
 pub struct Turns {
-    classes: [Semaphore; 12],
+    classes: [Semaphore; 13],
     files: [Semaphore; FILE_LANES],
 }
 
@@ -59,6 +61,7 @@ impl Turns {
             half,
             half,
             half,
+            cores.max(2),
             1,
             1,
             STAGING_BYTES,
@@ -71,7 +74,7 @@ impl Turns {
 
     /// Work that clients can pile up is refused after a while.
     pub async fn take(&self, work: Work) -> Result<Turn<'_>> {
-        let [slow, load, checkout, list, find, catch_up, search, past, news, digest, audit, stage] =
+        let [slow, load, checkout, list, find, catch_up, search, past, news, trial, digest, audit, stage] =
             &self.classes;
         let (class, count, patience) = match work {
             Work::Slow => (slow, 1, Duration::MAX),
@@ -83,6 +86,7 @@ impl Turns {
             Work::Search => (search, 1, ROOM_WAIT),
             Work::Past => (past, 1, Duration::MAX),
             Work::News => (news, 1, Duration::MAX),
+            Work::Trial => (trial, 1, Duration::MAX),
             Work::Digest => (digest, 1, Duration::MAX),
             Work::Audit => (audit, 1, Duration::MAX),
             Work::Stage(bytes) => (stage, bytes.min(STAGING_BYTES) as u32, Duration::MAX),

@@ -207,22 +207,36 @@ impl Claims {
             _ => age > FRESH_LOOK,
         };
         if is_old || has_condition && in_doubt.is_none() {
-            self.look(&live, has_condition).await?;
-            let (began, mut token) = (Instant::now(), live.view.now()?.token);
-            let mut obstacles =
-                self.query.trial(attempt, Some(&cut).filter(|_| !is_old), &token).await?.obstacles;
-            obstacles.extend(self.try_news(&live, attempt, began, &mut token).await?);
-            let changed =
-                Vec::from_iter(obstacles.iter().filter(|it| it.1 == Hindrance::Changed).map(|it| it.0));
-            // Those at its own cut are what its author has allowed.
-            let allowed = match obstacles.len() == changed.len() || !is_old {
-                true => Vec::new(),
-                false => {
-                    self.query.trial(attempt, None, &Token { cluster, packs: cut.clone() }).await?.obstacles
-                }
+            let trying = async {
+                self.look(&live, has_condition).await?;
+                let (began, mut token) = (Instant::now(), live.view.now()?.token);
+                let mut obstacles =
+                    self.query.trial(attempt, Some(&cut).filter(|_| !is_old), &token).await?.obstacles;
+                obstacles.extend(self.try_news(&live, attempt, began, &mut token).await?);
+                let changed =
+                    Vec::from_iter(obstacles.iter().filter(|it| it.1 == Hindrance::Changed).map(|it| it.0));
+                // Those at its own cut are what its author has allowed.
+                let allowed = match obstacles.len() == changed.len() || !is_old {
+                    true => Vec::new(),
+                    false => {
+                        self.query
+                            .trial(attempt, None, &Token { cluster, packs: cut.clone() })
+                            .await?
+                            .obstacles
+                    }
+                };
+                let is_new = |it: &(FileId, Hindrance)| !allowed.contains(it) || it.1 == Hindrance::Displaces;
+                Result::<_>::Ok(
+                    (!changed.is_empty() || is_old && obstacles.iter().any(is_new)).then_some(changed),
+                )
             };
-            let is_new = |it: &(FileId, Hindrance)| !allowed.contains(it) || it.1 == Hindrance::Displaces;
-            if !changed.is_empty() || is_old && obstacles.iter().any(is_new) {
+            // Its driver has gone on to another attempt, whose trials would have to share the nodes with these.
+            let declined = tokio::select! {
+                biased;
+                declined = trying => declined?,
+                _ = live.until(|_| live.view.has_ended(attempt)) => Some(Vec::new()),
+            };
+            if let Some(changed) = declined {
                 return Ok(Err(changed));
             }
         }

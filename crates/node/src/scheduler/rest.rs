@@ -13,7 +13,7 @@ use ogv_net::pause_until;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::scheduler::tuning::{CALM_QUEUE, LONGEST_REST, MOST_REST, PRESSED, TARGET};
+use crate::scheduler::tuning::{CALM_QUEUE, LONG_BACKLOG, LONGEST_REST, MOST_REST, PRESSED, TARGET};
 use crate::scheduler::{Scheduler, Turn, Work};
 
 impl Scheduler {
@@ -38,8 +38,10 @@ impl Scheduler {
         let (account, mut work) = (Account::default(), pin!(work));
         let done = poll_fn(|cx| account.charge(|| work.as_mut().poll(cx))).await;
         // Most of the queue may stand at the clients.
-        let queue = self.door.queue_delay() + self.door.delay();
-        pause_until(self.rests[kind as usize].book(rest(account.sum(), queue))).await;
+        let backlog = self.door.delay();
+        let rest = rest(account.sum(), self.door.queue_delay() + backlog);
+        pause_until(self.rests[kind as usize].book(if backlog < LONG_BACKLOG { rest } else { 2 * rest }))
+            .await;
         done
     }
 

@@ -11,6 +11,6 @@ The witness and the slow seat were then a majority without it.
 
 The tester proposed that the driver wait for the witness's answer. That is simpler, but gives most changes a third round trip.
 
-**Test.** `checks/bugs/tests/whole/latest-has-a-landed-change-beside-a-slow-disk.py`.
+**Test.** `checks/bugs/tests/whole/latest-has-a-landed-change-beside-a-slow-disk.py`, and for the stall `backups/backup-has-a-landed-change-beside-a-stalled-disk.py`.
 
 **Cost.** `latest` may wait for a `Publish` that is being saved. A report has one more byte.

@@ -4,8 +4,6 @@ Wrong: it succeeds, and a cluster that is restored from it lacks her change. Rig
 CONTROL=1 leaves the disk alone.
 """
 
-# Known issue: If one seat's disk has stalled, and another is cut off just after it has acknowledged a change to several files, backups succeed without that change until one is back. [wrong answer]
-
 from storelab import *
 
 c = Cluster(start=False)

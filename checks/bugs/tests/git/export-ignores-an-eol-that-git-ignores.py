@@ -1,4 +1,3 @@
-# Known issue: If `.gitattributes` has an `eol` that Git ignores, such as `native` or `LF`, an export takes the CRs out of those files, and so spoils binaries. [wrong answer]
 """`.gitattributes` says `* eol=native`, as after a move from Subversion. Git knows only `lf` and `crlf`, so `git add` changes nothing.
 Wrong: the export, or a mirror, stores a PNG without the CR of its signature, and says nothing.
 Right: "Files are stored as `git add` would store them" (git.md).

@@ -73,11 +73,15 @@ impl Attributes {
         let [text, crlf, eol, filter, ident, encoding] = states[..] else {
             unreachable!("each name has a state")
         };
-        let text = if text.is_unspecified() { crlf } else { text };
+        // Git passes over any other value.
+        let is_known = |it: &StateRef| {
+            !it.is_unspecified() && it.as_bstr().is_none_or(|it| it == "auto" || it == "input")
+        };
+        let text = [text, crlf].into_iter().find(is_known).unwrap_or(StateRef::Unspecified);
         let filter = filter.as_bstr().map(ToString::to_string);
         Ok(Rule {
             is_text: match text {
-                StateRef::Unspecified => eol.as_bstr().is_some(),
+                StateRef::Unspecified => eol.as_bstr().is_some_and(|it| it == "lf" || it == "crlf"),
                 StateRef::Value(value) => value.as_bstr() == "input",
                 _ => text == StateRef::Set,
             },

@@ -2,8 +2,6 @@
 Wrong: every later export fails with "is not a Git repository", until someone removes the folder. Right: the next one goes on.
 `CONTROL=1` does not kill it."""
 
-# Known issue: If the first export or mirror to a new path is killed while it makes the repository, every later one fails with "not a Git repository". Remove that folder. [broken promise]
-
 from lab import *
 
 os.environ["OGV_URL"] = cluster_up("c", *ONE)[0]["url"]

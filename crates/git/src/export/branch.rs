@@ -21,6 +21,8 @@ use crate::source::{Explain, Git};
 const PATIENCE: Fail = Fail::AfterDurationWithBackoff(Duration::from_secs(1));
 /// Exports take turns at this file in the Git repository. It names the branch that one is moving.
 const TURN: &str = "ogv-export";
+/// A new repository has this directory until it is whole.
+const MAKING: &str = "ogv-making";
 
 pub struct Branch {
     pub git: Git,
@@ -147,13 +149,30 @@ fn remove_empty_directories(path: &Path) -> std::io::Result<()> {
 }
 
 fn open_or_create(path: &Path, branch: &FullName) -> Result<Git> {
-    if path.read_dir().map_or(!path.exists(), |mut entries| entries.next().is_none()) {
-        let options = gix::open::Options::default()
-            .config_overrides([format!("init.defaultBranch={}", branch.shorten())]);
-        gix::ThreadSafeRepository::init_opts(path, gix::create::Kind::Bare, Default::default(), options)
-            .explain(|| format!("cannot make a Git repository at {}", path.display()))?;
+    let is_empty = path.read_dir().map_or(!path.exists(), |mut entries| entries.next().is_none());
+    if is_empty || path.join(MAKING).exists() {
+        create(path, branch).explain(|| format!("cannot make a Git repository at {}", path.display()))?;
     }
     Git::open(path)
+}
+
+/// It is made within `path`, as that may be a mount point, or in a directory that cannot be written.
+fn create(path: &Path, branch: &FullName) -> std::io::Result<()> {
+    let (making, new) = (path.join(MAKING), path.join(MAKING).join("repository"));
+    let turn = std::fs::create_dir_all(path).and_then(|()| File::open(path))?;
+    turn.lock()?;
+    std::fs::create_dir_all(&new).and_then(|()| std::fs::remove_dir_all(&new))?;
+    let options =
+        gix::open::Options::default().config_overrides([format!("init.defaultBranch={}", branch.shorten())]);
+    gix::ThreadSafeRepository::init_opts(&new, gix::create::Kind::Bare, Default::default(), options)
+        .map_err(|cause| std::io::Error::other(cause.to_string()))?;
+    for entry in new.read_dir()?.collect::<std::io::Result<Vec<_>>>()? {
+        let place = path.join(entry.file_name());
+        if !place.try_exists()? {
+            std::fs::rename(entry.path(), place)?;
+        }
+    }
+    std::fs::remove_dir_all(making)
 }
 
 /// A branch is a file, so `a` and `a/b` cannot both exist. The disk sees to that only for those that are not packed.

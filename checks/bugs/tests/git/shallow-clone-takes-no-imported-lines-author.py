@@ -1,8 +1,7 @@
-# Known issue: Importing again from a shallow clone that cuts a merged branch short gives all old lines of that branch's files to one of its commits. Import from a full clone. [wrong answer]
 """Ola's file is imported. Pia's pull request adds four lines to it, in four commits. A CI job imports the merge from a clone
 of depth 3, which has the last imported commit, and Pia's last two.
 Wrong: `blame` now gives Pia all of Ola's lines, though nobody has touched them.
-Right: a line keeps the writer that ogv has recorded. A shallow clone says nothing against that.
+Right: a line keeps the writer that ogv has recorded. A shallow clone says nothing against that, so it may be refused until it is deepened.
 With CONTROL=1 the clone has depth 9.
 """
 
@@ -26,7 +25,10 @@ git("g", "checkout", "-q", "main")
 git("g", "merge", "--no-ff", "request", "-m", "Merge")
 
 git(".", "clone", "-q", "--depth", "9" if CONTROL else "3", f"file://{ROOT}/g", "ci")
-cli("git", "import", "ci")
+status, answer = run("git", "import", "ci")
+if status:
+    "--unshallow" in str(answer) or verdict(False, answer)
+    git("ci", "fetch", "-q", "--unshallow"), cli("git", "import", "ci")
 ada.latest()
 authors = [line.author for line in ada.blame("f")]
 verdict(authors == ["Ola"] * 5 + ["Pia"] * 4, authors)

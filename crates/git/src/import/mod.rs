@@ -85,6 +85,12 @@ pub async fn import(
     let (_, known) = client.cut().await?;
     let found = record::progress(&client.at(known.clone())).await?;
     let steps = order::plan(git, found.last.as_ref().map(|last| last.commit), what.tip)?;
+    if let Some(root) = steps.iter().find(|step| found.last.is_some() && git.shallow.contains(&step.commit)) {
+        fail!(
+            Invalid, "this shallow clone lacks the parents of {}, which would become the author of imported lines", root.commit;
+            "run `git fetch --unshallow` there, or `--deepen`, and import again"
+        );
+    }
     let (tags, not_tagged) =
         if what.tags { tags::wanted(client, git, what.tip).await? } else { Default::default() };
     if !steps.is_empty() || !found.unfinished.is_empty() || !tags.is_empty() {

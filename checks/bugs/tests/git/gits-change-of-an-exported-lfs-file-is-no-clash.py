@@ -1,4 +1,3 @@
-# Known issue: Git's change of an LFS file that came from an export is held, though nobody has touched that file since. Keep Git's side. [wrong answer]
 """Ada lands an image with `filter=lfs`, so the export has a pointer. Git merges it, and replaces the image.
 Wrong: the import holds that as a clash, though it has no rival.
 Right: a commit is held only if people have changed the file meanwhile (git.md).

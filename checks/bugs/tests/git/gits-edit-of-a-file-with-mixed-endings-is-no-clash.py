@@ -1,4 +1,3 @@
-# Known issue: Under `text=auto`, Git's edit of an exported file that has both CRLF and LF lines is held, though nobody has touched that file since. [wrong answer]
 """Ada lands a file with CRLF, and a program appends a line with LF. The export has only LF. Git merges it, and changes a line.
 Wrong: the import holds that commit as a clash, though it has no rival.
 Right: it is merged in, as for a file that has only CRLF (git.md).

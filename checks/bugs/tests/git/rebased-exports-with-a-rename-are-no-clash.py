@@ -1,4 +1,3 @@
-# Known issue: If Git rebases exports that rename a file and then edit it, onto its own edit of that file, the import holds a clash that has no rival. Merge them instead. [wrong answer]
 """Ada renames a file, and then changes its second line. Each is exported. Git changes a line far below, and takes the exports
 with "rebase and merge".
 Wrong: the import holds her own edit against her.

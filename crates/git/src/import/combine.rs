@@ -2,8 +2,12 @@
 
 use bytes::Bytes;
 use gix::bstr::ByteSlice;
-use ogv_core::{Entry, FileView, Hash, Result};
+use ogv_core::{Entry, FileView, Hash, Result, split_lines};
 use ogv_edit::Draft;
+use rustc_hash::FxHashMap;
+
+use super::identify::pairs;
+use super::regions::bare;
 
 /// A file's place and bytes in one commit, or `None` if the commit lacks it.
 pub(super) type Snapshot = Option<(Entry, Bytes)>;
@@ -72,10 +76,34 @@ pub(super) fn combine(view: &FileView, before: &Snapshot, after: &Snapshot) -> O
 
 /// Git's versions with the line endings of `ours`. It stores with LF what `.gitattributes` has checked out with CRLF.
 pub(super) fn converted_like(ours: &[u8], gits: [&Bytes; 2]) -> [Bytes; 2] {
-    let is_converted = ours.contains(&b'\n')
-        && ours.lines_with_terminator().all(|it| !it.ends_with(b"\n") || it.ends_with(b"\r\n"))
-        && gits.iter().all(|text| !text.contains(&b'\r'));
-    gits.map(|text| if is_converted { text.replace("\n", "\r\n").into() } else { text.clone() })
+    if !ours.contains_str("\r\n") || gits.iter().any(|text| text.contains(&b'\r')) {
+        return gits.map(Bytes::clone);
+    }
+    let ended = Vec::from_iter(split_lines(ours).filter(|it| it.ends_with(b"\n")));
+    let is_usual = 2 * ended.iter().filter(|it| has_cr(it)).count() >= ended.len();
+    let known = FxHashMap::from_iter(ended.iter().map(|line| (bare(line), has_cr(line))));
+    let guess = |line: &[u8]| known.get(bare(line)).copied().unwrap_or(is_usual);
+    let base = ended_like(gits[0], ours, guess);
+    let theirs = ended_like(gits[1], &base, guess);
+    [base, theirs]
+}
+
+fn has_cr(line: &[u8]) -> bool {
+    line.ends_with(b"\r\n")
+}
+
+/// Gives each line its ending in `model`. `guess` says whether a line that is not there gets a CR.
+fn ended_like(text: &[u8], model: &[u8], guess: impl Fn(&[u8]) -> bool) -> Bytes {
+    let (lines, models) = (Vec::from_iter(split_lines(text)), Vec::from_iter(split_lines(model)));
+    let mut crs = Vec::from_iter(lines.iter().map(|line| guess(line)));
+    for (from, to) in pairs(&models, 0..models.len(), &lines, 0..lines.len()) {
+        crs[to] = if models[from].ends_with(b"\n") { has_cr(models[from]) } else { crs[to] };
+    }
+    let parts = lines.into_iter().zip(crs).flat_map(|(line, gets_cr)| match line.strip_suffix(b"\n") {
+        Some(bare) if gets_cr => [bare, b"\r\n"],
+        _ => [line, b""],
+    });
+    Vec::from_iter(parts).concat().into()
 }
 
 /// Whether a view that [`combine`]s with Git's change already has some of that change.

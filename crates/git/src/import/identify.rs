@@ -175,7 +175,7 @@ impl<'a> Identities<'a> {
 }
 
 /// The places, among some of each, at which two versions have equal lines in the same order.
-fn pairs(
+pub(super) fn pairs(
     old: &[&[u8]],
     old_places: impl IntoIterator<Item = usize>,
     new: &[&[u8]],

@@ -3,6 +3,7 @@
 //! Nothing need mark such a commit. So each of its files is compared with the exports that the Git repository has, and
 //! where it has all that one of those changes, it is measured from that export, as a merge would be.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
@@ -14,9 +15,9 @@ use super::combine::Snapshot;
 use super::importer::{Importer, Unmerged};
 use super::order;
 use super::regions::is_telling;
-use super::touched::Exported;
+use super::touched::{Exported, path_of};
 use crate::export::trailers::cut_of_export;
-use crate::source::{Change, Commit, Git};
+use crate::source::{Change, Commit, Git, Version};
 
 /// How many of the newest commits of each branch are searched for exports.
 const COMMITS: usize = 10_000;
@@ -52,33 +53,74 @@ impl Unmerged {
         Ok(all)
     }
 
-    /// The newest export whose change to a file is within one that a child of `parent` makes, and whether Git only
-    /// repeats it. `bases` keeps what each export has in common with that parent.
+    /// The newest export whose change to a file is within one that a `child` of `parent` makes.
     fn within(
         &self,
         git: &Git,
-        (parent, change): (ObjectId, &Change),
-        bases: &mut BTreeMap<usize, Option<ObjectId>>,
-    ) -> Result<Option<(usize, bool)>> {
+        (parent, child, change): (ObjectId, &Commit, &Change),
+        forks: &mut BTreeMap<usize, Fork>,
+    ) -> Result<Option<Within>> {
         let Some(versions) = self.versions.get(change.path()) else { return Ok(None) };
         let (before, after) = (git.snapshot(change.before.as_ref())?, git.snapshot(change.after.as_ref())?);
         for (place, version) in versions.iter().rev().take(VERSIONS).cloned() {
             let commit = self.exports[place].0;
-            let base =
-                bases.get(&place).map_or_else(|| git.merge_base(parent, commit), |known| Ok(*known))?;
-            bases.insert(place, base);
-            let old = git.find(git.tree(base)?, change.path())?;
+            let fork = match forks.entry(place) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => new.insert(Fork { base: git.merge_base(parent, commit)?, moves: None }),
+            };
+            let (base, mut before) = (fork.base, before.clone());
+            let mut old = git.find(git.tree(base)?, change.path())?;
             if old == version {
                 continue;
+            }
+            if old.is_none() {
+                old = fork.origin_of(git, commit, change.path())?;
+                // Git has not made that move, if it still has a file at the old path.
+                if let Some(it) = &old
+                    && git.find(child.tree, &it.entry.path)?.is_some()
+                {
+                    old = None;
+                }
+            }
+            let moved_from = old.as_ref().map(path_of).filter(|path| path != change.path());
+            if let Some(path) = moved_from.as_ref().filter(|_| before.is_none()) {
+                before = git.snapshot(git.find(git.tree(Some(parent))?, path)?.as_ref())?;
             }
             let exported = Exported { commit, base: old, version, is_left_over: false, is_older: false };
             let shared = exported.merged_with(git, before.clone(), [&[], &[]])?;
             if shared != before && is_on_the_way(&before, &shared, &after) {
                 let is_repeat = was_taken_before(git, (base, parent), change.path(), &exported)?;
-                return Ok(Some((place, is_repeat)));
+                return Ok(Some(Within { place, is_repeat, moved_from }));
             }
         }
         Ok(None)
+    }
+}
+
+struct Within {
+    /// Among [`Unmerged::exports`].
+    place: usize,
+    /// Whether Git has had that change before.
+    is_repeat: bool,
+    moved_from: Option<RepoPath>,
+}
+
+/// Where an export has parted from Git's history.
+struct Fork {
+    base: Option<ObjectId>,
+    /// The files that it has moved since, by their new paths, once that has been needed.
+    moves: Option<BTreeMap<RepoPath, Version>>,
+}
+
+impl Fork {
+    fn origin_of(&mut self, git: &Git, export: ObjectId, path: &RepoPath) -> Result<Option<Version>> {
+        if self.moves.is_none() {
+            let changes =
+                git.with_moves(git.changes(git.tree(self.base)?, git.tree(Some(export))?)?.files)?;
+            self.moves =
+                Some(changes.into_iter().filter_map(|it| Some((it.after?.entry.path, it.before?))).collect());
+        }
+        Ok(self.moves.as_ref().and_then(|moves| moves.get(path)).cloned())
     }
 }
 
@@ -130,12 +172,14 @@ impl Importer<'_> {
     /// Brings into the stretch the files in which a commit has an export's change. `changes` are from its first parent.
     pub(super) async fn absorb_squashed(&mut self, commit: &Commit, changes: &[Change]) -> Result<()> {
         let [parent] = commit.parents[..] else { return Ok(()) };
-        let (mut found, mut bases) = (BTreeMap::<usize, BTreeSet<RepoPath>>::new(), BTreeMap::new());
+        let (mut found, mut forks) = (BTreeMap::<usize, BTreeSet<RepoPath>>::new(), BTreeMap::new());
         for change in changes {
-            if let Some((place, is_repeat)) = self.unmerged.within(self.git, (parent, change), &mut bases)? {
+            if let Some(Within { place, is_repeat, moved_from }) =
+                self.unmerged.within(self.git, (parent, commit, change), &mut forks)?
+            {
                 let paths =
                     if is_repeat { &mut self.stretch.repeated } else { found.entry(place).or_default() };
-                paths.insert(change.path().clone());
+                paths.extend(moved_from.into_iter().chain([change.path().clone()]));
             }
         }
         for (place, paths) in found {

@@ -167,11 +167,24 @@ impl Duties {
 
     /// Whether `pack` was saved before the pack `lost_at` had stood for long. Then only the news of it is late, as when
     /// both parts of a split network have gone on writing.
-    async fn was_in_time(&self, pack: Position, lost_at: Position, late: &Late) -> bool {
-        let since = late.earlier.iter().find(|(_, cut)| cut.contains(lost_at));
-        let time = since.map_or(Duration::ZERO, |(at, _)| at.elapsed().saturating_sub(STOOD));
+    async fn was_in_time(
+        &self,
+        live: &LiveView,
+        pack: Position,
+        lost_at: Position,
+        late: &Late,
+    ) -> Result<bool> {
+        let since =
+            late.earlier.iter().find(|(_, cut)| cut.contains(lost_at) && late.stood.contains(lost_at));
+        let time = match since {
+            Some((at, _)) => at.elapsed().saturating_sub(STOOD),
+            // This node was out of touch, so it goes by when that was sealed.
+            None => {
+                Duration::from_millis(self.signer.clock.now().saturating_sub(live.view.time_of(lost_at)?))
+            }
+        };
         let call = PeerCall::HasLongSaved(pack, time);
-        self.peers.call_within(STOOD, pack.stream.writer(), &call).await.unwrap_or(false)
+        Ok(self.peers.call_within(STOOD, pack.stream.writer(), &call).await.unwrap_or(false))
     }
 
     /// For [`Moment::apart`]. `away` has those groups, each with when it was found to be back. It stays a while
@@ -271,8 +284,7 @@ impl Duties {
                 let (&Contender { file, track, .. }, source) = (winner, view.source(winner.source));
                 // Another copy of it may have been saved in time.
                 if fates(&before, file, [source.edit.op]).await?.is_none_or(|then| then.fates.is_empty())
-                    && !(late.stood.contains(lost_at)
-                        && self.was_in_time(source.receipt.position, lost_at, late).await)
+                    && !self.was_in_time(live, source.receipt.position, lost_at, late).await?
                 {
                     late_edits.insert(Held { file, track, edit: source.edit });
                 }

@@ -328,6 +328,8 @@ impl Packer {
             let verdicts = sized(signatures.len() * 2048, move || verify_batch(&signatures, random)).await;
             let (mut good, mut outcomes) = (Vec::with_capacity(batch.len()), Outcomes::default());
             let bars = self.peers.intents.bars.lock().await;
+            // Read before the look for a freeze, so that one just after that does not make stale edits seem new.
+            let time = self.clock.now();
             for (queued, is_signed) in batch.into_iter().zip(verdicts) {
                 let op = queued.0.op;
                 let (Origin::Here(.., checked) | Origin::Handed(.., checked)) = queued.1;
@@ -341,7 +343,7 @@ impl Packer {
                     (true, Ok(())) => good.push(queued),
                 }
             }
-            self.seal(good, &mut base, &mut outcomes).await;
+            self.seal(good, time, &mut base, &mut outcomes).await;
             self.tell(outcomes);
         }
     }
@@ -363,7 +365,7 @@ impl Packer {
         self.store.writable().await
     }
 
-    async fn seal(&self, batch: Vec<Queued>, base: &mut Base, outcomes: &mut Outcomes) {
+    async fn seal(&self, batch: Vec<Queued>, time: u64, base: &mut Base, outcomes: &mut Outcomes) {
         let (mut fresh, mut ops, mut inside) = (Vec::new(), Vec::new(), FxHashSet::default());
         let mut ids = Vec::new();
         for queued in batch {
@@ -393,9 +395,9 @@ impl Packer {
         }
         let rests_on = base.addition(fresh.iter().map(|(entrant, _)| entrant));
         let marked = if fresh[0].0.is_imported { self.mark_next_as_imported().await } else { Ok(()) };
-        let position = match marked.and_then(|()| {
-            self.store.append_labelled(rests_on.clone(), ops, Some(self.clock.now()), label_of(&ids))
-        }) {
+        let position = match marked
+            .and_then(|()| self.store.append_labelled(rests_on.clone(), ops, Some(time), label_of(&ids)))
+        {
             Ok(position) => position,
             Err(error) => {
                 return fresh.into_iter().for_each(|queued| self.refuse(queued, error.clone(), outcomes));

@@ -103,6 +103,14 @@ impl Client {
             (self.client.clone(), edits.iter().map(|edit| edit.get().change.clone()).collect());
         let oldest = edits.iter().filter_map(|edit| edit.get().read.clone()).min_by_key(|(when, _)| *when);
         let anew = edits.iter().any(|edit| edit.get().anew);
+        let read_at =
+            edits.iter().filter(|_| client.branch_name().is_some()).filter_map(|edit| match edit.get() {
+                Edit { change: ogv_client::Change::To(view, _), read: Some((_, token)), .. } => {
+                    Some((view.file, token.clone()))
+                }
+                _ => None,
+            });
+        let read_at = read_at.collect();
         async move {
             let seen = [
                 client.first_token(),
@@ -111,7 +119,7 @@ impl Client {
             ];
             let seen = Vec::from_iter(seen.into_iter().flatten().filter(|_| !anew));
             let mut plan = client.plan_since(&seen, changes).await?;
-            (plan.each_file, plan.reads_lines) = (each_file, blame);
+            (plan.each_file, plan.reads_lines, plan.read_at) = (each_file, blame, read_at);
             Ok(plan)
         }
     }
@@ -161,7 +169,7 @@ impl Client {
         let work = async move |own: ogv_client::Client| {
             let client = own.cluster().client(read_key(&key)?).await?.with_labels(labels);
             client.observe(&own.live().token())?;
-            Ok(Client { runtime, client: client.on_branch(own.branch_name().unwrap_or(ogv_client::MAIN))? })
+            Ok(Client { runtime, client: client.on_tree_of(&own) })
         };
         self.job(work, plain)
     }

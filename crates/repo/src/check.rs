@@ -115,6 +115,7 @@ impl Client {
         for now in client.read_all(reads).await? {
             let (file, mut again) = (now.file, Draft::new());
             if client.remake_file(plan, Arc::new(now), &mut again).await? {
+                plan.views.remove(&file);
                 plan.draft.forget(file);
                 plan.draft.join(again)?;
             } else {

@@ -128,6 +128,11 @@ impl Client {
         Client { chosen: None, ..self.through(tree.calls) }
     }
 
+    /// The same session, on the tree that `other` is on. It lands nowhere that the other would not.
+    pub fn on_tree_of(&self, other: &Client) -> Client {
+        Client { chosen: other.chosen.clone(), ..self.through(self.overlaid_like(other).calls) }
+    }
+
     /// A change goes to the tree that the client reads, so that must be the one that its user has chosen.
     pub(crate) fn require_chosen_tree(&self) -> Result<()> {
         let read = self.branch_name().unwrap_or(MAIN);

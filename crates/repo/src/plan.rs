@@ -37,6 +37,9 @@ pub struct Plan {
     /// On a branch: the whole of each file as it was drafted on, and the cut of that. Landing finds any that is missing.
     #[doc(hidden)]
     pub bases: BTreeMap<FileId, (Arc<FileView>, Cut)>,
+    /// On a branch: the cut at which each file was read, which only this tells if another client has read it.
+    #[doc(hidden)]
+    pub read_at: BTreeMap<FileId, Token>,
     /// On a branch: the views that its changes came with, and where it goes.
     pub(crate) views: BTreeMap<FileId, Arc<FileView>>,
     pub(crate) onto: Option<Box<ogv_edit::branch::Onto>>,

@@ -1,4 +1,3 @@
-# Known issue: In Python, `with_key` on a client whose branch has ended lands on another's new branch of that name. At a release tag, it lands on that release line. [broken promise]
 """A program works on the branch `fix`, which is merged. Bob starts his own `fix`. The program hands its client to a helper's key.
 Wrong: the helper's change lands on Bob's branch.
 Right: "a program's `on(name)` that was on the old one does not land there" until it calls `on` again (branches.md).

@@ -1,4 +1,3 @@
-# Known issue: On a branch, a change that was built with `applied_to` on one that is then held cannot be shown or kept. Give the merged file. [wrong answer]
 """Two files came in one change. Bob signs an append to one, and another on top of it.
 Ada's append has come first, so his are held. He keeps all blocks.
 Wrong: his second has no side in the conflict, and deciding it is refused, as its version "is not known".

@@ -1,4 +1,3 @@
-# Known issue: On a branch, a delete that was built with `applied_to` is held in a conflict with the very edit that it builds on. [broken promise]
 """Ada works alone. She signs an edit, and then a delete of the file as that leaves it. She sends both, in order.
 Wrong: the delete is held, because "someone else changed the same lines".
 Right: "To build on a change before it is sent, make the next edit against `change.applied_to(file)`" (python.md).

@@ -1,4 +1,3 @@
-# Known issue: On a branch, a dry run says that an edit of a deleted file would land, though it is then held. [wrong answer]
 """Bob reads a file on a branch, and Ada deletes it there. He catches up, tries his edit with `dry_run`, and lands it.
 Wrong: the dry run says `applied`, and the landing is held.
 Right: a dry run "says what would happen" (python.md).

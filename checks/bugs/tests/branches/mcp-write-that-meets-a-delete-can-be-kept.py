@@ -1,4 +1,3 @@
-# Known issue: On a branch, an MCP `write` of a file that was just deleted gives a conflict that shows neither side, and the write cannot be kept. Drop it, and make the file again. [wrong answer]
 """An agent reads a file on its branch. Ada deletes it on main. The agent writes it, and tries to keep its side.
 Wrong: the conflict is of kind `name`, with one contender that "was made on a version that is not known". The keep is refused.
 Right: it shows the delete and the edit, and keeping the edit restores the file (conflicts.md).

@@ -1,4 +1,3 @@
-# Known issue: On a branch, a stale edit of a `File` that another `on(name)` has read can give a conflict that shows neither side, and cannot be kept. Read and land with one client. [wrong answer]
 """The last change to a file was to several files. Bob reads it with `on("work")`, and Ada changes a line on main.
 He lands his edit of that line with another `on("work")`, and tries to keep his side.
 Wrong: the conflict is of kind `name`, lacks Ada's edit, and the keep is refused as his version "is not known".

@@ -11,6 +11,7 @@ use ogv_core::{
 };
 use rustc_hash::FxHashMap;
 
+use super::lay::have_same_lines;
 use super::marks::marks_of;
 use super::sheet::Sheet;
 use crate::draft::blob_of;
@@ -39,6 +40,16 @@ impl Draft {
         self.changed
             .get(&view.file)
             .is_none_or(|file| file.replacements(view).is_some() && file.has_seen(view))
+    }
+
+    /// Whether the file's edits would do on this view what they were meant to. `read` is the one that they were made on.
+    pub fn fits(&self, view: &FileView, read: Option<&FileView>) -> bool {
+        let means_the_same = |file: &FileDraft| match file.rename() {
+            None => view.entry.is_some() || file.is_idle() || !file.settled_work().is_empty(),
+            Some((Rename { entry: None, .. }, _)) => read.is_none_or(|read| have_same_lines(read, view)),
+            Some(_) => true,
+        };
+        self.stands_on(view) && self.changed.get(&view.file).is_none_or(|file| means_the_same(file))
     }
 
     /// Whether it does nothing to a file but give edits up, which needs no view of that.

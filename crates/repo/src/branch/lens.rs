@@ -41,6 +41,11 @@ impl Overlay {
         Self { name: name.into(), must_be_open, known, states, present, joined, reads }
     }
 
+    /// One for another session, which is bound to the same branch.
+    pub fn for_session(&self, known: Arc<Known>) -> Self {
+        Self { joined: self.joined.lock().clone().into(), ..Self::new(&self.name, self.must_be_open, known) }
+    }
+
     /// The branch at the cut of `main`, which has no lens.
     pub async fn at(&self, main: &Snapshot) -> Result<BranchAt> {
         let cut = main.is_exact().then(|| main.token());

@@ -86,6 +86,16 @@ impl Snapshot {
         Ok(self.through(self.with_lens(Some(Arc::new(Overlay::new(name, must_be_open, self.known.clone()))))))
     }
 
+    /// Reads the very branch that `other` does, and not just one of its name.
+    pub(crate) fn overlaid_like(&self, other: &Snapshot) -> Snapshot {
+        match other.overlay() {
+            Some(overlay) => {
+                self.through(self.with_lens(Some(Arc::new(overlay.for_session(self.known.clone())))))
+            }
+            None => self.on_main(),
+        }
+    }
+
     fn overlay(&self) -> Option<&Overlay> {
         self.lens()
     }

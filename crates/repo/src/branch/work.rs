@@ -17,6 +17,12 @@ use crate::plan::Notes;
 use crate::session::Unconfirmed;
 use crate::{Client, Landed, Outcome, Parcel, Plan, Snapshot, Standing, wrong_reply};
 
+impl Plan {
+    fn fits(&self, view: &FileView) -> bool {
+        self.draft.fits(view, self.views.get(&view.file).map(|it| &**it))
+    }
+}
+
 impl Client {
     /// On a branch, finds what each of a plan's files was drafted on, which [`Client::sign`] needs there.
     pub async fn anchor(&self, plan: &mut Plan) -> Result<()> {
@@ -41,10 +47,13 @@ impl Client {
             }
         }
         for (file, now) in rest.iter().zip(at.files(&rest).await?) {
-            let given = plan.views.get(file).filter(|view| is_whole(view) && plan.draft.stands_on(view));
-            let base = match (now.view, given) {
-                (Some(now), _) if plan.draft.stands_on(&now) => (Arc::new(now), at.token().packs.clone()),
-                (_, Some(view)) => (view.clone(), Box::pin(self.cut_with(view)).await?),
+            let earlier = match &now.view {
+                Some(now) if plan.fits(now) => None,
+                _ => Box::pin(self.as_read_elsewhere(plan, *file)).await?,
+            };
+            let base = match (now.view, earlier) {
+                (_, Some(earlier)) => earlier,
+                (Some(now), _) if plan.fits(&now) => (Arc::new(now), at.token().packs.clone()),
                 (_, None) if plan.draft.only_settles(*file) => continue,
                 (now, None) => {
                     let path = now.map_or(file.to_string(), |view| format!("{:?}", view.last_entry.path));
@@ -75,14 +84,38 @@ impl Client {
         Ok(())
     }
 
-    /// For a view that another session has read: an early cut that has the edits which it shows.
+    /// The whole of a file as the plan was made on it, if this session has no such read, and a cut for that.
+    async fn as_read_elsewhere(&self, plan: &Plan, file: FileId) -> Result<Option<(Arc<FileView>, Cut)>> {
+        let given = plan.views.get(&file).filter(|view| is_whole(view) && plan.draft.stands_on(view));
+        if let Some(token) = plan.read_at.get(&file)
+            && let Some(then) =
+                if_found(self.at(token.clone()).read(Target::File(file), Wanted::default()).await)?
+        {
+            // It may be from another tree at that cut, or have had its author's own work applied since.
+            let edits = |view: &FileView| BTreeSet::from_iter(view.sources.iter().map(|it| it.edit));
+            let view = match given {
+                Some(given) => edits(&then).is_subset(&edits(given)).then(|| given.clone()),
+                None => plan.fits(&then).then(|| Arc::new(then)),
+            };
+            if let Some(view) = view {
+                return Ok(Some((view, token.packs.clone())));
+            }
+        }
+        let Some(given) = given else { return Ok(None) };
+        Ok(Some((given.clone(), self.cut_with(given).await?)))
+    }
+
+    /// An early cut that has the edits which a view shows.
     async fn cut_with(&self, view: &FileView) -> Result<Cut> {
         let (main, saved) =
             (self.live().on_main(), view.sources.iter().map(|source| source.receipt.position));
         let mut cut = Cut::from_iter(saved.filter(|position| position.number > 0));
         // Their packs need not rest on the steps that have published them.
-        if let Some(last) = if_found(main.counts_from(view.source(view.deepest_content).edit.op).await)? {
-            cut.extend(main.packs_up_to(vec![last]).await?);
+        for op in BTreeSet::from([view.deepest_content, view.deepest_name].map(|it| view.source(it).edit.op))
+        {
+            if let Some(last) = if_found(main.counts_from(main.whole_of_edits(op).await?).await)? {
+                cut.extend(main.packs_up_to(vec![last]).await?);
+            }
         }
         Ok(cut)
     }
@@ -98,7 +131,7 @@ impl Client {
             if !is_whole(&view) {
                 view = Arc::new(self.at(token.clone()).read(Target::File(file), Wanted::default()).await?);
             }
-            if plan.draft.stands_on(&view) {
+            if plan.fits(&view) {
                 return Ok(Some((view, token.packs)));
             }
         }
@@ -171,8 +204,7 @@ impl Client {
     /// Makes a plan's stale files again, if it can. Gives each of its files as it is now.
     async fn bring_up_to_date(&self, plan: &mut Plan) -> Result<Vec<FileView>> {
         let views = self.files_now(&plan.draft).await?;
-        let stale =
-            Vec::from_iter(views.iter().filter(|view| !plan.draft.stands_on(view)).map(|view| view.file));
+        let stale = Vec::from_iter(views.iter().filter(|view| !plan.fits(view)).map(|view| view.file));
         if stale.is_empty() || plan.remake.is_none() {
             return Ok(views);
         }
@@ -199,7 +231,7 @@ impl Client {
             // If it gives up the file's name, it was made on the file as that leaves it.
             let unnames =
                 || plan.draft.edits().any(|it| it.settles().contains(&view.source(view.named_by).edit));
-            let why = (!plan.draft.stands_on(&view) && !unnames()).then(|| why_stuck(&view));
+            let why = (!plan.fits(&view) && !unnames()).then(|| why_stuck(&view));
             Outcome::foreseen(view, why)
         });
         let created = plan.draft.edits().filter_map(|edit| predict::created(EditId::default(), edit));

@@ -86,13 +86,17 @@ impl State {
         if cause.code != Code::NotFound {
             return cause;
         }
-        let works = self.works.branch.works().iter().filter(|it| !it.op.body.written().is_empty());
-        let (name, works) = (&self.name, Vec::from_iter(works.map(|it| it.id.short())).join(", "));
-        let picks = if works.is_empty() { works } else { format!(", bring {works} there with `ogv pick`") };
         error!(
-            NotFound, "the release line {name} cannot be read, as {}", cause.message;
-            "start a line from another tag{picks}, and run `ogv close {name}`"
+            NotFound, "the release line {} cannot be read, as {}", self.name, cause.message;
+            "start a line from another tag{}", self.how_to_leave()
         )
+    }
+
+    fn how_to_leave(&self) -> String {
+        let works = self.works.branch.works().iter().filter(|it| !it.op.body.written().is_empty());
+        let works = Vec::from_iter(works.map(|it| it.id.short())).join(", ");
+        let picks = if works.is_empty() { works } else { format!(", bring {works} there with `ogv pick`") };
+        format!("{picks}, and run `ogv close {}`", self.name)
     }
 
     /// `main` has no lens.
@@ -144,6 +148,18 @@ impl BranchAt {
             Some(open) => Ok(open),
             None => Err(Box::pin(self.why_not_open()).await?),
         }
+    }
+
+    /// Two who could not hear of each other may have started it from different bases. Either tree would be wrong for one.
+    pub(super) fn require_one_base(&self) -> Result<()> {
+        let starts = self.branch().works().iter().filter(|it| it.op.sets_base());
+        if BTreeSet::from_iter(starts.map(|it| it.op.work().and_then(|it| it.tag))).len() > 1 {
+            return Err(error!(
+                Ambiguous, "the branch {} has no tree, as it was started from different bases at once", self.name();
+                "start a branch of another name{}", self.state.how_to_leave()
+            ));
+        }
+        Ok(())
     }
 
     async fn why_not_open(&self) -> Result<Error> {

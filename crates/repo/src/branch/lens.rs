@@ -63,7 +63,7 @@ impl Overlay {
         if self.must_be_open && at.facts().open.is_none() {
             if main.is_exact() { self.present(main).await? } else { at.clone() }.open().await?;
         }
-        Ok(at)
+        at.require_one_base().map(|()| at)
     }
 
     /// The call that reads the branch, and what its answer will leave out.

@@ -32,6 +32,7 @@ impl Client {
         // The branch may have gained work, ended or started anew since this session last read it.
         let at = overlay.at(&self.on_main().live()).await?;
         let tag = at.open().await?.tag;
+        at.require_one_base()?;
         overlay.stay_on(&at, self.signer().key.public()).await?;
         let number =
             at.facts().next_number.max(self.known.next_numbers.lock().get(at.name()).copied().unwrap_or(0));

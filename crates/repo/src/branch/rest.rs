@@ -92,7 +92,7 @@ async fn give_up(rest: Rest<'_>, edit: WorkEdit<'_>, now: &BranchAt, draft: &mut
             let (path, op) = (view.last_entry.path.clone(), edit.id.op.short());
             if stays {
                 let reason = format!(
-                    "this part of {op} stays, as later work may need it; `ogv undo {op}` takes it back"
+                    "this part of {op} stays, as later work may need it; undo that on the branch to take it back"
                 );
                 draft.account.left.push((Left { path, line: None, reason }, None));
             } else {

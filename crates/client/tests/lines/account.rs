@@ -272,7 +272,10 @@ impl Play {
                 };
                 self.undo(step, &self.state(), of_op(first), |record| record.op == first).await?;
                 // The file that wanted a path takes it as soon as the first undo gives it up.
-                if was.conflicts.iter().any(|it| it.kind == ConflictKind::PathTaken) {
+                let (is, contested) = (self.state(), was.contested_paths());
+                if !contested.is_empty() {
+                    let is_same = was.tree(&contested) == is.tree(&contested);
+                    require!(is_same, "undoing an undo did not restore the other paths");
                     return Ok(());
                 }
                 let after = self.world.admin.digest().await.unwrap().0;
@@ -400,8 +403,8 @@ impl Play {
         for word in wrote.iter().chain(&record.moved).cloned().chain(more) {
             self.model.writers.entry(word).or_default().push(NAMES[who]);
         }
-        let (op, was_held) = (landed.op, landed.held);
-        self.model.records.push(Record { op, who, was_held, wrote: wrote.clone(), ..record });
+        let (op, was_held, step) = (landed.op, landed.held, self.states.len());
+        self.model.records.push(Record { op, who, step, was_held, wrote: wrote.clone(), ..record });
     }
 
     async fn change(
@@ -609,6 +612,10 @@ impl Play {
         if !is_fresh {
             return Ok(());
         }
+        self.model.check_moved(&before, &after, &landed.left)?;
+        if !matches!(how, How::Hand { .. }) {
+            self.model.check_order(&before, &after, &shown(conflict))?;
+        }
         require!(landed.saved, "a decision on the conflict as it stands was not saved");
         let (was, is) = (before.reachable(), after.reachable());
         require!(wanted.is_subset(&is), "a decision lacks {:?}, which it was to keep", &wanted - &is);
@@ -732,6 +739,11 @@ impl Play {
         let mut taking =
             Taking { targets: targets.collect(), is_fresh: before.token == read.token, ..Taking::default() };
         taking.apart.extend(taking.targets.iter().flat_map(|&at| &self.model.records[at].apart));
+        let known = self.states.iter().position(|it| it.token == read.token).unwrap();
+        for it in self.model.records.iter().filter(|it| it.step > known) {
+            let touched = [&it.wrote, &it.gone, &it.took, &it.gave, &it.put_back, &it.moved, &it.brought];
+            taking.unseen.extend(touched.into_iter().flatten().cloned());
+        }
         let mut plan = reader.plan_undo(&undo).await;
         if plan.as_ref().is_err_and(|error| error.message.starts_with("this would take back only part")) {
             plan = reader.plan_undo(&Undo { paths: vec![RepoPath::default()], ..undo.clone() }).await;
@@ -784,10 +796,10 @@ impl Play {
             (taking.own, taking.left) =
                 (Some(self.model.records.len()), self.model.meant_by(&landed.left, read));
             taking.is_fresh &= !landed.held;
+            taking.is_held = landed.held;
             self.note(step.who, landed, record, &Words::new());
         }
-        let is_exact =
-            taking.is_fresh && before.conflicts.iter().all(|it| it.kind != ConflictKind::PathTaken);
+        let is_exact = taking.is_fresh;
         let earlier = self.before_last.clone().filter(|(op, _)| is_exact && undo.op == Some(op.to_string()));
         self.model.takings.push(taking);
         let left = landed.iter().flat_map(|it| &it.left).filter(|it| it.reason.starts_with("the file stays"));
@@ -796,10 +808,12 @@ impl Play {
         let after = if landed.is_some() { self.look().await? } else { before.clone() };
         let orders = std::mem::replace(&mut self.model.orders, orders);
         self.model.check_undo(&before, &after)?;
+        if let Some(landed) = landed.as_ref().filter(|_| is_exact) {
+            self.model.check_moved(&before, &after, &landed.left)?;
+        }
         self.model.orders = orders;
-        if let Some((op, earlier)) = earlier
-            && earlier.conflicts.iter().all(|it| it.kind != ConflictKind::PathTaken)
-        {
+        if let Some((op, earlier)) = earlier {
+            let left = &(&left | &earlier.contested_paths()) | &before.contested_paths();
             let expected = earlier.with_newlines(&self.ended_for(op).await, self.ending);
             require!(
                 expected.tree(&left) == after.tree(&left),

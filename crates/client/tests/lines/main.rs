@@ -17,6 +17,7 @@ mod notices;
 mod on_branch;
 mod owed;
 mod paths;
+mod planted;
 mod search;
 mod shapes;
 mod sizes;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use ogv_client::Left;
 use ogv_client::report::{Conflict, Contender, Side};
 use ogv_core::*;
 
@@ -31,6 +32,8 @@ macro_rules! require {
 pub struct Record {
     pub op: OpId,
     pub who: usize,
+    /// The place of the first state that has it.
+    pub step: usize,
     /// Lines that undoing it may take away.
     pub brought: Words,
     /// Lines that its author saw, and chose to be without.
@@ -224,6 +227,15 @@ impl State {
         sides.flat_map(|side| words(side.text.as_deref().unwrap_or_default())).collect()
     }
 
+    /// The paths that two files want, or that one wants as a directory.
+    pub fn contested_paths(&self) -> BTreeSet<RepoPath> {
+        let over_paths = self.conflicts.iter().filter(|it| it.kind == ConflictKind::PathTaken);
+        let of_sides = |it: &Conflict| {
+            Vec::from_iter(it.contenders.iter().flat_map(|each| &each.sides).map(|side| side.path.clone()))
+        };
+        over_paths.flat_map(|it| [of_sides(it), it.paths.clone(), vec![it.path.clone()]].concat()).collect()
+    }
+
     /// Each file's name and bytes, and who wrote each line.
     pub fn tree(&self, except: &BTreeSet<RepoPath>) -> Vec<(&Entry, &Bytes, Vec<OpId>)> {
         let writers = |view: &FileView| view.authors(&view.lines).map(|it| it.edit.op).collect();
@@ -323,6 +335,36 @@ impl Model {
                 own.for_each(|record| record.was_held |= !record.reopened.contains(&held.edit));
             }
         }
+    }
+
+    /// A moved line has a second writer, so [`Model::check`] lets it be there twice. No result may pass that over.
+    pub fn check_moved(&self, before: &State, after: &State, left: &[Left]) -> Verdict {
+        let count = |state: &State, word: &String| {
+            let each =
+                state.files.iter().map(|it| words(&it.lines.text).iter().filter(|it| *it == word).count());
+            each.max().unwrap_or(0)
+        };
+        let is_told = left.iter().any(|it| it.reason.contains("twice"));
+        for word in self.records.iter().flat_map(|it| &it.moved).filter(|it| self.is_written_once(it)) {
+            let is_doubled = count(after, word) > count(before, word).max(1);
+            require!(is_told || !is_doubled, "a moved line is doubled in silence: {word}");
+        }
+        Ok(())
+    }
+
+    /// A decision swaps no two lines unless it has `shown` one of them.
+    pub fn check_order(&self, before: &State, after: &State, shown: &Words) -> Verdict {
+        let were = BTreeSet::from_iter(before.files.iter().flat_map(|view| pairs(view)));
+        for (a, b) in after.files.iter().flat_map(|view| pairs(view)) {
+            let is_shown = shown.contains(&a.0) || shown.contains(&b.0);
+            require!(
+                is_shown || !were.contains(&(b.clone(), a.clone())),
+                "a decision swapped {} and {}",
+                a.0,
+                b.0
+            );
+        }
+        Ok(())
     }
 
     /// The rules that hold at every cut.

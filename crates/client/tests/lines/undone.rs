@@ -10,6 +10,16 @@ use ogv_core::*;
 use crate::model::{Model, Record, State, Verdict, Words, new_lines, words};
 use crate::require;
 
+/// The remarks with no line number that are about lines. Any other is about a file's path or mode.
+const OF_ABSENT_LINES: [&str; 5] = [
+    "the file has been deleted",
+    "the file stays deleted",
+    "another file has that path",
+    "any line that it removed stays out",
+    "a line that it removed stays out",
+];
+const OF_ANY_LINES: [&str; 1] = ["what its decision chose and dropped stays so"];
+
 /// An undo that has landed, or that found nothing left to do.
 #[derive(Default)]
 pub struct Taking {
@@ -20,6 +30,9 @@ pub struct Taking {
     pub apart: BTreeSet<OpId>,
     /// It was made from the newest cut, and was not held.
     pub is_fresh: bool,
+    pub is_held: bool,
+    /// The lines that anyone has written, removed or brought back since the cut that it was made from.
+    pub unseen: Words,
     /// The lines of which it said that they stay in, or may stay out.
     pub left: Words,
 }
@@ -37,7 +50,14 @@ impl Model {
                 None => {
                     let files = self.files.values().filter(|(paths, _)| paths.contains(&left.path));
                     let all = Words::from_iter(files.flat_map(|(_, words)| words).cloned());
-                    if left.line.is_some() { &all - &before.in_tree() } else { all }
+                    let says = |starts: &[&str]| starts.iter().any(|it| left.reason.starts_with(it));
+                    if left.line.is_some() || says(&OF_ABSENT_LINES) {
+                        &all - &before.in_tree()
+                    } else if says(&OF_ANY_LINES) {
+                        all
+                    } else {
+                        Words::new()
+                    }
                 }
             }
         };
@@ -83,6 +103,17 @@ impl Model {
             && named.all(|it| it != *op && !decided.contains(&it))
     }
 
+    /// Whether a word is one line, though that may have been moved.
+    pub fn is_written_once(&self, word: &String) -> bool {
+        self.writers[word].len() == 1 + self.records.iter().filter(|it| it.moved.contains(word)).count()
+    }
+
+    /// Whether a record has deleted the file of a line, and one that it deleted has come back.
+    fn is_restored(&self, record: usize, word: &String) -> bool {
+        let Record { is_restored, deleted, .. } = &self.records[record];
+        *is_restored && deleted.iter().any(|file| self.files[file].1.contains(word))
+    }
+
     fn writer_of(&self, word: &String) -> Option<usize> {
         self.records.iter().position(|record| record.wrote.contains(word))
     }
@@ -91,27 +122,21 @@ impl Model {
     pub fn check_undo(&self, before: &State, after: &State) -> Verdict {
         let undo = self.takings.last().expect("it has been noted");
         let past = &self.records[..undo.own.unwrap_or(self.records.len())];
-        let is_unique = |word: &&String| self.writers[*word].len() == 1;
+        let is_unique = |word: &&String| self.is_written_once(word) && !undo.unseen.contains(*word);
         let (was, is) = (before.in_tree(), after.in_tree());
-        if !undo.is_fresh {
-            return Ok(());
-        }
-        for &at in &undo.targets {
-            let Record { wrote, took, gone, was_held, decided, is_undo, .. } = &past[at];
+        for &at in undo.targets.iter().filter(|_| !undo.is_held) {
+            let Record { wrote, took, gone, .. } = &past[at];
             for word in wrote.iter().filter(is_unique).filter(|word| is.contains(*word)) {
-                require!(undo.left.contains(word), "an undo left {word}, and did not say so");
+                // A line that was moved is its mover's work.
+                let is_moved = past.iter().any(|it| it.moved.contains(word));
+                require!(is_moved || undo.left.contains(word), "an undo left {word}, and did not say so");
             }
             for word in took.intersection(gone).filter(is_unique).filter(|word| !is.contains(*word)) {
                 let mut others = past.iter().enumerate().filter(|(other, it)| *other != at && !it.is_undo);
                 let is_its_doing = others.all(|(_, it)| !it.gone.contains(word) && !it.took.contains(word))
                     && self.writer_of(word).is_none_or(|writer| self.stands(writer));
                 require!(
-                    !is_its_doing
-                        || *was_held
-                        || *is_undo
-                        || !decided.is_empty()
-                        || undo.left.contains(word)
-                        || after.reachable().contains(word),
+                    !is_its_doing || undo.left.contains(word) || after.reachable().contains(word),
                     "an undo kept {word} out, and did not say so"
                 );
             }
@@ -119,7 +144,8 @@ impl Model {
         for word in is.difference(&was).filter(is_unique) {
             let last = past.iter().rposition(|it| it.took.contains(word) || it.gave.contains(word));
             let remover = last.filter(|&at| !past[at].is_undo && past[at].gone.contains(word));
-            let remover = remover.filter(|&at| !past[at].is_restored && !past[at].displaced.contains(word));
+            let remover =
+                remover.filter(|&at| !self.is_restored(at, word) && !past[at].displaced.contains(word));
             // What took it out may have been an equal edit, another of a bot's round, or one that had been held until then.
             let is_twin = |at: usize, it: usize| match it.cmp(&at) {
                 Ordering::Less => past[it].was_held || past[it].took == past[at].took,
@@ -149,8 +175,7 @@ impl Model {
                 "a removed line is back: {word}"
             );
             let keeps_it_out = |it: &Taking| {
-                let Some(own) = it.own.filter(|&own| self.stands(own) && !self.records[own].is_restored)
-                else {
+                let Some(own) = it.own.filter(|&own| self.stands(own) && !self.is_restored(own, word)) else {
                     return false;
                 };
                 !it.left.contains(word)
@@ -163,7 +188,7 @@ impl Model {
         // Any other edit may do more, or less, than its step showed.
         let is_plain =
             |it: &Record| !it.reends && !it.was_held && !it.is_undo && it.decided.is_empty() && it.is_fresh;
-        if undo.targets.iter().all(|&at| is_plain(&past[at])) {
+        if undo.is_fresh && undo.targets.iter().all(|&at| is_plain(&past[at])) {
             let now = after.ends();
             let stays = before.ends().iter().all(|(file, was)| now.get(file).is_none_or(|is| is == was));
             require!(stays, "an undo changed a final newline");

@@ -168,6 +168,9 @@ These replace what the pages below say on the same subjects.
 | [Fuzzing, and hostile clients](fuzzing.md) | Input that could end every node |
 | [What long runs found in format 2](what-the-long-runs-found.md) | Faults that only many seeds and long runs showed |
 | [Planted bugs](planted-bugs.md) | Showing that each check can fail |
+| [Evidence that replicas agree](evidence-that-replicas-agree.md) | Fixes taken out, fresh histories, a rebuilt view, and each release's data |
+| [Stricter checks](stricter-checks.md) | Excuses that were wider than the manual's |
+| [Contradictions in the manual](contradictions-in-the-manual.md) | Which side of each was right |
 | [The load generator](load-generator.md) | A benchmark that cannot hide a stall |
 
 [`failures`](failures) has the output of each test that failed while bugs were fixed.

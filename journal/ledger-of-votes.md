@@ -41,7 +41,7 @@ The first version failed 17 of 48 runs of the account of lines, each of 250 hist
 
 ## What the account does not ask
 
-The account's checks of an undo leave out these cases, so a pass says nothing about them.
+The account's checks of an undo leave out these cases, so a pass says nothing about them. Several have [since been narrowed](stricter-checks.md).
 
 | Check | It is not asked of |
 |---|---|

@@ -8,6 +8,7 @@ Area: Backups
 
 **Fix.** The node answers `not_confirmed`, and names `cluster upgrade`.
 
-**Test.** `a_saved_claim_is_not_confirmed_until_the_level_lets_it_land`, in `crates/node/tests/admission`. The tester's script needs the binary of 0.3, and was not run again.
+**Test.** `a_saved_claim_is_not_confirmed_until_the_level_lets_it_land`, in `crates/node/tests/admission`. The tester's script needs the binary of 0.3, so CI does not run it.
+With 0.3.0 built from `78913fd`, an upgrade to 0.4.0 gave `forbidden` and doubled the line in 3 runs of 3. With the fix, 3 of 3 gave `not_confirmed`, kept the land, and had the line once after its held change was decided.
 
 **Cost.** None.

@@ -95,11 +95,6 @@ class Cluster:
             time.sleep(0.1)
 
     def send(self, names: list[str], number: signal.Signals) -> None:
-        if number != signal.SIGCONT:
-            regions = {name: node["region"] for name, node in self.nodes.items()}
-            self.recorder.add(
-                "stop", regions=[regions[name] for name in names], of=sorted({*regions.values()})
-            )
         for name in names:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.nodes[name]["pid"], number)

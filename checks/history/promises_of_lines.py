@@ -3,7 +3,6 @@
 A *scene* is an era's files and conflicts at one cut. An *act* is what an author meant, was shown and was told.
 """
 
-import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import cache
@@ -14,7 +13,7 @@ from .record import Json
 Found = Iterator[Violation]
 LATE_S = 2
 STALL_S = 1
-NOTED_S = 3
+AWAITS_A_HOLD_S = 1.5
 MENDED_S = 5
 """The manual says about a round trip. This allows for a busy machine."""
 SAVED = (True, None)
@@ -266,41 +265,22 @@ def landed_edits_stay(history: History) -> Found:
             yield violation("it was displaced by an edit that landed 2 s or more after it", *case)
 
 
-def its_nodes_stopped(history: History, act: Json) -> bool:
-    """Whether all nodes of its file may have stopped within 3 s of its landing.
-
-    A file has a node in each region, and no client is told which. One of them ran as the edit landed.
-    """
-    stops = history.events("stop")
-    for last in (it for it in stops if act["start"] < it["end"] < act["end"] + NOTED_S):
-        recoveries = (it["end"] for it in history.events("recovery") if it["end"] < last["end"])
-        ready = max(recoveries, default=-math.inf)
-        down = {region for it in stops if ready <= it["end"] <= last["end"] for region in it["regions"]}
-        if down >= set(last["of"]):
-            return True
-    return False
-
-
-def a_change_is_on_top(history: History, late: list[Json], scene: Json) -> bool:
-    """Whether a claimed change that is built on a late edit, directly or not, had been sent by a scene, and landed."""
+def may_stay_out(history: History, late: list[Json], last: Json, scene: Json) -> bool:
+    """Whether a claimed change that is built on a late edit, directly or not, has landed after waiting for its hold."""
     below, above = {it.get("op") for it in late}, set[str]()
     for operation in history.operations:
         if any(it in below or it in above for it in operation.get("builds_on", ())):
             above.add(operation["op"])
     landed = (it for it in account(history).acts.values() if it.get("applied") and it["start"] < scene["end"])
-    return any(it["op"] in above and it["op"] in history.claims for it in landed)
-
-
-def may_stay_out(history: History, act: Json, late: list[Json], scene: Json) -> bool:
-    """The manual's two exceptions."""
-    return its_nodes_stopped(history, act) or a_change_is_on_top(history, late, scene)
+    waited = (it["op"] for it in landed if it["end"] > last["start"] + AWAITS_A_HOLD_S)
+    return any(op in above and op in history.claims for op in waited)
 
 
 def displaced_work_returns(history: History) -> Found:
     """Nodes take back the displacements that `landed_edits_stay` leaves out."""
     for act, last, scene in displacements(history):
         late = stalled_rivals(history, act, last, scene)
-        if late and not may_stay_out(history, act, late, scene):
+        if late and not may_stay_out(history, late, last, scene):
             faults = (it for it in history.events("recovery") if it["start"] < scene["end"] + LATE_S)
             due = max(it["end"] for it in (scene, *faults)) + MENDED_S
             for later in history.events("scene"):

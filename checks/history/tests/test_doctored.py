@@ -602,25 +602,12 @@ def displaced_work_stays_out(history, events):
     events.append(scene | {"start": scene["end"] + 6, "end": scene["end"] + 7})
 
 
-def stopping(*steps):
-    """Each step is so many seconds after the work's landing: nodes of these regions stop, or with none, all are ready."""
-
-    def doctor(history, events):
-        displaced_work_stays_out(history, events)
-        for seconds, *regions in steps:
-            kind, at = "stop" if regions else "recovery", act(history, "append")["end"] + seconds
-            fields = {"start": at, "end": at, "split": False, "regions": regions, "of": ["east", "west"]}
-            events.append({"type": kind, **fields})
-
-    return doctor
-
-
-def landing(builds_on, is_claim=True, **fields):
+def landing(builds_on, is_claim=True, end=math.inf, **fields):
     """A change to two files follows the stalled edit. So does the plain edit `between`, which is built on that."""
 
     def doctor(history, events):
         displaced_work_stays_out(history, events)
-        change = {"mark": "change", "op": "change", "kind": "move", "adds": [[], []]}
+        change = {"mark": "change", "op": "change", "kind": "move", "adds": [[], []], "end": end}
         events.append(act(history, "append") | change | fields)
         history.events("pack")[-1]["ops"] += [
             {"op": "between", "builds_on": ["stalled"]},
@@ -633,20 +620,16 @@ def landing(builds_on, is_claim=True, **fields):
 @pytest.mark.parametrize(
     ("doctor", "is_excused"),
     [
-        pytest.param(stopping((2.9, "east", "west")), True, id="all stop in time"),
-        pytest.param(stopping((1, "east"), (2, "west")), True, id="all stop in turn"),
-        pytest.param(stopping((1, "east")), False, id="one region runs"),
-        pytest.param(stopping((3.1, "east", "west")), False, id="all stop too late"),
-        pytest.param(stopping((1, "east"), (1.5,), (2, "west")), False, id="one is back first"),
         pytest.param(landing("stalled"), True, id="a change on top"),
         pytest.param(landing("between"), True, id="a change further up"),
         pytest.param(landing("another"), False, id="a change elsewhere"),
         pytest.param(landing("stalled", is_claim=False), False, id="plain edits on top"),
         pytest.param(landing("stalled", applied=False), False, id="a held change on top"),
+        pytest.param(landing("stalled", end=0), False, id="a change that has not waited"),
         pytest.param(landing("stalled", start=math.inf), False, id="a change on top too late"),
     ],
 )
-def test_only_the_manuals_exceptions_let_displaced_work_stay_out(sound, doctor, is_excused):
+def test_only_the_manuals_exception_lets_displaced_work_stay_out(sound, doctor, is_excused):
     events = copy.deepcopy(sound)
     doctor(History(events), events)
     assert any(displaced_work_returns(History(events))) != is_excused

@@ -67,8 +67,8 @@ class Person:
         urls = self.shell.target.urls
         doomed = args[0] in ("land", "sync") and self.rng.random() < self.kill_chance
         limit = self.rng.random() * self._last_took if doomed else COMMAND_LIMIT_S
-        # In a copy, a tag with no `--at` names that copy's tree.
-        cwd = self._copy.parent if args[0] == "tag" and "--at" not in args else self._copy
+        # In a copy, a tag with no `--at`, or at the copy's own token, is about that copy's files.
+        cwd = self._copy.parent if args[0] == "tag" else self._copy
         event = self.shell.run(*args, urls=self.rng.sample(urls, len(urls)), cwd=cwd, kill_after=limit)
         if not event["status"]:
             self._last_took = event["end"] - event["start"]

@@ -26,4 +26,9 @@ Three were decisions that doubled a moved line in silence, and have not been red
 `may_stay_out` excused any work if a node of each region had stopped at any time, or if any decision, move or new file had landed nearby. Nodes now mend a displacement after a restart, so the first excuse is gone.
 The second needs a claimed change that is built on the late edit, and has waited for its hold. `test_doctored.py` plants five faults beyond that.
 
-Ten runs with each placement, as CI makes them, passed. But none had any displacement, so only the doctored records exercise this check.
+It passed twenty runs with each placement, as CI makes them, half of them with a first version that kept a narrow excuse for stops. That half had no displacement at all, so it is the doctored records that exercise this check.
+
+Three of the forty failed on other checks.
+
+- Two tagged a random token inside a working copy, and it was the copy's own. The manual refuses that if the copy lacks others' work. The client now tags outside its copy.
+- One broke `reads_repeat`, and that is **still open**. An HTTP list of conflicts with `after` lacked one that its token has, just as a decision on it was made. By the code, a list that is not exact asks only the present index, even without `skips_closed`. No fix has been tried.

@@ -6,6 +6,8 @@ Area: Decisions
 
 **Cause.** It came with the fix for lines that are swapped between files, which stays, as that bug lost a line.
 
-**Fix.** None has been tried, and the bug is open.
+**Fix.** A swap between files and two opposite edits are the same operations, so either guess is sometimes wrong. A keep that would remove such a line is refused, and a merged file decides it.
+
+**Cost.** That refusal.
 
 **Test.** `checks/bugs/tests/decisions/keep-takes-no-opposite-edit-of-another-file-for-a-move.py`.

@@ -6,7 +6,7 @@ Area: Undo
 
 **Cause.** An undo that closed such a conflict left the deleted file's lines as they were.
 
-**Fix.** It takes them back, if it undoes more there than the edits in that conflict. To do so always failed `an_edit_of_a_deleted_file_is_held_again_after_a_later_decision_too`, so a later keep still restores those edits if only they were undone (`undone-edit-that-a-delete-had-not-seen-stays-out.py`). The script also has an undo that opens such a conflict, which was right already.
+**Fix.** It takes them back, even if it undoes only the edits in that conflict (`undone-edit-that-a-delete-had-not-seen-stays-out.py`). At first that failed `an_edit_of_a_deleted_file_is_held_again_after_a_later_decision_too`, as the undo's gaps hid those edits from a redo. The redo now opens the conflict by the undo's own gaps. The script also has an undo that opens such a conflict, which was right already.
 
 **Test.** `checks/bugs/tests/undo/undone-line-stays-out-after-a-conflict-over-the-delete.py`.
 

@@ -171,6 +171,7 @@ impl<'a> Blend<'a> {
         theirs.sort_by_key(|side| side.at.start);
         let kept = FxHashSet::from_iter(versions.iter().flat_map(|it| ids(&it.lines)));
         let going = &FxHashSet::from_iter(versions.iter().flat_map(|it| ids(&it.base))) - &kept;
+        let restored = self.only_restored(rivals);
         let overlaps = |a: &Version, b: &Version| b.at.start < a.at.end || a.at == b.at;
         for group in versions.chunk_by(overlaps) {
             let (first, end) = (&group[0], group.iter().map(|version| version.at.end).max().unwrap_or(0));
@@ -178,7 +179,7 @@ impl<'a> Blend<'a> {
             let within = theirs[theirs.partition_point(|it| it.at.start < at.start)..].iter().copied();
             let within =
                 within.take_while(|it| it.at.start <= first.at.end).filter(|it| it.at.end <= first.at.end);
-            let mut lines = self.in_place_of(first, &Vec::from_iter(within))?;
+            let mut lines = self.in_place_of(first, &Vec::from_iter(within), &restored)?;
             lines.extend_from_slice(self.rewrite.now(&(first.at.end..end))?);
             // A decision or an undo may have put one of its lines somewhere else by now, or one that it removes.
             lines.retain(|line| line.id().is_none_or(|id| !going.contains(&id) && self.present.insert(id)));
@@ -190,8 +191,32 @@ impl<'a> Blend<'a> {
         Ok(())
     }
 
-    /// The lines of `version`, with what others than its `rivals` have done beside the contest.
-    fn in_place_of(&self, version: &Version<'a>, rivals: &[&'a Side]) -> Result<Vec<Line<'a>>> {
+    /// The lines that one of `rivals` removed, and that a decision among them only put back, as it kept another edit.
+    fn only_restored(&self, rivals: &[&Contender]) -> FxHashSet<LineId> {
+        let subjects = rivals.iter().flat_map(|it| &it.settles).map(|(it, _)| self.view.source(*it).edit);
+        let (subjects, mut removed, mut adders) =
+            (FxHashSet::from_iter(subjects), FxHashSet::default(), FxHashMap::default());
+        for rival in rivals.iter().filter(|_| !subjects.is_empty()) {
+            let decides = !rival.settles.is_empty();
+            for [added, gone] in sides(rival).iter().map(|side| Version::of(self.view, side).difference()) {
+                added
+                    .into_iter()
+                    .for_each(|id| _ = adders.entry(id).and_modify(|it| *it = false).or_insert(decides));
+                removed.extend(gone.into_iter().filter(|_| !decides));
+            }
+        }
+        removed.retain(|id| adders.get(id) == Some(&true) && !subjects.contains(&id.0));
+        removed
+    }
+
+    /// The lines of `version`, with what others than its `rivals` have done beside the contest. The `restored` lines are
+    /// no rival's work.
+    fn in_place_of(
+        &self,
+        version: &Version<'a>,
+        rivals: &[&'a Side],
+        restored: &FxHashSet<LineId>,
+    ) -> Result<Vec<Line<'a>>> {
         let (Version { at, base, lines, .. }, now) = (version, self.rewrite.now(&version.at)?);
         if rivals.is_empty()
             || is_opaque(&self.view.lines)
@@ -203,7 +228,10 @@ impl<'a> Blend<'a> {
         let [old, standing, own] = [base, now, lines].map(id_set);
         let (mut live, mut going, mut returning) = (Vec::new(), &old - &own, FxHashSet::default());
         let mut decided = None;
-        for rival in rivals.iter().map(|side| Version::of(self.view, side)) {
+        for mut rival in rivals.iter().map(|side| Version::of(self.view, side)) {
+            rival
+                .lines
+                .retain(|line| line.id().is_none_or(|id| old.contains(&id) || !restored.contains(&id)));
             // What stands there after an undo is the base again, and no later work on the rival's lines.
             let (there, [added, removed]) = (self.rewrite.now(&rival.at)?, rival.difference());
             // Nor is what a decision has put in its place, for an edit under this one or beside it. And that

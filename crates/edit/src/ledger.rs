@@ -75,6 +75,8 @@ pub(crate) struct Ledger<'a> {
     pub undos: BTreeSet<OpId>,
     /// The undos of decisions. What one of their hunks puts back is not in place of what it takes out.
     pub reopeners: BTreeSet<OpId>,
+    /// For some lines that an edit has moved, the line that each was before.
+    pub moved_from: FxHashMap<LineId, LineId>,
     /// For each line that is gone, the edit that took it out and the gap where it would stand.
     ghosts: FxHashMap<LineId, Vec<(SourceIx, u32)>>,
 }
@@ -179,6 +181,7 @@ impl<'a> Ledger<'a> {
             originals: BTreeMap::new(),
             undos: BTreeSet::new(),
             reopeners: BTreeSet::new(),
+            moved_from: FxHashMap::default(),
             ghosts,
         }
     }
@@ -289,6 +292,9 @@ impl<'a> Ledger<'a> {
                 // After its redo, an undo's lines no longer stand for those that it had taken out.
                 let end = voids.undone_at(step.id.op).filter(|_| voids.is_undo(step.id.op)).unwrap_or(NOW);
                 step.hunks.iter().filter(replaces).for_each(|hunk| tally.pass_on_until(hunk, end));
+                for (&old, &new) in step.new_lines().filter_map(|id| Some((self.moved_from.get(id)?, id))) {
+                    tally.pass_on_until(&Net { old: vec![old], new: vec![new], ..Net::default() }, end);
+                }
                 tally.void.extend(step.hunks.iter().map(|hunk| Void { step, hunk, by: step.edit.source }));
             } else if voids.is_undo(step.id.op) {
                 // Format 1 cannot credit a line, so an undo that gives one a newline writes it anew.

@@ -66,6 +66,7 @@ mod swaps;
 mod targets;
 mod twins;
 mod undo;
+mod undone_moves;
 mod unsettled;
 mod version;
 mod voids;

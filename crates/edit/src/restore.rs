@@ -12,6 +12,7 @@ use crate::move_signs::is_worded;
 use crate::order::{Order, Place};
 use crate::rewrite::Rewrite;
 use crate::struck::with_struck;
+use crate::undone_moves::moved_from;
 use crate::voids::Voids;
 use crate::witnesses::disturbed;
 use crate::{Left, UNDO_KIND, is_binary};
@@ -73,6 +74,7 @@ struct Restoring<'a, 'l, 'g> {
 pub(crate) fn restore(request: Request) -> Restored {
     let Request { view, trace, .. } = request;
     let (mut ledger, mut rewrite) = (Ledger::new(view, trace, request.copiers), Rewrite::new(view));
+    ledger.moved_from = moved_from(request);
     ledger.originals.clone_from(request.originals);
     ledger.undos.extend(
         request.operations.values().filter(|it| it.op.labels.contains_key(UNDO_KIND.0)).map(|it| it.id),

@@ -18,7 +18,7 @@ use crate::restore::{Restored, restore};
 use crate::unsettled::{restorers, settled_anew, undone_anew};
 use crate::voids::{Undone, Voids, with_finished};
 use crate::witnesses::disturbed;
-use crate::{Draft, Earlier, Left, UNDO_LABEL};
+use crate::{Draft, Earlier, Left, UNDO_LABEL, undone_moves};
 
 /// What to take back in one file.
 struct Undo<'a> {
@@ -115,6 +115,7 @@ pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iter
         view.conflicts.iter().flat_map(|it| &it.contenders).filter(|it| !it.in_tree).map(|it| it.source);
     let sources = sources
         .chain(texts)
+        .chain(undone_moves::writers(view))
         .chain(insertions)
         .chain(held.filter(|_| settled(view, undone).next().is_some()))
         .chain(held_among(view, undone))

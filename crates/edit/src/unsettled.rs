@@ -79,7 +79,8 @@ impl Unsettled {
             Undone::from_iter(ops.filter(|(op, _)| void.contains(op) || chosen.contains_key(op)));
         let (adoption, due): (Undone, _) = (undone.iter().filter(|(op, _)| !chosen.contains_key(op)))
             .partition(|(op, _)| Some(**op) == adopter);
-        let mut all = vec![Self { view: view.clone(), undone: undone.clone(), due }];
+        let mut all =
+            vec![Self { view: without_rejected_twins(view, earlier, &void), undone: undone.clone(), due }];
         if let Some(adopter) = adoption.keys().next() {
             // The undo of an adoption lists the creation too, though it holds that again.
             let (creation, others) =
@@ -97,6 +98,22 @@ impl Unsettled {
     pub fn edits(&self) -> impl Iterator<Item = EditId> {
         reopened(&self.view, &self.undone, &self.due).map(|it| self.view.source(it.source).edit)
     }
+}
+
+/// An edit that was dropped when its equal stood undone was not dropped in favour of that. So the redo of such a drop,
+/// which leaves `void` undone, owes it nothing.
+fn without_rejected_twins(view: &FileView, earlier: &[Earlier], void: &BTreeSet<OpId>) -> FileView {
+    let (before, mut without) = (left_undone(view, earlier, &Undone::new()), view.clone());
+    for edit in without.trace.iter_mut().flat_map(|trace| &mut trace.edits) {
+        let op = view.source(edit.source).edit.op;
+        edit.twins.retain(|twin| {
+            let (drop, mut undos) =
+                (view.source(twin.by), earlier.iter().filter(|it| it.targets.contains(&op)));
+            let is_redone = before.contains(&drop.edit.op) && !void.contains(&drop.edit.op);
+            !(is_redone && before.contains(&op) && undos.all(|it| it.stamp < drop.stamp))
+        });
+    }
+    without
 }
 
 impl Draft {

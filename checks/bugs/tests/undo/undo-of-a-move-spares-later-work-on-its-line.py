@@ -2,8 +2,6 @@
 Wrong: the first file has the line twice, and the second has it back. Neither result says so.
 Right: an undo "never doubles a line", and "spares everyone else's later work". CONTROL=1: B changes another line."""
 
-# Known issue: Undoing the move of a line leaves it twice if someone has since moved it again, and brings it back if someone has removed it. [wrong answer]
-
 from story import *
 
 A, B, C = start("ABC")

@@ -295,8 +295,23 @@ fn a_keep_spares_an_edit_that_was_held_again_and_kept_against_the_same_rival() {
 }
 
 #[test]
+fn a_rivals_line_comes_back_where_the_keep_had_the_line_that_it_replaces() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2")]).await;
+        world.land('A', [put(&f, "a 2")]).await;
+        world.land('B', [put(&f, "1 b 2")]).await;
+        let kept = world.decide('D', keep("B")).await;
+        world.land('C', [put(&world.read("f").await, "1 c b 2")]).await;
+        world.undo(kept.op).await;
+        assert_eq!(world.tree().await, "f: a@A c@C 2");
+    })
+}
+
+#[test]
 fn the_histories_that_have_differed_agree() {
-    for seed in [200612, 201728, 300175, 301661, 110012229, 310002008, 310005018, 310005370] {
+    for seed in
+        [200612, 201728, 300175, 301661, 110012229, 130002133, 220005188, 310002008, 310005018, 310005370]
+    {
         let dice = &mut StdRng::seed_from_u64(seed);
         let (count, fault) = judge(dice.gen_bool(0.25), &history(dice));
         assert!(count > 0 && fault.is_none(), "seed {seed}: {}", fault.unwrap_or_default().1);

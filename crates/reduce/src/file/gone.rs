@@ -45,8 +45,8 @@ pub(super) struct Follower {
     todo: BTreeSet<(Ref, u32)>,
     /// By gap, in order.
     ghosts: BTreeMap<(Ref, u32), Vec<Ghost>>,
-    /// Each line that has stuck to another until that was taken back, with that one. It sticks to it again after a redo.
-    successors: Set<[LineId; 2]>,
+    /// Each line that has stuck to another until that was taken back, with that one's writer. A redo makes it stick again.
+    successors: Set<(LineId, EditId)>,
     moves: usize,
 }
 
@@ -173,7 +173,7 @@ impl Follower {
         for (ghosts, &line) in gaps.iter().zip(removed).filter(|it| brings_back && !it.0.is_empty()) {
             let next = reader.identify(line)?;
             let stuck = ghosts.iter().filter(|it| it.sticks && self.followed.contains(&it.id));
-            self.successors.extend(stuck.map(|it| [it.id, next]));
+            self.successors.extend(stuck.map(|it| (it.id, next.0)));
         }
         for (at, ghosts) in gaps.into_iter().enumerate() {
             let place = |ghost: &Ghost| match at {
@@ -207,8 +207,13 @@ impl Follower {
         }
         if brings_back {
             moved = Self::bring_back(reader, edit, added, moved)?;
-            for (gap, ghost) in moved.iter_mut().filter(|(gap, _)| *gap < last) {
-                ghost.sticks |= self.successors.contains(&[ghost.id, reader.identify(added[*gap])?]);
+            for (gap, ghost) in &mut moved {
+                if let Some(&above) = added[..*gap].last() {
+                    ghost.sticks &= !self.successors.contains(&(reader.identify(above)?, ghost.id.0));
+                }
+                if let Some(&below) = added.get(*gap) {
+                    ghost.sticks |= self.successors.contains(&(ghost.id, reader.identify(below)?.0));
+                }
             }
         }
         Ok(moved)

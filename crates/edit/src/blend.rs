@@ -253,7 +253,7 @@ impl<'a> Blend<'a> {
         }
         // Of rivals that have had one stretch in turn, it is compared with the one whose lines stand.
         live.sort_by_cached_key(|rival| {
-            Reverse(ids(&rival.lines).filter(|id| standing.contains(id)).count())
+            (Reverse(ids(&rival.lines).filter(|id| standing.contains(id)).count()), rival.lines.len())
         });
         let mut apart = BTreeMap::<u32, &Version>::new();
         for rival in &live {

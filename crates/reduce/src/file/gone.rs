@@ -84,6 +84,21 @@ impl Reader<'_> {
         Ok(None)
     }
 
+    /// The lines of held edits that a decision takes from an undo's copies. It gives them their place, whichever they have had.
+    fn held_lines_of(&mut self, decision: Ref) -> Result<Set<(Ref, u32)>> {
+        let mut lines = Set::default();
+        for &subject in &self.record(decision)?.shape.settles {
+            let copy = self.record(subject)?;
+            for (_, span) in copy.shape.pieces.iter().filter(|(_, it)| it.edit != subject) {
+                let writer = self.record(span.edit)?;
+                if !writer.applied() && writer.shape.spends == copy.shape.spends {
+                    lines.extend((span.start..span.start + span.count).map(|number| (span.edit, number)));
+                }
+            }
+        }
+        Ok(lines)
+    }
+
     /// Whether two versions of one line agree in having a newline, and in having a byte-order mark.
     fn have_one_form(&mut self, a: Line, b: Line) -> Result<bool> {
         let mut is_marked = |Line { origin: (edit, start), .. }| {
@@ -232,7 +247,8 @@ impl Follower {
         let places: Map<_, _> = older.into_iter().chain(own).map(|(it, at)| (it.id, at)).collect();
         // Each line that comes back: its place in `moved`, the gap before it, and whether it has the same bytes.
         let mut back = Vec::<(usize, usize, bool)>::new();
-        for (gap, &line) in added.iter().enumerate() {
+        let held = reader.held_lines_of(edit)?;
+        for (gap, &line) in added.iter().enumerate().filter(|(_, line)| !held.contains(&line.origin)) {
             if let Some(&at) = places.get(&reader.identify(line)?) {
                 back.push((at, gap, reader.have_one_form(line, moved[at].1.line)?));
             }

@@ -2,7 +2,7 @@
 
 Area: Undo
 
-**Found by** the random tests of lines, on fresh seeds. All but the last row are from [the test of detours](a-detour-changes-a-later-decision.md). In three of those, the history without the detour was the wrong one.
+**Found by** the random tests of lines, on fresh seeds. All but the last three rows are from [the test of detours](a-detour-changes-a-later-decision.md). In three of those, the history without the detour was the wrong one.
 
 | What showed | Cause | Fix |
 |---|---|---|
@@ -14,17 +14,21 @@ Area: Undo
 | An undo left a line that the rival had removed. | A removal passed its vote on through an undo that had been redone before. | Only while that undo stood. |
 | A line came back on the other side of a later insertion. | After an undo and a redo, it no longer stuck to the line that had replaced it. | The trace remembers which that was. |
 | A line came back on the other side of a kept one. | The kept edit's rival was traced only after a detour. | It always is. |
+| The same, after a keep of an edit that had been held again. | The lines that the keep replaced were placed by where the kept line had been before. | A decision gives such a line its place anew. |
+| A keep brought back a line that a third author had removed. | Two rivals tied, and their ids chose the one to compare with. | The one that lacks fewer of its lines is taken. |
 | A late edit in a list displaced a removal, and a line was there twice. | A merge had brought that line back without spending the removal's gap, which an entry had pushed down. | It spends the gaps past such entries. |
+| With a slow clock, a redo put a line above an entry that it had stood below. | The entry was not traced, so only its stamp said when it came. | The writer of the line above a gone one is traced. |
+| A redo gave a link's target a newline. | An earlier redo was held, but counted as landed, since its drop repeated another. | It does not count if any of its edits there is held. |
 
 **What is not a bug.** If two lines stood together during the detour, a later undo keeps that order, as the manual promises. The test called that a difference. It now allows just that order, and what follows from it.
 
 **Still open.**
 
 - The redone undo of an entry still counts as a rival, so a keep can put the entry's old text back. No side shows that the undo was taken back.
-- An undo can put lines on the other side of one that they have never stood beside.
-- A keep that is shown an undone decision as its rival can replace lines that it spares without the detour. The manual allows that, but the test reports it if a line differs that is on none of the differing sides, as with seed 220005383.
+- The undo of a new file leaves its lines in the deleted file. If a kept rewrite restores that, the rewrite's undo brings them back. To leave them out would lose them if the first undo is redone, so that was not tried.
+- A keep that is shown an undone decision as its rival can replace lines that it spares without the detour. The manual allows that, but the test reports it if a line differs that is on none of the differing sides, as with seeds 220005383 and 340009349.
 
-**Test.** `the_histories_that_have_differed_agree` and `the_ended_stories_of_lists_pass` in `crates/client/tests/lines`, and the scripts `second-keep-spares-what-stands-beside-the-first.py` and `undo-of-a-kept-edit-is-the-same-after-a-detour.py`.
-Expected to fail: `keep-spares-the-rewrite-of-a-redone-entry.py`, `undone-keep-puts-lines-back-the-same-after-a-detour.py` and `second-keep-is-the-same-after-an-undone-decision.py`.
+**Test.** `the_histories_that_have_differed_agree` and `the_ended_stories_of_lists_pass` in `crates/client/tests/lines`, and the scripts `second-keep-spares-what-stands-beside-the-first.py`, `redo-of-a-kept-link-is-a-link.py` and `undo-of-a-kept-edit-is-the-same-after-a-detour.py`.
+Expected to fail: `keep-spares-the-rewrite-of-a-redone-entry.py`, `undone-files-lines-stay-out-when-a-kept-rewrite-is-undone.py` and `second-keep-is-the-same-after-an-undone-decision.py`.
 
 **Cost.** An undo traces one more edit for each that a traced decision took. The budgets are unchanged.

@@ -39,6 +39,13 @@ pub fn witnesses(view: &FileView, is_target: impl Fn(OpId) -> bool) -> BTreeSet<
         );
     }
     let gone = trace.gone.iter().filter(|gone| ids_of(view, &[gone.lines]).any(|id| lines.contains(&id)));
+    // An entry above such a place has made none of its gaps.
+    let places = BTreeSet::from_iter(gone.clone().map(|gone| gone.at));
+    let mut end = 0;
+    for run in &view.lines.origins {
+        end += run.count;
+        found.extend((run.edit != 0 && places.contains(&end)).then_some(run.edit));
+    }
     let beside = lines.iter().filter_map(|id| ledger.standing.get(id)).flat_map(|&at| [at, at + 1]);
     found.extend(gone.map(|gone| gone.at as usize).chain(beside).filter_map(|gap| makers.get(gap)));
     let traced =

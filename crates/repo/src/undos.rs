@@ -418,6 +418,10 @@ fn carried_out(view: &FileView) -> BTreeSet<OpId> {
         .fates
         .iter()
         .filter(|(id, fate)| matches!(*fate, Fate::Quiet(by) if by != *id && !has_hunks(by)));
+    // A held undo's drop may be quiet while the rest of it waits, or has been dropped.
+    let held = view.fates.iter().filter(|it| matches!(it.1, Fate::Open(_) | Fate::Settled(_)));
+    let held = BTreeSet::from_iter(held.map(|(edit, _)| edit.op));
+    let drops = drops.filter(|(edit, _)| !held.contains(&edit.op));
     &applied(view) | &twins.map(|it| view.source(it).edit.op).chain(drops.map(|(edit, _)| edit.op)).collect()
 }
 

@@ -2,7 +2,7 @@
 
 Area: Undo
 
-**Found by** the random tests of lines, on fresh seeds. All but the last three rows are from [the test of detours](a-detour-changes-a-later-decision.md). In three of those, the history without the detour was the wrong one.
+**Found by** the random tests of lines, on fresh seeds. All but the last three rows are from [the test of detours](a-detour-changes-a-later-decision.md). In four of those, the history without the detour was the wrong one.
 
 | What showed | Cause | Fix |
 |---|---|---|
@@ -16,6 +16,7 @@ Area: Undo
 | A line came back on the other side of a kept one. | The kept edit's rival was traced only after a detour. | It always is. |
 | The same, after a keep of an edit that had been held again. | The lines that the keep replaced were placed by where the kept line had been before. | A decision gives such a line its place anew. |
 | A keep brought back a line that a third author had removed. | Two rivals tied, and their ids chose the one to compare with. | The one that lacks fewer of its lines is taken. |
+| An undo restored a line that a kept edit had replaced too. | That edit was older than the undone one, and its decision lay apart, so neither was traced. | A later decision is traced by its edits' lines too. |
 | A late edit in a list displaced a removal, and a line was there twice. | A merge had brought that line back without spending the removal's gap, which an entry had pushed down. | It spends the gaps past such entries. |
 | With a slow clock, a redo put a line above an entry that it had stood below. | The entry was not traced, so only its stamp said when it came. | The writer of the line above a gone one is traced. |
 | A redo gave a link's target a newline. | An earlier redo was held, but counted as landed, since its drop repeated another. | It does not count if any of its edits there is held. |

@@ -310,8 +310,8 @@ fn a_rivals_line_comes_back_where_the_keep_had_the_line_that_it_replaces() {
 #[test]
 fn the_histories_that_have_differed_agree() {
     for seed in [
-        200612, 201728, 300175, 301661, 110012229, 130002133, 220005188, 230002388, 240009090, 340005313,
-        310002008, 310005018, 310005370,
+        200612, 201728, 300175, 301661, 110012229, 130002133, 150002429, 220005188, 230002388, 240009090,
+        340005313, 310002008, 310005018, 310005370,
     ] {
         let dice = &mut StdRng::seed_from_u64(seed);
         let (count, fault) = judge(dice.gen_bool(0.25), &history(dice));

@@ -38,7 +38,15 @@ impl Reader<'_> {
                 continue;
             }
             let beside = record.shape.hunks.iter().flat_map(|hunk| [hunk.before, hunk.after]).flatten();
-            for line in self.changed_by(edit, &record)?.into_iter().chain(beside) {
+            let mut changed = self.changed_by(edit, &record)?;
+            // An edit that it has taken may be older than all that were asked about.
+            for &subject in record.shape.settles.iter().filter(|_| !record.shape.hunks.is_empty()) {
+                if Some(&subject) < asked.first() {
+                    let held = self.track.records.read(subject, self.archive)?;
+                    changed.extend(self.changed_by(subject, &held)?);
+                }
+            }
+            for line in changed.into_iter().chain(beside) {
                 if lines.contains(&self.identify(line)?) {
                     found.insert(edit);
                     self.note_ends(line, &mut found)?;

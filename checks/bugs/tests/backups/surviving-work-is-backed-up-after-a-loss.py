@@ -10,17 +10,13 @@ c.up()
 c.import_files({"b": "lost\n"})
 
 
-def saved_view():
-    return sorted(
-        (name, os.path.getmtime(f"{at}/{name}"))
-        for at, _, names in os.walk(f"{c.data('east-1')}/views")
-        for name in names
-    )
+def newest(pattern):
+    return max((it.stat().st_mtime for it in Path(c.data("east-1")).glob(pattern)), default=0)
 
 
-before = saved_view()
-until(lambda: saved_view() != before, 12)  # The view is committed every 10 s.
-time.sleep(1)
+saved = newest("packs/*.log")
+# A commit that ends just after the save may have begun before it. If it did not, there is no other to wait for.
+until(lambda: newest("views/*/table/runs") > saved + 2, 60)
 c.admin("down")
 if not CONTROL:
     shutil.rmtree(f"{c.data('east-1')}/packs")

@@ -8,6 +8,6 @@ Area: Whole changes
 
 **Fix.** A driver whose view may have a late pack first asks the nodes of the change's files for their holds. Its trial then finds the change stale.
 
-**Test.** `a_change_to_several_files_keeps_no_late_edit_in_the_tree`, in `crates/sim/src/stories/late.rs`.
+**Test.** `a_change_to_several_files_keeps_no_late_edit_in_the_tree`, in `crates/sim/src/stories/late.rs`, tells the story, but passes without the fix too. So no test has shown this bug, or that the fix ends it.
 
 **Cost.** For 5 s after a late pack, a change to several files takes a round trip to the farthest region more. It waits for at most 1.5 s, so a `Hold` that itself stalls for longer still comes too late.

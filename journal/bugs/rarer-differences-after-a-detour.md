@@ -27,6 +27,7 @@ Area: Undo
 
 - The redone undo of an entry still counts as a rival, so a keep can put the entry's old text back. No side shows that the undo was taken back.
 - The undo of a new file leaves its lines in the deleted file. If a kept rewrite restores that, the rewrite's undo brings them back. To leave them out would lose them if the first undo is redone, so that was not tried.
+- If the rival stood intact, a line that was added within its block passes for the decider's own removal, and an undo leaves it out: `undo-of-a-kept-edit-restores-a-line-within-its-rivals.py`. No fix has been tried.
 - A keep that is shown an undone decision as its rival can replace lines that it spares without the detour. The manual allows that, but the test reports it if a line differs that is on none of the differing sides, as with seeds 220005383 and 340009349.
 
 **Test.** `the_histories_that_have_differed_agree` and `the_ended_stories_of_lists_pass` in `crates/client/tests/lines`, and the scripts `second-keep-spares-what-stands-beside-the-first.py`, `redo-of-a-kept-link-is-a-link.py` and `undo-of-a-kept-edit-is-the-same-after-a-detour.py`.

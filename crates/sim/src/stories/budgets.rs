@@ -226,7 +226,7 @@ fn twelve_nodes_keep_to_their_budgets() {
             [5.8, 5.8, 165.0, 23800.0, 3700.0, 966.0, 27.6],
             [8.1, 5.9, 141.0, 27700.0, 4210.0, 1060.0, 50.0],
             // A watcher's allocations are a small difference of two large counts: 1% of the idle one is 7 for each.
-            [1.1, 0.5, 1.0, 358.0, 11.7, 19.8, 0.0],
+            [1.1, 0.5, 1.0, 358.0, 16.3, 19.8, 0.0],
             [0.1, 29.3, 856.0, 38000.0, 12600.0, 2.2, 0.0],
         ],
     );

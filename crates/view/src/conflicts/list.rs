@@ -43,7 +43,7 @@ pub struct Listing {
     pub shards: ShardSet,
     pub after: Option<ConflictId>,
     pub limit: usize,
-    /// If not, it may leave out those that have been closed since the cut. Then no file is looked at in vain.
+    /// If not, and its filter allows, it may leave out those that have been closed since the cut.
     pub is_exact: bool,
     /// A conflict that is of no change may be told at a later cut.
     pub is_live: bool,
@@ -258,7 +258,8 @@ impl Conflicts {
         let mut unsure = match one_id(filter) {
             _ if is_exact => index.unsure_at(snapshot),
             Some(_) => index.queue.behind(snapshot.upper).collect(),
-            None => index.lacking_at(snapshot),
+            None if filter.skips_closed => index.lacking_at(snapshot),
+            None => index.unsure_at(snapshot),
         };
         // Or whoever has come too late would have to search every file that has been contested since their cut.
         unsure.extend(one_id(filter).into_iter().flat_map(|id| index.closed_in(id)));

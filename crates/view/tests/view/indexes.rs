@@ -213,6 +213,10 @@ async fn a_list_of_conflicts_is_the_models_by_any_filter_at_any_cut() {
             BTreeSet::from_iter(views.iter().flat_map(|view| listed(view, &filter, token, limit, is_exact)))
         };
         let (now, found, still) = (views[0].now().unwrap().token, list(token, true), list(token, false));
+        assert!(
+            filter.ids.is_some() || filter.pending_before > 0 || still == found,
+            "{filter:?}: {still:?} against {found:?}"
+        );
         let (extra, missing) = (&still - &found, &(&found & &list(&now, true)) - &still);
         assert!(extra.is_empty() && missing.is_empty(), "{filter:?}: {extra:?}, {missing:?}");
         assert!(

@@ -46,6 +46,13 @@ impl Client {
         Ok(self.call(Call::Acknowledged).await?.token)
     }
 
+    /// For a write that names what it finds. With `global` placement that write would wait out a partition, so this does.
+    /// With `regional` placement a side acts on what it has, as after [`Client::latest`].
+    pub async fn latest_to_act_on(&self) -> Result<Token> {
+        let is_global = self.cluster.layout().layout.placement == ogv_core::Placement::Global;
+        Ok(self.call(if is_global { Call::Acknowledged } else { Call::Latest }).await?.token)
+    }
+
     /// As [`Client::acknowledged`], for a backup or a tag: it also fails while a change with a condition is in doubt.
     pub async fn everything(&self) -> Result<Token> {
         Ok(self.call(Call::Everything).await?.token)

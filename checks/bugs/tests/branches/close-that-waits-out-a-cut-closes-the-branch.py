@@ -1,8 +1,6 @@
 """The west is cut off. In the east, a branch gains work. Bob then runs `ogv close` in the west, which waits, and the cut heals.
-Wrong: it says "Closed" with no warning, and the branch is open, with only its later work. Right: it is closed, or he is told.
+Wrong: it says "Closed" with no warning, and the branch is open, with only its later work. Right: it is closed, or his command fails.
 `CONTROL=1` heals the cut first."""
-
-# Known issue: A `close` that waits out a partition succeeds with no warning, but leaves the branch open with the work that its region lacked. Close it again. [wrong answer]
 
 from clusterlab import *
 
@@ -22,4 +20,4 @@ until(lambda: his.poll() is not None, 4)  # It waits for a majority.
 heal()
 said = his.communicate()[0]
 status = cli("branch", "b")["status"]
-verdict(status == "closed" or his.returncode != 0 or "may be missing" in said, f"{said!r}, and it is {status}")
+verdict(status == "closed" or his.returncode != 0, f"{said!r}, and it is {status}")

@@ -3,8 +3,6 @@ heals while its test runs.
 Wrong: it blames the branch, with no warning, so that waits though it passes on main. Right: it is merged.
 `CONTROL=1` heals the cut first."""
 
-# Known issue: A queue in a cut-off region tests on a main that lacks acknowledged work, and after the heal blames a good branch for that. Approve it again. [wrong answer]
-
 from clusterlab import *
 
 confine()
@@ -22,7 +20,7 @@ script = f"touch {ROOT}/started; until [ -e {ROOT}/healed ]; do sleep 0.1; done;
 options = "--url", c.url("west-1"), "--key", c.known_key("ci")
 queue = "queue", "src", "--once", "--as", "unit", *options, "--", "sh", "-c", script
 first = spawn(OGV, *queue, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-until(lambda: (ROOT / "started").exists() or first.poll() is not None, 45)  # It may wait for the heal.
+until(lambda: (ROOT / "started").exists() or first.poll() is not None, 6)  # It may wait for the heal.
 heal(), put("healed", "")
 said = first.communicate()[0], execute(*queue).stdout
 verdict(cli("branch", "b")["status"] == "merged", said)

@@ -1,9 +1,7 @@
 """The west is cut off. In the east, a branch in a protected path gains work and is approved. Bob then runs `ogv reject` in
 the west, which waits, and the cut heals.
-Wrong: it says "Rejected" with no warning, but names an old state, so the branch is merged. Right: that is blocked, or he is told.
+Wrong: it says "Rejected" with no warning, but names an old state, so the branch is merged. Right: that is blocked, or his command fails.
 `CONTROL=1` heals the cut first."""
-
-# Known issue: A `reject` that waits out a partition can reject an old state of the branch, and succeeds with no warning. The branch can still be merged. [wrong answer]
 
 from clusterlab import *
 
@@ -24,4 +22,4 @@ until(lambda: his.poll() is not None, 4)  # It waits for a majority.
 heal()
 said = his.communicate()[0]
 merged = run("submit", "b")[0] == 0
-verdict(not merged or his.returncode != 0 or "may be missing" in said, f"{said!r}, and merged: {merged}")
+verdict(not merged or his.returncode != 0, f"{said!r}, and merged: {merged}")

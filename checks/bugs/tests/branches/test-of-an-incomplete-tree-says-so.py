@@ -1,9 +1,7 @@
 """The west is cut off, and main gets a file that a branch's test needs. Then `ogv test` starts in the west, and the cut
 heals while its command runs.
-Wrong: it records a failure, of a tree that lacked acknowledged work, and gives no warning. Right: it passes, warns, or exits with 75.
+Wrong: it records a failure, of a tree that lacked acknowledged work, and gives no warning. Right: it passes, or exits with 75.
 `CONTROL=1` heals the cut first."""
-
-# Known issue: If `ogv test` starts in a partition that heals while it runs, it tests a tree without acknowledged work, and gives no warning. Test again. [wrong answer]
 
 from clusterlab import *
 
@@ -21,7 +19,7 @@ script = f"touch {ROOT}/started; until [ -e {ROOT}/healed ]; do sleep 0.1; done;
 options = "--url", c.url("west-1"), "--key", c.known_key("ci")
 pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
 test = spawn(OGV, "test", "b", "--as", "unit", *options, "--", "sh", "-c", script, **pipes)
-until(lambda: (ROOT / "started").exists() or test.poll() is not None, 90) or unset("no test has started")
+until(lambda: (ROOT / "started").exists() or test.poll() is not None, 6)  # It may wait for the heal.
 heal(), put("healed", "")
 said = test.communicate()[0]
-verdict(test.returncode in (0, 75) or "may be missing" in said, test.returncode, said)
+verdict(test.returncode in (0, 75), test.returncode, said)

@@ -129,9 +129,13 @@ impl Client {
     async fn carry_out(&self, name: &str, deed: Deed, message: &str) -> Result<Acted> {
         let (Branch { number, act, .. }, state) = Box::pin(self.work_out(name, deed, message)).await?;
         let objection = act.objection();
+        let was_complete = self.is_complete();
         let ack = self.act(name, number, act, message).await?;
         if let Some(state) = objection {
             Box::pin(self.refuse_merged(ack.op, name, state, &[])).await?;
+            if !was_complete {
+                Box::pin(self.refuse_missed_work(name, state)).await?;
+            }
         }
         Ok(Acted { op: ack.op, state, token: self.live().token() })
     }
@@ -176,14 +180,16 @@ impl Client {
 
     /// A branch with all that has been acknowledged.
     pub(super) async fn latest_of(&self, name: &str) -> Result<BranchAt> {
-        self.live().latest().await?;
+        self.live().latest_to_act_on().await?;
         self.live().branch_named(name).await
     }
 
     /// Checks a deed against the branch as it is. Also gives the state that it is done to, if there is one.
     async fn work_out(&self, name: &str, deed: Deed, message: &str) -> Result<(Branch, Hash)> {
         let at = match deed {
-            Deed::Close { .. } => self.at(self.live().latest().await?).branch_over_main(name).await?,
+            Deed::Close { .. } => {
+                self.at(self.live().latest_to_act_on().await?).branch_over_main(name).await?
+            }
             _ => self.latest_of(name).await?,
         };
         let key = self.signing_key().await?;
@@ -335,6 +341,18 @@ impl Client {
         }
     }
 
+    /// For an act on the `state` that one side of a partition had. That may have healed since.
+    async fn refuse_missed_work(&self, name: &str, state: Hash) -> Result<()> {
+        let now = self.live().branch_named(name).await?;
+        if now.facts().open.as_ref().is_some_and(|open| open.state != state) {
+            fail!(
+                Invalid, "that is saved for an earlier state of the branch {name}, which has other work too";
+                "look at it again, with `ogv diff --branch {name}`, and then repeat this"
+            );
+        }
+        Ok(())
+    }
+
     /// Whether a merge was worked out at a cut that has `act`, as it may be by the time that the act is sent again.
     async fn was_made_after(&self, merge: OpId, act: OpId) -> Result<bool> {
         let main = self.live().on_main();
@@ -360,11 +378,16 @@ impl Client {
     pub async fn close_branch(&self, name: &str, state: Option<&str>, message: &str) -> Result<Acted> {
         let deed = Deed::Close { state: state.map(Into::into) };
         let op = self.carry_out_once(&("close", name, state), name, deed, message).await?;
+        let was_complete = self.is_complete();
         let rest = async {
             match self.live().operation(op).await?.op.branch() {
                 Some(close @ Branch { act: Act::Close(works), .. }) => {
                     Box::pin(self.require_in_time(op, close)).await?;
-                    Ok(Acted { op, state: hash_of_state(works.iter().copied()), token: self.live().token() })
+                    let state = hash_of_state(works.iter().copied());
+                    if !was_complete {
+                        Box::pin(self.refuse_missed_work(name, state)).await?;
+                    }
+                    Ok(Acted { op, state, token: self.live().token() })
                 }
                 _ => Err(wrong_reply()),
             }

@@ -75,7 +75,8 @@ impl Client {
         let Some(of) = work.op.branch().filter(|_| is_late(work, self.cluster().now())) else {
             return Ok(None);
         };
-        let at = self.latest_of(&of.name).await?;
+        self.live().latest().await?;
+        let at = self.live().branch_named(&of.name).await?;
         Ok((!at.main().counts(&[work.id]).await?[0]).then_some(at))
     }
 }

@@ -76,6 +76,7 @@ impl Client {
         }
         let rule = Protect { paths, approvals, reviewers, tests, testers, replaces: Vec::new() };
         let body = || async {
+            self.live().latest_to_act_on().await?;
             let replaces = self.set_apart(&rule.paths, message).await?;
             Ok(Body::Protect(Box::new(Protect { replaces, ..rule.clone() })))
         };
@@ -105,6 +106,7 @@ impl Client {
     /// Ends the rules for these paths. For admins.
     pub async fn unprotect(&self, paths: &[RepoPath], message: &str) -> Result<OpId> {
         let body = || async {
+            self.live().latest_to_act_on().await?;
             let rules = self.live().protections().await?;
             if let Some(path) = paths.iter().find(|path| rules.iter().all(|it| !it.rule.paths.contains(path)))
             {

@@ -19,7 +19,7 @@ use crate::branch::BranchAt;
 impl Queue {
     /// The oldest branches that are ready, or just the suspects.
     pub(super) async fn gather(&mut self) -> Result<Batch> {
-        let main = Snapshot::at(&self.client, self.client.latest().await?);
+        let main = Snapshot::at(&self.client, self.client.acknowledged().await?);
         let filter = BranchFilter { prefix: self.prefix.clone(), approved: true, author: None };
         let (mut listed, rules): (Vec<OpenBranch>, _) =
             futures::try_join!(main.open_branches(filter).try_collect(), main.protections())?;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 /// The machine's clock, in milliseconds since 1970.
@@ -17,6 +18,23 @@ pub struct Clock {
     born: Instant,
     /// The last comparison, and how far the others were ahead.
     compared: RwLock<Option<(Reading, i64)>>,
+    trust: RwLock<Trust>,
+}
+
+/// How sure a node is of its time.
+#[derive(Clone, Copy, Default)]
+pub struct Trust {
+    /// It comes from as many clocks as the layout calls for.
+    pub is_agreed: bool,
+    /// If two halves of the clocks differ, how far each is ahead of it, in milliseconds. The earlier is first.
+    pub halves: [i64; 2],
+}
+
+/// What a node tells another of the time, in milliseconds since 1970.
+#[derive(Serialize, Deserialize)]
+pub struct Times {
+    pub machine: u64,
+    pub agreed: Option<u64>,
 }
 
 /// The machine's clock at some moment, less the age of the [`Clock`] then. Only a step changes it.
@@ -31,13 +49,28 @@ impl Reading {
 
 impl Clock {
     pub fn new(wall: WallClock) -> Self {
-        Self { wall, born: Instant::now(), compared: RwLock::default() }
+        Self { wall, born: Instant::now(), compared: RwLock::default(), trust: RwLock::default() }
     }
 
     /// A step of the machine's clock counts only once that has been compared again.
     pub fn now(&self) -> u64 {
         let wall = self.uncorrected();
         wall.saturating_add_signed(self.lead_at(self.reading_of(wall)))
+    }
+
+    /// The earliest and the latest that the time may be.
+    pub fn bounds(&self) -> [u64; 2] {
+        let now = self.now();
+        self.trust.read().halves.map(|lead| now.saturating_add_signed(lead))
+    }
+
+    pub fn times(&self) -> Times {
+        let is_agreed = self.trust.read().is_agreed;
+        Times { machine: self.uncorrected(), agreed: is_agreed.then(|| self.now()) }
+    }
+
+    pub fn set_trust(&self, trust: Trust) {
+        *self.trust.write() = trust;
     }
 
     /// How far the corrected time is ahead of the machine's clock at a reading, in milliseconds.

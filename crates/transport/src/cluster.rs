@@ -33,16 +33,22 @@ pub struct Options {
     pub timeout: Duration,
     /// Whether connecting waits for a node to come up. Otherwise it fails once every address has refused.
     pub wait_for_node: bool,
-    /// Milliseconds since 1970, for stamps.
+    /// Milliseconds since 1970, for stamps. Answers correct it, so it may be wrong, but it should not step.
     pub clock: Arc<dyn Fn() -> u64 + Send + Sync>,
     /// For spreading clients over nodes, and retries over time, and for telling changes apart. Two clients that
     /// sign with one key must not have the same.
     pub seed: u64,
 }
 
+/// It counts the time that the machine is suspended, and nobody can set it.
+fn since_boot() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().unwrap_or_default()
+}
+
 impl Default for Options {
     fn default() -> Self {
-        let clock = Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64));
+        let booted = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(since_boot());
+        let clock = Arc::new(move || (booted + since_boot()).as_millis() as u64);
         Self { timeout: Duration::from_secs(30), wait_for_node: false, clock, seed: OsRng.r#gen() }
     }
 }

@@ -4,23 +4,7 @@ Wrong: the old correction is added to the new time, and the land gets the final 
 Right: it lands. CONTROL=1 leaves the clock alone.
 """
 
-# Known issue: If a program's clock is stepped between two calls, its next change is stamped wrongly by that much, and a good key can be told for good that it has expired. [broken promise]
-
-from storelab import *
-
-library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or unset("libfaketime is not installed")
-FAKED = {
-    "LD_PRELOAD": library[0],
-    "FAKETIME_TIMESTAMP_FILE": f"{ROOT}/clock",
-    "FAKETIME_NO_CACHE": "1",
-    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    "DONT_FAKE_MONOTONIC": "1",
-}
-
-
-def set_clock(offset):
-    put("clock.new", "+0" if CONTROL else offset)
-    os.rename(ROOT / "clock.new", ROOT / "clock")
+from clocklab import *
 
 
 def land_after_a_step(key, edit):

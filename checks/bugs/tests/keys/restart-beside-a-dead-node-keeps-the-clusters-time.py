@@ -1,26 +1,11 @@
 """One node of three has a clock that is an hour slow. It goes by the others', and raises its alarm. Another node dies, and the
 first is restarted.
 Wrong: it now goes by its own clock, has no alarm though its one peer differs by an hour, and lands an expired key's change.
-Right: the expired key is refused. CONTROL=1 leaves the clock alone.
+Right: the expired key is refused, also if its peer restarts too, so that neither has kept the time. An alarm is up.
+CONTROL=1 leaves the clock alone.
 """
 
-# Known issue: A node with a wrong clock that restarts while one of three is down goes by that clock, with no alarm. An expired key then reads and writes there. [security]
-
-from storelab import *
-
-library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or unset("libfaketime is not installed")
-FAKED = {
-    "LD_PRELOAD": library[0],
-    "FAKETIME_TIMESTAMP_FILE": f"{ROOT}/clock",
-    "FAKETIME_NO_CACHE": "1",
-    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    "DONT_FAKE_MONOTONIC": "1",
-}
-
-
-def set_clock(offset):
-    put("clock.new", "+0" if CONTROL else offset)
-    os.rename(ROOT / "clock.new", ROOT / "clock")
+from clocklab import *
 
 
 c = Cluster(start=False)
@@ -41,9 +26,17 @@ def attempt():
 
 
 until(lambda: attempt() == "forbidden", 40, 1) or unset("the key did not expire")
-c.kill("north-1", "east-1")
-c.start("east-1")
-until(lambda: c.health("east-1") in ("recovering", "ready"), 60) or unset("it did not come back")
-time.sleep(3)
-got = attempt()
-verdict(got != "landed", got, "with alarms:", c.metrics("east-1").get("alarms"))
+
+
+def after_restart(*nodes):
+    c.kill(*nodes)
+    c.start(*nodes)
+    until(lambda: all(c.health(it) in ("recovering", "ready") for it in nodes), 60) or unset(
+        "it did not come back"
+    )
+    return attempt(), bool(CONTROL or until(lambda: c.metrics("east-1").get("alarms"), 30))
+
+
+c.kill("north-1")
+got = after_restart("east-1"), after_restart("east-1", "west-1")
+verdict(all(code != "landed" and has_alarm for code, has_alarm in got), got)

@@ -6,21 +6,7 @@ Right: the file comes back. CONTROL=1 leaves the clock alone.
 
 # Known issue: A key that expires cannot undo a delete whose stamp is beyond its end, as after a clock's step. It is told that it has expired. [broken promise]
 
-from storelab import *
-
-library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or unset("libfaketime is not installed")
-FAKED = {
-    "LD_PRELOAD": library[0],
-    "FAKETIME_TIMESTAMP_FILE": f"{ROOT}/clock",
-    "FAKETIME_NO_CACHE": "1",
-    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    "DONT_FAKE_MONOTONIC": "1",
-}
-
-
-def set_clock(offset):
-    put("clock.new", "+0" if CONTROL else offset)
-    os.rename(ROOT / "clock.new", ROOT / "clock")
+from clocklab import *
 
 
 def land_after_a_step(key, edit):

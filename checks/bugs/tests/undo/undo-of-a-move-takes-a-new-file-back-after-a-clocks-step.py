@@ -6,28 +6,10 @@ CONTROL=1 leaves the clock alone.
 
 # Known issue: If the clock is set back after a directory's move, undoing that move leaves behind the files that were added in the time that repeats. [broken promise]
 
-from storelab import *
-
-library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or unset("libfaketime is not installed")
-FAKED = {
-    "LD_PRELOAD": library[0],
-    "FAKETIME_TIMESTAMP_FILE": f"{ROOT}/clock",
-    "FAKETIME_NO_CACHE": "1",
-    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    "DONT_FAKE_MONOTONIC": "1",
-}
+from clocklab import *
 
 
-def set_clock(offset):
-    put("clock.new", "+0" if CONTROL else offset)
-    os.rename(ROOT / "clock.new", ROOT / "clock")
-
-
-c = Cluster(regions=("east",), start=False)
-set_clock("+60")
-c.env["east-1"] = FAKED
-c.start("east-1")
-c.wait_ready() or unset("the node did not start")
+c = lone_node("+60")
 ada = c.client("ada")
 ada.land(ogv.create("d/a", "a\n"), ogv.create("d/b", "b\n"), message="Start")
 move = ada.land(ogv.move_directory("d", "e"), message="Move")

@@ -6,21 +6,7 @@ Right: the log has them in the order in which they entered the tree. CONTROL=1 l
 
 # Known issue: After the nodes' clocks were ahead for a moment, the log has edits of different nodes out of order, until that time has come. [wrong answer]
 
-from storelab import *
-
-library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or unset("libfaketime is not installed")
-FAKED = {
-    "LD_PRELOAD": library[0],
-    "FAKETIME_TIMESTAMP_FILE": f"{ROOT}/clock",
-    "FAKETIME_NO_CACHE": "1",
-    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    "DONT_FAKE_MONOTONIC": "1",
-}
-
-
-def set_clock(offset):
-    put("clock.new", "+0" if CONTROL else offset)
-    os.rename(ROOT / "clock.new", ROOT / "clock")
+from clocklab import *
 
 
 def stamp_is_ahead():
@@ -39,7 +25,9 @@ ada.land(*(ogv.create(f"f{n}", "old\n") for n in range(24)), message="Start")
 set_clock("+1d")
 CONTROL or until(stamp_is_ahead, 60, 1) or unset("the nodes kept their time")
 set_clock("+0")
-until(lambda: all("error" not in Http(c, "ada", node)("latest") for node in c.names), 60) or unset("still ahead")
+until(lambda: all("error" not in Http(c, "ada", node)("latest") for node in c.names), 60) or unset(
+    "still ahead"
+)
 for agent in agents:
     agent.latest()
 for n in range(24):

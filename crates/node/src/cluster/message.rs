@@ -79,7 +79,7 @@ pub enum PeerCall {
     LastWord(OpId),
     /// To a witness: what it has signed for this attempt, saved or not.
     Word(OpId),
-    /// The machine's own clock, in milliseconds since 1970.
+    /// The machine's own clock, and the time that the node has kept.
     Clock,
     /// To the driver of an attempt: this rival will not be published before that is over.
     Defers {

@@ -8,7 +8,7 @@ use ogv_core::NodeId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::clock::{Clock, TOLERATED};
+use crate::clock::{Clock, Reading, TOLERATED, Times, Trust};
 use crate::cluster::{PeerCall, Peers};
 use crate::vitals::Vitals;
 
@@ -93,14 +93,22 @@ impl Clocks {
     async fn compare(&self) -> bool {
         let (Self { clock, peers, vitals, .. }, witnesses) = (self, self.witnesses());
         let (best, reading) = (Basis::of(&witnesses), clock.read());
-        let lead = async |id| if id == peers.me { Some(0) } else { lead_of(id, clock, peers).await };
-        let mut answers =
-            join_all(Vec::from_iter(witnesses.concat().into_iter().map(lead))).await.into_iter();
+        let lead = async |id| if id == peers.me { Some((0, None)) } else { leads_of(id, clock, peers).await };
+        let answers = join_all(Vec::from_iter(witnesses.concat().into_iter().map(lead))).await;
+        let kept = Vec::from_iter(answers.iter().flatten().filter_map(|(_, agreed)| *agreed));
+        let mut answers = answers.into_iter().map(|it| it.map(|(machine, _)| machine));
         let mut leads = Vec::from_iter(
             witnesses.iter().map(|it| Vec::from_iter(answers.by_ref().take(it.len()).flatten())),
         );
         leads.retain(|it| !it.is_empty());
         let mut in_force = self.basis.lock();
+        // A node that starts while others are down goes on from the time that its peers have kept.
+        if Basis::of(&leads).max(*in_force) < best && !kept.is_empty() {
+            *in_force = best;
+            self.go_by(reading, median(kept));
+            clock.set_trust(Trust { is_agreed: true, ..Trust::default() });
+            vitals.lower(UNDECIDED);
+        }
         // The time that three regions have agreed on stands in for the third.
         let lacks_third = best.min(*in_force) == Basis::Regions && leads.len() == 2;
         leads.extend(lacks_third.then(|| vec![clock.lead_at(reading)]));
@@ -115,33 +123,52 @@ impl Clocks {
             _ => leads.concat(),
         };
         let lead = median(votes.clone());
-        clock.correct(
-            (basis > Basis::TooFew).then_some((reading, if lead.abs() > TOLERATED { lead } else { 0 })),
-        );
-        if lead.abs() > ALARMING {
-            let (seconds, way) = ((lead.abs() + 500) / 1000, if lead < 0 { "ahead of" } else { "behind" });
-            vitals.raise(format!("this machine's clock is {seconds} s {way} the other nodes'; set it right"));
+        if basis > Basis::TooFew {
+            self.go_by(reading, lead);
+        } else {
+            clock.correct(None);
         }
-        if 2 * votes.iter().filter(|&vote| (vote - lead).abs() <= ALARMING).count() > votes.len() {
-            vitals.lower(UNDECIDED);
-        } else if basis == best {
-            vitals.raise(UNDECIDED.into());
+        // A doubt does not end because the other clock has gone silent.
+        if votes.len() > 1 || witnesses.concat().len() == 1 {
+            let most_agree =
+                2 * votes.iter().filter(|&vote| (vote - lead).abs() <= ALARMING).count() > votes.len();
+            let is_agreed = most_agree && basis == best && basis > Basis::TooFew;
+            let halves = if most_agree { [0; 2] } else { middle(votes).map(|half| half - lead) };
+            clock.set_trust(Trust { is_agreed, halves });
+            if most_agree { vitals.lower(UNDECIDED) } else { vitals.raise(UNDECIDED.into()) }
         }
         basis == best && !lacks_third
     }
+
+    /// Takes how far the cluster's time was ahead of the machine's at a reading.
+    fn go_by(&self, reading: Reading, lead: i64) {
+        self.clock.correct(Some((reading, if lead.abs() > TOLERATED { lead } else { 0 })));
+        if lead.abs() > ALARMING {
+            let (seconds, way) = ((lead.abs() + 500) / 1000, if lead < 0 { "ahead of" } else { "behind" });
+            self.vitals
+                .raise(format!("this machine's clock is {seconds} s {way} the other nodes'; set it right"));
+        }
+    }
 }
 
-/// The least by which the clock of `node` is surely ahead of this machine's, or behind it.
-async fn lead_of(node: NodeId, clock: &Clock, peers: &Peers) -> Option<i64> {
+/// The least by which the clock of `node` is surely ahead of this machine's, or behind it, and the same of its agreed time.
+async fn leads_of(node: NodeId, clock: &Clock, peers: &Peers) -> Option<(i64, Option<i64>)> {
     let (before, asked) = (clock.uncorrected() as i64, Instant::now());
-    let most = peers.call_within::<u64>(PATIENCE, node, &PeerCall::Clock).await.ok()? as i64 - before;
-    Some(0.clamp(most - asked.elapsed().as_millis() as i64, most))
+    let Times { machine, agreed } = peers.call_within(PATIENCE, node, &PeerCall::Clock).await.ok()?;
+    let took = asked.elapsed().as_millis() as i64;
+    let lead = |time: u64| 0.clamp(time as i64 - before - took, time as i64 - before);
+    Some((lead(machine), agreed.map(lead)))
 }
 
 /// How far most of some clocks are ahead of this one. Of two halves, nobody can say which is wrong.
-fn median(mut leads: Vec<i64>) -> i64 {
+fn median(leads: Vec<i64>) -> i64 {
+    let [lower, upper] = middle(leads);
+    0.clamp(lower, upper)
+}
+
+fn middle(mut leads: Vec<i64>) -> [i64; 2] {
     leads.sort_unstable();
-    0.clamp(leads[(leads.len() - 1) / 2], leads[leads.len() / 2])
+    [leads[(leads.len() - 1) / 2], leads[leads.len() / 2]]
 }
 
 #[test]

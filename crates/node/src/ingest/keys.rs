@@ -55,9 +55,17 @@ impl Keys {
     /// What the catalog alone cannot tell: the time, and which cluster this is. A grant that has ended passes if its key
     /// is renewed: admission says which of its operations are still taken.
     pub fn check_in_force(&self, catalog: &Catalog, grant: OpId) -> Result<()> {
-        let now = self.clock.now();
-        if catalog.limits(grant).has_expired(now) && !catalog.is_renewed(grant, now) {
-            fail!(Forbidden, "the key of {:?} has expired", catalog.name(grant).unwrap_or_default(); "ask for it to be renewed")
+        let [earliest, latest] = self.clock.bounds();
+        let has_ended = |now| catalog.limits(grant).has_expired(now) && !catalog.is_renewed(grant, now);
+        if has_ended(latest) {
+            let name = catalog.name(grant).unwrap_or_default();
+            if !has_ended(earliest) {
+                fail!(
+                    Unavailable, "the nodes' clocks differ, and by some the key of {name:?} has expired";
+                    "ask an operator to set them right"
+                );
+            }
+            fail!(Forbidden, "the key of {name:?} has expired"; "ask for it to be renewed")
         } else if catalog.node_key(grant).is_some_and(|key| !self.own.has(key, catalog)) {
             fail!(RevokedKey, "the key is that of another cluster's nodes")
         }

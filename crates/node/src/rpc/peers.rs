@@ -121,7 +121,7 @@ impl Service {
             PeerCall::Stages(attempts) => reply(Ok(self.claims.stages(&attempts))),
             PeerCall::LastWord(attempt) => reply(self.claims.last_word(attempt)),
             PeerCall::Word(attempt) => reply(Ok(self.claims.word(attempt))),
-            PeerCall::Clock => reply(Ok(self.clock.uncorrected())),
+            PeerCall::Clock => reply(Ok(self.clock.times())),
             PeerCall::Taking(op, expired) => reply(Ok(self.peers.intents.note_taking(op, expired))),
             PeerCall::Refusing(ops) => reply(Ok(self.peers.intents.note_refusals(ops))),
             PeerCall::Synced(packs) => reply(self.store.synced(&packs).await),

@@ -61,6 +61,8 @@ pub struct Draft {
     pub replaces: Replaces,
     /// The least stamp that it should be signed with.
     pub not_before: u64,
+    /// The same for an undo that names files after their deletes. Its edits show that order too, so it can do without.
+    pub after_deletes: u64,
     /// Whether an undo also takes back lines in a deleted file, so that they are not there if a decision restores it.
     pub edits_deleted: bool,
     pub claiming: Claiming,
@@ -260,7 +262,8 @@ impl Draft {
     /// The least stamp that it may have. Stamps order notes, so a directory's move follows the one that brought its files.
     pub fn least_stamp(&self) -> u64 {
         let names = self.changed.values().filter_map(|file| file.leaves_after).map(|it| it.saturating_add(1));
-        if self.notes().next().is_some() { names.fold(self.not_before, u64::max) } else { self.not_before }
+        let least = self.not_before.max(self.after_deletes);
+        if self.notes().next().is_some() { names.fold(least, u64::max) } else { least }
     }
 
     /// The path that it gives a file.
@@ -352,6 +355,7 @@ impl Draft {
         self.tolerant.extend(other.tolerant);
         self.ousted.extend(other.ousted);
         self.not_before = self.not_before.max(other.not_before);
+        self.after_deletes = self.after_deletes.max(other.after_deletes);
         self.account.join(other.account);
         Ok(())
     }

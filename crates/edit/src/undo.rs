@@ -227,8 +227,12 @@ impl Draft {
         }
         let drafted = self.changed.get(&view.file);
         if drafted.is_none_or(|file| file.path.is_none()) {
-            let stamps = trace.edits.iter().map(|edit| view.source(edit.source).stamp);
-            self.not_before = stamps.fold(self.not_before, u64::max);
+            let names = drafted.is_some_and(|file| file.entry().is_some());
+            for edit in &trace.edits {
+                let is_shown = names && trace.names.iter().any(|it| it.deletes && it.source == edit.source);
+                let least = if is_shown { &mut self.after_deletes } else { &mut self.not_before };
+                *least = view.source(edit.source).stamp.max(*least);
+            }
         }
         if drafted.is_none_or(|file| file.entry().is_none()) {
             let returned = last_return(view).map_or(0, |it| view.source(it).stamp.saturating_add(1));
@@ -494,7 +498,9 @@ impl Draft {
         self.account.left.extend(left);
         if view.entry.is_none() && !took_lines {
             // Its stamp says that it came after the delete.
-            self.not_before = self.not_before.max(view.source(view.named_by).stamp.saturating_add(1));
+            let returns = self.path_given(view.file).is_some();
+            let least = if returns { &mut self.after_deletes } else { &mut self.not_before };
+            *least = view.source(view.named_by).stamp.saturating_add(1).max(*least);
         }
         if let Some(listed) = self.targets.get_mut(&view.file).filter(|_| took_lines || found_them_taken) {
             listed.1 = true;

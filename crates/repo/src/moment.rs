@@ -17,8 +17,9 @@ const JUST_BEFORE: usize = 256;
 /// An operation that is saved at once may rest on others that were signed so many milliseconds after it.
 const IN_FLIGHT: u64 = 1000;
 
-fn is_work(op: &Summary) -> bool {
-    matches!(op.kind, OpKind::Edits | OpKind::Decision | OpKind::Publish)
+/// For an operation that is stamped after `time`. If its pack is not, that stamp is wrong.
+fn is_work_after(op: &Summary, time: u64) -> bool {
+    op.listed.time > time && matches!(op.kind, OpKind::Edits | OpKind::Decision | OpKind::Publish)
 }
 
 /// The stamp of a time with its zone, or of an age at `now`.
@@ -79,12 +80,13 @@ impl Snapshot {
     /// The packs of some of the earliest work after `time` that passes `is_wanted`, newest first.
     async fn first_after(&self, time: u64, is_wanted: fn(&Summary) -> bool) -> Result<Vec<Position>> {
         let (mut start, mut width) = (time.saturating_add(1), IN_FLIGHT);
-        while start < u64::MAX {
-            // Only a wrong clock gives stamps beyond the present.
-            let end = if start > self.cluster().now() { u64::MAX } else { start.saturating_add(width) };
+        let horizon = self.horizon();
+        while start < horizon {
+            let end = horizon.min(start.saturating_add(width));
             let log = self.by_date(start..end).take(16 * JUST_BEFORE);
-            let found =
-                log.try_filter(|op| future::ready(is_work(op) && is_wanted(op))).map_ok(|op| op.position);
+            let found = log
+                .try_filter(|op| future::ready(is_work_after(op, time) && is_wanted(op)))
+                .map_ok(|op| op.position);
             if let found @ [_, ..] = &found.try_collect::<Vec<_>>().await?[..] {
                 return Ok(found.to_vec());
             }
@@ -93,13 +95,25 @@ impl Snapshot {
         Ok(Vec::new())
     }
 
+    /// Only a wrong clock gives a stamp from here on, and that says nothing of what rests on it.
+    fn horizon(&self) -> u64 {
+        self.cluster().now().saturating_add(IN_FLIGHT)
+    }
+
     fn by_date(&self, dates: Range<u64>) -> Stream<Summary> {
         let pages =
             self.log_pages(LogFilter { stamps: Some(dates), by_date: true, ..LogFilter::default() }, None);
         pages.map_ok(|page| stream::iter(page.items).map(Ok)).try_flatten().boxed()
     }
 
-    fn at_packs(&self, packs: &[Position]) -> Snapshot {
+    /// The last packs of all that `pack` rests on.
+    pub(crate) async fn packs_before(&self, pack: Position) -> Result<Vec<Position>> {
+        let mut packs = Vec::from_iter(self.at_packs(&[pack]).cut().await?.0.iter());
+        packs.iter_mut().filter(|it| **it == pack).for_each(|it| it.number -= 1);
+        Ok(packs)
+    }
+
+    pub(crate) fn at_packs(&self, packs: &[Position]) -> Snapshot {
         self.at(Token { cluster: self.token().cluster, packs: packs.iter().copied().collect() })
     }
 
@@ -122,11 +136,9 @@ impl Snapshot {
         let Some(&first) = self.first_after(time, |_| true).await?.last() else {
             return Ok(self.token().packs.iter().collect());
         };
-        let (mut packs, after) =
-            (self.at_packs(&[first]).cut().await?.0.iter().collect::<Vec<_>>(), time + 1..u64::MAX);
-        packs.iter_mut().filter(|pack| **pack == first).for_each(|pack| pack.number -= 1);
+        let (packs, after) = (self.packs_before(first).await?, time + 1..self.horizon());
         let log = self.at_packs(&packs).log(Filter { stamps: Some(after), ..Filter::default() });
-        let has_later = log.try_any(|op| future::ready(is_work(&op))).await?;
+        let has_later = log.try_any(|op| future::ready(is_work_after(&op, time))).await?;
         Ok(if has_later { Vec::new() } else { packs })
     }
 }

@@ -631,6 +631,12 @@ impl Client {
             fail!(Invalid, "nothing is left to undo: it was undone or replaced already{listed}"; "blame shows who has the lines now");
         }
         self.unmark_the_forbidden(&mut draft, &planned).await?;
+        if draft.after_deletes > self.cluster().now()
+            && let Some(own) = self.live().keys(Whose::Grant(self.signer().author)).await?.pop()
+            && own.limits.has_expired(draft.after_deletes)
+        {
+            draft.after_deletes = 0;
+        }
         draft.weigh(&client.by_id(draft.to_weigh(Level::SUPPORTED)).await?);
         let plan = Plan { summary: format!("Undo {what}"), is_undo: true, ..draft.into() };
         if plan.draft.all_edits().count() > plan.draft.edits().count() {

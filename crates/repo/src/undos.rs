@@ -138,6 +138,8 @@ impl Undos {
 impl Snapshot {
     /// The undos that may have come after an operation with this stamp. Those of version 0.2 list no targets.
     pub(crate) async fn undos_since(&self, stamp: u64) -> Result<Undos> {
+        // One that is far in the future says nothing.
+        let stamp = if stamp.saturating_sub(SKEW) > self.cluster().now() { 0 } else { stamp };
         let labels = BTreeMap::from([(UNDO_KIND.0.into(), UNDO_KIND.1.into())]);
         let filter =
             LogFilter { labels, stamps: Some(stamp.saturating_sub(SKEW)..u64::MAX), ..LogFilter::default() };

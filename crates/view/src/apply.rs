@@ -18,7 +18,7 @@ use crate::sets::{Effect, FEW_TRACKS, Kind, Member, Whose};
 use crate::shards::Pass;
 use crate::slice::{ClaimOutline, Item, Piece, Slice, TrackPatch};
 use crate::storage::{FileIx, expanded_size};
-use crate::timeline::{Advance, Applied};
+use crate::timeline::{Advance, Applied, Dated};
 
 /// A file that a batch changes, as it will be.
 struct Touched {
@@ -33,7 +33,7 @@ struct Batch<'a> {
     view: &'a View,
     pass: Pass,
     pack: Applied,
-    time: u64,
+    time: Dated,
     rows: Rows,
     /// The steps that this pack has had.
     steps: BTreeSet<(OpId, Step)>,
@@ -140,13 +140,14 @@ impl<'a> Batch<'a> {
 
     fn add(&mut self, pack: Applied, pieces: Vec<Piece>) -> Result<()> {
         (self.pack, self.steps) = (pack, BTreeSet::new());
-        self.time = self.view.timeline.time(pack.position)?;
+        self.time = self.view.timeline.dated(pack.position)?;
         pieces.into_iter().try_for_each(|Piece(item)| self.add_item(item))
     }
 
     fn cursor(&self, place: u32) -> LogCursor {
         LogCursor {
-            time: self.time,
+            time: self.time.time,
+            set_back: self.time.set_back,
             height: self.pack.height,
             position: self.pack.position,
             place,

@@ -4,10 +4,7 @@ Wrong: it stops half way, in the directory e that has gone. Right: it follows bo
 CONTROL=1 leaves the clock alone.
 """
 
-# Known issue: If the clock is set back between two moves of a directory on a branch, a late new file follows only the first. [wrong answer]
-
 from clocklab import *
-
 
 c = lone_node("+60")
 ada = c.client("ada")

@@ -38,3 +38,37 @@ def misdated(repo, offset, plan, pack_too=False):
     set_clock("+0")
     repo.latest()
     return op
+
+
+def log_after_clocks_were_ahead(build_on_it):
+    """The order in which the log has 24 edits on three nodes, which follow one that was saved a day ahead."""
+
+    def stamp_is_ahead():
+        ada.latest()
+        ada.land(ogv.create(path := f"probe{time.time()}", "text\n"), message="Probe")
+        return ada.blame(path)[0].stamp / 1000 > time.time() + 3600
+
+    c = Cluster(start=False)
+    set_clock("+0")
+    c.env = dict.fromkeys(c.names, FAKED)
+    c.start(*c.names)
+    c.wait_ready() or unset("the cluster did not start")
+    ada, agents = c.client("ada"), [c.client(node, node) for node in c.names]
+    ada.land(*(ogv.create(f"f{n}", "old\n") for n in range(24)), message="Start")
+    set_clock("+1d")
+    CONTROL or until(stamp_is_ahead, 60, 1) or unset("the nodes kept their time")
+    set_clock("+0")
+    until(lambda: all("error" not in Http(c, "ada", node)("latest") for node in c.names), 60) or unset(
+        "still ahead"
+    )
+    for agent in agents:
+        agent.latest()
+        if build_on_it and not CONTROL:
+            probes = [agent.read(it.path) for it in agent.ls() if it.path.startswith("probe")]
+            agent.land(*(it.append("more\n") for it in probes), message="Build on it")
+    for n in range(24):
+        agent = agents[(0, 0, 0, 0, 1, 2)[n % 6]]
+        agent.land(agent.read(f"f{n}").write("new\n"), message=str(n))
+        time.sleep(0.15)
+    ada.latest()
+    return [it.message for it in reversed(ada.log()) if it.message.isdigit()]

@@ -7,7 +7,6 @@ CONTROL=1 leaves the clock alone.
 
 from clocklab import *
 
-
 c = Cluster(start=False)
 set_clock("-1h")
 c.env["east-1"] = FAKED

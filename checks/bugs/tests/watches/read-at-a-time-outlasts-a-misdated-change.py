@@ -1,43 +1,27 @@
-"""Ada's slow clock is set right just before she lands, so her edit is stamped a day ahead. The admin, whose clock is right, then
-edits another file, and reads it at a time after that. All nodes have right clocks.
-Wrong: the read lacks all that was saved after Ada's edit, with no warning. Right: it has the admin's edit.
-CONTROL=1 leaves the clock alone.
+"""An edit is stored with a stamp that is ahead: by seconds that then pass, by a day, and by a day in its pack too. After each,
+Ada edits another file, and reads it at a time just after that.
+Wrong: the read lacks all that was saved after the misdated edit. Right: it has her edit. CONTROL=1 leaves the clock alone.
 """
 
-# Known issue: After one change that is stamped in the future, as after a step of a client's clock, a read at a time since the last landing lacks all the work that followed that change. [wrong answer]
+from datetime import UTC, datetime
 
 from clocklab import *
 
-
-def land_after_a_step(key, edit):
-    """A program reads `f` while its clock is a day slow. The clock is set right, and it lands. Gives the id or the error."""
-    source = f"""
-import ogv, sys
-repo = ogv.connect(sys.argv[1], key=sys.argv[2])
-repo.land(repo.read("f").append("more"), message="Before the step")
-file = repo.read("f")
-print(flush=True), input()
-try:
-    print(repo.land(file.{edit}, message="After the step").op)
-except ogv.Error as error:
-    print("error:", error.code, error)
-"""
-    set_clock("-1d")
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    program = spawn(sys.executable, "-c", source, c.url(), key, env=os.environ | FAKED, **pipes)
-    program.stdout.readline() or unset("the program did not connect")
-    set_clock("+0")
-    return program.communicate("\n", 60)[0].strip() or unset("the program failed")
+c = lone_node("+0")
+ada, got = c.client("ada"), {}
+ada.land(ogv.create("f", "old\n"), ogv.create("g", "old\n"), message="Start")
 
 
-c = Cluster()
-admin = ogv.connect(c.url())
-admin.land(ogv.create("f", "old\n"), ogv.create("g", "old\n"), message="Start")
-edit = land_after_a_step(c.key("ada"), "write('new')")
-edit.startswith("error") and unset(edit)
-admin.latest()
-admin.land(admin.read("g").write("new\n"), message="Edit")
-time.sleep(4)
-moment = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 1))
-text = cli("cat", "g", "--at", moment, "--url", c.url())["text"]
-verdict(text == "new\n", repr(text))
+def is_misdated(offset, pack_too):
+    """A land that first asks the node something learns the right time."""
+    misdated(ada, offset, lambda: ada.read("f").write(str(time.time())), pack_too)
+    return CONTROL or ada.blame("f")[0].stamp / 1000 > time.time() + 2
+
+
+for offset, pack_too, passing in ("+6", False, 6), ("+1d", False, 0), ("+2d", True, 0):
+    until(lambda: is_misdated(offset, pack_too), 60) or unset("no stamp is ahead")
+    ada.land(ada.read("g").write(offset), message="Edit")
+    moment = datetime.fromtimestamp(time.time() + 0.1, UTC).isoformat()
+    time.sleep(passing + 0.2)
+    got[offset] = cli("cat", "g", "--at", moment, "--url", c.url())["text"]
+verdict(all(offset == text for offset, text in got.items()), got)

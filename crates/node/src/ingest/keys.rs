@@ -72,6 +72,20 @@ impl Keys {
         Ok(())
     }
 
+    /// Says why a grant that has not ended may not sign `op`, if that is its stamp.
+    pub fn check_stamp(&self, catalog: &Catalog, op: &Operation) -> Result<()> {
+        let (now, limits) = (self.clock.now(), catalog.limits(op.author));
+        let seconds = op.stamp.saturating_sub(now) / 1000;
+        let is_good = !limits.has_expired(now) && catalog.author(op.author).is_some_and(|it| !it.revoked);
+        if seconds > 1 && is_good && limits.has_expired(op.stamp) {
+            fail!(
+                Forbidden, "the change is stamped {seconds} s ahead, after its key's end, as a clock has been wrong";
+                "make it again; if it must follow work with such a stamp, have the key renewed beyond that time"
+            );
+        }
+        Ok(())
+    }
+
     /// How long ago `signed` was made, and how long ago its grant ended, if it has.
     pub fn ages_if_expired(&self, catalog: &Catalog, signed: &Signed) -> Option<(Duration, Duration)> {
         let (now, limits) = (self.clock.now(), catalog.limits(signed.op.author));

@@ -62,7 +62,13 @@ impl Rights {
             }
         }
         let catalog = live.view.catalog();
-        let found = if is_import { catalog.authorise_past(signed)? } else { catalog.authorise(signed)? };
+        let found = if is_import {
+            catalog.authorise_past(signed)?
+        } else {
+            catalog
+                .authorise(signed)
+                .or_else(|refusal| self.keys.check_stamp(&catalog, &signed.op).and(Err(refusal)))?
+        };
         if is_import && !matches!(signed.op.body, Body::Level(_)) {
             return catalog.features().reaches(signed.op.level()).map(|()| found);
         }

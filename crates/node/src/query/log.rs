@@ -32,13 +32,13 @@ const SLICES_AT_ONCE: usize = 8;
 const HELD_BYTES: usize = 1 << 20;
 
 /// Whether an operation passes all of a filter but its scope and its phrases.
-fn passes(summary: &Summary, LogFilter { by, labels, stamps, commit, .. }: &LogFilter) -> bool {
+fn passes(summary: &Summary, LogFilter { by, labels, stamps, commit, by_date, .. }: &LogFilter) -> bool {
     let is_by = |By { grants, vouched }: &By| match summary.vouched {
         Some(_) => *vouched == summary.vouched,
         None => grants.contains(&summary.author),
     };
     by.as_ref().is_none_or(is_by)
-        && stamps.as_ref().is_none_or(|stamps| stamps.contains(&summary.stamp))
+        && stamps.as_ref().is_none_or(|stamps| *by_date || stamps.contains(&summary.stamp))
         && commit
             .as_ref()
             .is_none_or(|start| summary.labels.get(COMMIT_LABEL).is_some_and(|id| id.starts_with(&**start)))
@@ -242,7 +242,7 @@ impl Query {
             for ((op, height, position), at) in patches.into_iter().zip(located) {
                 // Within a pack, a cursor counts the file's patches down.
                 let place = if last.position == position { last.place - 1 } else { u32::MAX };
-                last = LogCursor { time: 0, height, position, place, stored: None };
+                last = LogCursor { time: 0, set_back: 0, height, position, place, stored: None };
                 // A late retry of an operation may come after its children, so only its first copy counts.
                 let is_staged = !matches!(at.standing, Standing::Counts(counts) if counts == at.position);
                 if (is_staged || position == at.position)

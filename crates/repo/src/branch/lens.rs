@@ -193,7 +193,9 @@ impl Lens for Overlay {
             Call::Query(Q::Files { .. } | Q::Sites { .. } | Q::Notes(_) | Q::Search { .. }) => {
                 return Ok(false);
             }
-            Welcome | Cut | UpTo(_) | Latest | Everything | Wait | Status | Shards { .. } => return Ok(true),
+            Welcome | Cut | UpTo(_) | Latest | Acknowledged | Everything | Wait | Status | Shards { .. } => {
+                return Ok(true);
+            }
             Operations { .. } | Find { .. } | Authors { .. } | Grants { .. } | Tags { .. } => {
                 return Ok(true);
             }

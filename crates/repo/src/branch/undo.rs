@@ -227,7 +227,7 @@ impl Client {
                 after.views().filter(|it| it.in_tree && it.last_entry.path.is_within(&note.to)).cloned(),
             );
             left.retain(|it| !strays.contains_key(&it.file) && !it.last_entry.path.is_within(&note.from));
-            if !note.from.is_within(&note.to) && left.iter().all(|it| it.source(0).stamp > note.stamp) {
+            if !note.from.is_within(&note.to) && Box::pin(self.are_newer(&left, note)).await? {
                 let is_added = |it: &FileView| {
                     it.last_entry.path != note.to
                         && trial.undoing.branch.edits(it.file).any(|edit| edit.names())

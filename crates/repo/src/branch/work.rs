@@ -156,7 +156,10 @@ impl Client {
         };
         let about = self.about(if message.is_empty() { &plan.summary } else { message });
         let mark = if plan.is_stated && !plan.each_file && !plan.is_mixed { WHOLE } else { "" };
-        let about = About { nonce: Some(format!("{mark}{}", self.cluster().nonce())), ..about };
+        // Numbers order a branch's works, but stamps order its notes.
+        let least = if plan.draft.notes().next().is_some() { plan.draft.least_stamp() } else { 0 };
+        let nonce = Some(format!("{mark}{}", self.cluster().nonce()));
+        let about = About { nonce, stamp: about.stamp.max(least), ..about };
         let (account, reads_lines) = (std::mem::take(&mut plan.draft.account), plan.reads_lines);
         let base_of = |file| plan.bases.get(&file).map(|(view, seen)| (&**view, seen));
         let sealed = plan.draft.seal_work(onto, base_of, &self.token().packs, self.signer(), &about)?;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::TryStreamExt;
 use ogv_core::api::{Listed, Target};
 use ogv_core::{
-    DirectoryMove, Edit, EditId, FileId, FileView, Note, NoteSet, RepoPath, Result, Signed, Wanted,
+    Code, DirectoryMove, Edit, EditId, FileId, FileView, Note, NoteSet, RepoPath, Result, Signed, Wanted,
 };
 use ogv_edit::{Draft, Left, UNDO_LABEL};
 
@@ -217,7 +217,7 @@ impl Client {
             // The move is undone. If it had made that directory, the files that have been added since go back with it.
             if is_emptied && goes_back && has_strays {
                 let strays = self.left_in(draft, &end).await?;
-                is_emptied = strays.iter().all(|view| view.source(0).stamp > note.stamp);
+                is_emptied = Box::pin(self.are_newer(&strays, note)).await?;
                 let back = |view: FileView| {
                     let path = view.last_entry.path.moved(&end, &note.from);
                     (view, path)
@@ -238,6 +238,31 @@ impl Client {
         }
         let notes = if draft.paths().count() > count { self.notes_over(draft.paths()).await? } else { notes };
         self.heed_later_moves(draft, &notes, namings).await
+    }
+
+    /// Whether all these files were made after the move that left `note`. Stamps decide only for those that raced it.
+    pub(crate) async fn are_newer(&self, files: &[FileView], note: &Note) -> Result<bool> {
+        if files.is_empty() {
+            return Ok(true);
+        }
+        let (main, view) = (self.on_main(), self.read(Target::File(note.file), no_lines()).await?);
+        let moved = main.counts_from(view.source(view.named_by).edit.op).await?;
+        let before = main.at_packs(&main.packs_before(moved).await?);
+        let existed = before.counts(&Vec::from_iter(files.iter().map(|view| view.source(0).edit.op))).await?;
+        for (view, existed) in files.iter().zip(existed) {
+            let stamp = view.source(0).stamp;
+            if stamp == note.stamp || existed && stamp < note.stamp {
+                return Ok(false);
+            } else if existed {
+                let then = self.at(before.token()).read(Target::File(view.file), no_lines()).await;
+                match then {
+                    Ok(then) if then.last_entry.path.is_within(&note.to) => return Ok(false),
+                    Err(error) if error.code != Code::NotFound => return Err(error),
+                    _ => {}
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// An undo passes every note, unless its move had not renamed a file, and the name which that gets back did not pass it.

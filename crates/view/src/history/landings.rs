@@ -61,8 +61,8 @@ struct Listed {
     landings: Vec<LogCursor>,
 }
 
-/// A [`LogCursor`] that is not of a landing's row: its time, height, pack and place.
-type ShortCursor = (u64, u64, ShortPosition, u32);
+/// A [`LogCursor`] that is not of a landing's row: its times, height, pack and place.
+type ShortCursor = (u64, u64, u64, ShortPosition, u32);
 
 /// A [`Listed`] as its row has it.
 #[derive(Serialize, Deserialize)]
@@ -81,8 +81,15 @@ impl History {
         let Some(Row { change, others, rows, landings }) = self.storage.rows.get(Key::Landing(op))? else {
             return Ok(None);
         };
-        let whole = |(time, height, position, place): ShortCursor| -> Result<_> {
-            Ok(LogCursor { time, height, position: self.storage.position(position)?, place, stored: None })
+        let whole = |(time, set_back, height, position, place): ShortCursor| -> Result<_> {
+            Ok(LogCursor {
+                time,
+                set_back,
+                height,
+                position: self.storage.position(position)?,
+                place,
+                stored: None,
+            })
         };
         let rows = rows.into_iter().map(|(stamp, at, terms)| Ok((stamp, whole(at)?, terms.into_owned())));
         Ok(Some(Listed {
@@ -106,7 +113,8 @@ impl History {
                 self.put(term.clone(), *stamp, at, &packs[..earlier]);
             }
         }
-        let short = |at: &LogCursor| (at.time, at.height, self.storage.shorten(at.position), at.place);
+        let short =
+            |at: &LogCursor| (at.time, at.set_back, at.height, self.storage.shorten(at.position), at.place);
         let row = Row {
             change: listed.change.map(|change| Some(change).filter(|it| *it != op)),
             others: Cow::Borrowed(&listed.others),

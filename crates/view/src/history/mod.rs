@@ -1,6 +1,6 @@
 //! Operations by time, author, label and file, newest first, and the files that each author has worked on.
 //!
-//! Each row of an operation is a term, then the time and the height of its pack, both inverted, and then its stream and
+//! Each row of an operation is a term, then the times and the height of its pack, all inverted, and then its stream and
 //! its place in the pack. So the rows of a term are in the order of a log, and a page of them is one scan.
 //!
 //! A search by date goes by stamps. So operations whose stamps are far from their packs' times have terms of their own.
@@ -89,7 +89,7 @@ pub struct Bounds<'a> {
     pub since: Option<&'a Cut>,
 }
 
-/// Has the operations that are not on time again, with their stamps for times.
+/// Has the operations that are not on time again, with their dates for times.
 fn dated() -> Term {
     term(b'd', &[])
 }
@@ -156,6 +156,7 @@ pub struct Found {
 impl History {
     fn key(&self, mut key: Term, at: &LogCursor) -> Term {
         put_descending(&mut key, at.time);
+        put_descending(&mut key, at.set_back);
         put_descending(&mut key, at.height);
         varint::put(&mut key, self.storage.streams.number(at.position.stream).into());
         varint::put(&mut key, at.place.into());
@@ -167,10 +168,11 @@ impl History {
     }
 
     fn entry(&self, mut key: &[u8], number: u64) -> Result<LogCursor> {
-        let [time, height] = [(); 2].map(|()| take_descending(&mut key).unwrap_or_default());
+        let [time, set_back, height] = [(); 3].map(|()| take_descending(&mut key).unwrap_or_default());
         let [stream, place] = [(); 2].map(|()| varint::take(&mut key).unwrap_or_default() as u32);
         Ok(LogCursor {
             time,
+            set_back,
             height,
             position: Position { stream: self.storage.streams.id(stream)?, number },
             place,
@@ -209,7 +211,9 @@ impl History {
             _ = self.add(on_branches(term, about.is_on_branch), about.stamp, at, rows.of(*id))
         });
         if Timing::of(about.stamp, at.time) != Timing::OnTime && !about.is_on_branch {
-            self.put(dated(), about.stamp, LogCursor { time: about.stamp, ..at }, &[]);
+            // Nothing is signed after it is saved. An imported commit's date is Git's.
+            let date = if about.vouched.is_some() { about.stamp } else { about.stamp.min(at.time) };
+            self.put(dated(), date, LogCursor { time: date, ..at }, &[]);
         }
     }
 
@@ -322,6 +326,7 @@ impl History {
         let start = |term: &Term, latest: u64| {
             let (mut key, before) = (term.clone(), before.filter(|it| it.time <= latest));
             put_descending(&mut key, before.map_or(latest, |it| it.time));
+            put_descending(&mut key, before.map_or(u64::MAX, |it| it.set_back));
             put_descending(&mut key, before.map_or(u64::MAX, |it| it.height));
             key
         };
@@ -339,8 +344,8 @@ impl History {
                     passed = if key < &first[..] { passed + 1 } else { 0 };
                     if passed == 0 {
                         let entry = self.entry(&key[term.len()..], number)?;
-                        let is_older =
-                            |other: &LogCursor| (entry.time, entry.height) < (other.time, other.height);
+                        let rank = |it: &LogCursor| (it.time, it.set_back, it.height);
+                        let is_older = |other: &LogCursor| rank(&entry) < rank(other);
                         if entry.time < *earliest
                             || newest.len() == most && newest.first().is_some_and(is_older)
                         {

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use super::Tick;
+use super::{Dated, Tick};
 use crate::storage::{Key, Storage, decode, varint};
 
 const PACKS_PER_PAGE: u64 = 128;
@@ -30,7 +30,9 @@ struct Page {
     packs: Vec<(Tick, u32)>,
     /// For each pack, how much later its time is than that of the one before.
     times: Vec<u64>,
-    /// For each pack, the sums of those three up to it.
+    /// For each pack, its [`Dated::set_back`].
+    set_backs: Vec<u64>,
+    /// For each pack, the sums of ticks, steps and times up to it.
     #[serde(skip)]
     sums: Vec<Sums>,
     /// How far its last pack is in each stream, by ascending stream, with the place of that among `streams`.
@@ -102,6 +104,10 @@ impl Page {
     fn time(&self, place: usize) -> u64 {
         self.sums(place).time
     }
+
+    fn dated(&self, place: usize) -> Dated {
+        Dated { time: self.time(place), set_back: self.set_backs.get(place).copied().unwrap_or_default() }
+    }
 }
 
 /// How far a stream's packs after its first depend on another stream.
@@ -148,7 +154,7 @@ impl Open {
         }
     }
 
-    fn add(&mut self, rests_on: &Cut, tick: Tick, time: u64) {
+    fn add(&mut self, rests_on: &Cut, tick: Tick, Dated { time, set_back }: Dated) {
         let Open { page, columns, base, .. } = self;
         let (before, mut at) = (page.steps.len(), 0);
         for last in rests_on.iter() {
@@ -170,6 +176,7 @@ impl Open {
             }
         }
         page.times.push(time - page.time(page.times.len()));
+        page.set_backs.push(set_back);
         page.packs.push((tick - self.tick, (page.steps.len() - before) as u32));
         page.sum_up();
         (self.tick, self.has_moved) = (tick, true);
@@ -222,7 +229,7 @@ impl Bases {
         Position { stream, number }: Position,
         rests_on: &Cut,
         tick: Tick,
-        time: u64,
+        dated: Dated,
     ) -> Result<u64> {
         if number == 1 {
             self.save(
@@ -231,7 +238,8 @@ impl Bases {
                 Page {
                     start: rests_on.clone(),
                     packs: vec![(tick, 0)],
-                    times: vec![time],
+                    times: vec![dated.time],
+                    set_backs: vec![dated.set_back],
                     ..Page::default()
                 },
             );
@@ -251,7 +259,7 @@ impl Bases {
             let full = std::mem::replace(open, Open::new(open.number + 1, next, open.first.clone()));
             self.save(stream, full.number, full.page);
         }
-        open.add(rests_on, tick, time);
+        open.add(rests_on, tick, dated);
         Ok(open.base + number)
     }
 
@@ -292,8 +300,8 @@ impl Bases {
         if position.number == 0 { Ok(0) } else { self.with_page(position, Page::tick) }
     }
 
-    pub fn time(&self, position: Position) -> Result<u64> {
-        if position.number == 0 { Ok(0) } else { self.with_page(position, Page::time) }
+    pub fn dated(&self, position: Position) -> Result<Dated> {
+        if position.number == 0 { Ok(Dated::default()) } else { self.with_page(position, Page::dated) }
     }
 
     pub fn has_moved(&self) -> bool {
@@ -332,8 +340,14 @@ mod tests {
             });
             let rests_on: Cut = others.collect();
             let base: Cut = expected.last().unwrap().iter().chain(rests_on.iter()).collect();
-            let height =
-                bases.add(Position { stream, number }, &rests_on, number * number, number / 2).unwrap();
+            let height = bases
+                .add(
+                    Position { stream, number },
+                    &rests_on,
+                    number * number,
+                    Dated { time: number / 2, set_back: 0 },
+                )
+                .unwrap();
             assert_eq!(height, number + base.iter().map(|last| last.number).sum::<u64>());
             expected.push(base);
             if random.gen_bool(0.05) || number <= 2 || number == PACKS_PER_PAGE + 1 {
@@ -347,7 +361,7 @@ mod tests {
                     (
                         &bases.of(position).unwrap(),
                         bases.tick(position).unwrap(),
-                        bases.time(position).unwrap()
+                        bases.dated(position).unwrap().time
                     ),
                     (base, number * number, number / 2)
                 );

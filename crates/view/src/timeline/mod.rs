@@ -17,6 +17,8 @@ use crate::storage::Storage;
 pub type Tick = u64;
 
 const CACHED_TOKENS: usize = 1024;
+/// In milliseconds: sound clocks of nodes differ by less.
+const SKEW: u64 = 2000;
 
 /// A cut that the view has reached.
 #[derive(Clone)]
@@ -36,6 +38,13 @@ pub struct Applied {
     pub height: u64,
     pub position: Position,
     pub tick: Tick,
+}
+
+/// When a pack was sealed, as a [`LogCursor`] has it. No pack is before one which it depends on.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Dated {
+    pub time: u64,
+    pub set_back: u64,
 }
 
 /// How far the view is.
@@ -120,8 +129,10 @@ impl Timeline {
 
     /// The place in the log of a pack's first operation.
     fn cursor(&self, position: Position) -> Result<LogCursor> {
+        let Dated { time, set_back } = self.dated(position)?;
         Ok(LogCursor {
-            time: self.bases.time(position)?,
+            time,
+            set_back,
             height: self.applied(position)?.height,
             position,
             ..LogCursor::default()
@@ -157,7 +168,11 @@ impl Timeline {
 
     /// No pack's time is before that of one which it depends on.
     pub fn time(&self, position: Position) -> Result<u64> {
-        self.bases.time(position)
+        Ok(self.dated(position)?.time)
+    }
+
+    pub fn dated(&self, position: Position) -> Result<Dated> {
+        self.bases.dated(position)
     }
 
     pub fn begin(&self) -> Advance {
@@ -175,19 +190,23 @@ impl Timeline {
         advance: &mut Advance,
         position: Position,
         rests_on: &Cut,
-        mut time: u64,
+        time: u64,
     ) -> Result<Applied> {
         assert!(position.number == advance.cut.get(position.stream) + 1, "a stream is applied in order");
         assert!(advance.cut.covers(rests_on), "a pack is applied after those that it depends on");
+        let mut dated = Dated { time, set_back: 0 };
         for base in rests_on.iter().chain([Position { number: position.number - 1, ..position }]) {
-            time = time.max(self.time(base)?);
+            dated = dated.max(self.dated(base)?);
+        }
+        if dated.time - time > SKEW {
+            dated.set_back = dated.set_back.max(time);
         }
         advance.cut.add(position);
         advance.last_packs.add(position);
         advance.depended_on.join(rests_on);
         advance.tick += 1;
         Ok(Applied {
-            height: self.bases.add(position, rests_on, advance.tick, time)?,
+            height: self.bases.add(position, rests_on, advance.tick, dated)?,
             position,
             tick: advance.tick,
         })

@@ -25,7 +25,8 @@ pub struct LogFilter {
     pub since: Option<Token>,
     /// It is listed no later than at each of these packs.
     pub up_to: Vec<Position>,
-    /// Places an operation that is not [on time](ON_TIME) by its stamp.
+    /// Places an operation that is not [on time](ON_TIME) by its date, which `stamps` then means too. That is its stamp, but
+    /// no later than its pack's time unless it is vouched for.
     pub by_date: bool,
     /// Finds the operations on branches, and no others. It does not go with a scope, a file or `by_date`.
     pub on_branches: bool,
@@ -76,6 +77,8 @@ pub struct By {
 pub struct LogCursor {
     /// That of the pack.
     pub time: u64,
+    /// If the pack has that from one which was sealed by a clock that was ahead, the time by the clocks since. Or else 0.
+    pub set_back: u64,
     /// How many packs are in the closure of the operation's pack, so that a child is newer than its parent.
     pub height: u64,
     pub position: Position,

@@ -1,0 +1,17 @@
+# The log keeps its order after the clocks were ahead
+
+Area: Watches and history
+
+**Found by** a tester of clocks and partitions. After one pack with a time a day ahead, the log misordered edits that had landed one after the other on different nodes.
+
+**Cause.** Every later pack inherited that time, so only heights ordered them.
+
+**Fix.** A pack whose own time is over 2 s behind the inherited one is ordered by its own, and no sooner than those that it rests on. Letting the inherited time run on at half speed would need no new field,
+but one slow node would push it further ahead with each pack. If the clocks are set back twice, heights order the span that repeats.
+
+For the first second the bug stays. A pack that does not yet rest on the misdated one keeps its true time, and its place cannot depend on packs that it lacks.
+The tester's scene went from about ten edits out of place to one, and is kept as `watches/log-keeps-its-order-as-clocks-are-set-back.py`. Not tried: a node whose time goes back rests its next pack on all that it has.
+
+**Test.** `checks/bugs/tests/watches/log-keeps-its-order-after-clocks-were-ahead.py`.
+
+**Cost.** One more byte in each key of the log's index. Views are rebuilt, and a stored log that was misordered changes its order.

@@ -1,0 +1,16 @@
+# A read at a time outlasts a misdated change
+
+Area: Watches and history
+
+**Found by** a tester of clocks and partitions. After one change with a stamp in the future, `--at TIME` lacked all the work since that change.
+
+**Cause.** It was taken for later work, and all that rests on later work is left out.
+
+**Fix.** An operation's date is no later than its pack's time, and a date beyond the present is not later work. This holds for stored changes, as views are rebuilt.
+
+One case stays open: the pack's time was ahead too, and has since come. The log then has the times 10, 1000, 12, 50. So does that of an idle cluster whose clock was wrongly set back at 1000, where a read at 30 must lack the edit of 12.
+Nothing that is stored tells the two apart. `watches/read-at-a-time-outlasts-a-cluster-that-was-ahead.py` shows it.
+
+**Test.** `checks/bugs/tests/watches/read-at-a-time-outlasts-a-misdated-change.py`.
+
+**Cost.** Views are rebuilt.

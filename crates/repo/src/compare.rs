@@ -72,7 +72,8 @@ impl Snapshot {
         let arrived = arrived.filter(|it| views.get(&it.file).is_some_and(|view| view.open_conflicts > 0));
         let arrived = ByFile::from_iter(arrived.map(|it| (it.file, touched[&it.file].clone())));
         views.extend(self.with_fates(&arrived, |_| WantedConflicts::Outline).await?);
-        let unpublished = self.unpublished(&edited, &views).await?;
+        let ([_, unpublished], [published_then, _]) =
+            futures::try_join!(self.listing_claims(&edited, &views), then.listing_claims(&older, &earlier))?;
         for FileChanges { changed, .. } in changes {
             let (all, view) = (&edited[&changed.file], views.get(&changed.file));
             // An edit that is held, settled or still landing has changed nothing. Nor has one that was in the tree before.
@@ -81,7 +82,7 @@ impl Snapshot {
             let mut idle = view.map(|view| &those(view, is_out) - &applied(view)).unwrap_or_default();
             let had = earlier.get(&changed.file).map(applied).unwrap_or_default();
             let taken_back = &idle & &had;
-            idle.extend(had.into_iter().chain(all & &unpublished));
+            idle.extend(had.into_iter().chain(all & &unpublished).chain(all & &published_then));
             let ops = &(all - &idle) | &taken_back;
             if ops.is_empty() && !self.differs_from(&then, &changed).await? {
                 continue;
@@ -135,26 +136,23 @@ impl Snapshot {
         found.map(|view| view.map(|view| (view.file, view))).collect()
     }
 
-    /// The claims that do not count, among those that only list edits of a file and so have no fate there.
-    async fn unpublished(
+    /// The claims that only list edits of a file and so have no fate there: those that count, and those that do not.
+    async fn listing_claims(
         &self,
         edited: &ByFile,
         views: &BTreeMap<FileId, FileView>,
-    ) -> Result<BTreeSet<OpId>> {
+    ) -> Result<[BTreeSet<OpId>; 2]> {
         let listing =
             views.values().filter_map(|view| Some(edited.get(&view.file)? - &those(view, |_| true)));
         let listing = Vec::from_iter(BTreeSet::from_iter(listing.flatten()));
         let sets = future::try_join_all(Vec::from_iter(listing.iter().map(|&op| self.set(op)))).await?;
-        let is_unpublished = |set: &SetFacts| {
-            set.age.is_some()
-                && (set.steps.is_empty() || set.steps.iter().any(|(step, _)| *step != Step::Publish))
-        };
-        Ok(listing
-            .into_iter()
-            .zip(sets)
-            .filter(|(_, set)| set.iter().any(is_unpublished))
-            .map(|it| it.0)
-            .collect())
+        let (mut published, mut others) = (BTreeSet::new(), BTreeSet::new());
+        for (op, set) in listing.into_iter().zip(sets) {
+            let Some(SetFacts { age: Some(_), steps, .. }) = set else { continue };
+            let counts = !steps.is_empty() && steps.iter().all(|(step, _)| *step == Step::Publish);
+            if counts { &mut published } else { &mut others }.insert(op);
+        }
+        Ok([published, others])
     }
 
     /// Each under the id that its landing gave, though it may be a part or a later attempt.

@@ -1,4 +1,3 @@
-# Known issue: If a branch's merge reaches two nodes at once, as when one is slow, a watch can list it twice. [wrong answer, race]
 """Each of several merges is sent through three regions at once. A watcher notes the operations that change the file.
 Wrong: it is told of one merge in two updates.
 Right: it hears of each once, as "retries are idempotent by hash".

@@ -124,9 +124,19 @@ pub enum Unsearched {
 }
 
 impl Unsearched {
-    /// For a file with zero bytes, which is passed over in silence if it is no text.
+    /// For a file with zero bytes, which is passed over in silence if it is no text. With no byte-order mark, UTF-16
+    /// shows by a start that has no control character, and of which a quarter is ASCII.
     pub fn for_encoding(start: &[u8]) -> Option<Self> {
-        matches!(start, [0xff, 0xfe, ..] | [0xfe, 0xff, ..]).then_some(Self::Utf16)
+        let reads_as_text = |unit: fn([u8; 2]) -> u16| {
+            let units = start.as_chunks().0.iter().take(256).map(|&pair| unit(pair));
+            let ascii = units.clone().filter(|&unit| unit < 0x80);
+            start[..start.len().min(512)].contains(&0)
+                && ascii.clone().all(|unit| matches!(unit, 9..=13 | 0x20..))
+                && ascii.count() >= (units.len() / 4).max(4)
+        };
+        let has_mark = matches!(start, [0xff, 0xfe, ..] | [0xfe, 0xff, ..]);
+        (has_mark || reads_as_text(u16::from_le_bytes) || reads_as_text(u16::from_be_bytes))
+            .then_some(Self::Utf16)
     }
 
     pub fn words(self) -> &'static str {

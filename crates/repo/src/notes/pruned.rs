@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ogv_core::api::Target;
-use ogv_core::{EditId, Note, NoteSet, RepoPath, Result, Wanted};
+use ogv_core::{EditId, FileView, Note, NoteSet, OpId, RepoPath, Result, Wanted};
 
 use super::NOTES_PER_PATH;
 use crate::Snapshot;
@@ -22,10 +22,37 @@ impl Snapshot {
         let (mut notes, mut missed, mut more) = (NoteSet::default(), NoteSet::default(), standing);
         while !more.is_empty() {
             notes.extend(more.iter().cloned());
-            missed.extend(missed_among(more).await?.iter().cloned());
+            let unseen = missed_among(more).await?;
+            let returned = Box::pin(self.returned_among(&notes, &unseen)).await?;
+            missed
+                .extend(unseen.iter().filter(|note| returned.iter().all(|it| it.file != note.file)).cloned());
             more = Box::pin(self.pruned_for(&notes, &missed)).await?;
+            more.extend(returned.into_iter().filter(|it| missed.contains(&notes.at(&it.from)[0])));
         }
         Ok((notes, missed))
+    }
+
+    /// Those of `unseen` that had made room for a move which is undone. They have the undo's stamp, and are given with their own.
+    async fn returned_among(&self, notes: &NoteSet, unseen: &NoteSet) -> Result<Vec<Note>> {
+        let (live, mut returned) = (self.live(), Vec::new());
+        for note in Vec::from_iter(unseen.iter().filter(|it| notes.at(&it.from).len() >= NOTES_PER_PATH)) {
+            let view = live.read(Target::File(note.file), no_lines()).await?;
+            let (stamp, undo) = (view.source(0).stamp, view.source(view.named_by).edit.op);
+            if stamp != note.stamp && !live.notes_deleted_by(undo, &note.from).await?.is_empty() {
+                returned.push(Note { stamp, ..note.clone() });
+            }
+        }
+        Ok(returned)
+    }
+
+    /// The notes at `from` that a change has deleted, and that are still gone.
+    async fn notes_deleted_by(&self, op: OpId, from: &RepoPath) -> Result<Vec<FileView>> {
+        let change = self.change_of(op).await?.operations;
+        let deleted = change.iter().flat_map(|it| it.op.edits()).filter(|edit| deletes(edit));
+        let reads = Vec::from_iter(deleted.map(|it| (Target::File(it.file(EditId::default())), no_lines())));
+        let mut views = self.read_all(reads).await?;
+        views.retain(|it| it.entry.is_none() && it.last_entry.is_note() && it.last_entry.path == *from);
+        Ok(views)
     }
 
     /// The notes that made room for the `missed` ones, with all that stand where those lead. It reads nothing unless a
@@ -35,22 +62,16 @@ impl Snapshot {
         for from in BTreeSet::from_iter(missed.iter().map(|note| &note.from)) {
             let oldest = notes.at(from).get(..NOTES_PER_PATH).filter(|it| missed.contains(&it[0]));
             for note in oldest.unwrap_or_default() {
-                let change = live.change_of(note.file.0.op).await?.operations;
-                let deleted = change.iter().flat_map(|it| it.op.edits()).filter(|edit| deletes(edit));
-                let reads =
-                    Vec::from_iter(deleted.map(|it| (Target::File(it.file(EditId::default())), no_lines())));
-                for view in live.read_all(reads).await? {
-                    if view.entry.is_none() && view.last_entry.is_note() && view.last_entry.path == *from {
-                        let to =
-                            RepoPath(live.read(Target::File(view.file), Wanted::default()).await?.lines.text);
-                        found.extend(live.notes(std::slice::from_ref(&to)).await?.iter().cloned());
-                        found.extend([Note {
-                            stamp: view.source(0).stamp,
-                            file: view.file,
-                            from: from.clone(),
-                            to,
-                        }]);
-                    }
+                for view in live.notes_deleted_by(note.file.0.op, from).await? {
+                    let to =
+                        RepoPath(live.read(Target::File(view.file), Wanted::default()).await?.lines.text);
+                    found.extend(live.notes(std::slice::from_ref(&to)).await?.iter().cloned());
+                    found.extend([Note {
+                        stamp: view.source(0).stamp,
+                        file: view.file,
+                        from: from.clone(),
+                        to,
+                    }]);
                 }
             }
         }

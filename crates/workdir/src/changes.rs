@@ -261,6 +261,30 @@ impl WorkingCopy {
         Ok(files.iter().map(|was| bases[&was.tracked.hash].clone()).collect())
     }
 
+    /// The files within `paths`, or anywhere, that are on record with other bytes than their version has. Only an index
+    /// that has not been compared can have any.
+    pub(crate) async fn differing(&self, client: &Client, paths: &[RepoPath]) -> Result<Vec<RepoPath>> {
+        let (mut tracked, mut differing) = (BTreeMap::new(), Vec::new());
+        let scopes = if paths.is_empty() { &self.state.scopes } else { paths };
+        for scope in scopes.iter().filter(|_| !self.state.is_compared) {
+            tracked.extend(self.index.within(scope)?);
+        }
+        let was = |(path, tracked): (RepoPath, Tracked)| Was {
+            entry: Entry { path: path.clone(), mode: tracked.mode },
+            place: path,
+            tracked,
+        };
+        let mut files = Vec::from_iter(tracked.into_iter().map(was));
+        files.retain(|was| self.state.ahead(was.tracked.file).is_empty());
+        for some in files.chunks(ogv_core::api::FILES_PER_READ) {
+            let owns = Vec::from_iter(some.iter().map(|was| self.own(was)));
+            for (own, content) in owns.iter().zip(client.own_contents(&owns).await?) {
+                differing.extend((hash_of(&content) != own.hash).then(|| own.entry.path.clone()));
+            }
+        }
+        Ok(differing)
+    }
+
     pub(crate) fn own<'a>(&'a self, was: &'a Was) -> Own<'a> {
         let Tracked { file, hash, .. } = was.tracked;
         Own { trail: self.state.trail(file), entry: &was.entry, hash }

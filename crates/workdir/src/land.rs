@@ -83,7 +83,7 @@ impl WorkingCopy {
             }
             self.require_same_on(client, name).await?;
         } else {
-            self.refuse_namesake(client).await?;
+            crate::switch::refuse_namesake(&self.state, client).await?;
         }
         how.if_unchanged.map_or(Ok(()), |_| client.require_main("a change with a condition"))?;
         // On a branch, each file fits or is stuck alone in any case.
@@ -164,7 +164,8 @@ impl WorkingCopy {
         self.settle_merged(client, &files, how.scopes, &mut land).await?;
         land.leaves_claims_out = how.each_file && files.len() > 1 && !how.dry_run;
         if let Some(paths) = how.if_unchanged.filter(|_| !files.is_empty()) {
-            match self.basis(paths) {
+            let differing = Box::pin(self.differing(client, paths)).await?;
+            match if differing.is_empty() { self.basis(paths) } else { Err(differing) } {
                 Ok(basis) => land.plan.draft.claiming.read = Some(basis),
                 Err(missed) => return Ok(Ok(Landing { missed, is_refused: true, ..landing })),
             }

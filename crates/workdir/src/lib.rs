@@ -189,6 +189,13 @@ pub fn branch_of(home: &Home) -> Option<String> {
     Index::peek(&home.file("index")).ok()?.branching.name
 }
 
+/// Fails if the copy's branch has ended and others have taken its name. It waits for no lock.
+pub async fn require_same_branch(home: &Home, client: &ogv_client::Client) -> Result<()> {
+    let state = Index::peek(&home.file("index"))?;
+    let name = state.branching.name.as_deref().unwrap_or(ogv_client::MAIN);
+    switch::refuse_namesake(&state, &client.following(name)?).await
+}
+
 /// Runs work that blocks or computes, off the threads that serve the network.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let finished = tokio::task::spawn_blocking(work).await;

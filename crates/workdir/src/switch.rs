@@ -13,6 +13,21 @@ use crate::{SyncTo, WorkingCopy};
 /// How many paths a refusal names.
 const NAMED: usize = 8;
 
+async fn is_namesake(state: &State, client: &Client) -> Result<bool> {
+    client.branch_at().await?.is_namesake(client.signer().key.public(), state.frontier.clone()).await
+}
+
+/// The copy's branch may have ended, and others may have started another of that name. Only a switch joins that.
+pub(crate) async fn refuse_namesake(state: &State, client: &Client) -> Result<()> {
+    match client.branch_name() {
+        Some(name) if is_namesake(state, client).await? => fail!(
+            Invalid, "the branch {name} that this copy was on has ended, and others have started a new one of that name";
+            "leave it with `ogv switch main`, or join theirs with `ogv switch {name}`"
+        ),
+        _ => Ok(()),
+    }
+}
+
 impl WorkingCopy {
     /// The branch that it is on, unless that is main.
     pub fn branch(&self) -> Option<&str> {
@@ -53,7 +68,7 @@ impl WorkingCopy {
         }
         let own = self.aim(client)?.live();
         let at = own.branch_at().await?;
-        if at.facts().open.is_some() && !self.is_namesake(&own).await?
+        if at.facts().open.is_some() && !is_namesake(&self.state, &own).await?
             || at.ending().await?.0 == BranchStatus::Merged
         {
             return Ok(());
@@ -61,21 +76,6 @@ impl WorkingCopy {
         let mut state = self.state.clone();
         state.branching.settles.clear();
         self.commit(&Updates::new(), state)
-    }
-
-    /// The copy's branch may have ended, and others may have started another of that name. Only a switch joins that.
-    pub(crate) async fn refuse_namesake(&self, client: &Client) -> Result<()> {
-        match client.branch_name() {
-            Some(name) if self.is_namesake(client).await? => fail!(
-                Invalid, "the branch {name} that this copy was on has ended, and others have started a new one of that name";
-                "leave it with `ogv switch main`, or join theirs with `ogv switch {name}`"
-            ),
-            _ => Ok(()),
-        }
-    }
-
-    async fn is_namesake(&self, client: &Client) -> Result<bool> {
-        client.branch_at().await?.is_namesake(client.signer().key.public(), self.state.frontier.clone()).await
     }
 
     /// A switch brings all files or none.

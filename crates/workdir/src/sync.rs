@@ -51,7 +51,7 @@ impl WorkingCopy {
             None => {}
         }
         if !to.switches && to.cut.is_none() {
-            self.refuse_namesake(&exact).await?;
+            crate::switch::refuse_namesake(&self.state, &exact).await?;
         }
         if to.cut.is_none() && !switches && !matches!(to.merging, Merging::Never) {
             self.recall(&exact, &Recall::All).await?;

@@ -1,4 +1,3 @@
-# Known issue: If an MCP session's branch has ended and someone starts another of that name, the session's `submit` merges that one, and its `close` closes it. [wrong answer]
 """An agent works on the branch `fix`, which Ada merges for it. Bob starts his own `fix`. The agent, still on its branch, submits.
 Wrong: it hears that its branch is merged, and main gets Bob's unfinished work.
 Right: it is refused until it switches, as its lands are (branches.md).

@@ -181,6 +181,20 @@ pub fn named(name: Option<String>, cx: &Context) -> Result<String> {
     }
 }
 
+/// In a working copy, the name of its branch means that one, unless a `state` says which is meant.
+pub async fn refuse_namesake(
+    name: &str,
+    state: Option<&str>,
+    client: &ogv_client::Client,
+    cx: &Context,
+) -> Result<()> {
+    if let Some(home) = cx.home()?.filter(|_| state.is_none() && cx.own_branch() == Some(name)) {
+        client.latest().await?;
+        ogv_workdir::require_same_branch(home, client).await?;
+    }
+    Ok(())
+}
+
 pub fn print_acted(verb: &str, name: &str, Acted { op, state, token }: &Acted, cx: &Context) -> Result<()> {
     cx.print(&json!({"op": op, "state": state, "token": token.to_string()}), |out| {
         Ok(writeln!(out, "{verb} the branch {name}, in state {}", state.short())?)

@@ -24,6 +24,7 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = cx.connect().await?.with_labels(args.labels.map());
     let (state, message) = (args.state.as_deref(), args.message.unwrap_or_default());
+    super::branch::refuse_namesake(&args.name, state, &client, cx).await?;
     let close = async |client: &ogv_client::Client| client.close_branch(&args.name, state, &message).await;
     let acted = cx.repeatable(&client, &("close", &args.name, state), close).await?;
     super::branch::print_acted("Closed", &args.name, &acted, cx)

@@ -25,6 +25,7 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (name, message) = (super::branch::named(args.name, cx)?, args.message.unwrap_or_default());
     let client = cx.connect().await?.with_labels(args.labels.map());
+    super::branch::refuse_namesake(&name, args.state.as_deref(), &client, cx).await?;
     let submit = async |client: &ogv_client::Client| {
         client.submit_branch(&name, args.state.as_deref(), &message).await
     };

@@ -184,6 +184,14 @@ impl Client {
         self.live().branch_named(name).await
     }
 
+    /// To a client that is on a branch, the name means that one, and no other that has taken the name since.
+    pub(super) async fn refuse_namesake(&self, at: &BranchAt) -> Result<()> {
+        match self.overlay().filter(|it| it.name == at.name()) {
+            Some(overlay) => overlay.stay_on(at, self.signer().key.public()).await,
+            None => Ok(()),
+        }
+    }
+
     /// Checks a deed against the branch as it is. Also gives the state that it is done to, if there is one.
     async fn work_out(&self, name: &str, deed: Deed, message: &str) -> Result<(Branch, Hash)> {
         let at = match deed {
@@ -193,6 +201,9 @@ impl Client {
             _ => self.latest_of(name).await?,
         };
         let key = self.signing_key().await?;
+        if let Deed::Close { state: None } | Deed::Review { state: None, .. } = deed {
+            self.refuse_namesake(&at).await?;
+        }
         let act = match deed {
             Deed::Start { from } => {
                 let tag = match from {

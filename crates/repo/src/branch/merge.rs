@@ -132,6 +132,9 @@ impl Client {
             let mut is_signed = false;
             let signing = async {
                 let at = main.latest_of(name).await?;
+                if state.is_none() {
+                    self.refuse_namesake(&at).await?;
+                }
                 let meant = first.get_or_insert(at.clone()).open().await?.state.to_string();
                 require_state(at.open().await?, state.or(Some(&meant)))?;
                 let sealed = main.sign_submission(&at, message).await?;

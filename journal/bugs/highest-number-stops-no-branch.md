@@ -10,4 +10,4 @@ Area: Branches and review
 
 **Test.** `checks/bugs/tests/branches/highest-number-stops-no-branch.py`.
 
-**Cost.** After an act at the very bound, a node with a slower clock refuses acts of that name until it has caught up. A name that already has the highest number stays spoiled.
+**Cost.** After an act at the very bound, a node with a slower clock refuses acts of that name until it has caught up. A name that already has the highest number stays spoiled, and the bound now refuses all its acts (`name-that-has-the-highest-number-takes-work.py`, open). The next number could pass over such an act. But then a rejection would be saved, and not take back an approval that has that number.

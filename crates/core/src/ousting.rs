@@ -1,6 +1,7 @@
-//! The label by which a decision names the files that it deletes without settling an edit there, as for their paths.
+//! The label by which a decision names the files that it deletes or restores without settling an edit there, as for
+//! their paths.
 //!
-//! Nothing else tells such a delete from a plain one, and the files' authors must hear of it.
+//! Nothing else tells that from a plain delete or an undo, and those whom it overrules must hear of it.
 
 use std::collections::BTreeSet;
 
@@ -21,7 +22,7 @@ pub fn list_ousted(files: &BTreeSet<FileId>) -> String {
 }
 
 impl Operation {
-    /// Whether it says that its delete of this file is a decision's.
+    /// Whether it says that its delete or restoring of this file is a decision's.
     pub fn ousts(&self, file: FileId) -> bool {
         self.labels
             .get(OUSTS_LABEL)

@@ -39,6 +39,7 @@ impl Draft {
             _ => fail!(Ambiguous, "the file was deleted and also edited"; "keep one of the two"),
         };
         if restore {
+            self.ousted.insert(view.file);
             self.revive(view)?;
             return self.fit_link(view);
         }

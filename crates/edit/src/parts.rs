@@ -239,7 +239,6 @@ impl Draft {
     }
 
     /// An undo whose operations are not one change gives them all a label, so that it can be undone whole.
-    /// A decision names the files that it ousts.
     fn marked<'a>(&self, about: &'a About, is_claimed: bool) -> Cow<'a, About> {
         let mut about = Cow::Borrowed(about);
         if !self.reopened.is_empty() && (is_claimed || self.reopens_apart())
@@ -248,6 +247,11 @@ impl Draft {
             let mark = self.mark(&about).short();
             about.to_mut().labels.insert(UNDO_LABEL.into(), mark);
         }
+        self.naming_ousted(about)
+    }
+
+    /// A decision names the files that it ousts.
+    pub(crate) fn naming_ousted<'a>(&self, mut about: Cow<'a, About>) -> Cow<'a, About> {
         // The nonce needs the last place.
         if !self.ousted.is_empty() && about.labels.len() + 1 < ogv_core::limits::LABELS {
             about.to_mut().labels.insert(ogv_core::OUSTS_LABEL.into(), ogv_core::list_ousted(&self.ousted));

@@ -24,6 +24,12 @@ fn is_settled(view: &FileView, edit: EditId) -> bool {
     view.fates.iter().any(|it| it.0 == edit && matches!(it.1, Fate::Settled(_)))
 }
 
+/// The operation that has deleted a file which had the edits of `own`, unless it is one of those.
+pub(crate) fn deleted_by(Outcome { fate, view, .. }: &Outcome, own: &BTreeSet<OpId>) -> Option<OpId> {
+    let op = view.source(view.named_by).edit.op;
+    (*fate == Standing::Applied && view.entry.is_none() && !own.contains(&op)).then_some(op)
+}
+
 struct Decision {
     /// Its edits, by file.
     made: BTreeMap<FileId, Vec<Edit>>,
@@ -44,6 +50,20 @@ impl Snapshot {
             // A decision has come between the two reads.
             landed.files.iter_mut().filter(|it| it.fate == Standing::Settled).for_each(|it| it.why = None);
         }
+    }
+
+    /// Says so in each of `files` that a decision has deleted for its path. The edits of `own` are still applied there.
+    pub(crate) async fn note_ousted(&self, files: &mut [Outcome], own: &BTreeSet<OpId>) -> Result<()> {
+        let deletes = self.by_id(files.iter().filter_map(|file| deleted_by(file, own)).collect()).await?;
+        for file in files {
+            if deleted_by(file, own)
+                .and_then(|op| deletes.get(&op))
+                .is_some_and(|it| it.op.ousts(file.view.file))
+            {
+                (file.fate, file.why) = (Standing::Settled, Some(Why::Dropped));
+            }
+        }
+        Ok(())
     }
 
     /// Says why in each of `files` where a decision has dropped an edit of the operations `own`.

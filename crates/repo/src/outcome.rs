@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::attempt::Attempts;
 use crate::conflicts::Purpose;
+use crate::dropped::deleted_by;
 use crate::files::files_of;
 use crate::landed::lacks_its_path;
 use crate::plan::Notes;
@@ -303,6 +304,9 @@ impl Snapshot {
         }
         if landed.files.iter().any(|file| file.fate == Standing::Settled) {
             Box::pin(self.note_settled(&mut landed, &own)).await?;
+        }
+        if landed.files.iter().any(|file| deleted_by(file, &own).is_some()) {
+            Box::pin(self.note_ousted(&mut landed.files, &own)).await?;
         }
         landed.held |= landed.files.iter().any(|file| file.why.is_some());
         if read_back.notes.is_decision {

@@ -34,7 +34,7 @@ pub struct Setback {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Taken {
-    /// A decision has taken lines of it out of the tree.
+    /// A decision has taken lines of it out of the tree, or taken back its removal, move, mode or delete.
     Removed,
     /// It was held, and a decision has left it out.
     Dropped,

@@ -67,7 +67,7 @@ pub enum Happened {
     Contested,
     /// It was held, and is no longer in a conflict.
     Decided,
-    /// A decision has taken lines of it out of the tree.
+    /// A decision has taken lines of it out of the tree, or taken back its removal, move, mode or delete.
     Removed,
 }
 

@@ -1,4 +1,3 @@
-# Known issue: If a decision drops a new file whose path was taken, `wait` and `/v1/outcome` call it applied, and MCP's `wait` does not say that it was dropped. [wrong answer]
 """Ada and Bob both create `notes`. His is held, and he waits for the decision. She drops it.
 Wrong: `wait` tells him that it is not held, and `applied`, though the tree has only her file.
 Right: its outcome "is `held` if it was dropped" (python.md and http.md).

@@ -1,4 +1,3 @@
-# Known issue: If a decision overrules a landed delete, move or removal of lines, its author is told nothing, and `wait` calls it applied. [wrong answer]
 """Al removes a line. Bob's edit of it is held, so Al hears `contested`, and waits. Ada keeps Bob's side, and the line is back.
 Wrong: `wait` says that nothing of Al's change is out of the tree, and no notice comes. It looks just as if he had won.
 Right: either tells him. `held` is "whether any of it is out of the tree", and a keep "drops the others" (python.md).

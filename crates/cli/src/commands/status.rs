@@ -213,7 +213,7 @@ pub fn write_removals(out: &mut Out, removed: &[Setback]) -> Result<()> {
         let (by, op) =
             (String::from_iter(by.iter().map(|by| format!(" {} by {}", by.op.short(), Who(by)))), op.short());
         let (word, what) = match how {
-            Taken::Removed => ("removed  ", format!("the decision{by} took out lines of your {op}")),
+            Taken::Removed => ("removed  ", format!("the decision{by} took back some of your {op}")),
             Taken::Dropped => {
                 ("dropped  ", format!("the decision{by} left out your {op}, which `ogv show` still has"))
             }

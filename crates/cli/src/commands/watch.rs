@@ -109,7 +109,7 @@ fn write(out: &mut Out, update: &Update, as_json: bool) -> Result<()> {
             Happened::Held => ("held", "is out of the tree"),
             Happened::Contested => ("contested", "is in the tree, and has a rival"),
             Happened::Decided => ("decided", "is no longer held"),
-            Happened::Removed => ("removed", "has lost lines"),
+            Happened::Removed => ("removed", "has been overruled"),
         };
         let by = String::from_iter(by.iter().map(|by| format!(", by {} of {}", by.op.short(), Who(by))));
         writeln!(out, "{word:9} {}: your edit {} {sentence}{by}", Safe::new(&path.0), op.short())?;

@@ -323,6 +323,7 @@ impl Draft {
     /// Deletes a file whose path another takes, and names its lines.
     pub fn evict(&mut self, view: &FileView) -> Result<()> {
         self.account_for(view, None, &[]);
+        self.ousted.insert(view.file);
         self.delete(view)
     }
 

@@ -103,7 +103,7 @@ impl Draft {
         signer: &Signer,
         about: &About,
     ) -> Result<Sealed> {
-        let mut tails = Vec::new();
+        let (about, mut tails) = (self.naming_ousted(std::borrow::Cow::Borrowed(about)), Vec::new());
         for edit in &mut self.created {
             let tail = cut_tail(edit);
             // One of its lines is too long for any work.
@@ -130,7 +130,7 @@ impl Draft {
         let count = works.len() + tails.iter().map(Vec::len).sum::<usize>();
         let unseen = Some(onto.first_unseen).filter(|&it| it < onto.number);
         let nonce = about.nonce.as_ref().map(|it| series_nonce(count, it, unseen));
-        let about = &About { nonce, ..about.clone() };
+        let about = &About { nonce, ..about.into_owned() };
         let (mut after, mut op, mut number) = (about.after.clone(), OpId::default(), onto.number);
         let mut sign = |edits: Anchored| {
             let (edits, anchors) = edits.into_iter().unzip();

@@ -11,6 +11,7 @@ mod imaged;
 mod leaves;
 mod listing;
 mod outlines;
+mod overruled;
 pub(crate) mod reader;
 mod related;
 mod seen;

@@ -13,16 +13,18 @@ use crate::track::record::{CREATE, Class, Line, Ref};
 /// An applied decision, as far as it is in one file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settlement {
-    /// The first of its edits that settles another, or else its delete.
+    /// The first of its edits that settles another, or else the one that deletes or restores the file.
     pub by: Source,
     /// The edits that it settles, less those that are quiet copies of an applied one.
     pub settled: Vec<Source>,
-    /// The edits whose lines it took out of the tree, one for each operation.
+    /// The edits whose lines it took out of the tree, or whose removal, name or delete it took back. One for each operation.
     pub removed: Vec<Source>,
+    /// It has deleted the file, and not for an edit that asked for that.
+    pub ousts: bool,
 }
 
 impl FileState<'_> {
-    /// Those of `ops` that are applied decisions in this file. One that only deletes it is one if it `ousts` it.
+    /// Those of `ops` that are applied decisions in this file. One that only deletes or restores it is one if it `ousts` it.
     pub fn settlements(
         &self,
         ops: impl IntoIterator<Item = OpId>,
@@ -36,6 +38,7 @@ impl FileState<'_> {
 impl Reading<'_> {
     fn settlement(&mut self, op: OpId, ousts: impl Fn(OpId) -> Result<bool>) -> Result<Option<Settlement>> {
         let (mut by, mut settled) = (None, BTreeMap::new());
+        let mut subjects = Vec::new();
         for kind in TrackKind::BOTH {
             let reader = self.reader(kind);
             for edit in reader.edits_of(op)? {
@@ -44,13 +47,16 @@ impl Reading<'_> {
                     if !reader.repeats_another(subject)? {
                         let source = reader.header(subject)?.source.clone();
                         settled.insert(source.edit, source);
+                        subjects.push((kind, subject));
                         by.get_or_insert_with(|| record.header.source.clone());
                     }
                 }
             }
         }
-        if by.is_none() && self.is_deleted_by(op)? && ousts(op)? {
-            by = Some(self.naming.header.source.clone());
+        let (deletes, restored) = (self.is_deleted_by(op)?, self.names.restoring_by(op)?);
+        let says_so = (deletes || restored.is_some()) && ousts(op)?;
+        if by.is_none() && says_so {
+            by = Some(self.names.header(restored.map_or(self.named_by, |it| it.0))?.source.clone());
         }
         let Some(by) = by else { return Ok(None) };
         let mut removed = BTreeMap::new();
@@ -62,8 +68,20 @@ impl Reading<'_> {
             };
             removed.entry(writer.edit.op).or_insert(writer);
         }
+        for kind in TrackKind::BOTH {
+            let (reader, subjects) =
+                (self.reader(kind), subjects.iter().filter(|it| it.0 == kind).map(|it| it.1));
+            let overruled = match kind {
+                TrackKind::Content => reader.removals_overruled_by(op, subjects)?,
+                TrackKind::Name => reader.names_overruled_by(op, subjects)?,
+            };
+            for edit in overruled {
+                let source = &reader.header(edit)?.source;
+                removed.entry(source.edit.op).or_insert_with(|| source.clone());
+            }
+        }
         let (settled, removed) = (settled.into_values().collect(), removed.into_values().collect());
-        Ok(Some(Settlement { by, settled, removed }))
+        Ok(Some(Settlement { by, settled, removed, ousts: deletes && says_so }))
     }
 
     /// The origins of the lines that `op` took out and did not put back. If it deleted the file, that is all of them.

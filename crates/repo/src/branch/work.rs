@@ -350,6 +350,9 @@ impl Snapshot {
                 let work = works.iter().find(|work| work.id == file.0.op)?;
                 predict::created(file.0, work.op.body.written().get(file.0.index as usize)?)
             };
+            let is_ousted = laid.view.as_ref().is_none_or(|view| view.entry.is_none())
+                && works.iter().all(|work| !work.op.ousts(file))
+                && beside.iter().any(|work| work.op.ousts(file));
             let Some(view) = laid.view.or_else(created) else { continue };
             let (fate, why) = match () {
                 () if is_closed => (Standing::Settled, Some(Why::Dropped)),
@@ -357,6 +360,7 @@ impl Snapshot {
                 () if let Some(is_kept) = settled.get(&file) => {
                     (Standing::Settled, (!is_kept).then_some(Why::Dropped))
                 }
+                () if is_ousted => (Standing::Settled, Some(Why::Dropped)),
                 () if is_pathless => (Standing::Held, Some(Why::PathTaken)),
                 () => (Standing::Applied, None),
             };

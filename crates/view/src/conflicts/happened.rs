@@ -64,6 +64,12 @@ impl Conflicts {
         let wanted = Wanted { lines: Some(0..0), fates: closed.collect(), ..Wanted::default() };
         let fates = if wanted.fates.is_empty() { Vec::new() } else { state.view(&wanted)?.fates };
         let (fates, moved) = (BTreeMap::from_iter(fates), BTreeSet::from_iter(moves.iter().map(|it| it.0.1)));
+        // A file that waits for its path is applied, and stays so when a decision drops it.
+        let ousting = settlements.iter().find(|it| it.ousts).map(|it| Fate::Settled(it.by.edit));
+        let released =
+            Vec::from_iter(released.into_values().filter(|it| fates.get(&it.edit) == Some(&Fate::Applied)));
+        let mut ousted =
+            BTreeSet::from_iter(released.iter().filter(|_| ousting.is_some()).map(|it| it.edit.op));
         let mut tell = |edit: Source, before, fate, holder: Option<(EditId, OpId)>| {
             let decision =
                 if let Fate::Settled(by) = fate { state.decision(by)?.map(Box::new) } else { None };
@@ -84,7 +90,13 @@ impl Conflicts {
             Result::<_>::Ok(())
         };
         for ((track, id), Party { edit, holder, .. }, [before, after]) in moves {
-            let fate = after.map(Fate::Open).or_else(|| fates.get(&id).copied()).unwrap_or(Fate::Withdrawn);
+            let fate = match after.map(Fate::Open).or_else(|| fates.get(&id).copied()) {
+                Some(Fate::Applied) if let Some(fate) = ousting => {
+                    ousted.insert(id.op);
+                    fate
+                }
+                fate => fate.unwrap_or(Fate::Withdrawn),
+            };
             if told.insert((id, [before, after])) {
                 tell(edit.clone(), before, fate, holder)?;
             }
@@ -106,19 +118,20 @@ impl Conflicts {
                 }
             }
         }
-        for Settlement { by, settled, removed } in settlements {
+        for Settlement { by, settled, removed, .. } in settlements {
             let fate = Fate::Settled(by.edit);
             for edit in settled.iter().filter(|it| !moved.contains(&it.edit)) {
                 let conflict = waited.get(&edit.edit).copied();
                 conflict.map(|id| tell(edit.clone(), None, Fate::Open(id), None)).transpose()?;
                 tell(edit.clone(), conflict, fate, None)?;
             }
-            for writer in removed.into_iter().filter(|writer| writer.author != by.author) {
+            let is_news = |it: &Source| it.author != by.author && !ousted.contains(&it.edit.op);
+            for writer in removed.into_iter().filter(is_news) {
                 tell(settled.first().unwrap_or(&by).clone(), None, fate, Some((writer.edit, writer.author)))?;
             }
         }
-        for (_, edit) in released.into_iter().filter(|(id, _)| fates.get(id) == Some(&Fate::Applied)) {
-            tell(edit, None, Fate::Applied, None)?;
+        for edit in released {
+            tell(edit, None, ousting.unwrap_or(Fate::Applied), None)?;
         }
         Ok(notices)
     }

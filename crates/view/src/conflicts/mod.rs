@@ -164,10 +164,9 @@ impl Conflicts {
         for link in self.chains.links_after(id, file.names, if file.has_renames { since } else { Tick::MAX })
         {
             let patch = decoder.patch(&link?)?;
-            let deletes =
-                |edit: &Edit| matches!(edit, Edit::Name { change: Some(it), .. } if it.entry.is_none());
+            let names = |edit: &Edit| matches!(edit, Edit::Name { change: Some(_), .. });
             if patch.edits.iter().any(|(_, edit)| !edit.settles().is_empty())
-                || patch.edits.iter().any(|(_, edit)| deletes(edit)) && self.purposes.ousts(ix, patch.op)?
+                || patch.edits.iter().any(|(_, edit)| names(edit)) && self.purposes.ousts(ix, patch.op)?
                 || matches!(&patch.role, Role::Step(Step::Publish, edits) if self.publishes_ousting(ix, edits)?)
             {
                 return Ok(true);

@@ -127,7 +127,7 @@ impl Notices {
         self.kept.get(number.checked_sub(self.first)? as usize)
     }
 
-    /// The edits of a file that began to wait after one tick and were back by another, among those of `grants`.
+    /// The edits of a file that began to wait after one tick and had ceased to by another, among those of `grants`.
     pub fn released(&self, file: FileId, grants: &[OpId], since: Tick, by: Tick) -> Vec<Source> {
         let (mut back, mut released) = (FxHashSet::default(), Vec::new());
         for grant in grants {
@@ -138,7 +138,7 @@ impl Notices {
                 all.filter(|it| it.after < by && (it.notice.edit.author, it.notice.file) == (*grant, file))
             {
                 match (notice.before, notice.fate) {
-                    (Some(_), Fate::Applied) => _ = back.insert(notice.edit.edit),
+                    (Some(_), Fate::Applied | Fate::Settled(_)) => _ = back.insert(notice.edit.edit),
                     (None, Fate::Open(_)) if back.remove(&notice.edit.edit) => {
                         released.push(notice.edit.clone())
                     }

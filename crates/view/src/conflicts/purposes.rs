@@ -15,7 +15,7 @@ impl Purposes {
         self.0.put(Key::Ousted(ix, op), &true);
     }
 
-    /// Whether `op` is a decision that deletes the file and settles nothing there.
+    /// Whether `op` is a decision that deletes or restores the file and settles nothing there.
     pub fn ousts(&self, ix: FileIx, op: OpId) -> Result<bool> {
         self.0.has(&Key::Ousted(ix, op).bytes())
     }

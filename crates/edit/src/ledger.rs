@@ -476,6 +476,22 @@ impl<'a> Ledger<'a> {
             self.steps.iter().take_while(|it| it.at < step.at).filter(is_rival).flat_map(|it| &it.hunks);
         let placed = hunks.flat_map(|it| it.new.iter().chain(it.kept.iter().map(|(id, _)| id)));
         let mut contested = FxHashSet::from_iter(placed.copied());
+        // A line that was added within a rival's block has gone with that.
+        for Net { old, .. } in step.hunks.iter().filter(|_| intact.is_some()) {
+            for (at, line) in old
+                .iter()
+                .enumerate()
+                .filter(|(at, line)| old.get(at + 1).is_some_and(|next| next.0 != line.0))
+            {
+                if let Some(end) = old[at + 1..].iter().position(|it| it.0 == line.0)
+                    && contested.contains(line)
+                {
+                    let within = &old[at + 1..][..end];
+                    let is_later = |id: &LineId| self.steps.iter().any(|it| it.id == id.0 && it.at > first);
+                    contested.extend(within.iter().filter(|id| is_later(id)));
+                }
+            }
+        }
         self.bystanders(step, first, movers).iter().for_each(|id| _ = contested.remove(id));
         contested.extend(step.taken.iter().flat_map(Step::old));
         Some(contested)

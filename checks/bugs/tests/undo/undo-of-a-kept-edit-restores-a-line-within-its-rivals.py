@@ -2,8 +2,6 @@
 Wrong: C's line stays out, as if the decider had removed it by choice. Right: the undo "takes back what the keep did for it" (conflicts.md).
 CONTROL=1: the keep is undone instead."""
 
-# Known issue: Undoing a kept edit leaves out a line that someone had added within its rival's block. The result says so. Undo the keep instead. [wrong answer]
-
 from story import *
 
 A, B, C, D = start("ABCD")

@@ -448,7 +448,8 @@ impl FileDraft {
     }
 }
 
-/// Adds each part to the first stage after what it builds on. Gives all their edits.
+/// Adds each part to the first stage after what it builds on. Those of a claim also stay in order, in which the gate
+/// compares a merge with its branch. Gives all their edits.
 fn sign_parts(
     signer: &Signer,
     about: &About,
@@ -463,7 +464,7 @@ fn sign_parts(
             let previous = &stages[first + depth].last().expect("it has been signed").signed;
             crate::split::attach(&mut edits[0], id, &previous.op.edits()[id.index as usize]);
         }
-        depth = if continues { depth + 1 } else { 0 };
+        depth = if continues || kind == Kind::Claimed { depth + usize::from(continues) } else { 0 };
         let (count, after) = (edits.len() as u32, if kind == Kind::Alone { &about.after[..] } else { &[] });
         let body = match kind {
             Kind::Alone => Body::Edits(edits),

@@ -242,8 +242,12 @@ impl Laid {
     /// The paths outside a rule's from which its moves would take files of main in there. A test may have seen such files.
     pub fn inlets(&self, base: &Base, rule: &Protect) -> Vec<RepoPath> {
         let notes = BTreeSet::from_iter(self.changes(base).filter_map(|(_, new)| note_of(new)));
+        let ends = BTreeSet::from_iter(notes.iter().flat_map(|it| [it.from.clone(), it.to.clone()]));
         let mut inlets = BTreeSet::<RepoPath>::new();
-        for Note { from, to, .. } in notes.into_iter().rev() {
+        // A directory that has come back leaves nothing behind, unless a part of it was moved on the way.
+        let are_whole = ends.iter().all(|it| !it.directories().any(|above| ends.contains(&above)));
+        let is_away = |it: &Note| !are_whole || self.notes.end_of(it) != it.from;
+        for Note { from, to, .. } in notes.into_iter().rev().filter(is_away) {
             if rule.covers(&to) || inlets.iter().any(|it| it.clashes_with(&to)) {
                 inlets.insert(from);
             } else {

@@ -33,6 +33,11 @@ impl WorkEdit<'_> {
             false => !self.edit.hunks().is_empty(),
         }
     }
+
+    /// Whether it creates, moves or restores its file.
+    fn places(&self) -> bool {
+        self.edit.entry().is_some_and(|new| self.anchor.was.as_ref().is_none_or(|old| old.path != new.path))
+    }
 }
 
 impl Branch {
@@ -59,9 +64,19 @@ impl Branch {
             .collect()
     }
 
-    /// Takes back what these works do to some files, and what decisions have kept of that.
+    /// Whether an edit only takes its file along, in a work that gives up the move of a directory.
+    fn takes_along(&self, edit: &WorkEdit) -> bool {
+        let is_note = |it: WorkEdit| it.edit.entry().is_some_and(|entry| entry.is_note());
+        let gives_up_note = |it: WorkEdit| {
+            !it.edit.settles().is_empty() && self.all_edits(self.on_main(it.edit.file(it.id))).any(is_note)
+        };
+        edit.edit.settles().is_empty()
+            && (0..).map_while(|index| WorkEdit::of(edit.work, index)).any(gives_up_note)
+    }
+
+    /// Takes back what these works do to some files, what decisions have kept of that, and where undos have taken it along.
     pub fn undoing(&self, works: &BTreeSet<OpId>, is_named: impl Fn(FileId) -> bool) -> Undoing {
-        let (mut edits, mut entangled) = (BTreeMap::new(), BTreeSet::new());
+        let (mut edits, mut entangled, mut along) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
         for file in self.files().filter(|file| is_named(*file)) {
             let all = Vec::from_iter(self.all_edits(file));
             let chosen = all.iter().filter(|it| works.contains(&it.id.op));
@@ -78,6 +93,15 @@ impl Branch {
                     own.entry(keeper.id).or_insert(false);
                 }
             }
+            for pair in Vec::from_iter(self.edits(file).filter(WorkEdit::places)).windows(2) {
+                if own.contains_key(&pair[0].id)
+                    && !own.contains_key(&pair[1].id)
+                    && self.takes_along(&pair[1])
+                {
+                    own.insert(pair[1].id, false);
+                    along.insert(pair[1].id);
+                }
+            }
             let mut of_others =
                 all.iter().filter(|it| !own.contains_key(&it.id)).filter_map(keepers).flatten();
             if !own.is_empty() {
@@ -91,7 +115,9 @@ impl Branch {
             let [old, new] = [self, &branch].map(|it| it.edits(file).map(|edit| edit.id));
             !old.eq(new)
         });
-        let all = edits.iter().flat_map(|(file, own)| own.keys().map(|edit| (*file, edit.op)));
+        let all = edits
+            .iter()
+            .flat_map(|(file, own)| own.keys().filter(|it| !along.contains(it)).map(|edit| (*file, edit.op)));
         let keepers = all.filter(|(_, op)| !works.contains(op)).collect();
         Undoing { branch, entangled, keepers, edits }
     }

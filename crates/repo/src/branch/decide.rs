@@ -249,7 +249,14 @@ async fn drop_path(contest: &Contest, view: &FileView, draft: &mut Draft) -> Res
         }
     }
     match on_main {
-        Some(entry) => draft.restore(view, entry),
+        Some(entry) => {
+            let others = contest.at.names().await?.views().filter(|it| it.in_tree && it.file != contest.id);
+            for other in others.map(|it| &it.last_entry.path).filter(|it| it.clashes_with(&entry.path)) {
+                let reason = format!("it waits in a conflict, as {path:?} has gone back to {:?}", entry.path);
+                draft.account.left.push((Left { path: other.clone(), line: None, reason }, None));
+            }
+            draft.restore(view, entry)
+        }
         None => draft.evict(view),
     }
 }

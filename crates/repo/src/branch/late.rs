@@ -30,7 +30,9 @@ impl BranchAt {
             let mut base = Base::for_checking([before, &after].into_iter());
             let was = self.base.lay_some(before, &mut base, |file| files.contains(&file)).await?;
             let is = self.base.lay_some(&after, &mut base, |file| files.contains(&file)).await?;
-            displaced.push(was.displaced(&is));
+            let mut of_others = was.displaced(&is);
+            of_others.retain(|edit| change.iter().all(|work| work.id != edit.op));
+            displaced.push(of_others);
             if displaced[0].is_subset(displaced.get(1).unwrap_or(&BTreeSet::new())) {
                 return Ok(());
             }

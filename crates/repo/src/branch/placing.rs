@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt};
 use ogv_core::api::{Listed, Target};
-use ogv_core::{FileView, OpId, RepoPath, Result};
+use ogv_core::{FileId, FileView, OpId, RepoPath, Result};
 use ogv_edit::branch::{Sides, WorkEdit};
 
 use super::at::if_found;
@@ -46,10 +46,47 @@ impl Snapshot {
             // A move or a delete starts from where the file is here, if that differs only by its directory's name.
             if let Some(old) = base.as_mut().filter(|it| it.entry.is_some() && !is_here(&it.last_entry.path))
             {
-                self.put_in_home(old, &source, &mut homes, &mut renewals).await?;
+                let mut beside = old.clone();
+                self.put_in_home(&mut beside, &source, &mut homes, &mut renewals).await?;
+                let home = &beside.last_entry.path;
+                if *home != old.last_entry.path
+                    && (here.is_some() || Box::pin(self.has_at(home, old, &source, &mut renewals)).await?)
+                {
+                    *old = beside;
+                }
             }
         }
         Ok(left)
+    }
+
+    /// Whether a file of `source`, whose id this tree lacks, is at `home` here and not at its own path.
+    async fn has_at(
+        &self,
+        home: &RepoPath,
+        view: &FileView,
+        source: &Snapshot,
+        renewals: &mut Renewals<'_>,
+    ) -> Result<bool> {
+        if let Some(earlier) = renewals.earlier(view.file).await? {
+            return Ok(earlier.last_entry.path == *home);
+        }
+        // An empty file has no line to tell it from the pick of another.
+        let may_be_another =
+            view.total_lines == 0 && source.file(Target::Path(home.clone())).await?.is_some();
+        Ok(!may_be_another
+            && !self.has_own_file(&view.last_entry.path, source).await?
+            && self.has_own_file(home, source).await?)
+    }
+
+    /// Whether a file is at `path` that `source` does not have, there or elsewhere.
+    async fn has_own_file(&self, path: &RepoPath, source: &Snapshot) -> Result<bool> {
+        let Some(file) = self.file(Target::Path(path.clone())).await? else { return Ok(false) };
+        Ok(source.file(Target::File(file)).await?.is_none())
+    }
+
+    /// `None` if it is deleted or unknown.
+    async fn file(&self, target: Target) -> Result<Option<FileId>> {
+        Ok(if_found(self.read(target, no_lines()).await)?.filter(|it| it.entry.is_some()).map(|it| it.file))
     }
 
     /// Gives a file of `source` its path in this tree, or else gives the directory whose files are apart here.

@@ -214,12 +214,13 @@ impl Client {
     /// An undo as work on the branch. If an undone move had made a directory, the files added there since go back too.
     async fn plan_trial(&self, trial: &Trial, branch: &Branch, what: &str) -> Result<Plan> {
         let (mut plan, Trial { before, after, .. }) = (trial.plan(branch, what)?, trial);
-        let (mut strays, mut undone) = (BTreeMap::<FileId, (FileView, RepoPath)>::new(), BTreeSet::new());
+        let (mut strays, mut undone) =
+            (BTreeMap::<FileId, (FileView, RepoPath, u64)>::new(), BTreeSet::new());
         undone.extend(before.notes.iter().filter(|note| !after.notes.contains(note)));
         for note in undone.into_iter().rev() {
             // It may have gone back with a later move already.
-            for (_, path) in strays.values_mut().filter(|it| it.1.is_within(&note.to)) {
-                *path = path.moved(&note.to, &note.from);
+            for (_, path, since) in strays.values_mut().filter(|it| it.1.is_within(&note.to)) {
+                (*path, *since) = (path.moved(&note.to, &note.from), note.stamp);
             }
             let mut left = self.left_in(&plan.draft, &note.to).await?;
             left.retain(|it| !before.files.contains_key(&it.file) && !after.files.contains_key(&it.file));
@@ -235,18 +236,26 @@ impl Client {
                 };
                 for view in left.into_iter().filter(is_added) {
                     let path = view.last_entry.path.moved(&note.to, &note.from);
-                    strays.insert(view.file, (view, path));
+                    strays.insert(view.file, (view, path, note.stamp));
                 }
             }
         }
         if !strays.is_empty() {
+            // The old directory may have been moved elsewhere since.
+            let found = self.notes_over(Vec::from_iter(strays.values().map(|it| &it.1))).await?;
+            let mut notes = after.notes.clone();
+            notes.extend(found.iter().filter(|it| !before.notes.contains(it)).cloned());
+            strays.retain(|_, (view, path, since)| {
+                *path = notes.follow(path, |it| it.stamp > *since).unwrap_or(path.clone());
+                *path != view.last_entry.path
+            });
             let bases = strays.iter().map(|(file, it)| (*file, (Arc::new(it.0.clone()), self.token().packs)));
             plan.bases.extend(bases);
             let has_room = |path: &RepoPath| {
                 after.views().all(|it| !it.in_tree || !it.last_entry.path.clashes_with(path))
             };
-            self.take_along(&mut plan.draft, strays.into_values().filter(|it| has_room(&it.1)).collect())
-                .await?;
+            let strays = strays.into_values().map(|(view, path, _)| (view, path));
+            self.take_along(&mut plan.draft, strays.filter(|it| has_room(&it.1)).collect()).await?;
             plan.draft.pass(&self.notes_over(plan.draft.paths()).await?);
             plan.knows_notes = true;
         }

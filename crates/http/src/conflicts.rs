@@ -127,6 +127,7 @@ pub async fn conflicts_within(
     }
     let is_meant = |it: &&report::Conflict| {
         let is_rival = matches!(it.kind, ConflictKind::PathTaken | ConflictKind::HeldChange)
+            && it.files == 1
             && within.is_at(&it.paths)
             && it.contenders.iter().any(|side| side.in_tree);
         within.has(it.file) || is_rival || own.iter().any(|own| own.id == it.id)

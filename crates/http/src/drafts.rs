@@ -267,7 +267,7 @@ impl Wish {
         if let Some(Unchanged { since, paths }) = condition {
             let since = Box::pin(client.at_named(&since)).await?.token();
             let paths = paths.into_iter().map(|it| it.into_bytes().map(RepoPath)).collect::<Result<_>>()?;
-            client.require_unchanged(&mut plan, &since, client.without_patterns(paths).await?)?;
+            client.require_unchanged(&mut plan, &since, client.without_patterns(&since, paths).await?)?;
         }
         let (foreseen, plan) = if dry_run || takes_away || !plan.draft.account.left.is_empty() {
             let (foreseen, plan) = Box::pin(client.foresee(plan)).await?;
@@ -380,10 +380,13 @@ impl FileChange {
         let spliced =
             self.splices.iter().flatten().map(|each| each.start.saturating_sub(2)..each.end.max(each.start));
         let lines = spliced.reduce(|all, next| all.start.min(next.start)..all.end.max(next.end));
+        let read_on = Token::read_on(&self.at);
+        let is_elsewhere = read_on.as_deref() != client.branch_name();
+        // A number means the same line there only if all before it are the same.
+        let lines = lines.map(|it| if is_elsewhere { 0..it.end } else { it });
         let (client, wanted) = (client.at(self.at.parse()?), Wanted { lines, ..Wanted::default() });
         let view = client.read(target.clone(), wanted.clone()).await?;
-        let read_on = Token::read_on(&self.at);
-        if read_on.as_deref() != client.branch_name() {
+        if is_elsewhere {
             let there = read_on.as_deref().unwrap_or(ogv_client::MAIN);
             let is_same = match client.following(there)?.read(target, wanted).await {
                 // It cannot have been read there.

@@ -150,7 +150,7 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
     });
     let saved = Saved {
         results: verdicts.collect(),
-        token: client.live().token().to_string(),
+        token: client.live().token().text_read_on(client.branch_name()),
         outcome,
         error: error.clone().map(Problem::from),
     };

@@ -176,7 +176,7 @@ async fn since(client: &Client, reader: &Reader, lost: &Sent, request: &Request)
             Ok((false, is_shown && !client.outcome(lost.op).await?.held))
         }
         Request::Pick(_) => Ok((false, false)),
-        Request::Undo(undo) => match client.plan_undo(&undo.parse()?).await {
+        Request::Undo(undo) => match client.plan_rest_of(&undo.parse()?, lost.op).await {
             Err(error) if error.retryable() => Err(error),
             rest => Ok((
                 false,

@@ -445,8 +445,9 @@ impl Client {
             let mut plan = plan.await?;
             if let Some(since) = if_unchanged {
                 let since = client.at_named(&since).await?.token();
-                let paths =
-                    client.without_patterns(within.into_iter().flatten().map(|it| it.0).collect()).await?;
+                let paths = client
+                    .without_patterns(&since, within.into_iter().flatten().map(|it| it.0).collect())
+                    .await?;
                 client.require_unchanged(&mut plan, &since, paths)?;
             }
             Ok(plan)

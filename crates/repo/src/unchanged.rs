@@ -26,13 +26,13 @@ impl Client {
 
     /// The paths that were typed for a condition. One that names nothing would guard nothing, so it is refused if it
     /// looks like a pattern or a path on a disk.
-    pub async fn without_patterns(&self, typed: Vec<RepoPath>) -> Result<Vec<RepoPath>> {
+    pub async fn without_patterns(&self, since: &Token, typed: Vec<RepoPath>) -> Result<Vec<RepoPath>> {
         let paths = Vec::from_iter(typed.iter().map(|it| RepoPath::as_typed(&it.0)));
         for (typed, path) in typed.iter().zip(&paths).filter(|(_, path)| !path.0.is_empty()) {
             let is_odd = typed.0.starts_with(b"/")
                 || path.0.starts_with(b"../")
                 || path.0.iter().any(|byte| b"*?[{\\".contains(byte));
-            if is_odd && !self.has(path).await? {
+            if is_odd && !self.has(path).await? && !self.at(since.clone()).has(path).await? {
                 fail!(
                     Invalid, "the tree has nothing at {typed:?}, and a condition takes no pattern";
                     "name each file or directory, counted from the tree's root"

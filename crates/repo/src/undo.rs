@@ -124,6 +124,25 @@ impl Chosen {
 }
 
 impl Client {
+    /// What a repeat of `undo` has left to take back, after its first try has landed as `first`.
+    pub async fn plan_rest_of(&self, undo: &Undo, first: OpId) -> Result<Plan> {
+        let mut rest = undo.clone();
+        if let Some(age) = undo.since.as_ref().filter(|it| it.parse::<jiff::Timestamp>().is_err()) {
+            let first = &self.operation(first).await?.op;
+            let is_chosen = undo.labels.iter().all(|(name, value)| first.labels.get(name) == Some(value))
+                && match &undo.author {
+                    Some(who) => self.all_called(who).await?.iter().any(|it| it.id == first.author),
+                    None => true,
+                };
+            // An age could choose that undo without what it has undone.
+            let from = if is_chosen { first.stamp + 1 } else { stamp_of(age, first.stamp)? };
+            rest.since = Some(
+                jiff::Timestamp::from_millisecond(from as i64).unwrap_or(jiff::Timestamp::MAX).to_string(),
+            );
+        }
+        Box::pin(self.snapshot().await?.plan_undo(&rest)).await
+    }
+
     /// The plan that takes back what is left of some operations, and lists what it has to leave. Everyone
     /// else's later work stays, and restored lines have their earlier authors.
     ///

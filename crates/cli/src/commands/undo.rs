@@ -1,7 +1,6 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use jiff::Timestamp;
 use ogv_client::{Home, Undo};
 
 use crate::context::Context;
@@ -77,16 +76,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (mut landed, is_repeat) = cx.once(&client, &request, message, plan()).await?;
     // More operations may have been chosen since that was signed.
     if is_repeat && undo.op.is_none() && !landed.held {
-        let rest = async {
-            let mut rest = undo.clone();
-            // Counted from now, an age could choose that undo without what it has undone.
-            if rest.since.is_some() {
-                let after = client.operation(landed.op).await?.op.stamp + 1;
-                rest.since =
-                    Some(Timestamp::from_millisecond(after as i64).unwrap_or(Timestamp::MAX).to_string());
-            }
-            client.snapshot().await?.plan_undo(&rest).await
-        };
+        let rest = client.plan_rest_of(&undo, landed.op);
         match client.with_outbox(&Home::locate()?.0).finish(landed.op, rest).await {
             Ok(rest) if !rest.is_empty() => {
                 landed = cx.once(&client, &request, message, async { Ok(rest) }).await?.0

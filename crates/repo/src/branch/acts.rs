@@ -1,7 +1,7 @@
 //! Starting, reviewing, testing and closing a branch.
 
 use futures::TryStreamExt;
-use ogv_core::api::{Ack, BranchReading, By, LogFilter, OpKind, OpenBranch};
+use ogv_core::api::{Ack, BranchReading, By, LogFilter, OpenBranch};
 use ogv_core::branch::{Act, Branch, Merge, Need, Review, Test, Work, hash_of_state};
 use ogv_core::{Body, Code, Hash, OpId, PublicKey, Result, Token, error, fail};
 use ogv_edit::{Outgoing, Sealed};
@@ -277,19 +277,16 @@ impl Client {
         state: Option<&str>,
         message: &str,
     ) -> Result<Acted> {
-        match (
-            self.carry_out(name, Deed::Review { approves, state: state.map(Into::into) }, message).await,
-            state,
-        ) {
-            (Err(ended), Some(state)) if approves && ended.code == Code::NotFound => {
+        match self.carry_out(name, Deed::Review { approves, state: state.map(Into::into) }, message).await {
+            Err(ended) if approves && ended.code == Code::NotFound => {
                 Box::pin(self.merged_approval(name, state)).await?.ok_or(ended)
             }
-            (acted, _) => acted,
+            acted => acted,
         }
     }
 
     /// This key's approval of the state `seen`, if the branch has been merged since. Its answer may have been lost.
-    async fn merged_approval(&self, name: &str, seen: &str) -> Result<Option<Acted>> {
+    async fn merged_approval(&self, name: &str, seen: Option<&str>) -> Result<Option<Acted>> {
         let (main, at) = (self.live().on_main(), self.latest_of(name).await?);
         let (Some(merge), Some(work)) = (at.merged_as().await?, at.facts().last_work) else {
             return Ok(None);
@@ -297,7 +294,9 @@ impl Client {
         let (merge, work) = futures::try_join!(main.operation(merge), main.operation(work))?;
         let mut merges = merge.op.merging().into_iter().flat_map(|it| &it.merges);
         let is_seen = |state: &Hash| {
-            seen.len() >= STATE_DIGITS && state.to_string().starts_with(&seen.to_ascii_lowercase())
+            seen.is_none_or(|seen| {
+                seen.len() >= STATE_DIGITS && state.to_string().starts_with(&seen.to_ascii_lowercase())
+            })
         };
         let Some(state) = merges.find(|it| it.name == name).map(Merge::state).filter(is_seen) else {
             return Ok(None);
@@ -312,11 +311,10 @@ impl Client {
             ..LogFilter::default()
         });
         while let Some(logged) = own.try_next().await? {
-            let (op, approval) = (logged.id, Act::Review(Review { state, approves: true }));
-            if logged.kind == OpKind::Branch
-                && main.operation(op).await?.op.branch().is_some_and(|it| it.act == approval)
+            if let Some(Branch { act: Act::Review(last), .. }) = main.operation(logged.id).await?.op.branch()
+                && last.state == state
             {
-                return Ok(Some(Acted { op, state, token: main.token() }));
+                return Ok(last.approves.then(|| Acted { op: logged.id, state, token: main.token() }));
             }
         }
         Ok(None)

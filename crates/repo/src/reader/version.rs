@@ -138,7 +138,7 @@ impl Version {
     }
 
     pub fn is_surely_known(&self) -> bool {
-        self.unsure.is_none()
+        self.unsure.is_none_or(|line| line > 0 && self.unread == Some(line))
     }
 
     /// Roughly the bytes that these take, which often share their views.
@@ -233,6 +233,11 @@ impl Version {
         let older = Vec::from_iter(others.iter().filter(|it| it.known != self.known));
         let blob = |version: &Self| version.view.lines.blob.as_ref().map(|blob| blob.hash);
         let mut undone = BTreeSet::from_iter(others.iter().any(|it| blob(it) != blob(self)).then_some(0));
+        let is_ended = |text: &[u8]| text.ends_with(b"\n");
+        let has_old_end = |old: &&Self| !old.known.is_empty() && is_ended(&old.known) == is_ended(meant);
+        if !meant.is_empty() && is_ended(meant) != is_ended(&self.known) && older.iter().any(has_old_end) {
+            undone.insert(split_lines(&self.known).count().saturating_sub(1));
+        }
         let mut doubtful = BTreeSet::new();
         if !older.is_empty() {
             let [own, foreign] = [true, false]

@@ -11,3 +11,5 @@ Area: Branches and review
 **Test.** `checks/bugs/tests/branches/merge-of-very-many-insertions-is-cut-to-size.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Also open.** The time of such a merge grows with the square of its insertions. In a protected file, the tester timed 30,000 at 10 to 12 seconds, against 4 to 6 at `cc6d4fb0`. One run of 90,000 ended unconfirmed, where that commit took 90 seconds. Reading `branch/net.rs` and `predict.rs` gave no cause, and nothing was profiled. It has no script.

@@ -1,15 +1,20 @@
-# A drop on a branch leaves no half of a change
+# A drop on a branch leaves half of a change
 
 Area: Branches and review
 
-**Found by** a tester of clients. A rename was held in one of its two files. After a drop and a submit, main had the other half.
+**Found by** a tester of clients. A rename was held in one of its two files. After a drop and a submit, main had the other half. **Still open.**
 
-**Cause.** Each file is laid alone, and a decision was about one file.
+**Cause.** Each file is laid alone, and a decision is about one file.
 
-**Fix.** The drop of the last held edit of a change gives up its other edits too. Until then the branch cannot be approved, tested, tagged or submitted. To hold a work in all its files was not built: a read of one file would have to lay every file that shares a work with it, and one line of main would take a whole branch out of its tree.
+**What failed.** The drop of the last held edit of a change gave up its other edits too. The rest stayed if the change had once stood whole, if some of it was kept, if later work needed it, or if a mark in the nonce did not say that it was meant whole. That passed the script, but a tester then found four new bugs:
 
-Always to drop the rest would lose work that people want. So it stays if the change had stood whole before it met main, if some of it was kept, or if it was landed with `each_file` or from a working copy, which a mark in the nonce tells. If later work builds on it, or has changed the contested file and so may have made up for the edit, it stays and `left` names it.
+- The drop [lost another author's kept edit](drop-on-a-branch-spares-anothers-kept-edit.md).
+- It [split a moved directory](drop-on-a-branch-splits-no-moved-directory.md).
+- It [deleted files that the conflict had not named](keep-on-a-branch-removes-only-what-was-shown.md).
+- [A limited key could not decide its own file](limited-key-drops-an-edit-of-its-own-file.md).
 
-**Test.** `checks/bugs/tests/branches/change-on-a-branch-lands-whole.py`, `checks/bugs/tests/branches/drop-on-a-branch-takes-only-a-change-that-never-stood.py`.
+A lost line is worse than half a change, so the fix was undone. The wrong guess was that laying the branch without the rest would show who needs it. The rest is in the tree until the decision, and others come to count on it without building on its lines.
 
-**Cost.** A reader of the branch sees the rest of a held change until it is decided. Such a drop reads the branch at one more cut.
+**Not tried.** To hold a work in all its files from the start avoids that. But a read of one file would have to lay every file that shares a work with it, and one line of main could take a whole branch out of its tree.
+
+**Test.** `checks/bugs/tests/branches/change-on-a-branch-lands-whole.py`, which is expected to fail.

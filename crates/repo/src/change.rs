@@ -38,7 +38,7 @@ impl Client {
             Box::pin(self.refuse_secrets(&changes)).await?;
         }
         let (mut plan, mut claimed, mut vacated) =
-            (Plan { is_stated: true, knows_notes: true, ..Plan::default() }, Vec::new(), BTreeSet::new());
+            (Plan { knows_notes: true, ..Plan::default() }, Vec::new(), BTreeSet::new());
         let mut files: BTreeMap<FileId, (Arc<FileView>, Vec<Wish>)> = BTreeMap::new();
         let (mut directories, mut changes) = (Vec::new(), changes);
         let (mut passed, mut sites) = match gives_paths {

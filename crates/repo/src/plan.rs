@@ -43,8 +43,6 @@ pub struct Plan {
     /// On a branch: the views that its changes came with, and where it goes.
     pub(crate) views: BTreeMap<FileId, Arc<FileView>>,
     pub(crate) onto: Option<Box<ogv_edit::branch::Onto>>,
-    /// Its author has stated each of its changes, as opposed to those of a working copy, a pick or an undo.
-    pub(crate) is_stated: bool,
     /// Its edits pass all the notes that they are to.
     pub(crate) knows_notes: bool,
     pub(crate) decides: Vec<Deciding>,

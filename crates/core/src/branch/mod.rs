@@ -14,7 +14,7 @@ pub use checks::check_name;
 pub use needs::*;
 pub use refusals::namesake;
 use serde::{Deserialize, Serialize};
-pub use series::{WHOLE, incomplete, series_nonce};
+pub use series::{incomplete, series_nonce};
 pub use settling::Settling;
 pub use uncredited::Uncredited;
 

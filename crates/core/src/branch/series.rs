@@ -4,9 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{OpId, Operation, Signed};
 
-/// Comes before the random part of the nonce, if the change is meant to land whole.
-pub const WHOLE: &str = "w:";
-
 /// The nonce that `count` works share. It ends with their [`Operation::first_unseen`], if one is given.
 pub fn series_nonce(count: usize, random: &str, first_unseen: Option<u64>) -> String {
     format!("{count}/{random}{}", first_unseen.map(|it| format!("@{it}")).unwrap_or_default())
@@ -16,11 +13,6 @@ impl Operation {
     /// How many works its change has. Work of 0.4.0 does not say, and keeps the rules of laying that it was signed under.
     pub fn series(&self) -> Option<usize> {
         self.nonce.as_ref()?.split_once('/')?.0.parse().ok()
-    }
-
-    /// Whether its change is meant to land whole. Only deciding reads that.
-    pub fn is_meant_whole(&self) -> bool {
-        self.nonce.as_ref().and_then(|it| it.split_once('/')).is_some_and(|it| it.1.starts_with(WHOLE))
     }
 
     /// The number from which its author had seen no act on its branch. That is its own, unless it has counted past unsent work.

@@ -97,8 +97,7 @@ impl Client {
     /// [`Client::add_decision`], on a branch.
     pub(crate) async fn decide_on_branch(&self, plan: &mut Plan, seen: &Seen, choice: Choice) -> Result<()> {
         let (contest, mut draft) = (self.contest_as_seen(seen).await?, Draft::new());
-        let present = self.live().branch_at().await?;
-        let now = present.file(contest.id).await?;
+        let now = self.live().branch_at().await?.file(contest.id).await?;
         if now.is_clean() || !contest.file.stuck.iter().all(|edit| now.stuck.contains(edit)) {
             fail!(NotFound, "nothing was decided, as conflict {} is no longer as you saw it", seen.conflict.short(); "it may be decided already");
         }
@@ -111,7 +110,6 @@ impl Client {
             return Err(crate::unseen::kept_side_has_changed(&contest.path()));
         }
         let choice = if keeps_the_tree { Choice::Drop } else { choice };
-        let loses_path = contest.stuck.is_empty() && matches!(choice, Choice::Drop);
         match contest.stuck.is_empty() {
             true => decide_path(&contest, choice, &mut draft).await,
             false => decide_stuck(&contest, choice, kept, &mut draft).await,
@@ -120,19 +118,8 @@ impl Client {
             (Code::Ambiguous, None) => error.with_hint("keep one side, or give the merged file"),
             _ => error,
         })?;
-        let dropped = match &contest.file.view {
-            Some(view) if loses_path => vec![view.source(view.named_by).edit],
-            _ => draft
-                .account
-                .dropped
-                .iter()
-                .map(|it| it.source.edit)
-                .filter(|it| now.stuck.contains(it))
-                .collect(),
-        };
         self.add_to_plan(plan, draft, &contest.at, contest.file.view.iter().chain(&contest.occupants))
             .await?;
-        Box::pin(self.drop_the_rest(plan, &present, &dropped)).await?;
         if plan.summary.is_empty() {
             plan.summary = format!("Decide the conflict in {}", contest.path());
         }

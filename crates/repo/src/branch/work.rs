@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::api::{Response, Saving, Target};
-use ogv_core::branch::WHOLE;
 use ogv_core::{Cut, Edit, EditId, FileId, FileView, OpId, Result, Signed, Wanted, fail};
 use ogv_edit::branch::{Onto, conflict_id};
 use ogv_edit::{About, Draft, Sealed, Why, predict};
@@ -155,11 +154,9 @@ impl Client {
             fail!(Invalid, "the plan is not anchored where it is signed"; "call `anchor` on the same branch first");
         };
         let about = self.about(if message.is_empty() { &plan.summary } else { message });
-        let mark = if plan.is_stated && !plan.each_file && !plan.is_mixed { WHOLE } else { "" };
         // Numbers order a branch's works, but stamps order its notes.
         let least = if plan.draft.notes().next().is_some() { plan.draft.least_stamp() } else { 0 };
-        let nonce = Some(format!("{mark}{}", self.cluster().nonce()));
-        let about = About { nonce, stamp: about.stamp.max(least), ..about };
+        let about = About { nonce: Some(self.cluster().nonce()), stamp: about.stamp.max(least), ..about };
         let (account, reads_lines) = (std::mem::take(&mut plan.draft.account), plan.reads_lines);
         let base_of = |file| plan.bases.get(&file).map(|(view, seen)| (&**view, seen));
         let sealed = plan.draft.seal_work(onto, base_of, &self.token().packs, self.signer(), &about)?;

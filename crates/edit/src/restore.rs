@@ -101,8 +101,9 @@ pub(crate) fn restore(request: Request) -> Restored {
     let due = absent.filter(|(id, _)| wanted(id) == Some(true));
     let due =
         BTreeMap::from_iter(due.map(|(id, all)| (places.get(id).copied().unwrap_or(work.last(all)), *id)));
+    let moved_back = work.moved_back(&after, &places);
     // A line that this undo has no bearing on is left as it is, whatever the count says of it.
-    let was_typed_back = work.typed_back(&due.keys().copied().collect());
+    let was_typed_back = work.typed_back(&due.keys().copied().collect(), &moved_back);
     let is_new = |(at, id): &(&usize, &LineId)| {
         is_concerned(id) || wanted_before(id) != Some(true) || was_typed_back.contains_key(at)
     };
@@ -121,7 +122,7 @@ pub(crate) fn restore(request: Request) -> Restored {
             work.left.insert((Some(at as u32), reason, None));
         }
     }
-    let typed_back = work.typed_back(&work.coming);
+    let typed_back = work.typed_back(&work.coming, &moved_back);
     work.coming = &work.coming - &typed_back.keys().copied().collect();
     work.name_shared_lines(&typed_back);
     work.keep_binaries_whole();
@@ -433,10 +434,20 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
         placed.sort_by_key(|(_, gap)| *gap);
     }
 
+    /// The ghosts that a void edit had moved away and that someone has since moved back, each with that standing line.
+    fn moved_back(&self, tally: &Tally, places: &FxHashMap<LineId, usize>) -> BTreeMap<usize, usize> {
+        let moved = self.ledger.moved_from.values().filter(|id| !self.ledger.standing.contains_key(id));
+        let taken = moved.filter(|id| tally.votes.get(id).is_some_and(|vote| vote.is_inherited));
+        let place = |id| places.get(id).copied().or_else(|| self.ghosts_of.get(id).map(|all| self.last(all)));
+        self.typed_back(&taken.filter_map(place).collect(), &BTreeMap::new())
+    }
+
     /// The ghosts whose text someone has since put in their place again, each with that standing line. That is so if
-    /// all of their stretch is there, or nothing else is. Any new text may share a line with it.
-    fn typed_back(&self, ghosts: &BTreeSet<usize>) -> BTreeMap<usize, usize> {
-        let (ghosts, mut found) = (Vec::from_iter(ghosts.iter().copied()), BTreeMap::new());
+    /// all of their stretch is there, or nothing else is. Any new text may share a line with it. The `known` pairs
+    /// are included, and their lines stand for no other ghost.
+    fn typed_back(&self, ghosts: &BTreeSet<usize>, known: &BTreeMap<usize, usize>) -> BTreeMap<usize, usize> {
+        let (ghosts, mut found) = (Vec::from_iter(ghosts.iter().copied()), known.clone());
+        let paired = FxHashSet::from_iter(known.values());
         let removal = |at: &usize| (self.ghosts[*at].1.at, self.ghosts[*at].1.by);
         let disturbed = disturbed(self.request.view, |op| self.request.targets.contains(&op));
         let disturbed = BTreeSet::from_iter(disturbed.iter().map(|gone| (gone.at, gone.by)));
@@ -454,6 +465,7 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
             let mut newer = Vec::from_iter((0..gap as usize).rev().filter_map(staying).take_while(is_newer));
             newer.reverse();
             newer.extend((gap as usize..self.standing.len()).filter_map(staying).take_while(is_newer));
+            newer.retain(|(at, _)| !paired.contains(at));
             let Some(texts) = (!newer.is_empty()).then(|| self.texts(stretch)).flatten() else { continue };
             let is_same = |line: &Line, text: &[u8]| !text.is_empty() && is_same_text(&line.text, text);
             let mut runs = newer.windows(texts.len());

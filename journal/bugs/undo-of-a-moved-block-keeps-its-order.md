@@ -8,6 +8,6 @@ Area: Undo
 
 **Fix.** The lines that are kept out are matched first, and the others come back around them. To match both kinds at once would pair the wrong one of two equal lines, and lose the other.
 
-**Test.** `checks/bugs/tests/undo/undo-of-a-moved-block-keeps-its-order.py`.
+**Test.** `checks/bugs/tests/undo/undo-of-a-moved-block-keeps-its-order.py`. `undo-of-a-moved-block-spares-its-equal-lines.py` shows that the same cause lost one of two equal lines.
 
 **Cost.** None.

@@ -142,11 +142,8 @@ impl Importer<'_> {
         };
         let (outcome, successor) = match outcome {
             Ok(outcome) => (outcome, None),
-            Err([Some(before), next])
-                if (next.is_none() || !repeats) && self.is_in_lfs_as(id, &before).await? =>
-            {
-                next.iter().for_each(|(_, bytes)| self.report.note_content(bytes));
-                (Outcome::exactly(&next), None)
+            Err([Some(before), None]) if self.is_in_lfs_as(id, &before).await? => {
+                (Outcome::exactly(&None), None)
             }
             Err(versions) => {
                 let mut about = about.clone();

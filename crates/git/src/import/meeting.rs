@@ -19,8 +19,8 @@ use super::past::Past;
 use super::regions::{Comparison, Region, Unique, bare, without_doubles};
 use super::{lines, rival};
 use crate::held::Held;
+use crate::record;
 use crate::source::Version;
-use crate::{lfs, record};
 
 impl Importer<'_> {
     /// Git's held edits of a touched file, if it has any open conflict.
@@ -140,8 +140,7 @@ impl Importer<'_> {
         let Some((was, old)) = file.shared(self.git, Some(after))? else { return Ok(None) };
         let has_a_link = [&was, &view.last_entry, &after.entry].iter().any(|it| it.mode == Mode::Symlink);
         let new = self.git.blob(after.blob)?;
-        let replaces_a_pointer = old != new && lfs::is_pointer(&old) && !lfs::is_pointer(&view.lines.text);
-        if has_a_link || replaces_a_pointer || !is_text(&old) || !is_text(&new) {
+        if has_a_link || !is_text(&old) || !is_text(&new) {
             return Ok(None);
         }
         Ok(Some([self.undoubled(id, old, &new)?, new]))

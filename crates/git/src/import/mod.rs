@@ -91,6 +91,18 @@ pub async fn import(
             "run `git fetch --unshallow` there, or `--deepen`, and import again"
         );
     }
+    // A merged branch can lead to old commits that the clone does not show to be ancestors of the last one.
+    if let Some(last) = found.last.as_ref().filter(|_| !git.shallow.is_empty() && steps.len() > 1) {
+        let planned = rustc_hash::FxHashSet::from_iter(steps.iter().map(|step| step.commit));
+        let records = record::records(client).await?;
+        if let Some(old) = records.iter().find(|it| it.number <= last.number && planned.contains(&it.commit))
+        {
+            fail!(
+                Invalid, "this shallow clone lacks history after {}, which would be imported twice", old.commit;
+                "run `git fetch --unshallow` there, or `--deepen`, and import again"
+            );
+        }
+    }
     let (tags, not_tagged) =
         if what.tags { tags::wanted(client, git, what.tip).await? } else { Default::default() };
     if !steps.is_empty() || !found.unfinished.is_empty() || !tags.is_empty() {

@@ -11,6 +11,7 @@ use ogv_core::{Code, FileView, Result, Wanted};
 
 use super::blame::{has_text, is_text};
 use super::combine::{converted_like, is_exported_as};
+use super::owners::last_holder;
 use super::regions::Comparison;
 use crate::export::trailers::{last_operation_of, operations_of};
 use crate::source::{Change, Commit, Git};
@@ -34,8 +35,10 @@ pub(crate) async fn has_work_of(client: &Client, git: &Git, export: &Commit) -> 
     }
     let then = client.at(client.at_named(&last.to_string()).await?.token());
     for some in missing.chunks(FILES_AT_ONCE) {
-        if !lacked(client, git, &lacked(&then, git, some).await?).await?.is_empty() {
-            return Ok(false);
+        for change in lacked(client, git, &lacked(&then, git, some).await?).await? {
+            if !shows_elsewhere(&then, git, &change).await? && !shows_elsewhere(client, git, &change).await? {
+                return Ok(false);
+            }
         }
     }
     Ok(true)
@@ -53,6 +56,16 @@ async fn lacked(client: &Client, git: &Git, changes: &[Change]) -> Result<Vec<Ch
         lacked.extend((!is_there).then(|| change.clone()));
     }
     Ok(lacked)
+}
+
+/// Whether the file that last had the change's path shows it at another.
+async fn shows_elsewhere(client: &Client, git: &Git, change: &Change) -> Result<bool> {
+    let Some(file) = last_holder(client, change.path()).await? else { return Ok(false) };
+    let view = client.read_each(vec![(Target::File(file), Wanted::default())]).await?.pop().transpose()?;
+    match view.filter(|view| view.entry.is_some()) {
+        Some(view) => shows(client, git, &view, change).await,
+        None => Ok(false),
+    }
 }
 
 async fn shows(

@@ -5,8 +5,6 @@ Right: "If the file changed between two reads, and a `write` would undo that cha
 CONTROL=1 leaves out the edit.
 """
 
-# Known issue: If an MCP edit has followed a moved file, and another conversation reads a new file at the old path, a `write` there with no `version` replaces that file. Give the version. [lost work]
-
 from desk import *
 
 ada = up()

@@ -177,7 +177,7 @@ impl Reader {
             Some(async move { (client.read(target, Wanted::default()).await, meant) })
         });
         let mut reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(PARALLEL);
-        while let Some((view, Meant { base, past, text, replaced, .. })) = reads.next().await {
+        while let Some((view, Meant { base, past, text, replaced, path: meant_at })) = reads.next().await {
             let Ok(view) = view else { continue };
             let path = view.last_entry.path.clone();
             let lines = new_lines_with(&replaced, &text, &view.lines.text);
@@ -189,7 +189,9 @@ impl Reader {
                 Some(_) => Bytes::new(),
                 None => text,
             };
-            let versions = self.files.remove(&view.file).unwrap_or_default();
+            let mut versions = self.files.remove(&view.file).unwrap_or_default();
+            // Its author may go on using the path from which someone has moved it.
+            versions.all.extend(base.iter().filter(|_| meant_at.as_ref() != Some(&path)).map(Version::past));
             let edits =
                 landed.files.iter().filter(|it| it.view.file == view.file).flat_map(|it| &it.view.fates);
             // A node may have put an entry of a list in the tree for its author.

@@ -14,7 +14,8 @@ ada.land(ogv.create("notes", "old\n"), *(ogv.create(it, "old\n") for it in paths
 time.sleep(3)
 sealed, first, second = lambda node: c.metrics(node)["store_packs_sealed_total"], "west-1", "north-1"
 bob = c.client("bob", second, timeout=8)
-outcomes = {}
+bob.latest()
+outcomes, his_edit = {}, bob.read("notes").write("bob\n")
 
 
 def note(name, work):
@@ -58,7 +59,7 @@ def pause_the_driver():
 
 
 def fail_the_condition():
-    bob.land(bob.read("notes").write("bob\n"), message="bob").held and unset("Bob's edit is held")
+    bob.land(his_edit, message="bob").held and unset("Bob's edit is held")
 
 
 def judge(landing):

@@ -170,6 +170,15 @@ impl Reader {
             let outcome = landed.files.iter().find(|it| it.path == *path);
             outcome.is_some_and(|it| !it.is_held() && !landed.met.iter().any(|met| met.paths.contains(path)))
         };
+        // Its author may go on using the path from which someone has moved it.
+        for Meant { base, path, .. } in &plan.files {
+            if let (Some(base), Some(path)) = (base, path)
+                && landed.files.iter().any(|it| it.view.file == base.view.file && it.path != *path)
+                && let Some(versions) = self.files.get_mut(&base.view.file)
+            {
+                versions.all.push(base.past());
+            }
+        }
         let reads = plan.files.into_iter().filter_map(|meant| {
             let path = meant.path.clone().filter(|path| is_settled(path) || !meant.replaced.is_empty())?;
             let target = meant.base.as_ref().map_or(Target::Path(path), |base| Target::File(base.view.file));
@@ -177,7 +186,7 @@ impl Reader {
             Some(async move { (client.read(target, Wanted::default()).await, meant) })
         });
         let mut reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(PARALLEL);
-        while let Some((view, Meant { base, past, text, replaced, path: meant_at })) = reads.next().await {
+        while let Some((view, Meant { base, past, text, replaced, .. })) = reads.next().await {
             let Ok(view) = view else { continue };
             let path = view.last_entry.path.clone();
             let lines = new_lines_with(&replaced, &text, &view.lines.text);
@@ -189,9 +198,7 @@ impl Reader {
                 Some(_) => Bytes::new(),
                 None => text,
             };
-            let mut versions = self.files.remove(&view.file).unwrap_or_default();
-            // Its author may go on using the path from which someone has moved it.
-            versions.all.extend(base.iter().filter(|_| meant_at.as_ref() != Some(&path)).map(Version::past));
+            let versions = self.files.remove(&view.file).unwrap_or_default();
             let edits =
                 landed.files.iter().filter(|it| it.view.file == view.file).flat_map(|it| &it.view.fates);
             // A node may have put an entry of a list in the tree for its author.

@@ -17,3 +17,5 @@ My first guess was right, that both were equally far away. But the distances tha
 So I blamed east for noticing the stall, and took 8 passes of 8 for proof. Printing who had sealed what showed the order flipping in 17 of 96 runs.
 The nodes now heed the distances, and the script lands again until the stalled witness is asked. With real distances it then showed
 [two more bugs](stalled-witness-keeps-a-change-in-doubt.md). Since their fix it has passed 16 of 16 runs, twelve at once on three busy cores.
+
+A second reader found that the new set-up missed 0.4.0's bug in 4 of 8 runs: the witness had no log of its own yet to stall. It now has, and 0.4.0 fails 8 of 8.

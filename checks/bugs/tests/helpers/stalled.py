@@ -13,6 +13,8 @@ paths = [f"src/{n}" for n in range(1500)]
 ada.land(ogv.create("notes", "old\n"), *(ogv.create(it, "old\n") for it in paths), message="start")
 time.sleep(3)
 sealed, first, second = lambda node: c.metrics(node)["store_packs_sealed_total"], "west-1", "north-1"
+# Its own log must be there to be stalled.
+until(lambda: ada.land(*(it.append("new\n") for it in ada.read_many(paths[-2:])), message="two") and sealed(first), 60)
 bob = c.client("bob", second, timeout=8)
 bob.latest()
 outcomes, his_edit = {}, bob.read("notes").write("bob\n")

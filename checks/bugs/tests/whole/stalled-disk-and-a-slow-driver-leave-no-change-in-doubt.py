@@ -13,4 +13,5 @@ from stalled import *
 landing = stall_a_publish()
 fail_the_condition()
 CONTROL or pause_the_driver()
+landing.join(60), until(lambda: bob.latest() and bob.complete, 5)  # Until north hears from east again.
 judge(landing)

@@ -240,7 +240,7 @@ impl Client {
         self.heed_later_moves(draft, &notes, namings).await
     }
 
-    /// Whether all these files were made after the move that left `note`. Stamps decide only for those that raced it.
+    /// Whether all these files were made after the move that left `note`. An older stamp says no, unless the move's lies ahead.
     pub(crate) async fn are_newer(&self, files: &[FileView], note: &Note) -> Result<bool> {
         if files.is_empty() {
             return Ok(true);
@@ -251,7 +251,8 @@ impl Client {
         let existed = before.counts(&Vec::from_iter(files.iter().map(|view| view.source(0).edit.op))).await?;
         for (view, existed) in files.iter().zip(existed) {
             let stamp = view.source(0).stamp;
-            if stamp == note.stamp || existed && stamp < note.stamp {
+            let is_misdated = note.stamp > self.cluster().now();
+            if stamp == note.stamp || stamp < note.stamp && (existed || !is_misdated) {
                 return Ok(false);
             } else if existed {
                 let then = self.at(before.token()).read(Target::File(view.file), no_lines()).await;

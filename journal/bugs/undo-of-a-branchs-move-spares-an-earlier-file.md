@@ -1,0 +1,13 @@
+# The undo of a branch's move takes an earlier file along
+
+Area: Undo
+
+**Found by** a tester of the fixes for clocks, which had caused it.
+
+**Cause.** A file that the move's pack did not rest on was taken for a later one, whatever its stamp.
+
+**Fix.** An older stamp is overruled only while the move's stamp lies ahead. Once that time has come, a file that was added after a step back is left behind again.
+
+**Test.** `checks/bugs/tests/undo/undo-of-a-branchs-move-spares-an-earlier-file.py`.
+
+**Cost.** None.

@@ -1,7 +1,7 @@
 # What the fixes of 0.5 cost
 
-**After the fixes, the client takes over twice the processor time, and the nodes a quarter to a half more.** `peak` at 6,000 no longer holds: its p99 went from under 250 ms to over 700, against a limit of 500. These figures are of the two calm pairs of runs. We did not profile it, or measure which commit is the cause.
-[A second measurement](#the-second-measurement), after more fixes, found about the same cost. There the p99 of `peak` was 502 to 1,892 ms, and one run missed 346 operations.
+**In [the latest measurement](#the-third-measurement), the client takes about half as much processor time again as in 0.4.0, and the nodes 12 to 22% more.** `peak` at 6,000 holds.
+The first two found over twice the client's time, a quarter to a half more on the nodes, and a p99 of `peak` past its limit. We did not profile it, or measure which commits made either difference.
 
 ## The first measurement
 
@@ -72,6 +72,37 @@ The command, the kind of machine and the build before are the same. After is `4b
 
 By the medians, the client takes 2.3 times the cores in `peak` and 2.5 times in `fleet`, and the nodes 39% and 42% more time an operation. `peak` was over the limit of 500 ms in all three runs, once barely. `fleet` was under it in all three.
 The two builds after did not take turns with each other, so a small cost of the later fixes would not show.
+
+## The third measurement
+
+The command, the kind of machine and the build before are the same. After is `b631318d5a4966d26dacb6e46f4fa8e649d468f1`, whose `crates/bench` is still unchanged. Again they took turns, three times each with no warmup. No answer was wrong, and no operation failed or was missed.
+
+| Load | Pair | Build | Landed a second | p50, ms | p99, ms | Nodes' µs an operation | Client's cores | Nodes' MiB | Disk an operation, bytes | Missed |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `peak` at 6,000 | 1 | Before | 5,929 | 86 | 248 | 879 | 2.31 | 2,241 | 1,425 | 0 |
+| | | After | 5,918 | 104 | 297 | 1,156 | 4.08 | 2,385 | 1,336 | 0 |
+| | 2 | Before | 5,927 | 86 | 248 | 922 | 2.47 | 2,230 | 1,395 | 0 |
+| | | After | 5,923 | 94 | 254 | 981 | 3.39 | 2,323 | 1,375 | 0 |
+| | 3 | Before | 5,929 | 85 | 247 | 874 | 2.36 | 2,173 | 1,376 | 0 |
+| | | After | 5,924 | 94 | 256 | 988 | 3.43 | 2,281 | 1,421 | 0 |
+| `fleet` at 3,000 | 1 | Before | 2,981 | 77 | 239 | 1,638 | 2.22 | 1,814 | 1,548 | 0 |
+| | | After | 2,980 | 81 | 242 | 1,833 | 3.11 | 1,978 | 1,548 | 0 |
+| | 2 | Before | 2,980 | 77 | 237 | 1,540 | 2.08 | 1,783 | 1,573 | 0 |
+| | | After | 2,982 | 82 | 243 | 1,876 | 3.20 | 1,958 | 1,586 | 0 |
+| | 3 | Before | 2,982 | 77 | 237 | 1,540 | 2.05 | 1,818 | 1,683 | 0 |
+| | | After | 2,981 | 82 | 243 | 1,879 | 3.11 | 1,982 | 1,716 | 0 |
+
+In the first run after, the host kept the cores waiting 4.6 s, against under 1 s in the others. That run also had the worst `peak`. We do not know whether the wait is the cause, and the run counts in the medians.
+
+| Build | Elapsed, s | Processor, s | Cores kept waiting by the host, s |
+|---|---|---|---|
+| Before | 52.7; 53.2; 53.0 | 298; 301; 294 | 0.75; 0.15; 0.13 |
+| After | 54.0; 53.0; 53.2 | 366; 341; 344 | 4.60; 0.18; 0.26 |
+
+By the medians, the client takes 45% more cores in `peak` and 50% more in `fleet`. The nodes take 12% and 22% more time an operation, and 4% and 9% more memory. In each of these, and in p50 and p99, every run after was worse than every run before. In the worst pair of `peak`, the client took 77% more cores and the nodes 32% more time.
+Both loads were under the limit of 500 ms in all three runs, so `peak` at 6,000 holds again in these runs of 12 seconds.
+
+The cost is less than in the second measurement, where the client took 2.3 and 2.5 times the cores, and the nodes 39% and 42% more time. The builds after did not take turns with each other, but the build before gave about the same figures both times. We did not measure which commit lowered the cost, or the highest rates that hold.
 
 ## A lead
 

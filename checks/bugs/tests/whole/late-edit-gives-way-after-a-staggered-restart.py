@@ -5,7 +5,7 @@ back too long to count as out of touch, and not long enough to have seen her edi
 Right: hers are back within moments. CONTROL=1 starts west-1 five seconds later.
 """
 
-# Known issue: A stalled edit displaces a later one for good, if all nodes stop within a second of that landing and its writer starts a second after the rest. [broken promise]
+# Known issue: A stalled edit displaces a later one for good, if all nodes stop within a second of that landing and its writer starts a second after the rest. [broken promise, race]
 
 from storelab import *
 
@@ -21,7 +21,7 @@ for turn, pause in enumerate((0.5, 0.2, 0.8, 0.35)[: 1 if CONTROL else None]):
     time.sleep(1.1)  # Of two rivals, the one that was signed in a later second wins.
     drafts = [bot.draft(change=[{"path": it, "at": ada.latest(), "text": "bot\n"}]) for it in paths]
     stall = c.inject("west-1", "fsync,fdatasync", "delay_enter=100s", *c.logs("west-1"))
-    "error" in bot("operations", {"operations": sum(drafts, [])}) or unset("west took a write")
+    "error" in bot("operations", {"operations": [it for draft in drafts for it in draft]}) or unset("west took a write")
     c.signal(signal.SIGKILL, "west-1"), stall.kill(), c.kill("west-1")
     time.sleep(3)  # Well past the two seconds in which edits may race.
     any(ada.send(it).held for it in changes) and unset("Ada's edit was held")

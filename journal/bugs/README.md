@@ -47,6 +47,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Backups of ignored files](backups-of-ignored-files.md)
 - [Changing a new file that has been decided](changing-a-decided-new-file.md)
 - [Changing a held new file](changing-a-held-new-file.md)
+- [A condition sees what an upgrade has mended](condition-sees-what-an-upgrade-mended.md)
 - [A working copy kept the bytes of a replica that an upgrade had mended](copy-gets-the-tree-that-an-upgrade-mended.md)
 - [A copy leaves a branch that is closed during a merge](copy-leaves-a-branch-that-is-closed-during-a-merge.md)
 - [A decision during a second land doubles no line](decision-during-a-second-land-doubles-no-line.md)
@@ -142,6 +143,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An interrupted merge and a path that is used again](an-interrupted-merge-and-a-reused-path.md)
 - [An interrupted merge under people's work](an-interrupted-merge-under-peoples-work.md)
 - [Git's revert spares what others wrote inside its block](bot-spares-lines-inside-a-block-that-git-reverts.md)
+- [A deepened clone imports no commit twice](deepened-clone-imports-no-commit-twice.md)
 - [After a rewrite, one author does not hear of a clash with Git](each-author-hears-of-a-clash-with-git-after-a-rewrite.md)
 - [Each author hears of a clash with Git](each-author-hears-of-a-clash-with-git.md)
 - [An edit finds its exported file beside one that was signed earlier](edit-finds-its-exported-file-beside-one-signed-earlier.md)
@@ -149,10 +151,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Git's edit of dropped lines spares another's equal ones](edit-of-dropped-lines-spares-equal-ones.md)
 - [An entry outlives a round trip through Git](entry-outlives-a-round-trip-through-git.md)
 - [An entry spoils no link or binary that Git made of its list](entry-spoils-no-link-or-binary-that-git-made-of-its-list.md)
+- [An export after a bundle follows a file that the copy moved](export-after-a-bundle-follows-a-file-that-the-copy-moved.md)
 - [An export after a mirror names the file that it lacks](export-after-a-mirror-names-the-file-that-it-lacks.md)
 - [An export after a restore takes no work out of Git](export-after-a-restore-takes-no-work-out-of-git.md)
 - [An export can be read by its packs' names](export-can-be-read-by-its-packs-names.md)
 - [A Git mirror kept the bytes of a replica that an upgrade had mended](export-has-the-tree-that-an-upgrade-mended.md)
+- [An export ignores an `eol` that Git ignores](export-ignores-an-eol-that-git-ignores.md)
 - [An export leaves Git's tag of a tree alone](export-leaves-gits-tag-of-a-tree-alone.md)
 - [An export obeys a shared repository](export-obeys-a-shared-repository.md)
 - [An export of an older tag undoes no imported commit](export-of-an-older-tag-undoes-no-imported-commit.md)
@@ -164,10 +168,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A file that is renamed back is imported twice](file-that-is-renamed-back-is-imported-twice.md)
 - [Git's next commit after a merge by hand, or after an undo](git-commits-after-a-hand-merge-or-an-undo.md)
 - [`git import` after `bundle import`](git-import-after-a-bundle.md)
+- [Git's change of an exported LFS file is no clash](gits-change-of-an-exported-lfs-file-is-no-clash.md)
 - [Git's clash shows although it also changes Git's own new lines](gits-clash-shows-beside-its-own-lines.md)
 - [Git's delete of a file that an export converted](gits-delete-of-a-converted-file.md)
 - [Git's delete of a held line is not passed over](gits-delete-of-a-held-line.md)
 - [Git's dropped file is not its rival](gits-dropped-file-is-not-its-rival.md)
+- [Git's edit of a file with mixed endings is no clash](gits-edit-of-a-file-with-mixed-endings-is-no-clash.md)
 - [Git's edit of a new file that was kept](gits-edit-of-a-kept-new-file.md)
 - [Git's file at a path that a claim took](gits-file-at-a-claimed-path.md)
 - [Git's held append finishes the last line](gits-held-append-finishes-the-last-line.md)
@@ -176,18 +182,21 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Git's line goes below the entries that are there](gits-line-goes-below-the-entries-that-are-there.md)
 - [Git's new file follows a directory that people have moved](gits-new-file-follows-a-move.md)
 - [Git's removal of a line that people have moved is held](gits-removal-of-a-moved-line.md)
+- [Git's revert leaves an exported LFS file its contents](gits-revert-leaves-an-exported-lfs-file-its-contents.md)
 - [An import from Git lands no key file](import-lands-no-key-file.md)
 - [An import repeats no line that lacked its newline](import-repeats-no-unfinished-line.md)
 - [An import that a rule stopped loses no commit](import-that-a-rule-stopped-loses-no-commit.md)
 - [An import that resumes after an export loses no commit](import-that-resumes-after-an-export-loses-no-commit.md)
 - [An imported delete splits no change](imported-delete-splits-no-change.md)
 - [An imported tag holds no edit that has no rival](imported-tag-holds-no-edit-that-has-no-rival.md)
+- [An imported tag holds no move that has no rival](imported-tag-holds-no-move-that-has-no-rival.md)
 - [Imports from two machines write each commit once](imports-from-two-machines-write-each-commit-once.md)
 - [Without the first node, two imports write a commit twice](imports-without-the-first-node-write-each-commit-once.md)
 - [Keeping all of Git's held commits doubles no line](keep-all-of-gits-held-commits.md)
 - [Keeping Git's last held commit keeps its earlier ones](keeping-gits-last-commit.md)
 - [Keeping Git's delete removes Git's lines](kept-delete-removes-gits-lines.md)
 - [A killed export blocks no later one](killed-export-blocks-no-later-one.md)
+- [A killed first export blocks no later one](killed-first-export-blocks-no-later-one.md)
 - [A line that Git moves in a list is not lost](line-that-git-moves-in-a-list-is-not-lost.md)
 - [A line that Git moves twice outlives a merged export](line-that-git-moves-twice-outlives-a-merged-export.md)
 - [A merge takes the credit for a change of over 4 MiB](merge-takes-no-credit-for-a-change-of-over-4-mib.md)
@@ -208,9 +217,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [One like file is no move of a directory](one-like-file-is-no-move.md)
 - [Git's edit of a busy file that was made in ogv](one-line-of-a-busy-file.md)
 - [One tag stops no mirror](one-tag-stops-no-mirror.md)
+- [Rebased exports with a rename are no clash](rebased-exports-with-a-rename-are-no-clash.md)
+- [A resumed import brings back no file that Git deleted](resumed-import-brings-back-no-file-that-git-deleted.md)
 - [A resumed import leaves no file as a tag had it](resumed-import-leaves-no-file-as-a-tag-had-it.md)
+- [A resumed import loses no file after visits to two tags](resumed-import-loses-no-file-after-visits-to-two-tags.md)
 - [Git's revert of a kept block is held](revert-of-a-kept-block-is-held.md)
 - [A running mirror undoes no commit that is held again](running-mirror-undoes-no-commit-that-is-held-again.md)
+- [A shallow clone takes no imported line's author](shallow-clone-takes-no-imported-lines-author.md)
+- [A squash without its branch brings back no undone LFS file](squash-without-its-branch-brings-back-no-undone-lfs-file.md)
 - [Submodules without the last import](submodules-without-the-last-import.md)
 - [`text=auto` in an export](text-auto.md)
 - [The file that Git's path means](the-file-that-gits-path-means.md)
@@ -313,6 +327,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A kept change needs each file's path](kept-change-needs-each-files-path.md)
 - [A kept side is whole over a dropped edit](kept-side-is-whole-over-a-dropped-edit.md)
 - [A kept side removes a line that stands in another of its stretches](kept-side-removes-a-line-that-has-moved.md)
+- [A late file follows the first of nine moves, after the ninth is undone](late-file-follows-nine-moves-and-what-came-after.md)
 - [A late file follows the first of nine moves](late-file-follows-the-first-of-nine-moves.md)
 - [A list entry lands at level 0](level-0-list-entry-lands.md)
 - [List entries land when notices overflow](list-entries-land-when-notices-overflow.md)
@@ -325,6 +340,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An outcome that is read during a decision is consistent](outcome-during-a-decision-is-consistent.md)
 - [Quoted rule works or is reported](quoted-rule-works-or-is-reported.md)
 - [A second keep against one rival spares the first kept line](second-keep-against-one-rival-spares-the-first-kept-line.md)
+- [A second keep of a move swaps two other lines](second-keep-of-a-move-swaps-no-lines.md)
 - [A second keep spares the first against a removal](second-keep-spares-the-first-against-a-removal.md)
 - [A side that is kept at the third try has all its lines](side-kept-at-the-third-try-has-all-its-lines.md)
 - [A side shows a line twice that a merge has moved](side-shows-a-line-once-that-a-merge-has-moved.md)
@@ -354,6 +370,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 ### Undo
 
 - [A decision and its undo change what later steps do](a-detour-changes-a-later-decision.md)
+- [A line that is moved twice is doubled](a-line-that-is-moved-twice-is-doubled.md)
 - [A saved undo is not reported as too large](a-saved-undo-is-not-too-large.md)
 - [An earlier undo counts whenever it stands](an-earlier-undo-counts-whenever-it-stands.md)
 - [Any undo moves a directory back](any-undo-moves-a-directory-back.md)
@@ -361,6 +378,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An undo does not join a binary to text](binary-is-not-joined-to-text.md)
 - [A chain that two decisions dropped is held again whole](chain-across-two-drops-is-held-again.md)
 - [Chain that is held again puts in no replaced line](chain-that-is-held-again-puts-in-no-replaced-line.md)
+- [Copies of different blobs are no twins](copies-of-different-blobs-are-no-twins.md)
 - [Decided new file is not held once more](decided-new-file-is-not-held-once-more.md)
 - [A delete can be undone after its restore was](delete-is-undone-after-its-restore-was.md)
 - [Deleted neighbours come back in their order](deleted-neighbours-return-in-order.md)
@@ -378,6 +396,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A held result names the conflict that an undo opened](held-result-names-a-reopened-conflict.md)
 - [Keeping all of a held undo leaves none of what it takes back](held-undo-that-is-merged-leaves-no-half.md)
 - [Keeping a lost undo spares a line that another decision has kept](keeping-a-lost-undo-spares-a-line-kept-again.md)
+- [A key that expires undoes a misdated delete](key-that-expires-undoes-a-misdated-delete.md)
 - [A late undo does not double a line](late-undo-does-not-double-a-line.md)
 - [At level 0, chains of undone and redone restores still go wrong](level-0-chains-of-restores.md)
 - [At level 0 a late undo closes no conflict that another has opened](level-0-late-undo-closes-no-reopened-conflict.md)
@@ -397,6 +416,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Two lines leave the tree after a held undo of a keep](lines-leave-after-a-held-undo-of-a-keep.md)
 - [Lines return around a kept block as its writer had them](lines-return-around-a-kept-block.md)
 - [A link is not restored with a document's lines](link-is-not-restored-with-a-documents-lines.md)
+- [A repeated MCP undo undoes itself](mcp-repeated-undo-since-an-age-does-not-undo-itself.md)
 - [A line that is merged from a held delete's change keeps its author](merged-line-of-a-held-undo-keeps-its-author.md)
 - [A moved line outlives an older client's undo and redo](moved-line-outlives-an-older-clients-redo.md)
 - [A new file that is held again is its author's](new-file-held-again-is-its-authors.md)
@@ -406,12 +426,15 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An older client's undo of something else is no redo](older-clients-undo-is-no-redo.md)
 - [An undo keeps the order of lines where the final newline is missing](order-holds-with-no-final-newline.md)
 - [An undo by path follows a file that has moved since](path-undo-follows-a-moved-file.md)
+- [Rarer differences after a detour](rarer-differences-after-a-detour.md)
 - [A redo loses a line that only stood beside a removed one](redo-loses-no-line-that-only-stood-beside-a-removed-one.md)
 - [A redo of a kept change returns only a part](redo-of-a-kept-change-returns-only-a-part.md)
 - [A redo that crosses the undo of a decision takes the rival's lines out](redo-that-crosses-a-decisions-undo.md)
 - [Redone keep leaves its edit in no conflict](redone-keep-leaves-its-edit-in-no-conflict.md)
 - [Redone move into an old directory name lands](redone-move-into-an-old-directory-name-lands.md)
 - [A refused undo opens no conflict](refused-undo-opens-no-conflict.md)
+- [A repeated undo since an age undoes itself](repeated-undo-since-an-age-does-not-undo-itself.md)
+- [A repeated undo skips work of a busy agent](repeated-undo-since-skips-no-work-of-a-busy-agent.md)
 - [A restored file has the edits that stand](restored-file-has-the-edits-that-stand.md)
 - [Restored lines keep their order beside a decision's](restored-lines-keep-their-order.md)
 - [An undo's result names the lines that it removes at a wanted path](result-names-lines-removed-at-a-wanted-path.md)
@@ -439,11 +462,18 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An undo knows every copy that was held again and kept](undo-knows-every-copy-that-was-kept.md)
 - [An undo leaves a final newline alone](undo-leaves-a-final-newline-alone.md)
 - [An undo makes no link of a document after two changes of type](undo-makes-no-link-after-two-retypings.md)
+- [The undo of a branch's move takes an earlier file along](undo-of-a-branchs-move-spares-an-earlier-file.md)
 - [The undo of a join gives the path back to the file that had it](undo-of-a-join-gives-the-path-back-to-its-holder.md)
+- [The undo of an edit that was kept in a joined file leaves its removal](undo-of-a-joined-files-kept-edit-restores-its-removal.md)
+- [The undo of a kept edit leaves out a line within its rival's block](undo-of-a-kept-edit-restores-a-line-within-its-rivals.md)
 - [Undoing a line does not delete its file](undo-of-a-line-leaves-an-empty-file.md)
+- [The undo of a move takes a new file back after a clock's step](undo-of-a-move-after-a-clocks-step.md)
 - [Undo of a move leaves no file behind unnoticed](undo-of-a-move-leaves-no-file-behind-unnoticed.md)
+- [The undo of a move takes along a file that raced it](undo-of-a-move-spares-a-file-that-raced-it.md)
+- [The undo of a moved block swaps its lines](undo-of-a-moved-block-keeps-its-order.md)
 - [Undoing a file that won a path brings back the one that lost it](undo-of-a-paths-winner-is-not-silent.md)
 - [Undoing a file that was kept at a raced path brings back the other](undo-of-a-raced-paths-winner-brings-back-the-loser.md)
+- [The undo of a redone move takes an earlier file along](undo-of-a-redone-move-spares-an-earlier-file.md)
 - [Undoing a restore spares others' lines, whatever the clocks say](undo-of-a-restore-spares-others-lines.md)
 - [The undo of a restore splits changes that land at that moment](undo-of-a-restore-splits-changes.md)
 - [Undoing a side that was kept at the second try restores its rival](undo-of-a-side-kept-at-second-try-restores-its-rival.md)
@@ -485,6 +515,10 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Building on a change keeps the bytes of a large file](building-on-a-large-file.md)
 - [Work on a branch keeps its order, and lists what it left](change-built-on-a-signed-one-lands-on-a-branch.md)
 - [Clients leave a process that has been replaced](clients-leave-a-replaced-process.md)
+- [A condition on a removed path is called a pattern](condition-on-a-removed-path-with-brackets-is-unsaved.md)
+- [A condition with an absolute path guards nothing](condition-with-an-absolute-path-is-kept-or-refused.md)
+- [Conflicts by a file's id list a former file's](conflicts-by-a-files-id-leave-out-a-former-files.md)
+- [A dropped new file is not called landed](dropped-new-file-is-not-called-landed.md)
 - [A dropped change to many files is not called landed](dropped-wide-change-is-not-called-landed.md)
 - [An edit that is reworded at a moved place is not called dropped](edit-reworded-at-a-moved-place-is-not-called-dropped.md)
 - [An edit that a merge left out is not called landed](edit-that-a-merge-left-out-is-not-called-landed.md)
@@ -496,6 +530,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An entry in a list holds no change that is drafted over HTTP](http-list-entry-holds-nothing.md)
 - [HTTP's log ignores no `file`](http-log-of-a-file-id-has-only-that-file.md)
 - [HTTP's pages at a release line's tag stay on that line](http-pages-at-a-release-tag-stay-on-its-line.md)
+- [A read at a release tag overwrites lines of main](http-read-at-a-release-tag-overwrites-nothing-on-main.md)
 - [HTTP takes a file's id for any path](http-takes-a-files-id-for-any-path.md)
 - [An undo of no paths takes nothing back by HTTP](http-undo-of-no-paths-takes-nothing-back.md)
 - [A land of a shared client is saved once](land-of-a-shared-client-is-saved-once.md)
@@ -503,23 +538,34 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [MCP calls that are sent together keep their order](mcp-calls-sent-together-keep-their-order.md)
 - [Cancelled and unconfirmed MCP calls are heeded on a branch](mcp-cancelled-branch-call-does-nothing.md)
 - [MCP does not merge an edit into an equal one that it never showed](mcp-counts-equal-edits-twice.md)
+- [An MCP decision drops the unshown end of a long line](mcp-decide-drops-no-unshown-end-of-a-long-line.md)
 - [An MCP decision drops only what was shown](mcp-decides-only-what-it-showed.md)
 - [An MCP decision does not keep a line that its content leaves out](mcp-decides-with-the-given-content.md)
+- [An MCP delete after a switch does not take its version](mcp-delete-after-a-switch-takes-its-version.md)
+- [An MCP edit on a branch cannot be retried](mcp-edit-on-a-branch-can-be-retried.md)
+- [An MCP edit splits a character of Shift-JIS](mcp-edit-splits-no-character-of-shift-jis.md)
 - [MCP does not edit another record after an unseen swap](mcp-edits-the-record-that-was-shown.md)
 - [MCP keeps a deletion at the edge of a page](mcp-keeps-a-deletion-at-a-pages-edge.md)
 - [MCP keeps encodings in decisions and renames](mcp-keeps-encodings.md)
 - [MCP notes a cancellation before the next call](mcp-notes-cancellations-in-order.md)
 - [Pages of conflicts skip none that are open](mcp-pages-of-conflicts.md)
 - [Pages of paths go on after any name](mcp-pages-of-paths.md)
+- [A single MCP edit splits a character of Shift-JIS](mcp-single-edit-splits-no-character-of-shift-jis.md)
 - [MCP tells a new call from the repeat of a cancelled one](mcp-tells-a-new-call-from-a-repeat.md)
 - [MCP's answers leave out no news, and name what is wrong](mcp-wait-tells-all-its-news.md)
 - [MCP's rename of a word names no longer word as missed](mcp-word-rename-names-no-longer-word.md)
+- [An MCP write after a switch removes an unseen line](mcp-write-after-a-switch-spares-an-unseen-line.md)
+- [An MCP write after a followed move replaces another file](mcp-write-after-an-edit-that-followed-a-move-spares-another-file.md)
 - [An MCP `write` after a move of its directory makes a new file](mcp-write-after-moving-a-directory.md)
 - [An MCP `write` does not follow a move unasked](mcp-write-at-a-path-that-a-file-has-left.md)
+- [An MCP write undoes an unseen final newline](mcp-write-spares-an-unseen-final-newline.md)
+- [An MCP write removes an unseen line of a file with no final newline](mcp-write-spares-an-unseen-line-without-a-final-newline.md)
+- [An MCP write replaces another file at its path](mcp-write-spares-another-file-at-its-path.md)
 - [MCP conversations do not erase each other's writes](mcp-writes-do-not-erase-each-other.md)
 - [`/v1/outcome` answers at the cut that it is given](outcome-at-a-cut.md)
 - [A refused land with `each_file` saves nothing](refused-each-file-land-saves-nothing.md)
 - [A removal that is merged at a moved place is not called dropped](removal-merged-at-a-moved-place-is-not-called-dropped.md)
+- [A repeat fails after a fault that follows the acknowledgement](repeat-succeeds-after-a-fault-that-follows-the-acknowledgement.md)
 - [A repeat is told from a new request with the same words](repeated-protect-applies-once.md)
 - [Replacing everywhere lists only the places that it missed](replace-everywhere-lists-only-misses.md)
 - [A resent decision that is stale saves nothing](resent-decision-that-is-stale-saves-nothing.md)
@@ -581,6 +627,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A branch's test cannot sign as its queue](branchs-test-cannot-sign-as-its-queue.md)
 - [A change applies once across a renewal](change-applies-once-across-a-renewal.md)
 - [A claim is not published and voided in one call](claim-is-not-published-and-voided-at-once.md)
+- [A step of a client's clock expires no key](clients-clock-step-expires-no-key.md)
 - [A clock's step does not change which keys work](clock-step-does-not-change-expiry.md)
 - [Clocks are compared while a region is down](clocks-are-compared-while-a-region-is-down.md)
 - [A cluster recovers from the revocation of its nodes' key](cluster-recovers-from-its-revoked-key.md)
@@ -603,8 +650,10 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A limited key cannot publish after a move out of its paths](limited-key-cannot-publish-after-a-move-out.md)
 - [MCP follows a widened key](mcp-follows-a-widened-key.md)
 - [MCP works for a person who keeps to branches](mcp-works-for-a-person-who-keeps-to-branches.md)
+- [The move of a new file blames no earlier editor](move-of-a-new-file-blames-no-earlier-editor.md)
 - [A move on a branch blames no earlier author](move-on-a-branch-blames-no-earlier-author.md)
 - [A key that is granted again is widened, or the grant is refused](narrowed-key-is-narrowed-or-refused.md)
+- [A new key that was never sent cannot be made again](new-key-that-was-never-sent-can-be-repeated.md)
 - [A node that starts first does not serve its wrong clock](node-that-starts-first-does-not-serve-its-wrong-clock.md)
 - [One of two equal tags wins](one-of-two-equal-tags-wins.md)
 - [One tag wins while a node is down](one-tag-wins-while-a-node-is-down.md)
@@ -616,6 +665,8 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A renewed key keeps its conflicts](renewed-key-keeps-its-conflicts.md)
 - [A renewed key sends its unconfirmed commands](renewed-key-sends-its-unconfirmed-undo.md)
 - [A renewed person keeps MCP and her agents](renewed-person-keeps-mcp-and-agents.md)
+- [An expired key hides a land that was saved](resent-land-is-confirmed-after-its-key-expires.md)
+- [A node that restarts beside a dead one keeps the cluster's time](restart-beside-a-dead-node-keeps-the-clusters-time.md)
 - [Revoking a sponsor's agents in a cut is no success](revoke-sponsor-in-a-cut-is-no-success.md)
 - [A sponsor is a person](revoke-sponsor-stops-an-agents-workers.md)
 - [Revoking a sponsor's agents passes over expired ones](revoking-a-sponsors-agents-passes-over-expired-ones.md)
@@ -745,7 +796,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Any sound neighbour takes a search](any-sound-neighbour-takes-a-search.md)
 - [Binary files land when old clients are refused](binary-files-land-when-old-clients-are-refused.md)
 - [A busy node waits only once for the other side of a cut](busy-node-waits-once-in-a-cut.md)
-- [A retirement that a seat missed closes no group](changes-land-after-a-retirement-that-a-seat-missed.md)
+- [A retired group needs its majority again](changes-land-after-a-retirement-that-a-seat-missed.md)
 - [Changes land while a retired group has no majority](changes-land-while-a-retired-group-has-no-majority.md)
 - [Copies of a change took turns at random](copies-of-a-change-took-turns-at-random.md)
 - [A copy that starts in a partition draws level with its stand-ins](copy-that-starts-in-a-cut-draws-level.md)
@@ -769,9 +820,11 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A node that restarts in a cut serves](node-restarted-in-a-cut-serves.md)
 - [A node restarts with a stranded pack](node-restarts-with-a-stranded-pack.md)
 - [One broken link stops no search](one-broken-link-stops-no-search.md)
+- [An overload outlasted its burst](overload-outlasts-its-burst.md)
 - [Reads go on after a restart with two full disks](reads-go-on-after-a-restart-with-two-full-disks.md)
 - [A seat is ready before it can vote on a layout](ready-seat-cannot-vote-yet.md)
 - [A rebalance opens no group of one seat](rebalance-opens-no-group-of-one-seat.md)
+- [A refused write was sealed just afterwards, or saved by a retired group](refused-work-is-sealed-by-no-other-node.md)
 - [A region catches up on a slow link](region-catches-up-on-a-slow-link.md)
 - [A repeated Git import waits for the second region](repeated-git-import-waits-for-the-second-region.md)
 - [A retired hub knows saved parents](retired-hub-knows-saved-parents.md)
@@ -780,6 +833,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Seats on old disks claim no complete answer](seats-on-old-disks-claim-no-complete-answer.md)
 - [Shards outlive their replica group](shards-are-served-with-a-node-down-in-each-region.md)
 - [Shards move when all their nodes are down](shards-move-when-all-their-nodes-are-down.md)
+- [Small lists wait out an overload](small-lists-are-answered-in-an-overload.md)
 - [The smaller of two regions can be replaced](smaller-of-two-regions-can-be-replaced.md)
 - [A stand-in serves in a cut](stand-in-serves-in-a-cut.md)
 - [A level that a client was told of is admitted](told-level-is-admitted.md)
@@ -821,6 +875,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A change is whole after losing a path](change-is-whole-after-losing-a-path.md)
 - [A change is whole while a third region is down](change-is-whole-while-a-third-region-is-down.md)
 - [A change that is kept on both sides of a cut](change-kept-on-both-sides-of-a-cut.md)
+- [No change to several files landed on slow disks](change-lands-on-slow-disks.md)
 - [A change lands promptly beside a group with no majority](change-lands-promptly-beside-a-group-with-no-majority.md)
 - [A change leaves a node that is cut off alone](change-leaves-a-node-that-is-cut-off-alone.md)
 - [A change that is built on a voided one is whole](change-on-a-voided-one-is-whole.md)
@@ -866,8 +921,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A kept undo adds a held list entry](kept-undo-adds-a-held-list-entry.md)
 - [A landed change can be sent again](landed-change-can-be-sent-again.md)
 - [A large edit behind uploads displaces nothing](large-edit-behind-uploads-displaces-nothing.md)
-- [A late edit gives way after a restart in a busy file](late-edit-gives-way-after-a-restart-in-a-busy-file.md)
+- [A late edit gives way after a prompt restart, and in a busy file](late-edit-gives-way-after-a-restart-in-a-busy-file.md)
 - [A late edit gives way after a restart](late-edit-gives-way-after-a-restart.md)
+- [A late edit stays after a staggered restart](late-edit-gives-way-after-a-staggered-restart.md)
 - [A late edit gives way after an outage](late-edit-gives-way-after-an-outage.md)
 - [A late edit gives way while a region is down](late-edit-gives-way-while-a-region-is-down.md)
 - [An edit that is saved late gives way](late-edit-gives-way.md)
@@ -875,6 +931,8 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Late file follows two moves whatever the clocks say](late-file-follows-two-moves-whatever-the-clocks-say.md)
 - [A late hold spares a landed edit](late-hold-spares-a-landed-edit.md)
 - [A late void spares a landed change](late-void-spares-a-landed-change.md)
+- [A complete `latest` lacked a change that had landed](latest-has-a-landed-change-beside-a-slow-disk.md)
+- [`latest` lacks a change beside two very slow disks](latest-has-a-landed-change-beside-two-very-slow-disks.md)
 - [List entries hold no change at a heal](list-entries-hold-no-change-at-a-heal.md)
 - [List entries land in a long cut](list-entries-land-in-a-long-cut.md)
 - [A list entry beside a voided one lands](list-entry-beside-a-voided-one-lands.md)
@@ -910,6 +968,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Stale edits are held behind a backlog](stale-edits-are-held-behind-a-backlog.md)
 - [A stalled publish gives way](stalled-publish-gives-way.md)
 - [A stalled publish meets no late void](stalled-publish-meets-no-late-void.md)
+- [A stalled witness keeps a change in doubt](stalled-witness-keeps-a-change-in-doubt.md)
 - [Clearing a test's copy leaves a cache as it was](test-leaves-a-linked-cache-as-it-was.md)
 - [A test leaves nothing running, and ends at its limit](test-under-timeout-leaves-nothing-running.md)
 - [Of two regions, only one writes in a cut](two-global-regions-displace-nothing-in-a-cut.md)
@@ -917,29 +976,45 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An upgrade voids no old change](upgrade-voids-no-old-change.md)
 - [A list entry that a node has kept outlives its voided change](voided-change-leaves-no-kept-list-entry.md)
 - [A change that loses at a heal leaves no list entry](voided-change-leaves-no-list-entry.md)
+- [A change to several files kept a late edit in the tree](whole-change-keeps-no-late-edit.md)
 - [A wide change with a busy file lands](wide-change-with-a-busy-file-lands.md)
 - [The winner of a cut is not voided](winner-of-a-cut-is-not-voided.md)
 - [The winner of a cut outlasts a pause at the heal](winner-of-a-cut-outlasts-a-pause.md)
 - [A withdrawn change is not called saved](withdrawn-change-is-not-called-saved.md)
+- [A node that wakes holds an edit that was in time](woken-node-holds-no-edit-that-was-in-time.md)
 
 ### Branches and review
 
+- [An act that waits out a partition names the state after it](act-that-waits-out-a-cut.md)
+- [Another key joins no stranger's branch](another-key-joins-no-strangers-branch.md)
 - [An approval does not follow a move into a protected path](approval-does-not-follow-a-move-into-a-protected-path.md)
+- [An approval that was taken back answers a later one](approval-that-was-taken-back-answers-no-later-one.md)
 - [A batch left a new file between two moves](batch-leads-a-new-file-through-two-moves.md)
 - [A batch with entries of one list could not be undone on a branch](batch-with-entries-of-one-list-can-be-undone.md)
 - [A branch hid a conflict in a file that it lacked](branch-shows-a-conflict-in-a-file-that-it-lacks.md)
 - [A branch that two start is no namesake](branch-that-two-start-is-no-namesake.md)
 - [A branch that was closed is not merged](branch-that-was-closed-is-not-merged.md)
 - [A branch could not use a moved directory's name again](branch-uses-a-moved-directorys-name-again.md)
+- [A change that is built on a held one can be kept](change-built-on-a-held-one-can-be-kept.md)
+- [A drop on a branch leaves half of a change](change-on-a-branch-lands-whole.md)
+- [A close that is repeated after an outage fails](close-that-is-repeated-after-an-outage-succeeds.md)
 - [A confirmed rule binds every region](confirmed-rule-binds-a-cut-off-region.md)
+- [A confirmed rule stops a change that is under way](confirmed-rule-stops-a-change-that-is-under-way.md)
 - [A confirmed rule stops a merge that is under way](confirmed-rule-stops-a-merge-that-is-under-way.md)
 - [A cut-off region opens a closed branch again](cut-off-region-opens-no-closed-branch.md)
 - [A keep on a branch did not name the file that it deleted](decision-on-a-branch-names-the-file-that-it-deletes.md)
+- [A delete that is built on a signed edit lands](delete-built-on-a-signed-edit-lands.md)
 - [A branch was refused for moving a protected path that it had deleted](deleted-protected-path-stops-no-rename-above-it.md)
 - [A draft at a branch's tag changes no line of main](draft-at-a-branchs-tag-changes-no-other-line-of-main.md)
+- [A drop names the file that loses its path](drop-of-a-move-of-mains-file-evicts-no-file.md)
+- [The drop of a moved file leaves its rival in the tree](drop-of-a-moved-file-leaves-its-rival-in-the-tree.md)
+- [A drop on a branch counts its lines](drop-on-a-branch-counts-its-lines.md)
 - [A branch's conflict named only the last of a chain of held edits](drop-on-a-branch-names-every-author-whose-lines-it-drops.md)
+- [A drop on a branch loses another author's kept edit](drop-on-a-branch-spares-anothers-kept-edit.md)
+- [A drop on a branch splits a moved directory](drop-on-a-branch-splits-no-moved-directory.md)
 - [Dropping a move on a branch deleted the file](dropped-move-on-a-branch-keeps-the-file.md)
 - [A dry run knows of protected paths and limits](dry-run-knows-of-a-protected-path.md)
+- [A dry run on a branch sees a deleted file](dry-run-sees-a-deleted-file.md)
 - [A conflict in a file that a branch lacks could not be decided](edit-after-a-close-leaves-no-undecidable-conflict.md)
 - [An edit is kept against a link or a delete on a branch](edit-is-kept-against-a-link-or-a-delete-on-a-branch.md)
 - [Main lost an edit of a file that was read on its branch](edit-of-a-file-read-on-its-branch-is-not-lost-on-main.md)
@@ -950,33 +1025,51 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A failure stops any branch of a batch that is being sent](failure-stops-any-branch-of-a-batch-that-is-being-sent.md)
 - [A far node heeds a close and a rival](far-node-heeds-a-close-and-a-rival.md)
 - [The highest number stops no branch](highest-number-stops-no-branch.md)
+- [An HTTP change on a branch refuses the token of its last write](http-change-on-a-branch-takes-the-token-of-its-last-write.md)
+- [A change that was read on main overwrites a branch's lines](http-change-that-was-read-on-main-spares-a-branchs-lines.md)
 - [A close over HTTP that loses to a merge fails](http-close-that-loses-to-a-merge-fails.md)
+- [A splice that was read on main replaces a like line of a branch](http-splice-that-was-read-on-main-spares-a-like-line-of-a-branch.md)
 - [A keep of a swap spares an edit between its records](keep-of-a-swap-spares-an-edit-between-its-records.md)
+- [A keep on a branch deletes a file that its conflict did not name](keep-on-a-branch-removes-only-what-was-shown.md)
 - [A keep on a branch ignored a later undo](keep-on-a-branch-repeats-no-undone-removal.md)
 - [A late land opened a closed branch again](land-on-a-closed-branch-is-refused.md)
+- [A large insertion of a merge names the entry above it](large-insertion-of-a-merge-names-the-entry-above.md)
 - [Undo and pick took only part of a large land on a branch](large-land-on-a-branch-is-one-change.md)
 - [A large late change displaces nothing](large-late-change-displaces-nothing.md)
 - [A large late change over HTTP displaces newer work](large-late-change-over-http-displaces-nothing.md)
 - [Large text from a branch has lines](large-text-from-a-branch-has-lines.md)
 - [A late drop is refused though it displaces nothing](late-drop-that-displaces-nothing-is-taken.md)
+- [A late edit that is only held itself is saved](late-edit-that-is-only-held-itself-is-saved.md)
+- [A late file follows a branch's moves, whatever the clocks say](late-file-follows-a-branchs-moves.md)
 - [A late file on a branch evicts no directory](late-file-on-a-branch-evicts-no-directory.md)
 - [A late file that a move leads displaces nothing](late-file-that-a-move-leads-displaces-nothing.md)
 - [A late undo of a delete evicts no newer file](late-undo-of-a-delete-evicts-no-newer-file.md)
 - [A late undo on a branch takes no newer work](late-undo-on-a-branch-takes-no-newer-work.md)
 - [Late work with a long row ends no node](late-work-with-a-long-row-ends-no-node.md)
+- [A limited key cannot keep its own side on a branch](limited-key-drops-an-edit-of-its-own-file.md)
 - [A log by author lists merged work](log-by-author-lists-merged-work.md)
+- [An MCP reviewer is not shown a directory's move](mcp-reviewer-is-shown-a-directorys-move.md)
+- [A session submits no stranger's branch](mcp-submits-no-strangers-branch.md)
+- [An MCP write that meets a delete can be kept](mcp-write-that-meets-a-delete-can-be-kept.md)
 - [No edit follows a merge's new file into a protected path](merge-brings-no-edit-into-its-new-file.md)
 - [A merge brings no entry that its review did not show](merge-brings-no-entry-that-its-review-did-not-show.md)
 - [A merge cannot reorder a protected file](merge-gives-the-order-of-lines-that-the-gate-checked.md)
+- [A merge in doubt is called closed](merge-in-doubt-is-not-called-closed.md)
 - [A merge publishes all the edits that the gate checked](merge-lists-every-edit-that-the-gate-checked.md)
 - [A merge makes no move that its review did not show](merge-makes-no-move-that-its-review-did-not-show.md)
+- [A merge of a long insertion among others lands](merge-of-a-long-insertion-among-others-lands.md)
+- [A merge of very many insertions is cut to size](merge-of-very-many-insertions-is-cut-to-size.md)
 - [A merge's plain insertion stays below an entry](merges-plain-insertion-stays-below-an-entry.md)
 - [A move after a merge met a false rival](move-after-a-merge-meets-no-false-rival.md)
 - [A move beside a protected path can be merged](move-beside-a-protected-path-can-be-merged.md)
 - [A new file follows main's move and then its branch's](new-file-follows-mains-move-and-then-its-branchs.md)
 - [Nobody approves her own restored file](nobody-approves-her-own-restored-file.md)
 - [A pass counts only for the protected files that it saw](pass-counts-only-for-the-protected-files-that-it-saw.md)
+- [A pass from before a rule counts only for what it saw](pass-from-before-a-rule-counts-only-for-what-it-saw.md)
+- [A pass outlives a change in a directory that came back](pass-outlives-a-change-in-a-directory-that-came-back.md)
+- [A pick follows a move into a protected path backwards](pick-follows-a-move-into-a-protected-path.md)
 - [A pick moves a file within its directory's old place](pick-moves-a-file-within-its-directorys-old-place.md)
+- [A pick of a delete removes its own file, and no other](pick-of-a-delete-removes-no-other-file.md)
 - [A pick puts a new file in its directory's old place](pick-puts-a-new-file-in-its-directorys-old-place.md)
 - [A pick takes an entry of a list](pick-takes-an-entry-of-a-list.md)
 - [A pick writes into another empty file](pick-writes-into-no-other-empty-file.md)
@@ -997,6 +1090,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A late land turned a release line into a branch of main](release-line-keeps-its-tag-after-a-late-land.md)
 - [A rename beneath a wider rule ends no protection](rename-beneath-a-wider-rule-ends-no-protection.md)
 - [A rename does not end a rule](rename-of-a-protected-directory-is-not-silent.md)
+- [A repeated approval fails after its merge](repeated-approval-succeeds-after-its-merge.md)
+- [A repeated approval with no state fails after its merge](repeated-approval-with-no-state-succeeds-after-its-merge.md)
+- [A repeated `protect` doubles a rule that it parts](repeated-protect-doubles-no-rule-that-it-parts.md)
 - [A rejection that is sent again keeps its answer](resent-rejection-keeps-its-answer.md)
 - [A review file by file approves no unseen change](review-by-files-approves-no-unseen-change.md)
 - [A reviewer with a new key lifts their rejection](reviewer-with-a-new-key-lifts-their-rejection.md)
@@ -1005,15 +1101,24 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A rule that is called saved binds its own side](rule-that-is-called-saved-binds-its-own-side.md)
 - [A second rejection lifts no rejection](second-rejection-lifts-no-rejection.md)
 - [A second signed change joins a stranger's branch](second-signed-change-joins-no-strangers-branch.md)
+- [A stale change to two files cannot be kept on a branch](stale-change-to-two-files-can-be-kept.md)
 - [A stale edit displaced later ones on a branch](stale-edit-displaces-nothing-on-a-branch.md)
+- [A stale edit through a new client can be kept](stale-edit-through-a-new-client-can-be-kept.md)
+- [Stalled work displaces newer work on a branch](stalled-work-displaces-nothing-on-a-branch.md)
+- [Stalled work leaves a release line its tag](stalled-work-leaves-a-release-line-its-tag.md)
 - [A submit succeeded although only a part of its state was merged](submit-that-loses-to-a-smaller-merge-is-no-success.md)
+- [A branch's tag is taken for a repeat of main's](tag-of-a-branch-is-no-repeat-of-mains.md)
 - [A test in a container reads the cache that it makes](test-in-a-container-reads-the-cache-that-it-makes.md)
+- [A test runs on all acknowledged work](tests-run-on-all-acknowledged-work.md)
 - [The token of a branch's tag reads that branch](token-of-a-branchs-tag-reads-that-branch.md)
+- [Two regions' starts swap no base in silence](two-regions-starts-swap-no-base-in-silence.md)
 - [An undo by label spares a branch that its run only submitted](undo-by-label-spares-a-branch-that-it-only-submitted.md)
 - [An undo left a file that had been moved into a protected path](undo-follows-a-move-into-a-protected-path.md)
 - [The undo of a branch's own move leaves an added file behind](undo-of-a-branchs-own-move-takes-an-added-file-back.md)
 - [Undoing a merged decision took the kept lines out in silence](undo-of-a-merged-decision-loses-no-line-in-silence.md)
+- [The undo of a move revives no directory that main has moved](undo-of-a-move-revives-no-directory-that-main-moved.md)
 - [The undo of a new file on a branch was called held](undo-of-a-new-file-on-a-branch-is-not-called-held.md)
+- [An added file can be undone after the undo of its directory's move](undo-of-an-added-file-follows-the-undo-of-its-move.md)
 - [An undo on a branch spares a decider's own lines](undo-on-a-branch-spares-a-deciders-own-lines.md)
 - [An undo of work on a branch knows what was decided there](undo-on-a-branch-takes-back-a-kept-edit-too.md)
 - [An undone file can be brought back over HTTP](undone-file-can-be-redone-over-http.md)
@@ -1035,7 +1140,9 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [The start of an id is not taken for an age](an-id-is-not-taken-for-an-age.md)
 - [An author does not hear of a hold that only another region had](author-hears-of-a-hold-that-only-another-region-had.md)
 - [An author hears that a decision gave his path away](author-hears-that-a-decision-gave-his-path-away.md)
+- [An author hears that a decision took back his removal](author-hears-that-a-decision-took-back-his-removal.md)
 - [The author of a merged branch hears what becomes of it](author-of-a-merged-branch-hears-of-a-removal.md)
+- [The author of a merged delete has its conflict](author-of-a-merged-delete-has-its-conflict.md)
 - [A bisection acquits no culprit by a tree that never was](bisection-acquits-no-culprit-by-a-tree-that-never-was.md)
 - [A bisection is not misled by a cache of bytecode](bisection-is-not-misled-by-a-bytecode-cache.md)
 - [A bisection names a side commit that makes a file a directory](bisection-names-a-side-commit-that-makes-a-file-a-directory.md)
@@ -1050,11 +1157,13 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [The first line keeps its author when its byte-order mark goes above](first-line-keeps-its-author-when-its-bom-goes-above.md)
 - [`grep` searches up to a very long line](grep-searches-up-to-a-long-line.md)
 - [An HTTP watch fails during an upgrade](http-watch-fails-during-an-upgrade.md)
+- [A list lacks a conflict that its token has](list-lacks-a-conflict-that-its-token-has.md)
 - [A list names each rival of a held change](list-names-each-rival-of-a-held-change.md)
 - [Lists and notices that were put together from two looks](lists-and-notices-between-two-looks.md)
 - [A log by author lists no commit that they only imported](log-by-author-lists-no-commit-that-they-only-imported.md)
 - [A log from a release line's tag has main's work](log-from-a-release-lines-tag-has-mains-work.md)
 - [The log has the title of each branch of a batch](log-has-each-branch-of-a-batch.md)
+- [The log keeps its order after the clocks were ahead](log-keeps-its-order-after-clocks-were-ahead.md)
 - [The log marks a withdrawn change](log-marks-a-withdrawn-change.md)
 - [A log's pages have each entry once](log-pages-get-past-a-large-change.md)
 - [`--mine` has each conflict that names an edit of yours](mine-has-edits-in-the-tree.md)
@@ -1065,10 +1174,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Two tags share a name while the first node is down](one-tag-wins-while-the-first-node-is-down.md)
 - [The pages of a log are the whole log](pages-of-a-log-are-the-whole-log.md)
 - [Python's watchers catch up without bringing the cluster down](python-watchers-catch-up-cheaply.md)
+- [A read at a time outlasts a misdated change](read-at-a-time-outlasts-a-misdated-change.md)
 - [A read at an operation has all that was acknowledged](read-at-an-operation-has-one-answer.md)
 - [A view that is built again tells no old news](rebuilt-view-tells-no-old-news.md)
 - [An author hears of removed lines, however much they have written since](removals-are-told-after-a-wide-change.md)
 - [Replicas list the same conflicts at a past token](replicas-list-the-same-past-conflicts.md)
+- [A resent merge is not new to a watch](resent-merge-is-not-new.md)
 - [A sync does not trace all that its author has written](sync-after-many-rewrites.md)
 - [The log has all the paths of a change in parts](the-log-has-all-paths-of-a-change.md)
 - [A watch goes on after more notices than one answer holds](watch-goes-on-after-many-notices.md)

@@ -290,6 +290,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A new record in a deleted one's place](edit-follows-no-new-record-in-its-place.md)
 - [An edit of a list's entry is not taken for a new entry](edited-list-entry-is-not-doubled.md)
 - [Edits on a dropped change are all listed](edits-on-a-dropped-change-are-all-listed.md)
+- [Entries at the top of a list with a byte-order mark land](entries-at-the-top-of-a-list-with-a-bom-land.md)
 - [Entries beside an edited heading read alike everywhere](entries-beside-an-edited-heading-read-alike-everywhere.md)
 - [An entry that is signed after its rule was read lands](entry-signed-after-its-rule-was-read-lands.md)
 - [An entry lands below a last line that two regions have ended](entry-stays-above-a-last-line-that-two-have-ended.md)
@@ -327,6 +328,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A kept change needs each file's path](kept-change-needs-each-files-path.md)
 - [A kept side is whole over a dropped edit](kept-side-is-whole-over-a-dropped-edit.md)
 - [A kept side removes a line that stands in another of its stretches](kept-side-removes-a-line-that-has-moved.md)
+- [Late entry stays below lines that were removed and restored](late-entry-stays-below-lines-that-were-removed-and-restored.md)
 - [A late file follows the first of nine moves, after the ninth is undone](late-file-follows-nine-moves-and-what-came-after.md)
 - [A late file follows the first of nine moves](late-file-follows-the-first-of-nine-moves.md)
 - [A list entry lands at level 0](level-0-list-entry-lands.md)
@@ -397,6 +399,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keeping all of a held undo leaves none of what it takes back](held-undo-that-is-merged-leaves-no-half.md)
 - [Keeping a lost undo spares a line that another decision has kept](keeping-a-lost-undo-spares-a-line-kept-again.md)
 - [A key that expires undoes a misdated delete](key-that-expires-undoes-a-misdated-delete.md)
+- [Late entry keeps its place in an undone rewrite](late-entry-keeps-its-place-in-an-undone-rewrite.md)
 - [A late undo does not double a line](late-undo-does-not-double-a-line.md)
 - [At level 0, chains of undone and redone restores still go wrong](level-0-chains-of-restores.md)
 - [At level 0 a late undo closes no conflict that another has opened](level-0-late-undo-closes-no-reopened-conflict.md)
@@ -452,6 +455,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Two large changes are held again as two](two-large-changes-are-held-again-as-two.md)
 - [Text that was typed back is not doubled](typed-back-lines-are-not-doubled.md)
 - [An undo brings back the file that a kept one replaced](undo-brings-back-the-file-that-a-kept-one-replaced.md)
+- [Undo by author leaves no half of a change](undo-by-author-leaves-no-half-of-a-change.md)
 - [An undo counts in the files that it left alone](undo-counts-in-files-that-it-left-alone.md)
 - [An undo drops a new file that is held again](undo-drops-a-new-file-that-is-held-again.md)
 - [An undo drops the copy of an edit that waited](undo-drops-the-copy-of-an-edit-that-waited.md)

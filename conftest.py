@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -53,6 +54,22 @@ class Cluster:
             status = ("--url", asked["url"], "cluster", "status")
             while any(node["health"] != "ready" for node in self.json(*status)["nodes"]):
                 pass
+
+    @contextmanager
+    def stalled(self):
+        """Meanwhile, every node answers, but none can sync its disk."""
+        stall = ["strace", "-f", "-qq", "-o", "/dev/null", "-etrace=/sync", "-einject=/sync:delay_enter=100s", "-p"]
+        tracers = [subprocess.Popen([*stall, str(node["pid"])]) for node in self.nodes]
+        try:
+            for node, tracer in zip(self.nodes, tracers):
+                while "TracerPid:\t0\n" in Path(f"/proc/{node['pid']}/status").read_text():
+                    assert tracer.poll() is None, "strace may not attach to a node; see kernel.yama.ptrace_scope"
+                    time.sleep(0.02)
+            time.sleep(0.5)
+            yield
+        finally:
+            for tracer in tracers:
+                tracer.terminate(), tracer.wait()
 
     @contextmanager
     def frozen(self, but=0):

@@ -75,10 +75,10 @@ def test_an_unconfirmed_approval_says_so_and_a_rejection_replaces_it(browser, se
             expect(page.locator("fieldset:enabled")).to_be_visible()
 
         page.get_by_label("Why").fill("Fine")
-        with cluster.frozen(but=1):
-            while not alert.filter(has_text="it may still land").count():
-                review("Approve")
-                expect(status).to_have_count(0)
+        with cluster.stalled():
+            review("Approve")
+            expect(alert).to_contain_text("may still land")
+            expect(status).to_have_count(0)
         expect(page.get_by_label("Why")).to_have_value("Fine")
         cluster.wait_until_ready()
         while not status.count():

@@ -10,23 +10,4 @@ CONTROL=1 does not revoke Eve, so the import ends.
 
 from rescue import *
 
-
-def change(name, paths):
-    repo = who(name)
-    landed = repo.land(*(repo.read(path).write(f"{name}\n") for path in paths), message="together")
-    landed.held and unset("it was held")
-
-
-serve("ada", "bob", "eve")
-who("ada").land(*(ogv.create(path, "old\n") for path in "abc"), message="start")
-cli("bundle", "export", "1.bundle")
-change("ada", "ab")
-who("eve").land(ogv.create("other", "eve\n"), message="other")
-cli("bundle", "export", "2.bundle")
-use_restored("1.bundle")
-change("bob", "bc")
-CONTROL or cli("key", "revoke", "eve")
-for _ in range(2):
-    print(run("bundle", "import", "2.bundle"))
-a, b, c = (cli("cat", path)["text"].strip() for path in "abc")
-verdict((a == "ada") == (b == "ada") and (b == "bob") == (c == "bob"), f"a, b and c have {a}, {b} and {c}")
+judge_import_stopped_by("key", "revoke", "eve")

@@ -10,23 +10,10 @@ from wires import *
 admin = up()
 admin.land(ogv.create("src/f", "old\n"), message="start")
 
-
-def unanswered(*command):
-    """Runs a command whose operation is saved, and whose answer is lost."""
-    if CONTROL:
-        return cli(*command)
-    relay, before = Relay(), admin.latest()
-    relay.between_steps(admin, relay.answers.clear)
-    shutil.rmtree(ROOT / "home/nodes", ignore_errors=True)
-    status, answer = run(*command, "--timeout", "8", "--url", relay.url)
-    if status != 75 or admin.latest() == before:
-        unset(f"{command} gave {answer}")
-
-
 cli("branch", "fix")
 admin.latest()
 admin.on("fix").land(ogv.create("first", "1\n"), message="first")
-unanswered("close", "fix")
+unanswered(admin, "close", "fix")
 cli("branch", "fix")["status"] == "closed" or unset("the first close was not saved")
 cli("branch", "fix", "--new")
 admin.latest()

@@ -10,21 +10,8 @@ from wires import *
 admin = up()
 admin.land(ogv.create("src/f", "old\n"), message="start")
 
-
-def unanswered(*command):
-    """Runs a command whose operation is saved, and whose answer is lost."""
-    if CONTROL:
-        return cli(*command)
-    relay, before = Relay(), admin.latest()
-    relay.between_steps(admin, relay.answers.clear)
-    shutil.rmtree(ROOT / "home/nodes", ignore_errors=True)
-    status, answer = run(*command, "--timeout", "8", "--url", relay.url)
-    if status != 75 or admin.latest() == before:
-        unset(f"{command} gave {answer}")
-
-
 cli("protect", "src")
-unanswered("protect", "src", "--off")
+unanswered(admin, "protect", "src", "--off")
 cli("protect")["rules"] and unset("the first rule did not end")
 cli("protect", "src")
 status, answer = run("protect", "src", "--off")

@@ -116,3 +116,26 @@ def stop_a_rules_rescue():
     until(lambda: layout.read_bytes() != old, 30, 0.001) or unset("there was no vote")
     first.kill()
     until(lambda: run("protect")[1].get("rules") == [], 30) or unset("the rule was saved again before the kill")
+
+
+def judge_import_stopped_by(*command):
+    """Whether two rival changes stay whole, if that command stops the import that brings them together."""
+
+    def change(name, paths):
+        repo = who(name)
+        landed = repo.land(*(repo.read(path).write(f"{name}\n") for path in paths), message="together")
+        landed.held and unset("it was held")
+
+    serve("ada", "bob", "eve")
+    who("ada").land(*(ogv.create(path, "old\n") for path in "abc"), message="start")
+    cli("bundle", "export", "1.bundle")
+    change("ada", "ab")
+    who("eve").land(ogv.create("other", "eve\n"), message="other")
+    cli("bundle", "export", "2.bundle")
+    use_restored("1.bundle")
+    change("bob", "bc")
+    CONTROL or cli(*command)
+    for _ in range(2):
+        print(run("bundle", "import", "2.bundle"))
+    a, b, c = (cli("cat", path)["text"].strip() for path in "abc")
+    verdict((a == "ada") == (b == "ada") and (b == "bob") == (c == "bob"), f"a, b and c have {a}, {b} and {c}")

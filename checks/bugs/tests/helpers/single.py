@@ -75,3 +75,35 @@ class Http(Caller):
         if status != 200 or not draft["operations"]:
             return status, draft
         return self.call("/v1/operations", {"operations": self.signed(draft["operations"]), "outcome": True})
+
+
+def authors_after_a_merge_restores(deleted):
+    """Imports a Git history in which Mo's merge brings back so many of Ada's 50,000 lines."""
+    serve()
+    repo, G = ogv.connect(), ROOT / "g"
+    git(ROOT, "init", "-q", "-b", "main", G)
+    lines = [f"{n:099}\n" for n in range(50_000)]
+
+
+    def commit(name, lines):
+        write(G, {"f": "".join(lines)}), git(G, "add", "-A")
+        git(G, "commit", "-qm", name, "--author", f"{name} <a@example.org>")
+
+
+    commit("Ada", lines)
+    git(G, "switch", "-qc", "topic"), commit("Bob", [*lines, "bob\n"])
+    git(G, "switch", "-q", "main"), commit("Cy", lines[deleted:])
+    git(G, "merge", "-q", "--no-commit", "topic"), commit("Mo", [*lines, "bob\n"])
+    cli("git", "import", G), repo.latest()
+    return {it.author for it in repo.blame("f")}
+
+
+def packs_after_rounds(rounds):
+    """How many packs `m.git` has, once a mirror has exported so many edits of `a` one by one."""
+    mirror = start([OGV, "--json", "git", "export", ROOT / "m.git", "--follow"], stdout=subprocess.PIPE)
+    mirror.stdout.readline() or unset("the mirror did not start")
+    ada = ogv.connect(key=key("ada"))
+    for n in range(rounds):
+        ada.land(ada.read("a").append(f"{n}\n"), message="Add")
+        mirror.stdout.readline() or unset("the mirror ended")
+    return len(list((ROOT / "m.git/objects/pack").glob("*.pack")))

@@ -1,5 +1,7 @@
 """Reviewing branches in the browser."""
 
+import time
+
 import ogv
 import pytest
 from playwright.sync_api import expect
@@ -81,7 +83,9 @@ def test_an_unconfirmed_approval_says_so_and_a_rejection_replaces_it(browser, se
             expect(status).to_have_count(0)
         expect(page.get_by_label("Why")).to_have_value("Fine")
         cluster.wait_until_ready()
+        deadline = time.monotonic() + 120
         while not status.count():
+            assert time.monotonic() < deadline, alert.all_text_contents()
             page.get_by_label("Why").fill("Not fine")
             review("Reject")
         page.close()

@@ -6,8 +6,9 @@ Area: Branches and review
 
 **Cause.** `drop_path` restored main's entry without a look at what was there by then.
 
-**Fix.** The result names that file under `left`. It still waits in a conflict, as two files want one path. A refusal would keep it in the tree, but was not tried.
+**Fix.** At first the result only named that file under `left`. Now the decision is refused until it is moved or deleted, as [one on main](a-decision-evicts-no-file.md) is. Main's file cannot be made to wait instead, since a file that is where main has it always has its path.
+The keep of an edit that had met a delete did the same, and so did a drop whose conflict was listed before the other file came. So every decision on a branch is checked, against the branch as it is by then.
 
-**Test.** `checks/bugs/tests/branches/drop-of-a-move-of-mains-file-evicts-no-file.py`.
+**Test.** `drop-of-a-move-of-mains-file-evicts-no-file.py` and `decision-on-a-branch-evicts-no-newer-file.py`, in `checks/bugs/tests/branches`.
 
-**Cost.** None.
+**Cost.** The decider must free the path first.

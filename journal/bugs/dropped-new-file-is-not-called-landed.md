@@ -10,7 +10,7 @@ Area: Clients
 The shape of the decision cannot tell this: a join of the two files, or a plain delete, looks the same. So such a drop by release 0.4 still reads as `applied`.
 The first draft told `removed` of a file that was held and dropped between two polls, which `watches/watch-just-after-a-paths-decision-has-no-gap.py` caught.
 
-The second test also showed that such a drop cannot be undone on a branch. That is open (`branches/undo-of-a-drop-opens-the-conflict-over-a-path.py`): an undo there refuses any path that is taken.
+The second test also showed that such a drop [could not be undone on a branch](undo-of-a-drop-opens-the-conflict-over-a-path.md).
 
 **Test.** `checks/bugs/tests/clients/dropped-new-file-is-not-called-landed.py`, `checks/bugs/tests/clients/outcome-follows-a-decision-on-a-path.py`.
 

@@ -157,7 +157,7 @@ fn splice(view: &mut FileView, own: SourceIx, edit: &Edit) {
 }
 
 /// Each gap or line of some runs.
-pub fn items(runs: &[Span<SourceIx>]) -> impl Iterator<Item = Item> {
+pub fn items<E: Copy>(runs: &[Span<E>]) -> impl Iterator<Item = (E, u32)> {
     runs.iter().flat_map(|run| (run.start..run.start + run.count).map(|index| (run.edit, index)))
 }
 

@@ -2,8 +2,6 @@
 Wrong: the conflict is of kind `name`, shows neither side, and his cannot be kept: its version "is not known".
 Right: it is kept. CONTROL=1: he does not look again."""
 
-# Known issue: On a branch, a stale change to two files cannot be shown or kept if its rival changed both, and its author has read the uncontested one since. Give the merged file. [wrong answer]
-
 from desk import *
 
 ada = up()

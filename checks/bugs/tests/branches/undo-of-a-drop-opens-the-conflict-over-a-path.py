@@ -2,8 +2,6 @@
 Wrong: the undo is refused, as the path is taken. Right: the conflict is open again, as on main (branches.md).
 With CONTROL=1 it all happens on main."""
 
-# Known issue: On a branch, the drop of a new file whose path was taken cannot be undone while the other file has that path. [broken promise]
-
 from desk import *
 
 main = up()

@@ -1,8 +1,6 @@
 """On a branch, Ada moves the directory `d` to `e`, undoes that, adds `e/own`, redoes the move, and undoes the redo.
 Wrong: her file goes to `d/own`, where it never was. Right: the tree is as before the redo. CONTROL=1 does it on main."""
 
-# Known issue: On a branch, the undo of a redone move of a directory also moves a file that was in the target before the redo. [wrong answer]
-
 from desk import *
 
 ada = up()

@@ -105,7 +105,7 @@ fn either<T: PartialEq>([base, ours, theirs]: [T; 3]) -> Option<T> {
     if base == ours { Some(theirs) } else { (base == theirs || ours == theirs).then_some(ours) }
 }
 
-/// Whether an edit creates a deleted file anew, as a move into a protected path does. Nothing shows that of an empty one.
+/// Whether an edit creates a deleted file anew with some of its lines, as a move into a protected path does.
 pub fn renews(edit: &Edit, deleted: &FileView) -> bool {
     let Edit::Create { terms, .. } = edit else { return false };
     let spans = || terms.credits.iter().map(|it| it.lines);

@@ -13,6 +13,8 @@ pub struct Undoing {
     pub branch: Branch,
     /// The files in which a decision has joined one of their edits with another's, or with changes of its own.
     pub entangled: BTreeSet<FileId>,
+    /// The files that waited for their paths until one of the works ended that.
+    pub reopened: BTreeSet<FileId>,
     /// The decisions that go only because they have kept one of their edits, each with the file.
     keepers: BTreeSet<(FileId, OpId)>,
     /// The edits that it gives up, each with whether it revokes that.
@@ -119,7 +121,7 @@ impl Branch {
             .iter()
             .flat_map(|(file, own)| own.keys().filter(|it| !along.contains(it)).map(|edit| (*file, edit.op)));
         let keepers = all.filter(|(_, op)| !works.contains(op)).collect();
-        Undoing { branch, entangled, keepers, edits }
+        Undoing { branch, entangled, reopened: BTreeSet::new(), keepers, edits }
     }
 }
 
@@ -149,7 +151,10 @@ impl Undoing {
         let found = after.conflicts().find(|(id, file)| {
             let was = before.files.get(id);
             let had_fitted = |edit| !old.is_settled(edit) && was.is_none_or(|it| !it.stuck.contains(&edit));
-            let comes_back = || self.branch.edits(*id).any(|it| it.names() && old.is_settled(it.id));
+            let comes_back = || {
+                self.reopened.contains(id)
+                    || self.branch.edits(*id).any(|it| it.names() && old.is_settled(it.id))
+            };
             file.stuck.iter().copied().any(had_fitted)
                 || file.is_pathless && !was.is_some_and(|it| it.is_pathless) && !comes_back()
         });

@@ -84,7 +84,9 @@ impl Draft {
         );
         let content =
             if texts.is_empty() { pieces.first().cloned() } else { Some(Piece::Text(texts.concat().into())) };
-        let terms = Terms { credits, passes: terms.passes.clone(), ..Terms::default() };
+        // With no credit, only this says which file it was.
+        let after = Vec::from_iter(credits.is_empty().then_some(view.file.0));
+        let terms = Terms { after, credits, passes: terms.passes.clone(), ..Terms::default() };
         self.created.push(Edit::Create { entry: entry.clone(), content, terms });
         let settles = file.settled_work();
         self.changed.remove(&view.file);

@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ogv_core::{Code, EditId, Error, FileId, FileView, RepoPath, Result, Token, fail};
+use ogv_core::api::Target;
+use ogv_core::{Code, Edit, EditId, Entry, Error, FileId, FileView, RepoPath, Result, Token, fail};
 use ogv_edit::branch::{OnClash, Sides, WorkEdit};
 use ogv_edit::{Draft, Loss, Versions};
 
+use super::at::if_found;
 use super::conflicts::{Contest, opaque};
 use super::{BranchAt, Stuck};
+use crate::log::no_lines;
 use crate::{Choice, Client, Left, Plan, Seen, Sight, Snapshot, Tool, Wish, rewritten};
 
 impl Contest {
@@ -97,7 +100,8 @@ impl Client {
     /// [`Client::add_decision`], on a branch.
     pub(crate) async fn decide_on_branch(&self, plan: &mut Plan, seen: &Seen, choice: Choice) -> Result<()> {
         let (contest, mut draft) = (self.contest_as_seen(seen).await?, Draft::new());
-        let now = self.live().branch_at().await?.file(contest.id).await?;
+        let latest = self.live().branch_at().await?;
+        let now = latest.file(contest.id).await?;
         if now.is_clean() || !contest.file.stuck.iter().all(|edit| now.stuck.contains(edit)) {
             fail!(NotFound, "nothing was decided, as conflict {} is no longer as you saw it", seen.conflict.short(); "it may be decided already");
         }
@@ -111,13 +115,14 @@ impl Client {
         }
         let choice = if keeps_the_tree { Choice::Drop } else { choice };
         match contest.stuck.is_empty() {
-            true => decide_path(&contest, choice, &mut draft).await,
+            true => decide_path(&contest, &latest, choice, &mut draft).await,
             false => decide_stuck(&contest, choice, kept, &mut draft).await,
         }
         .map_err(|error| match (error.code, &error.hint) {
             (Code::Ambiguous, None) => error.with_hint("keep one side, or give the merged file"),
             _ => error,
         })?;
+        Box::pin(refuse_evicting(&latest, contest.id, &draft)).await?;
         self.add_to_plan(plan, draft, &contest.at, contest.file.view.iter().chain(&contest.occupants))
             .await?;
         if plan.summary.is_empty() {
@@ -191,10 +196,10 @@ async fn decide_stuck(
 }
 
 /// For a file that has no path, or that leaves one for which another waits.
-async fn decide_path(contest: &Contest, choice: Choice, draft: &mut Draft) -> Result<()> {
+async fn decide_path(contest: &Contest, latest: &BranchAt, choice: Choice, draft: &mut Draft) -> Result<()> {
     let (view, path) = (contest.file.view.as_ref().ok_or_else(crate::wrong_reply)?, contest.path());
     match (choice, &contest.occupants[..]) {
-        (Choice::Drop, _) => drop_path(contest, view, draft).await,
+        (Choice::Drop, _) => drop_path(contest, latest, view, draft).await,
         (Choice::Keep(_), [other]) => draft.evict(other),
         (choice, [other]) if other.last_entry.path == path => {
             let sides = Sides { base: None, ours: Some(view.clone()) };
@@ -211,7 +216,7 @@ async fn decide_path(contest: &Contest, choice: Choice, draft: &mut Draft) -> Re
 }
 
 /// Gives up what has brought a file to its path. One that was moved there is then where it was before, if there is room.
-async fn drop_path(contest: &Contest, view: &FileView, draft: &mut Draft) -> Result<()> {
+async fn drop_path(contest: &Contest, latest: &BranchAt, view: &FileView, draft: &mut Draft) -> Result<()> {
     let on_main = contest.at.laid().await?.0.file(contest.id).and_then(|it| it.entry.clone());
     let (namings, path) =
         (Vec::from_iter(contest.at.branch().edits(contest.id).filter(WorkEdit::names)), contest.path());
@@ -223,12 +228,13 @@ async fn drop_path(contest: &Contest, view: &FileView, draft: &mut Draft) -> Res
         on_main.is_none() || !contest.at.state.works.moves_directories && namings[..at].iter().any(moves)
     };
     if let Some(at) = namings.iter().rposition(moves).filter(is_the_cause) {
-        let (dropped, branch) =
-            (BTreeSet::from_iter(namings[at..].iter().map(|it| it.id)), contest.at.branch());
-        let after = contest.at.base.supplied(|base| branch.lay_without(base, |_| false, &dropped)).await?;
+        let dropped = BTreeSet::from_iter(namings[at..].iter().map(|it| it.id));
+        let after =
+            latest.base.supplied(|base| latest.branch().lay_without(base, |_| false, &dropped)).await?;
         // Its directory's move may only lead it there again, or another file may have its old path by now.
-        let (own, names) = (&after.files[&contest.id], contest.at.names().await?);
-        if !own.is_pathless && names.displaced(&after).iter().all(|it| own.stuck.contains(it)) {
+        if let Some(own) = after.files.get(&contest.id).filter(|it| !it.is_pathless)
+            && latest.names().await?.displaced(&after).iter().all(|it| own.stuck.contains(it))
+        {
             let loss = |it: &WorkEdit| Loss { path: path.clone(), source: it.source(), lines: 0 };
             draft.account.dropped.extend(namings[at..].iter().map(loss));
             draft.settle_work(contest.id, dropped);
@@ -236,16 +242,27 @@ async fn drop_path(contest: &Contest, view: &FileView, draft: &mut Draft) -> Res
         }
     }
     match on_main {
-        Some(entry) => {
-            let others = contest.at.names().await?.views().filter(|it| it.in_tree && it.file != contest.id);
-            for other in others.map(|it| &it.last_entry.path).filter(|it| it.clashes_with(&entry.path)) {
-                let reason = format!("it waits in a conflict, as {path:?} has gone back to {:?}", entry.path);
-                draft.account.left.push((Left { path: other.clone(), line: None, reason }, None));
-            }
-            draft.restore(view, entry)
-        }
+        Some(entry) => draft.restore(view, entry),
         None => draft.evict(view),
     }
+}
+
+/// A file that returns to the path which it has on main cannot wait for that, and would push out what has taken it.
+async fn refuse_evicting(at: &BranchAt, file: FileId, draft: &Draft) -> Result<()> {
+    let renames = || draft.edits().filter(|it| matches!(it, Edit::Name { change: Some(_), .. }));
+    let rename = |file| renames().find(|it| it.file(EditId::default()) == file);
+    let Some(Entry { path, .. }) = rename(file).and_then(Edit::entry) else { return Ok(()) };
+    let is_in_the_way =
+        |it: &&FileView| it.in_tree && it.last_entry.path.clashes_with(path) && rename(it.file).is_none();
+    let Some(other) = at.names().await?.views().find(is_in_the_way) else { return Ok(()) };
+    let on_main = if_found(at.base.read(Target::File(file), no_lines()).await)?;
+    if on_main.is_some_and(|it| it.in_tree && it.last_entry.path == *path) {
+        fail!(
+            Ambiguous, "this would bring back {path:?}, and another file is at {:?} now", other.last_entry.path;
+            "move or delete that file and decide again, or keep the other side"
+        );
+    }
+    Ok(())
 }
 
 async fn on_clash(choice: Choice, sides: &Sides, now: Option<&FileView>, path: &RepoPath) -> Result<OnClash> {

@@ -9,7 +9,7 @@ use ogv_edit::branch::WorkEdit;
 
 use super::BranchAt;
 use super::at::if_found;
-use super::stuck::AsLeft;
+use super::stuck::{AsLeft, files_of};
 use crate::{Snapshot, wrong_reply};
 
 /// Work is looked for no further back than so many changes to its files.
@@ -40,7 +40,7 @@ impl Snapshot {
         let mut packs = main.cut_before(main.operations(&[work]).await?[0].1.position).await?;
         for _ in 0..=MISSED_CHANGES {
             let then = main.at(Token { cluster: self.token().cluster, packs }).branch_over_main(name).await?;
-            let branch = then.with_later_work([work].into()).await?;
+            let branch = then.with_later_work([work].into(), &files_of(edits)).await?;
             let tagged = match branch.tag() {
                 Some(tag) => if_found(main.cut_of_tag(tag).await)?,
                 None => None,

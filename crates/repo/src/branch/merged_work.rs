@@ -1,23 +1,31 @@
 //! Which works of an author are behind an edit of a merge.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::branch::Uncredited;
-use ogv_core::{Body, Edit, EditId, OpId, Piece, Result, Signed, Span, TrackKind};
-use ogv_edit::predict::source_of;
+use ogv_core::api::Target;
+use ogv_core::branch::{Merge, Uncredited};
+use ogv_core::{Body, Edit, EditId, Hunk, OpId, Piece, Result, Signed, Span, Token, TrackKind, Wanted};
+use ogv_edit::branch::WorkEdit;
+use ogv_edit::predict::{items, source_of};
 
+use super::at::if_found;
 use crate::Snapshot;
 use crate::report::{Conflict, Credit};
 
 impl Snapshot {
-    /// Each edit of an operation that has merged work of the author's key, with that work. A pair may come more than once.
-    pub(crate) async fn works_merged_by(&self, part: &Signed, author: OpId) -> Result<Vec<(EditId, Credit)>> {
+    /// The branch that an operation has merged, if it is a part of a merge.
+    pub(super) async fn merge_with(&self, part: &Signed) -> Result<Option<Merge>> {
         if !matches!(part.op.body, Body::Part(_)) {
-            return Ok(Vec::new());
+            return Ok(None);
         }
         let change = self.operation(self.whole_of_edits(part.id).await?).await?;
         let mut merges = change.op.merging().into_iter().flat_map(|it| &it.merges);
-        let Some(merge) = merges.find(|it| it.parts.contains(&part.id)) else { return Ok(Vec::new()) };
+        Ok(merges.find(|it| it.parts.contains(&part.id)).cloned())
+    }
+
+    /// Each edit of an operation that has merged work of the author's key, with that work. A pair may come more than once.
+    pub(crate) async fn works_merged_by(&self, part: &Signed, author: OpId) -> Result<Vec<(EditId, Credit)>> {
+        let Some(merge) = self.merge_with(part).await? else { return Ok(Vec::new()) };
         let (mut uncredited, mut sources) = (Vec::new(), BTreeMap::new());
         for some in merge.works.chunks(64) {
             for work in self.by_id(some.iter().copied().collect()).await?.values() {
@@ -53,28 +61,67 @@ impl Snapshot {
             let held = conflict.contenders.iter().filter(|it| !it.in_tree).map(|it| it.edit.op);
             let held = self.by_id(held.collect()).await?;
             let wanted = Vec::from_iter(held.values().flat_map(|it| it.op.edits()).flat_map(Edit::spends));
-            let writers = writers_of(&part.op.edits()[edit.index as usize], &wanted);
-            // Failing that, it is about something that has left no line.
-            let mut classes = [Some(&true), None].into_iter();
-            if let Some(class) = classes.find(|&class| works.keys().any(|op| writers.get(op) == class)) {
-                works.retain(|op, _| writers.get(op) == class);
+            let merged = &part.op.edits()[edit.index as usize];
+            let mut met = writers_of(merged, &wanted);
+            met.extend(
+                self.removers_of(edit, merged, &wanted, &Vec::from_iter(works.keys().copied())).await?,
+            );
+            if works.keys().any(|op| met.contains(op)) {
+                works.retain(|op, _| met.contains(op));
             }
         }
         Ok(works.into_values().collect())
     }
+
+    /// Those of `works` that have removed a line of main in a hunk of a merge's edit which spends a `wanted` gap.
+    async fn removers_of(
+        &self,
+        id: EditId,
+        edit: &Edit,
+        wanted: &[&Span],
+        works: &[OpId],
+    ) -> Result<Vec<OpId>> {
+        let (main, mut removers) = (self.live().on_main(), Vec::new());
+        let packs = main.cut_of_merge(main.whole_of_edits(id.op).await?).await?;
+        let before = main.at(Token { cluster: self.token().cluster, packs });
+        let Some(view) = if_found(before.read(Target::File(edit.file(id)), Wanted::default()).await)? else {
+            return Ok(removers);
+        };
+        let hunks = edit.hunks().iter().filter(|it| spends_any(it, wanted));
+        let spent = BTreeSet::from_iter(hunks.flat_map(|it| items(&it.spends)));
+        let named = |(source, number)| (view.source(source).edit, number);
+        let gaps = Vec::from_iter(items(&view.gaps).map(|it| spent.contains(&named(it))));
+        let lines = items(&view.lines.origins).zip(gaps.windows(2));
+        let removed = BTreeSet::from_iter(lines.filter(|it| it.1 == [true, true]).map(|it| named(it.0)));
+        let removes = |it: WorkEdit| {
+            let rows = it.anchor.rows_and_marks(it.edit).0.iter();
+            rows.flat_map(|row| items(&row.removes)).any(|line| removed.contains(&line))
+        };
+        for some in works.chunks(64).filter(|_| !removed.is_empty()) {
+            for work in self.by_id(some.iter().copied().collect()).await?.values() {
+                removers.extend(
+                    (0..).map_while(|index| WorkEdit::of(work, index)).any(removes).then_some(work.id),
+                );
+            }
+        }
+        Ok(removers)
+    }
 }
 
-/// The operations that an edit credits, each with whether it does so in a hunk that spends one of the `wanted` gaps.
-fn writers_of(edit: &Edit, wanted: &[&Span]) -> BTreeMap<OpId, bool> {
+fn spends_any(hunk: &Hunk, wanted: &[&Span]) -> bool {
     let meets =
         |a: &Span, b: &Span| a.edit == b.edit && b.start.checked_sub(a.start).is_some_and(|it| it < a.count);
-    let (credits, mut writers, mut first) = (&edit.terms().credits, BTreeMap::new(), 0);
+    hunk.spends.iter().any(|own| wanted.iter().any(|it| meets(own, it) || meets(it, own)))
+}
+
+/// The operations that an edit credits in the hunks that spend one of the `wanted` gaps.
+fn writers_of(edit: &Edit, wanted: &[&Span]) -> BTreeSet<OpId> {
+    let (credits, mut writers, mut first) = (&edit.terms().credits, BTreeSet::new(), 0);
     for hunk in edit.hunks().iter().filter(|it| !it.lines.is_empty()) {
         let end = first + hunk.lines.iter().map(Piece::line_count).sum::<u32>();
-        let is_met = hunk.spends.iter().any(|own| wanted.iter().any(|it| meets(own, it) || meets(it, own)));
-        let from = &credits[credits.partition_point(|it| it.first + it.lines.count <= first)..];
-        for credit in from.iter().take_while(|it| it.first < end) {
-            *writers.entry(credit.lines.edit.op).or_default() |= is_met;
+        if spends_any(hunk, wanted) {
+            let from = &credits[credits.partition_point(|it| it.first + it.lines.count <= first)..];
+            writers.extend(from.iter().take_while(|it| it.first < end).map(|it| it.lines.edit.op));
         }
         first = end;
     }

@@ -2,11 +2,12 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 use std::sync::Arc;
 
 use ogv_core::api::Target;
 use ogv_core::{Edit, EditId, FileId, FileView, OpId, Rename, Result, Signed, Wanted};
-use ogv_edit::branch::renews;
+use ogv_edit::branch::{WorkEdit, renews};
 
 use super::at::if_found;
 use crate::Snapshot;
@@ -16,26 +17,31 @@ pub(super) struct Renewals<'a> {
     tree: &'a Snapshot,
     /// The changes that have been fetched, each by one of its operations.
     changes: BTreeMap<OpId, Vec<Arc<Signed>>>,
-    /// The operations that have been fetched for the files that they create.
-    creators: BTreeMap<OpId, Arc<Signed>>,
+    /// The operations that have been fetched for the files that they create or delete.
+    operations: BTreeMap<OpId, Arc<Signed>>,
     /// The files that the change of such an operation has deleted.
     deleted: BTreeMap<OpId, Vec<FileView>>,
+    /// What [`Renewals::named_in`] has found.
+    named: BTreeMap<OpId, BTreeMap<FileId, FileId>>,
 }
 
 impl<'a> Renewals<'a> {
     pub fn in_tree(tree: &'a Snapshot) -> Self {
-        let (changes, creators, deleted) = Default::default();
-        Self { tree, changes, creators, deleted }
+        let (changes, operations, deleted, named) = Default::default();
+        Self { tree, changes, operations, deleted, named }
     }
 
     /// What a file that is deleted in the tree has become there.
     pub async fn later(&mut self, deleted: &FileView) -> Result<Option<FileView>> {
         let (mut view, mut passed) = (deleted.clone(), BTreeSet::new());
         while view.entry.is_none() && passed.insert(view.file) {
-            let mut heirs = Vec::new();
-            for signed in self.change_of(view.source(view.named_by).edit.op).await? {
+            let (op, mut heirs) = (view.source(view.named_by).edit.op, Vec::new());
+            for signed in self.change_of(op).await? {
                 let creates = (0..).zip(signed.op.body.written()).filter(|(_, edit)| renews(edit, &view));
                 heirs.extend(creates.map(|(index, _)| FileId(EditId { op: signed.id, index })));
+            }
+            if heirs.is_empty() {
+                heirs.extend(self.named_in(op).await?.iter().filter(|it| *it.1 == view.file).map(|it| *it.0));
             }
             let [heir] = heirs[..] else { break };
             let Some(next) = self.read(heir).await? else { break };
@@ -58,11 +64,10 @@ impl<'a> Renewals<'a> {
     }
 
     async fn made_of(&mut self, FileId(EditId { op, index }): FileId) -> Result<Option<FileId>> {
-        let main = self.tree.live().on_main();
-        let creator = match self.creators.entry(op) {
-            Entry::Occupied(known) => known.get().clone(),
-            Entry::Vacant(unknown) => unknown.insert(Arc::new(main.operation(op).await?)).clone(),
-        };
+        let (main, creator) = (self.tree.live().on_main(), self.operation(op).await?);
+        if let Some(&older) = self.named_in(op).await?.get(&FileId(EditId { op, index })) {
+            return Ok(Some(older));
+        }
         let create = creator.op.body.written().get(index as usize);
         let Some(create) = create.filter(|it| !it.terms().credits.is_empty()) else { return Ok(None) };
         if !self.deleted.contains_key(&op) {
@@ -79,6 +84,39 @@ impl<'a> Renewals<'a> {
         Ok(sources.next().filter(|_| sources.next().is_none()).map(|it| it.file))
     }
 
+    /// Each file that the change of `op` has made of one with no lines to credit, and the one which its work names for that.
+    async fn named_in(&mut self, op: OpId) -> Result<&BTreeMap<FileId, FileId>> {
+        if !self.named.contains_key(&op) {
+            let main = self.tree.live().on_main();
+            let signed = self.operation(op).await?;
+            let named = match main.merge_with(&signed).await? {
+                None if signed.op.work().is_none() => BTreeMap::new(),
+                None => self.change_of(op).await?.iter().flat_map(|it| named_by(it)).collect(),
+                Some(merge) => {
+                    let mut older = BTreeMap::new();
+                    for some in merge.works.chunks(64).filter(|_| !merge.made.is_empty()) {
+                        older.extend(
+                            main.by_id(some.iter().copied().collect()).await?.values().flat_map(named_by),
+                        );
+                    }
+                    let oldest = |file| successors(older.get(&file), |it| older.get(it)).last().copied();
+                    merge.made.into_iter().filter_map(|(own, made)| Some((made, oldest(own)?))).collect()
+                }
+            };
+            self.named.insert(op, named);
+        }
+        Ok(&self.named[&op])
+    }
+
+    async fn operation(&mut self, op: OpId) -> Result<Arc<Signed>> {
+        Ok(match self.operations.entry(op) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(unknown) => {
+                unknown.insert(Arc::new(self.tree.live().on_main().operation(op).await?)).clone()
+            }
+        })
+    }
+
     async fn read(&self, file: FileId) -> Result<Option<FileView>> {
         if_found(self.tree.read(Target::File(file), Wanted::default()).await)
     }
@@ -93,4 +131,11 @@ impl<'a> Renewals<'a> {
         }
         Ok(&self.changes[&op])
     }
+}
+
+fn named_by(work: &Signed) -> impl Iterator<Item = (FileId, FileId)> {
+    let creates = (0..)
+        .map_while(|index| WorkEdit::of(work, index))
+        .filter(|it| matches!(it.edit, Edit::Create { .. }));
+    creates.filter_map(|it| Some((FileId(it.id), FileId(*it.edit.terms().after.first()?))))
 }

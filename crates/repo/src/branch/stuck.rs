@@ -7,6 +7,7 @@ use ogv_core::{Cut, EditId, FileId, OpId, RepoPath, Result, Token};
 use ogv_edit::branch::{Base, Branch, LaidFile, Needs, Sides, WorkEdit};
 
 use super::BranchAt;
+use super::at::edits_of;
 use crate::Snapshot;
 
 /// Stuck edits of one file that were made one upon the other.
@@ -55,12 +56,18 @@ impl Snapshot {
         }
     }
 
-    /// A branch at `seen`, with the later work `ops`.
-    pub(super) async fn as_left(&self, name: &str, seen: &Cut, ops: BTreeSet<OpId>) -> Result<AsLeft> {
+    /// A branch at `seen`, with the later work `ops`, and what that builds on in `files`.
+    pub(super) async fn as_left(
+        &self,
+        name: &str,
+        seen: &Cut,
+        ops: BTreeSet<OpId>,
+        files: &[FileId],
+    ) -> Result<AsLeft> {
         let (live, cut) =
             (self.live().on_main(), Token { cluster: self.token().cluster, packs: seen.clone() });
         let then = live.at(cut).branch_named(name).await?;
-        let branch = then.with_later_work(ops).await?;
+        let branch = then.with_later_work(ops, files).await?;
         let base = match branch.tag() {
             Some(tag) if branch.tag() != then.branch().tag() => live.at(live.cut_of_tag(tag).await?),
             _ => then.base,
@@ -75,13 +82,19 @@ impl Snapshot {
         if !self.has_packs(seen).await? {
             return Box::pin(self.as_fitted(name, edits)).await;
         }
-        self.as_left(name, seen, [edit.id.op].into()).await.map(Some)
+        self.as_left(name, seen, [edit.id.op].into(), &files_of(edits)).await.map(Some)
     }
 }
 
+pub(super) fn files_of(edits: &[WorkEdit]) -> Vec<FileId> {
+    edits.iter().map(|it| it.edit.file(it.id)).collect()
+}
+
 impl BranchAt {
-    /// With those of `ops` that are its work and that its cut lacks, and all that they build on.
-    pub(super) async fn with_later_work(&self, ops: BTreeSet<OpId>) -> Result<Branch> {
+    /// With those of `ops` that are its work and that its cut lacks, and all that they build on in `files`.
+    /// Their other files may have been read later, after work that these had not seen.
+    pub(super) async fn with_later_work(&self, ops: BTreeSet<OpId>, files: &[FileId]) -> Result<Branch> {
+        let files = BTreeSet::from_iter(files.iter().map(|&it| self.branch().on_main(it)));
         let (live, name) = (self.base.live(), self.name());
         let (mut branch, mut known) =
             (self.branch().clone(), BTreeSet::from_iter(self.state.works.signed.keys().copied()));
@@ -97,8 +110,8 @@ impl BranchAt {
             for work in
                 found.filter(|it| it.op.branch().is_some_and(|of| of.name == name && of.work().is_some()))
             {
-                let edits = work.op.body.written().iter();
-                wanted.extend(edits.flat_map(|edit| &edit.terms().after).map(|it| it.op));
+                let edits = edits_of(&work, &branch).filter(|(file, _)| files.contains(file));
+                wanted.extend(edits.flat_map(|(_, edit)| &edit.terms().after).map(|it| it.op));
                 branch.add(Arc::new(work));
             }
         }

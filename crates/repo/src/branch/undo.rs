@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
 use ogv_core::api::{BranchReading, By, Filter, LogFilter, Merged, Summary, Target};
-use ogv_core::{Code, Error, FileId, FileView, OpId, RepoPath, Result, Signed, Wanted, fail};
+use ogv_core::{Code, Error, FileId, FileView, Note, OpId, RepoPath, Result, Signed, Wanted, fail};
 use ogv_edit::branch::{Base, Branch, Laid, Sides, Undoing, WorkEdit};
 use ogv_edit::{Account, Grain, Loss};
 
@@ -116,7 +116,7 @@ impl Snapshot {
     ) -> Result<(Changes, Account)> {
         let (name, work) = (&merged.merge.name, works.last().ok_or_else(wrong_reply)?);
         let cut = self.cut_of_merge(merged.change).await?;
-        let then = self.as_left(name, &cut, merged.merge.works.iter().copied().collect()).await?;
+        let then = self.as_left(name, &cut, merged.merge.works.iter().copied().collect(), &[]).await?;
         let branch = then.branch.only(&merged.merge.works).ok_or_else(wrong_reply)?;
         let trial = then.base.try_undo(&branch, &works.iter().map(|it| it.id).collect(), paths).await?;
         let changes = match trial.obstacle(&branch) {
@@ -148,7 +148,45 @@ impl Snapshot {
                 undoing.entangled.insert(file);
             }
         }
+        let loses_path = |file| {
+            let waits = |laid: &Laid| laid.files.get(&file).is_some_and(|it| it.is_pathless);
+            waits(&after) && !waits(&before)
+        };
+        if after.conflicts().any(|(file, _)| loses_path(file)) {
+            undoing.reopened = Box::pin(self.waited_before(branch, &undoing, &after)).await?;
+        }
         Ok(Trial { undoing, base, before, after })
+    }
+
+    /// The files that wait for a path `after` an undo, just as they did when someone made an undone edit that ended that.
+    async fn waited_before(
+        &self,
+        branch: &Branch,
+        undoing: &Undoing,
+        after: &Laid,
+    ) -> Result<BTreeSet<FileId>> {
+        let waiting = |laid: &Laid| {
+            let views = laid.conflicts().filter(|it| it.1.is_pathless).flat_map(|it| &it.1.view);
+            BTreeSet::from_iter(views.map(|it| (it.file, it.source(it.named_by).edit)))
+        };
+        let (now, mut works, mut found) = (waiting(after), BTreeSet::new(), BTreeSet::new());
+        for file in undoing.files() {
+            let ends_a_wait = |it: &WorkEdit| {
+                it.names()
+                    && undoing.branch.is_settled(it.id)
+                    && (it.work.op.ousts(file) || after.files.get(&file).is_some_and(|it| it.is_pathless))
+            };
+            let Some(edit) = branch.edits(file).find(ends_a_wait) else { continue };
+            if works.insert(edit.id.op)
+                && let Some(then) = self.as_left_by(&[edit]).await?
+            {
+                let others = then.branch.works().iter().map(|it| it.id).filter(|it| *it != edit.id.op);
+                let earlier = then.branch.only(&Vec::from_iter(others)).unwrap_or_default();
+                let laid = then.base.lay_some(&earlier, &mut Base::default(), |_| false).await?;
+                found.extend(waiting(&laid).intersection(&now).map(|it| it.0));
+            }
+        }
+        Ok(found)
     }
 
     /// Whether a decision's edits of one file may do more than keep some of the `held` ones.
@@ -228,7 +266,10 @@ impl Client {
                 after.views().filter(|it| it.in_tree && it.last_entry.path.is_within(&note.to)).cloned(),
             );
             left.retain(|it| !strays.contains_key(&it.file) && !it.last_entry.path.is_within(&note.from));
-            if !note.from.is_within(&note.to) && Box::pin(self.are_newer(&left, note)).await? {
+            if !note.from.is_within(&note.to)
+                && Box::pin(self.are_newer(&left, note)).await?
+                && !Box::pin(self.were_there_at_redo(&left, note, branch)).await?
+            {
                 let is_added = |it: &FileView| {
                     it.last_entry.path != note.to
                         && trial.undoing.branch.edits(it.file).any(|edit| edit.names())
@@ -260,6 +301,16 @@ impl Client {
             plan.knows_notes = true;
         }
         Ok(plan)
+    }
+
+    /// Whether a move was undone and redone, and one of these files was in its target before the redo.
+    async fn were_there_at_redo(&self, files: &[FileView], note: &Note, branch: &Branch) -> Result<bool> {
+        let Some(redo) = branch.edits(note.file).last().filter(|it| !it.changes()) else { return Ok(false) };
+        let main = self.on_main();
+        let before = main.at_packs(&main.packs_before(main.counts_from(redo.id.op).await?).await?);
+        let ids = Vec::from_iter(files.iter().map(|it| it.file));
+        let then = self.at(before.token()).branch_at().await?.files(&ids).await?;
+        Ok(then.iter().flat_map(|it| &it.view).any(|it| it.in_tree && it.last_entry.path.is_within(&note.to)))
     }
 
     /// The grants that a filter's author stands for.

@@ -34,8 +34,10 @@ impl Snapshot {
         })
     }
 
-    async fn as_in_copy(&self, trail: &Trail<'_>) -> Result<AsLeft> {
-        self.as_left(trail.branch.unwrap_or(MAIN), &self.cut_of(trail).await?, trail.works()).await
+    /// The trails differ only in their files.
+    async fn as_in_copy(&self, trails: &[&Trail<'_>]) -> Result<AsLeft> {
+        let (trail, files) = (trails[0], Vec::from_iter(trails.iter().map(|it| it.file)));
+        self.as_left(trail.branch.unwrap_or(MAIN), &self.cut_of(trail).await?, trail.works(), &files).await
     }
 
     /// Each of these files, which a copy has from a branch, as it has them, and the cut at which it has read each.
@@ -43,7 +45,7 @@ impl Snapshot {
         let (mut alike, mut views) = (FxHashMap::<_, Vec<&Trail>>::default(), BTreeMap::new());
         trails.iter().for_each(|it| alike.entry((it.branch, it.seen, it.works())).or_default().push(it));
         for trails in alike.into_values() {
-            let (then, cut) = (self.as_in_copy(trails[0]).await?, self.cut_of(trails[0]).await?);
+            let (then, cut) = (self.as_in_copy(&trails).await?, self.cut_of(trails[0]).await?);
             let (files, mut base) =
                 (BTreeSet::from_iter(trails.iter().map(|it| then.branch.on_main(it.file))), Base::default());
             let others = files.iter().copied().filter(|file| !then.branch.has_file(*file)).collect();
@@ -157,7 +159,7 @@ impl BranchAt {
         if trail.branch != Some(self.name()) || stuck.is_empty() {
             return Ok(None);
         }
-        let then = self.base.as_in_copy(trail).await?;
+        let then = self.base.as_in_copy(&[trail]).await?;
         for edit in stuck.iter().rev().filter_map(|id| self.edit(*id)).collect::<Vec<_>>() {
             if let Some((sides, edits)) = then.sides(edit, stuck).await? {
                 return Ok(Some((edits, sides)));

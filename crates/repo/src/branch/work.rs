@@ -10,6 +10,7 @@ use ogv_edit::{About, Draft, Sealed, Why, predict};
 
 use super::BranchAt;
 use super::at::{edits_of, if_found};
+use super::conflicts::is_idle;
 use super::lens::Overlay;
 use super::tree::{as_wanted, is_whole};
 use crate::land::with_receipts;
@@ -330,13 +331,14 @@ impl Snapshot {
         let beside = self.works_beside(at, op).await?;
         let is_closed = beside.is_empty();
         let settled = settled_files(works, &beside, at);
-        let edits = works.iter().flat_map(|work| edits_of(work, at.branch()));
+        let edits = || works.iter().flat_map(|work| edits_of(work, at.branch()));
+        let changed = BTreeSet::from_iter(edits().filter(|(_, edit)| !is_idle(edit)).map(|(file, _)| file));
         let files =
-            BTreeSet::from_iter(edits.filter(|(_, edit)| edit.leads_to().is_none()).map(|(file, _)| file));
+            BTreeSet::from_iter(edits().filter(|(_, edit)| edit.leads_to().is_none()).map(|(file, _)| file));
         let files = Vec::from_iter(files);
         for (&file, laid) in files.iter().zip(at.files(&files).await?) {
             let is_stuck = laid.stuck.iter().any(|edit| works.iter().any(|work| work.id == edit.op));
-            let is_pathless = laid.is_pathless;
+            let is_pathless = laid.is_pathless && changed.contains(&file);
             landed.conflicts.extend((is_stuck || is_pathless).then(|| conflict_id(at.name(), file)));
             if is_stuck || is_pathless {
                 let outline = async { self.report_contest(&self.contest(at, file).await?, false).await };
@@ -348,6 +350,7 @@ impl Snapshot {
                 predict::created(file.0, work.op.body.written().get(file.0.index as usize)?)
             };
             let is_ousted = laid.view.as_ref().is_none_or(|view| view.entry.is_none())
+                && changed.contains(&file)
                 && works.iter().all(|work| !work.op.ousts(file))
                 && beside.iter().any(|work| work.op.ousts(file));
             let Some(view) = laid.view.or_else(created) else { continue };

@@ -3,8 +3,6 @@ Wrong: it says `Landed`, and the file is no longer Shift-JIS. The refusal of `al
 Right: "Text that would be garbled in it is refused" (mcp.md). CONTROL=1 gives `all`.
 """
 
-# Known issue: In a Shift-JIS, GBK or Big5 file, an MCP `edit` without `all` can replace the second byte of a character, and so garbles it. [wrong answer]
-
 from desk import *
 
 before = "rem 表\necho done\n".encode("shift_jis")

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use ogv_core::{ConflictKind, Hash, Result, Source, codec, fail};
 
-use super::typed::{keep_encoding, replacement, rewrite};
+use super::typed::{keep_characters, keep_encoding, replacement, rewrite};
 use super::{Look, Reader};
 use crate::report::{Conflict, Proposes};
 use crate::{Choice, Client, Grain, Seen, Wish};
@@ -121,6 +121,7 @@ impl Reader {
             Verdict::Replace { old, new } => {
                 let [old, new] = replacement(&tree, old, new);
                 keep_encoding(&tree, &[&tree[..], &new].concat().into())?;
+                keep_characters(&tree, &Wish::Replace { old: old.clone(), new: new.clone(), every: false })?;
                 Choice::Replace { old, new }
             }
             // A deleted file cannot be read, so its whole text is the model's to give.

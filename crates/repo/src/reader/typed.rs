@@ -1,10 +1,14 @@
 //! From the text that a model types to a file's bytes. Bytes that it cannot see are kept.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
+use encoding_rs::{BIG5, EUC_KR, Encoding, GBK, SHIFT_JIS};
 use ogv_core::{FileView, Mode, Result, fail, split_lines};
 use ogv_edit::{BYTE_ORDER_MARK, diff_lines, is_binary};
+
+use crate::wish::{Wish, is_word};
 
 /// UTF-16 has no NUL if its text has no Latin letters and no line ends.
 pub fn is_shown_as_text(view: &FileView) -> bool {
@@ -83,14 +87,57 @@ pub fn keep_encoding(known: &Bytes, meant: &Bytes) -> Result<()> {
     }
 }
 
-/// In Shift-JIS, GBK and Big5, the second byte of a character can look like ASCII. It is no place of `old`.
-pub fn keep_characters(known: &[u8], old: &[u8]) -> Result<()> {
-    let may_split = |at: usize| at > 0 && known[at - 1] > 0x80 && known.get(at).is_some_and(|&it| it >= b'@');
-    if str::from_utf8(known).is_err() && memchr::memmem::find_iter(known, old).any(may_split) {
+/// The encodings in which the second byte of a character can look like ASCII, and so is shown as that.
+const DOUBLE_BYTE: [&Encoding; 4] = [SHIFT_JIS, GBK, BIG5, EUC_KR];
+
+/// Refuses a replacement that would split a character, in any of those encodings that the whole file fits.
+/// One of all places is refused at any doubt, since its author may not have looked at each.
+pub fn keep_characters(known: &[u8], wish: &Wish) -> Result<()> {
+    let (Wish::Replace { old, new, .. } | Wish::Rename { old, new }) = wish else { return Ok(()) };
+    if str::from_utf8(known).is_ok() {
+        return Ok(());
+    }
+    let places = memchr::memmem::find_iter(known, old).map(|at| at..at + old.len());
+    let places =
+        Vec::from_iter(places.filter(|at| matches!(wish, Wish::Replace { .. }) || is_word(known, at)));
+    // What is quoted only to find the place stays as it is.
+    let same = old.iter().zip(new).take_while(|(old, new)| old == new).count();
+    let ends = Vec::from_iter(places.iter().flat_map(|at| [at.start + same, at.end]));
+    let fits = |encoding: &'static Encoding, text| {
+        encoding.decode_without_bom_handling_and_without_replacement(text).is_some()
+    };
+    let pieces = [0].iter().chain(&ends).zip(&ends).map(|(&start, &end)| &known[start..end]);
+    let is_split = |&it: &&'static Encoding| fits(it, known) && !pieces.clone().all(|piece| fits(it, piece));
+    if let Some(encoding) = DOUBLE_BYTE.into_iter().find(is_split) {
+        fail!(
+            Invalid, "the file is not UTF-8, and if it is {}, that would split a character", encoding.name();
+            "leave what follows a U+FFFD as it is, or write the whole file anew, which makes it UTF-8"
+        );
+    }
+    let may_split = |at: &Range<usize>| matches!(known[..=at.start], [.., 0x81..=0xff, b'@'..=0xff]);
+    if matches!(wish, Wish::Replace { every: true, .. }) && places.iter().any(may_split) {
         fail!(
             Invalid, "the file is not UTF-8, and one place of that text may be half of a character";
             "quote more before it, or replace each place by itself"
         );
     }
     Ok(())
+}
+
+#[test]
+fn an_edit_is_refused_only_if_it_may_split_a_character() {
+    let passes = |known: &[u8], old: &'static str, new: &'static str| {
+        keep_characters(known, &Wish::Replace { old: old.into(), new: new.into(), every: false }).is_ok()
+    };
+    for (encoding, text) in
+        [(SHIFT_JIS, "rem 表 日本語x\n"), (GBK, "rem 乗 中文x\n"), (BIG5, "rem 功 中文x\n")]
+    {
+        let known = encoding.encode(text).0;
+        assert!(!passes(&known, "\\", ""));
+        assert!(!passes(&known, "\\ ", "new \\ "));
+        assert!(passes(&known, "\\ ", "\\ new "));
+        assert!(passes(&known, "rem", "echo"));
+    }
+    assert!(passes(&SHIFT_JIS.encode("日本語x\n").0, "x", "y"));
+    assert!(passes(b"M\xfcller's caf\xe9\n", "ller", "hle"));
 }

@@ -162,12 +162,8 @@ impl Version {
             let (path, start) = (self.path(), line + 1);
             fail!(Invalid, "you have not read all of {path:?}"; "read on from line {start}, or replace only a part");
         }
-        for wish in wishes {
-            if let Wish::Replace { old, every: true, .. } = wish {
-                keep_characters(&self.known, old)?;
-            }
-        }
         let meant = rewritten(&self.view, &self.known, wishes)?;
+        wishes.iter().try_for_each(|wish| keep_characters(&self.known, wish))?;
         meant.iter().try_for_each(|meant| keep_encoding(&self.known, meant))?;
         Ok(meant)
     }

@@ -225,6 +225,7 @@ impl<'a> Batch<'a> {
             Item::Refuse(attempt, seat) => sets.add_refusal(attempt, seat),
             Item::Event(event) => self.events.push(*event),
             Item::Uncredited(work) => self.view.conflicts.purposes.add_uncredited(&work),
+            Item::Utf16(chunk) => self.view.add_utf16(chunk),
             Item::Deed(deed) => self.view.branches.add_deed(*deed, pack)?,
         }
         Ok(())

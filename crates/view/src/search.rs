@@ -3,14 +3,14 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use ogv_core::api::{Content, SearchCursor};
-use ogv_core::{Blob, FileId, Mode, RepoPath, Result, Shard, ShardSet, limits};
+use ogv_core::api::{Content, SearchCursor, Unsearched};
+use ogv_core::{Blob, FileId, Mode, OpId, RepoPath, Result, Shard, ShardSet, limits};
 use ogv_reduce::{ImageState, Unpacked};
 
 use crate::content::{Effort, Looked};
 use crate::files::{File, Place};
 use crate::sieve::{Needs, Sieve};
-use crate::storage::FileIx;
+use crate::storage::{FileIx, Key};
 use crate::{Snapshot, View};
 
 /// Finding out where a file is costs as much as passing over this many paths.
@@ -54,15 +54,24 @@ pub enum Searchable {
     Text(Bytes),
     /// It cannot match, or is binary.
     Nothing,
-    TooLarge,
-}
-
-/// A smaller one is binary. This one may be text with more lines than one edit can write.
-fn is_too_large(blob: &Blob) -> bool {
-    blob.size > limits::LINES as u64
+    /// It is to be named as not searched.
+    Skipped(Unsearched),
 }
 
 impl View {
+    pub(crate) fn add_utf16(&self, chunk: OpId) {
+        self.storage.rows.put(Key::Utf16(chunk), &());
+    }
+
+    /// Why a search names this blob, unless it is binary. A large one may be text with more lines than one edit can write.
+    fn why_skipped(&self, blob: &Blob) -> Result<Option<Unsearched>> {
+        Ok(match blob.chunks.first() {
+            _ if blob.size > limits::LINES as u64 => Some(Unsearched::TooLarge),
+            Some(&first) => self.storage.rows.get(Key::Utf16(first))?.map(|()| Unsearched::Utf16),
+            None => None,
+        })
+    }
+
     /// Whether a file may have a match, if its sieve can tell.
     fn passes(&self, ix: FileIx, file: &File, hunt: &Hunt) -> Option<bool> {
         let tick = file.content.tick;
@@ -156,16 +165,18 @@ impl View {
         }
         let searchable = match self.content(id, &hunt.snapshot) {
             Ok(Content::Text(text)) => Searchable::Text(text),
-            Ok(Content::Blob(blob)) if !is_too_large(&blob) => Searchable::Nothing,
+            Ok(Content::Blob(blob)) => {
+                self.why_skipped(&blob)?.map_or(Searchable::Nothing, Searchable::Skipped)
+            }
             Err(error) if error.code != ogv_core::Code::TooLarge => return Err(error),
-            _ => Searchable::TooLarge,
+            _ => Searchable::Skipped(Unsearched::TooLarge),
         };
         let tick = file.content.tick;
         if is_selective && passes.is_none() && tick <= hunt.snapshot.lower && self.sieves.has_room() {
             let sieve = match &searchable {
                 Searchable::Text(text) => Sieve::of(&[text], tick, None),
                 Searchable::Nothing => Sieve::of(&[b""], tick, None),
-                Searchable::TooLarge => Sieve::open(tick),
+                Searchable::Skipped(_) => Sieve::open(tick),
             };
             self.sieves.put(ix, Some(sieve));
         }
@@ -203,7 +214,7 @@ impl View {
             };
             let Unpacked { texts, blob } = Unpacked::of(&update)?;
             let sieve = match (old.take().filter(|_| update.base.is_none()), blob) {
-                (_, Some(blob)) if is_too_large(&blob) => Some(Sieve::open(tick)),
+                (_, Some(blob)) if self.why_skipped(&blob)?.is_some() => Some(Sieve::open(tick)),
                 (Some(old), _) => old.with(&texts, tick, update.version),
                 (None, _) => Some(Sieve::of(&texts, tick, Some(update.version))),
             };

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use ogv_core::api::Unsearched;
 use ogv_core::branch::Uncredited;
 use ogv_core::{
     Age, Basis, Body, Claimant, Cut, Driver, EditId, FileId, Listing, OpId, Patch, Position, Shard, ShardSet,
@@ -50,6 +51,8 @@ pub(crate) enum Item {
     /// For the shard of its branch.
     Deed(Box<Deed>),
     Uncredited(Box<Uncredited>),
+    /// A chunk that starts as text in UTF-16 does. No view gets its bytes, and any may have to name its file in a search.
+    Utf16(OpId),
 }
 
 /// What the indexes of operations need of one.
@@ -183,6 +186,7 @@ pub fn pieces(
             Body::Publish(parts) => Some(Item::Publish(id, parts.clone())),
             &Body::Step { claim, step } => Some(Item::Step { op: id, claim, step }),
             &Body::Refuse { attempt, seat } => Some(Item::Refuse(attempt, seat)),
+            Body::Chunk(bytes) => Unsearched::for_encoding(bytes).map(|_| Item::Utf16(id)),
             _ if op.work().is_some() => Uncredited::of(&signed).map(Box::new).map(Item::Uncredited),
             _ => Event::of(&signed, position).map(Box::new).map(Item::Event),
         };
@@ -244,7 +248,7 @@ impl Slice {
             Item::Event(_) => size_of::<Event>(),
             Item::Deed(deed) => size_of::<Deed>() + ogv_core::codec::size(deed),
             Item::Uncredited(work) => size_of::<Uncredited>() + ogv_core::codec::size(work),
-            Item::Operation(_) | Item::Part(..) | Item::Step { .. } | Item::Refuse(..) => 0,
+            Item::Operation(_) | Item::Part(..) | Item::Step { .. } | Item::Refuse(..) | Item::Utf16(_) => 0,
         });
         128 + 16 * self.rests_on.iter().len() + size_of_val(&self.pieces[..]) + pieces.sum::<usize>()
     }

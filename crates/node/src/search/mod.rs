@@ -128,7 +128,7 @@ impl Job {
             Searchable::Text(text) if let why @ Some(_) = Unsearched::for_encoding(&text) => {
                 return Ok((found(Vec::new(), why), None));
             }
-            Searchable::TooLarge => return Ok((found(Vec::new(), Some(Unsearched::TooLarge)), None)),
+            Searchable::Skipped(why) => return Ok((found(Vec::new(), Some(why)), None)),
             _ => return Ok((None, None)),
         };
         let first = if candidate.path == from.path { from.line } else { 0 };

@@ -83,6 +83,8 @@ pub enum Key<'a> {
     Spilled(FileIx, TrackKind, OpId, u64),
     /// The stream that a number stands for.
     Stream(u32),
+    /// That this chunk starts as text in UTF-16 does.
+    Utf16(OpId),
     /// What has become of some work on a branch.
     Work(BranchKey, OpId),
 }
@@ -103,6 +105,7 @@ impl Key<'_> {
             Key::MergedFor(edit) => join(&[b"V", &edit.op.0[..SET_ID], &edit.index.to_be_bytes()]),
             Key::Uncredited(op) => join(&[b"U", &op.0[..SET_ID]]),
             Key::Ousted(ix, op) => join(&[b"Q", &ix.to_be_bytes(), &op.0[..SET_ID]]),
+            Key::Utf16(chunk) => join(&[b"Y", &chunk.0[..SET_ID]]),
             Key::OpenBranch(name) => join(&[b"O", name.as_bytes()]),
             Key::Work(branch, op) => join(&[b"W", &op.0[..SET_ID], &branch]),
             Key::Author(number) => join(&[b"a", &number.to_be_bytes()]),

@@ -170,7 +170,8 @@ impl Snapshot {
 }
 
 impl Client {
-    /// Revokes the one key that `who` means. That is for good, so any doubt is refused.
+    /// Revokes the one key that `who` means. That is for good, so any doubt is refused. If the last
+    /// `latest` was incomplete, a name may have a key that is not known here. Then it revokes the known one, and fails.
     pub async fn revoke_named(&self, who: &str) -> Result<(Author, Ack)> {
         let (mut found, now) = (self.keys_called(who, 1).await?, self.cluster().now());
         // Of one holder's keys, those that have stopped already are not meant.
@@ -179,7 +180,11 @@ impl Client {
             BTreeSet::from_iter(found.iter().filter(|it| works(it)).map(|it| full_name(&it.author)));
         found.retain(|it| works(it) || !in_force.contains(&full_name(&it.author)));
         let found = Vec::from_iter(found.into_iter().map(|it| it.author));
+        let is_complete = self.is_complete();
         let Some(author) = found.first().cloned() else {
+            if !is_complete {
+                fail!(Unavailable, "no key that is known here is called {who:?}, but some nodes are out of reach"; "try again when they are back");
+            }
             fail!(NotFound, "no granted key is called {who:?}, or starts with that"; "check its spelling");
         };
         let Grant { key, name, .. } = &author.grant;
@@ -194,6 +199,12 @@ impl Client {
             fail!(Invalid, "that would leave the repository with no admin"; "grant another admin first");
         }
         let ack = self.revoke(*key).await?;
+        if !is_complete && is_named(&author, who) {
+            fail!(
+                Unavailable, "{key} is revoked, but nodes that are out of reach may know another key of {who:?}";
+                "try again when they are back, or give that key if you mean no other"
+            );
+        }
         Ok((author, ack))
     }
 

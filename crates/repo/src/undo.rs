@@ -11,7 +11,8 @@ use ogv_core::{
     fail,
 };
 use ogv_edit::{
-    Draft, Left, UNDO_LABEL, Unsettled, adopter, first_writers, needs_operations, outlived, trace_joined,
+    Draft, Left, UNDO_KIND, UNDO_LABEL, Unsettled, adopter, first_writers, needs_operations, outlived,
+    trace_joined,
 };
 use serde::Serialize;
 
@@ -59,6 +60,20 @@ impl Undo {
             fail!(Invalid, "`paths` is empty"; "leave it out to take back every path");
         }
         Ok(paths.unwrap_or_default())
+    }
+}
+
+/// The last try of an undo with an age, if it is being repeated. The age counts from that. It must not choose the tries
+/// themselves, since what they took back may be too old by now.
+pub(crate) struct Tried(Option<Signed>);
+
+impl Tried {
+    /// Whether an operation is of that try, or of one before it.
+    pub fn has(&self, author: OpId, stamp: u64, message: &str, labels: &BTreeMap<String, String>) -> bool {
+        self.0.as_ref().is_some_and(|Signed { op, .. }| {
+            (author, message, labels.get(UNDO_KIND.0)) == (op.author, &op.message, op.labels.get(UNDO_KIND.0))
+                && stamp <= op.stamp
+        })
     }
 }
 
@@ -126,21 +141,9 @@ impl Chosen {
 impl Client {
     /// What a repeat of `undo` has left to take back, after its first try has landed as `first`.
     pub async fn plan_rest_of(&self, undo: &Undo, first: OpId) -> Result<Plan> {
-        let mut rest = undo.clone();
-        if let Some(age) = undo.since.as_ref().filter(|it| it.parse::<jiff::Timestamp>().is_err()) {
-            let first = &self.operation(first).await?.op;
-            let is_chosen = undo.labels.iter().all(|(name, value)| first.labels.get(name) == Some(value))
-                && match &undo.author {
-                    Some(who) => self.all_called(who).await?.iter().any(|it| it.id == first.author),
-                    None => true,
-                };
-            // An age could choose that undo without what it has undone.
-            let from = if is_chosen { first.stamp + 1 } else { stamp_of(age, first.stamp)? };
-            rest.since = Some(
-                jiff::Timestamp::from_millisecond(from as i64).unwrap_or(jiff::Timestamp::MAX).to_string(),
-            );
-        }
-        Box::pin(self.snapshot().await?.plan_undo(&rest)).await
+        let has_age = undo.since.as_ref().is_some_and(|it| it.parse::<jiff::Timestamp>().is_err());
+        let tried = Tried(if has_age { Some(self.operation(first).await?) } else { None });
+        Box::pin(self.snapshot().await?.plan_undo_after(undo, &tried)).await
     }
 
     /// The plan that takes back what is left of some operations, and lists what it has to leave. Everyone
@@ -149,6 +152,10 @@ impl Client {
     /// Unless the client reads at one cut, an undo by author or label fails rather than miss the operations
     /// of a group that is out of reach.
     pub async fn plan_undo(&self, undo: &Undo) -> Result<Plan> {
+        self.plan_undo_after(undo, &Tried(None)).await
+    }
+
+    async fn plan_undo_after(&self, undo: &Undo, tried: &Tried) -> Result<Plan> {
         let Undo { op, author, labels, since, paths } = undo;
         match (op, author.is_some() || !labels.is_empty()) {
             (_, false) if since.is_some() => fail!(Invalid, "`since` goes with an author or labels"),
@@ -156,13 +163,14 @@ impl Client {
             (None, true) => {
                 let by = author.iter().map(|name| format!(" by {name}"));
                 let with = labels.iter().map(|(key, value)| format!(" with {key}={value}"));
-                let from = since.as_deref().map(|text| stamp_of(text, self.cluster().now())).transpose()?;
+                let now = tried.0.as_ref().map_or(self.cluster().now(), |it| it.op.stamp);
+                let from = since.as_deref().map(|text| stamp_of(text, now)).transpose()?;
                 let (stamps, since) =
                     (from.map(|it| it..u64::MAX), since.iter().map(|it| format!(" since {it}")));
                 let filter =
                     Filter { author: author.clone(), labels: labels.clone(), stamps, ..Filter::default() };
                 let what = format!("the operations{}", String::from_iter(by.chain(with).chain(since)));
-                self.undoing_passing(filter, paths, &what).await
+                self.undoing_passing(filter, tried, paths, &what).await
             }
             _ => fail!(Invalid, "an undo takes either an operation, or an author or labels"),
         }
@@ -172,7 +180,9 @@ impl Client {
     pub async fn undo(&self, undone: Undone, message: &str) -> Result<Landed> {
         let plan = match undone {
             Undone::Operation(op) => self.undoing_change(op, &[]).await?,
-            Undone::Passing(filter) => self.undoing_passing(filter, &[], "some operations").await?,
+            Undone::Passing(filter) => {
+                self.undoing_passing(filter, &Tried(None), &[], "some operations").await?
+            }
         };
         self.land(plan, message).await
     }
@@ -246,17 +256,25 @@ impl Client {
         Ok(())
     }
 
-    async fn undoing_passing(&self, filter: Filter, paths: &[RepoPath], what: &str) -> Result<Plan> {
+    async fn undoing_passing(
+        &self,
+        filter: Filter,
+        tried: &Tried,
+        paths: &[RepoPath],
+        what: &str,
+    ) -> Result<Plan> {
         if !self.is_exact() {
             self.everything().await?;
         }
         if self.branch_name().is_some() {
-            return Box::pin(self.undoing_works(&filter, paths, what)).await;
+            return Box::pin(self.undoing_works(&filter, tried, paths, what)).await;
         }
         let (exact, has_labels) = (self.snapshot().await?, !filter.labels.is_empty());
         let mut merged = Box::pin(exact.merged_work(&filter)).await?;
+        let mut logged = exact.passing_log(filter).await?;
+        logged.retain(|it| !tried.has(it.author, it.stamp, &it.message, &it.labels));
         // A merge is the work of its branches' authors, and not of whoever has submitted them.
-        let mut chosen = self.choose_logged(exact.passing_log(filter).await?, false).await?;
+        let mut chosen = self.choose_logged(logged, false).await?;
         merged.parts.iter().for_each(|(part, merge)| chosen.add(part, *merge));
         // The log of a label lists its merges, so the caller may expect them to go.
         for (part, name) in &chosen.submitted {

@@ -435,6 +435,7 @@ impl Client {
     pub(crate) async fn undoing_works(
         &self,
         filter: &Filter,
+        tried: &crate::undo::Tried,
         paths: &[RepoPath],
         what: &str,
     ) -> Result<Plan> {
@@ -443,6 +444,7 @@ impl Client {
             grants.as_ref().is_none_or(|grants| grants.contains(&op.author))
                 && filter.labels.iter().all(|(key, value)| op.labels.get(key) == Some(value))
                 && filter.stamps.as_ref().is_none_or(|stamps| stamps.contains(&op.stamp))
+                && !tried.has(op.author, op.stamp, &op.message, &op.labels)
         };
         let works = BTreeSet::from_iter(
             at.branch()

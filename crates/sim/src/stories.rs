@@ -219,3 +219,19 @@ fn a_parent_is_found_though_the_nearest_index_is_behind() {
         assert!(world.now - began < 1500, "round {round}");
     }
 }
+
+#[test]
+fn tags_wait_only_for_rivals_for_their_names() {
+    let (mut world, clients) = cluster(3, 3, Placement::Global, |_| {});
+    let (admin, began) = (clients[0].clone(), world.now);
+    let saved = world.wait(0, async move {
+        let send = async |n: u8| {
+            let (name, frontier) = (format!("v{}", n / 2), ogv_core::Hash::of(&[n]));
+            let tag = ogv_core::Body::Tag(ogv_core::Tag { name, cut: Default::default(), frontier });
+            admin.submit(vec![admin.signer().sign(tag, &admin.about(""))?.submission()]).await
+        };
+        Ok(futures::future::join_all((0..60).map(send)).await)
+    });
+    assert!(saved.chunks(2).all(|rivals| rivals[0].is_ok() != rivals[1].is_ok()), "{saved:?}");
+    assert!(world.now - began < 2000);
+}

@@ -8,6 +8,7 @@ mod driving;
 mod imports;
 mod lineage;
 mod repeats;
+mod tagging;
 mod vetting;
 
 use std::borrow::Cow;
@@ -64,7 +65,7 @@ impl Admission {
             },
             repository: signer.repository,
             receipts: query.receipts,
-            tagging: Mutex::default(),
+            tagging: Default::default(),
             extending: Mutex::default(),
             checker: Checker { signer, query: query.clone(), feeds: feeds.clone(), claims: claims.clone() },
             claims,

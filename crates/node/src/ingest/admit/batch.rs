@@ -35,9 +35,8 @@ pub struct Admission {
     pub(super) repository: OpId,
     pub(super) receipts: ReceiptKey,
     pub(super) claims: Arc<Claims>,
-    /// Held from the check of a tag's name until the view has the tag.
-    pub(super) tagging: Mutex<()>,
-    /// Likewise from the check of a series.
+    pub(super) tagging: super::tagging::Tagging,
+    /// Held from the check of a series until the view has it.
     pub(super) extending: Mutex<()>,
     pub(super) vitals: Arc<Vitals>,
 }

@@ -1,17 +1,21 @@
 //! What must happen before a tag or a revocation is saved.
 
 use ogv_core::{Body, Result, Signed};
-use tokio::sync::MutexGuard;
 
 use super::batch::{Admission, Batch};
+use super::tagging::Reserved;
 use crate::feed::Wait;
 
 impl Admission {
-    /// A call with a tag waits for those that are being saved here, and learns of those that other nodes have saved.
-    pub(super) async fn begin_tagging(&self, batch: &Batch<'_>) -> Option<MutexGuard<'_, ()>> {
-        batch.ops.values().find(|it| matches!(it.op.body, Body::Tag(_)))?;
+    /// A call with a tag waits for those of its name that are being saved here, and learns of those that other nodes have saved.
+    pub(super) async fn begin_tagging(&self, batch: &Batch<'_>) -> Option<Reserved<'_>> {
+        let tags = Vec::from_iter(batch.ops.values().filter_map(|it| match &it.op.body {
+            Body::Tag(tag) => Some((tag.name.clone(), it.id)),
+            _ => None,
+        }));
+        tags.first()?;
         let waiting = async {
-            let turn = self.tagging.lock().await;
+            let turn = self.tagging.reserve(tags).await;
             batch.live.reach(&self.feeds.latest(Wait::Briefly).await.cut).await.ok();
             turn
         };

@@ -191,6 +191,15 @@ impl File for MemoryFile {
         Ok(())
     }
 
+    /// What a failed sync has left in the cache alone is lost.
+    fn uncache_before(&self, offset: u64) {
+        let Content { cached, durable, dirty, .. } = &mut *self.content.lock();
+        let bytes = cached.iter_mut().zip(durable.iter().flatten()).take(offset as usize).enumerate();
+        for (_, (byte, on_disk)) in bytes.filter(|(at, _)| !dirty.iter().any(|it| it.contains(at))) {
+            *byte = *on_disk;
+        }
+    }
+
     fn free(&self, offset: u64, length: u64) {
         self.write_at(offset, &vec![0; length as usize]).ok();
     }

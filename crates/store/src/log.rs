@@ -80,6 +80,16 @@ impl Log {
         Ok(self.records.sync_after(Box::new(move || log.write_unsynced(at, &records))).await?)
     }
 
+    /// The same over damaged records. After a failed sync the page cache has the sound bytes though the disk may not, so
+    /// it is dropped, or the scrub would take the damage for repaired.
+    pub async fn rewrite(self: &Arc<Self>, at: Mark, records: Vec<Record>) -> Result<()> {
+        let (outcome, file) = (self.write(at, records).await, self.records.clone());
+        if outcome.is_err() {
+            blocking(move || file.size().map(|size| file.uncache_before(size))).await?;
+        }
+        outcome
+    }
+
     /// Adds zeros if few are left after `end`. Call it between two packs, so that neither waits for them.
     pub async fn pad(&self, end: Mark) {
         let ahead = AHEAD_BYTES.min(end.bytes / 4);

@@ -86,3 +86,15 @@ fn clients_leave_a_process_that_has_been_replaced() {
 fn an_attempt_is_not_voided_while_a_retired_witness_may_publish_it() {
     assert_eq!(ogv_sim::run(73_420_679, Cast::Users).broken, None);
 }
+
+/// A seat repairs a pack while its syncs fail. Later it loses power, and the other seat its disk.
+#[test]
+fn a_repair_that_was_not_synced_does_not_count() {
+    assert_eq!(ogv_sim::run(771_000_094, Cast::Users).broken, None);
+}
+
+/// A client with a short timeout sends its tag again and again.
+#[test]
+fn copies_of_a_tag_do_not_pile_up() {
+    assert_eq!(ogv_sim::run(771_001_061, Cast::Untidy).broken, None);
+}

@@ -226,7 +226,7 @@ impl Store {
             ),
         };
         records.truncate(self.state.lock().kept(stream).end.packs.saturating_sub(at.packs) as usize);
-        if let Err(cause) = self.open(stream)?.log.write(at, records).await {
+        if let Err(cause) = self.open(stream)?.log.rewrite(at, records).await {
             fail!(
                 Unavailable,
                 "pack {number} of stream {stream:?} is damaged, and cannot be rewritten: {cause}"

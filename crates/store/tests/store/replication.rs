@@ -195,6 +195,27 @@ async fn a_read_or_the_scrub_repairs_damage_from_a_peer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_repair_whose_sync_has_failed_is_made_again() {
+    let mut group = Group::new(16, 2, 0).await;
+    group.tuning.scrub_pause = LONG;
+    group.restart_on(1, MemoryDisk::new(0));
+    let saved = group.save(0, 60).await;
+    sleep(LONG).await;
+    group.disks[1].set_faults(DiskFaults { failing: true, ..DiskFaults::default() });
+    for _ in 0..20 {
+        group.disks[1].corrupt(&format!("packs/{:?}.log", saved.stream)).unwrap();
+    }
+    sleep(30 * LONG).await;
+
+    group.disks[1].set_faults(DiskFaults::default());
+    group.scrubbed(1).await;
+    group.restart_on(1, group.disks[1].after_power_loss());
+    group.restart_on(0, MemoryDisk::new(0));
+    group.settle().await;
+    group.assert_holds(0, [saved]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn damage_that_no_peer_can_repair_is_an_error_and_an_alarm() {
     let mut group = Group::new(10, 1, 0).await;
     let first = group.save(0, 2).await;

@@ -2,10 +2,13 @@
 
 Area: Whole changes
 
-**Found by** a tester of the store's fixes. With syncs of over 2 s on two seats, a complete `latest` lacked an acknowledged change for a round trip. Before the fix for slow disks, no such change landed. This is still open.
+**Found by** a tester of the store's fixes. With syncs of over 2 s on two seats, a complete `latest` lacked an acknowledged change for a round trip. Before the fix for slow disks, no such change landed.
 
-**Cause,** as read from the code. A seat stops waiting for a stalled `Publish`, and doubts it only while another seat is out of reach.
+**Cause.** A holder stopped waiting for a stalled `Publish`, and doubted it only while some seat was out of reach. So the stalled seat and its near neighbour made a majority, while only the far seat knew the pack to be saved.
 
-**Fix.** None was tried. While a seat is stalled and publishing, only every seat's answer should count as current.
+**Fix.** The answer of a seat that has stalled in publishing counts only together with every other seat's, as a recovering seat's does. If one is out of reach, or gives no word for 1.2 s, a majority counts again, and is doubtful.
+The doubt now belongs to the answers that made the proof, and no longer to each link's last report. `latest` takes it at the same moment as its cut.
 
-**Test.** `checks/bugs/tests/whole/latest-has-a-landed-change-beside-two-very-slow-disks.py`.
+**Cost.** During such a stall, `latest` waits for the farthest seat.
+
+**Test.** `checks/bugs/tests/whole/latest-has-a-landed-change-beside-two-very-slow-disks.py`, and `a_seat_that_has_stalled_in_publishing_is_sure_only_with_every_seats_answer` in the store.

@@ -5,8 +5,6 @@ nobody waits for it, and as every seat is in reach nobody doubts it. North knows
 Right: `latest` has the change, or is incomplete. CONTROL=1 makes a sync take 0.6 s.
 """
 
-# Known issue: If two seats' syncs take over 2 s, `latest` and tags can lack a change to several files for a round trip after it was acknowledged. [wrong answer, race]
-
 from storelab import *
 
 c = Cluster(start=False)

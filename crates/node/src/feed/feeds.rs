@@ -152,7 +152,7 @@ impl Feeds {
     /// The same for a client, who is also told if some group's seats may all be on old disks. Writes go on despite that.
     pub async fn latest_for_client(&self) -> Latest {
         let latest = self.latest(Wait::WhileAlive).await;
-        let failure = latest.require_complete().and(self.machine.lock().check_assured()).err();
+        let failure = latest.require_complete().and(latest.check_assured()).err();
         Latest { is_complete: failure.is_none(), failure, ..latest }
     }
 

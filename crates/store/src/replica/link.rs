@@ -59,7 +59,6 @@ pub struct Session {
     /// As they last reported.
     pub is_full: bool,
     pub is_retired: bool,
-    pub has_stalled_publishing: bool,
     /// When it was confirmed.
     pub began: Duration,
 
@@ -167,7 +166,6 @@ impl Link {
         }
         session.was_blank |= report.is_blank;
         (session.is_full, session.is_retired) = (report.is_full, report.is_retired);
-        session.has_stalled_publishing = report.has_stalled && report.is_publishing;
         session.mutual |= report.confirmed;
         let began_voting = self.seated && report.confirmed && report.voting && !session.voting;
         session.voting |= began_voting;

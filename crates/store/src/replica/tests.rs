@@ -90,6 +90,31 @@ fn a_pack_may_have_crossed_if_any_seat_has_said_that_it_holds_it() {
 }
 
 #[test]
+fn a_seat_that_has_stalled_in_publishing_is_sure_only_with_every_seats_answer() {
+    let (mut replica, stalled) = (ready(), TICK + ogv_core::periods::PACK_STALLED);
+    let hear = |replica: &mut Replica, now, seats: &[u16]| {
+        for output in replica.step(now, Input::Hurry(Duration::ZERO)) {
+            if let Output::Tell { call, .. } = output
+                && seats.contains(&call.to.0)
+            {
+                replica
+                    .step(now, Input::Answered { call, report: Some(report(CURRENT, 0)), word: Word::Ready });
+            }
+        }
+        let as_of = replica.as_of(now);
+        (as_of.acknowledged == Some(now), as_of.is_doubtful)
+    };
+    replica.begin_publishing();
+    replica.step(TICK, Input::Sealed(first_record(0)));
+    replica.end_publishing(1);
+    assert_eq!(hear(&mut replica, stalled, &[1, 2]), (true, false));
+    replica.step(stalled, Input::Written { stream: stream_of(0), synced: true });
+    assert_eq!(hear(&mut replica, stalled + TICK, &[1]), (false, false));
+    assert_eq!(hear(&mut replica, stalled + 2 * TICK, &[1, 2]), (true, false));
+    assert_eq!(hear(&mut replica, 2 * stalled, &[1]), (true, true));
+}
+
+#[test]
 fn a_pack_is_lost_only_if_every_holder_lacks_it_after_hearing_that_it_was_saved() {
     let mut replica = ready();
     let mut lost_after = |from, held, saved| {

@@ -5,14 +5,17 @@
 //! only if every seat does. The answers to pushes and reports say all this already, and it takes no further message.
 //!
 //! As a rule a pack is acknowledged only once its writer knows it to be saved. A writer that is *publishing* cannot say that.
+//! Its answer waits for its packs, and once those have stalled it too counts only if every seat does.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ogv_core::api::Health;
+use ogv_core::periods::SEAT_SILENCE;
 use ogv_core::{Cut, Position, StreamId};
 use serde::{Deserialize, Serialize};
 
+use super::link::Link;
 use super::{Output, Replica, Stream, needed};
 use crate::message::{Report, Word};
 
@@ -30,7 +33,7 @@ pub struct AsOf<T> {
     /// that this seat knew.
     pub nearby: Option<(T, u64)>,
     /// The seats that proved `acknowledged` have all restarted since they heard from a copy, so their disks may be old.
-    /// Or one of them has stalled in publishing, and a seat that is out of reach may have voted for that.
+    /// Or one of them has stalled in publishing, and a seat that gives no word may have voted for that.
     pub is_doubtful: bool,
 }
 
@@ -71,14 +74,25 @@ pub struct Witnesses {
     saved: Witness,
 }
 
+#[derive(Clone, Copy)]
+struct Testimony {
+    /// When the call was sent.
+    at: Duration,
+    word: Word,
+    is_assured: bool,
+    has_stalled_publishing: bool,
+}
+
 /// What one seat's answers prove.
 #[derive(Default)]
 pub struct Witness {
-    /// When the call was sent, what the seat answered, whether it was assured, and its saved packs that were not here yet.
-    awaited: VecDeque<(Duration, Word, bool, Vec<Position>)>,
+    /// Each with the seat's saved packs that were not here yet.
+    awaited: VecDeque<(Testimony, Vec<Position>)>,
     /// The last time after which it has answered, with all that it then had being here; and the same while ready.
     serving: Option<Duration>,
     ready: Option<Duration>,
+    /// And while it had not stalled in publishing either.
+    sure: Option<Duration>,
     /// The best of those answers.
     best: Option<Word>,
     was_assured: bool,
@@ -92,9 +106,9 @@ impl Witnesses {
 }
 
 impl Witness {
-    fn hear(&mut self, at: Duration, word: Word, is_assured: bool, lacking: impl Iterator<Item = Position>) {
-        if word > Word::None && self.awaited.len() < AWAITED {
-            self.awaited.push_back((at, word, is_assured, lacking.collect()));
+    fn hear(&mut self, said: Testimony, lacking: impl Iterator<Item = Position>) {
+        if said.word > Word::None && self.awaited.len() < AWAITED {
+            self.awaited.push_back((said, lacking.collect()));
         }
     }
 
@@ -102,9 +116,11 @@ impl Witness {
     fn review(&mut self, streams: &BTreeMap<StreamId, Stream>, given_up: &[Position]) -> bool {
         let is_here = |pack: &Position| streams[&pack.stream].announced >= needed(given_up, *pack).number;
         let before = self.awaited.len();
-        while let Some((at, word, is_assured, _)) = self.awaited.pop_front_if(|it| it.3.iter().all(is_here)) {
+        while let Some((said, _)) = self.awaited.pop_front_if(|(_, packs)| packs.iter().all(is_here)) {
+            let Testimony { at, word, is_assured, has_stalled_publishing } = said;
             self.serving = self.serving.max(Some(at));
             self.ready = self.ready.max((word >= Word::Ready).then_some(at));
+            self.sure = self.sure.max((word >= Word::Ready && !has_stalled_publishing).then_some(at));
             self.best = self.best.max(Some(word));
             self.was_assured |= is_assured;
         }
@@ -135,26 +151,34 @@ impl Replica {
     pub fn as_of(&mut self, now: Duration) -> AsOf<Duration> {
         let known = |&stream| Position { stream, number: self.streams[&stream].saved };
         let word = if self.is_seated() { self.word() } else { Word::None };
-        self.witness.hear(now, word, self.is_assured, self.unannounced.iter().map(known));
+        let has_stalled_publishing = self.has_stalled() && self.is_publishing();
+        let said = Testimony { at: now, word, is_assured: self.is_assured, has_stalled_publishing };
+        self.witness.hear(said, self.unannounced.iter().map(known));
         self.witness.review(&self.streams, &self.given_up);
         let seats = self.incarnations.iter().fold(0, |all, it| all ^ it.random.wrapping_add(it.generation));
         let for_good = self.is_closed.then_some(now);
         let unsaved_since = self.unsaved_since().unwrap_or(now);
         let own_time = if self.is_publishing() { unsaved_since } else { now };
+        let likely = self.by_majority(own_time, |it| &it.acknowledged);
+        let own_word = if has_stalled_publishing { word.min(Word::Recovering) } else { word };
+        let sure = self.proven((own_word, own_time), |it| (it.acknowledged.sure, it.acknowledged.serving));
+        let may_miss_a_publication = !self.is_closed && sure < likely && !self.expects_every_word(sure, now);
         self.as_of.join(AsOf {
-            acknowledged: for_good.or(self.by_majority(own_time, |it| &it.acknowledged)),
+            acknowledged: for_good.or(if may_miss_a_publication { likely } else { sure }),
             saved: for_good.or(self.by_majority(unsaved_since, |it| &it.saved)),
-            is_doubtful: !self.is_assured || self.may_miss_a_publication(now),
+            is_doubtful: !self.is_assured || may_miss_a_publication,
             nearby: self.witness.ready.map(|time| (time, seats)),
         });
         self.as_of
     }
 
-    fn may_miss_a_publication(&self, now: Duration) -> bool {
-        let seats = || self.links.iter().filter(|link| link.seated);
-        let has_stalled = self.has_stalled() && self.is_publishing()
-            || seats().any(|link| link.session.has_stalled_publishing && link.is_reachable(now));
-        has_stalled && seats().any(|link| !link.is_reachable(now))
+    /// Whether it is worth waiting for all seats, whose answers have proved the time `sure`.
+    fn expects_every_word(&self, sure: Option<Duration>, now: Duration) -> bool {
+        let will_answer = |link: &Link| {
+            link.is_reachable(now)
+                && sure.is_some_and(|it| now.saturating_sub(link.distance) < it + SEAT_SILENCE)
+        };
+        self.links.iter().filter(|link| link.seated).all(will_answer)
     }
 
     /// Whether it has had all that was acknowledged, at some time since it started.
@@ -201,12 +225,21 @@ impl Replica {
 
     /// The last time that enough seats prove. This one proves `own_time`.
     fn by_majority(&self, own_time: Duration, pick: fn(&Witnesses) -> &Witness) -> Option<Duration> {
-        let own = |least: Word| self.is_seated().then(|| (self.word() >= least).then_some(own_time));
-        let seats = || self.links.iter().filter(|link| link.seated).map(|link| pick(&link.witnesses));
-        let ready = || seats().map(|it| it.ready).chain(own(Word::Ready)).flatten();
+        self.proven((self.word(), own_time), |it| (pick(it).ready, pick(it).serving))
+    }
+
+    /// `times` gives what a seat proves as one of a majority, and as one of all.
+    fn proven(
+        &self,
+        (own_word, own_time): (Word, Duration),
+        times: impl Fn(&Witnesses) -> (Option<Duration>, Option<Duration>),
+    ) -> Option<Duration> {
+        let own = |least: Word| self.is_seated().then(|| (own_word >= least).then_some(own_time));
+        let seats = || self.links.iter().filter(|link| link.seated).map(|link| times(&link.witnesses));
+        let ready = || seats().map(|(ready, _)| ready).chain(own(Word::Ready)).flatten();
         let most =
             ready().filter(|time| ready().filter(|other| other >= time).count() >= self.majority).max();
-        let all = seats().map(|it| it.serving).chain(own(Word::Recovering)).min().flatten();
+        let all = seats().map(|(_, serving)| serving).chain(own(Word::Recovering)).min().flatten();
         all.max(most)
     }
 
@@ -228,13 +261,10 @@ impl Replica {
                 witness.awaited.retain(|(.., packs)| packs.iter().all(is_saved));
             }
         }
-        witnesses.saved.hear(sent_at, word, is_assured, lacking.clone().chain(unsure.clone()));
-        witnesses.acknowledged.hear(
-            sent_at,
-            word,
-            is_assured,
-            lacking.chain(unsure.filter(|_| is_publishing)),
-        );
+        let said =
+            Testimony { at: sent_at, word, is_assured, has_stalled_publishing: has_stalled && is_publishing };
+        witnesses.saved.hear(said, lacking.clone().chain(unsure.clone()));
+        witnesses.acknowledged.hear(said, lacking.chain(unsure.filter(|_| is_publishing)));
         self.links[link].witnesses = witnesses;
     }
 

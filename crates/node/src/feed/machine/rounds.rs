@@ -37,11 +37,31 @@ pub struct Latest {
     pub unheard: Vec<usize>,
     /// Why it is not complete.
     pub(in crate::feed) failure: Option<Error>,
+    /// A group whose word was doubtful when `cut` was taken.
+    pub(in crate::feed) doubted: Option<usize>,
 }
 
 impl Latest {
     pub fn failed(error: Error) -> Self {
-        Self { cut: Cut::default(), is_complete: false, unheard: Vec::new(), failure: Some(error) }
+        Self {
+            cut: Cut::default(),
+            is_complete: false,
+            unheard: Vec::new(),
+            failure: Some(error),
+            doubted: None,
+        }
+    }
+
+    /// Fails if the seats of some group may all be on old disks, or a stalled `Publish` may have been acknowledged.
+    pub fn check_assured(&self) -> Result<()> {
+        if let Some(group) = self.doubted {
+            fail!(
+                Unavailable,
+                "a holder of replica group {group} is out of reach, and may have acknowledged work that the others do not know of";
+                "start or replace the nodes that are down"
+            );
+        }
+        Ok(())
     }
 
     pub fn require_complete(&self) -> Result<()> {
@@ -87,18 +107,6 @@ impl Machine {
         (0..self.routes.groups.len()).filter(is_unheard).collect()
     }
 
-    /// Fails if the seats of some group may all be on old disks, or a stalled `Publish` may have been acknowledged.
-    pub fn check_assured(&self) -> Result<()> {
-        if let Some(group) = self.listed_groups().iter().position(|it| it.as_of.is_doubtful) {
-            fail!(
-                Unavailable,
-                "a holder of replica group {group} is out of reach, and may have acknowledged work that the others do not know of";
-                "start or replace the nodes that are down"
-            );
-        }
-        Ok(())
-    }
-
     /// Whether a caller that began to wait at `began`, for all that was acknowledged `before`, is to be answered.
     pub fn is_answer_due(&self, before: Instant, began: Instant, wait: Wait) -> bool {
         let is_done = |group: &Group| {
@@ -125,7 +133,8 @@ impl Machine {
                     "one that has restarted counts only once it has met every other, so start or replace those that are down"
                 )
             });
-        Latest { cut, is_complete: unheard.is_empty(), unheard, failure }
+        let doubted = self.listed_groups().iter().position(|it| it.as_of.is_doubtful);
+        Latest { cut, is_complete: unheard.is_empty(), unheard, failure, doubted }
     }
 
     /// Whether some holder of every group has said how far it is.

@@ -2,10 +2,13 @@
 
 Area: Whole changes
 
-**Found by** a tester of the fixes for late edits. This is still open.
+**Found by** a tester of the fixes for late edits.
 
-**Cause,** as read from the code. In `Past::late`, the newest moment is fresh while the one that has stood is from before the restart.
+**Cause.** In `Past::late`, the newest moment is fresh while the one that has stood is from before the restart.
 
-**Fix.** None was tried. `is_old` should hold then too.
+**Fix.** A node counts as having been away then too, so it asks the seats whether the pack is only just saved, and goes by when the two rivals were sealed.
+We did not widen `is_old`, as first planned. That also keeps a node from holding a late edit on which others have built.
+
+**Cost.** For 1.5 s longer after a restart or an outage, a node asks about each new pack.
 
 **Test.** `checks/bugs/tests/whole/late-edit-gives-way-after-a-staggered-restart.py`.

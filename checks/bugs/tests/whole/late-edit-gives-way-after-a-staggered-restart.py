@@ -5,8 +5,6 @@ back too long to count as out of touch, and not long enough to have seen her edi
 Right: hers are back within moments. CONTROL=1 starts west-1 five seconds later.
 """
 
-# Known issue: A stalled edit displaces a later one for good, if all nodes stop within a second of that landing and its writer starts a second after the rest. [broken promise, race]
-
 from storelab import *
 
 c = Cluster((1, 2, 1))

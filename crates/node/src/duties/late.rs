@@ -155,7 +155,7 @@ impl Duties {
         let Some(mut late) = self.views.past.late(live, (first, group), follows_late)? else {
             return Ok(None);
         };
-        if let Some(group) = group.filter(|_| late.is_old && !late.was_apart) {
+        if let Some(group) = group.filter(|_| late.was_away && !late.was_apart) {
             let call = PeerCall::HasStood(first);
             late.is_just_saved = match self.peers.ask_most(&topology.layout().groups[group], &call).await {
                 Err(_) if self.feeds.unheard_for(STOOD).contains(&group) => false,
@@ -241,7 +241,7 @@ impl Duties {
             if self.is_history(first).await.unwrap_or(false) {
                 continue;
             }
-            if late.is_old {
+            if late.was_away {
                 live.reach(&*self.feeds.news().await?).await?;
             }
             let (since, until) = (seen.clone(), now.clone());

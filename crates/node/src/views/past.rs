@@ -38,7 +38,9 @@ pub struct Late {
     pub stood: Arc<Cut>,
     /// This node has been out of touch since that cut, so they may have come long ago.
     pub is_old: bool,
-    /// But their group's seats say that they are saved only now.
+    /// Or it was until just before that cut. Either way, more may have stood than it has noted.
+    pub was_away: bool,
+    /// Their group's seats say that they are saved only now.
     pub is_just_saved: bool,
     /// They were sealed without some of what had stood.
     pub has_missed: bool,
@@ -60,7 +62,8 @@ impl Past {
         let together = || past.iter().rev().filter(|it| group.is_none_or(|group| !it.apart.contains(&group)));
         let found = together().find(|it| !it.cut.contains(first));
         let Some(Moment { at: then, token: without, .. }) = found else { return Ok(None) };
-        let Some(Moment { cut: stood, .. }) = together().find(|it| it.at + STOOD <= *then) else {
+        let Some(Moment { at: stood_at, cut: stood, .. }) = together().find(|it| it.at + STOOD <= *then)
+        else {
             return Ok(None);
         };
         let sealed_on = || live.view.at(&Token { cluster: without.cluster, packs: Cut::from_iter([first]) });
@@ -68,11 +71,13 @@ impl Past {
         let was_silent = follows_late || stood.get(first.stream) + 1 >= first.number;
         let has_missed = was_silent && !sealed_on()?.cut.covers(stood);
         let is_old = then.elapsed() >= LATELY;
-        Ok((has_missed || is_old).then(|| Late {
+        let was_away = is_old || *stood_at + LATELY <= *then;
+        Ok((has_missed || was_away).then(|| Late {
             first,
             without: without.clone(),
             stood: stood.clone(),
             is_old,
+            was_away,
             is_just_saved: false,
             has_missed,
             was_apart: past

@@ -27,6 +27,6 @@ We first blamed a watcher's look for a merge behind every rival. That is narrowe
 
 **Test.** `checks/bugs/tests/decisions/keep-against-a-wide-rival-takes-few-calls.py`, which took 564 fetches before. Only their arithmetic tests the rests, in `node/src/scheduler/rest.rs`.
 
-**Cost.** On a pressed node, notices, lists, logs, checkouts and decisions that need old operations come later. In an overload, a checkout took over 20 s.
+**Cost.** On a pressed node, notices, and decisions that need old operations, come later. Lists, logs and checkouts [were starved at first](small-lists-are-answered-in-an-overload.md).
 
 **What is left.** A `regional` heal still slows landings. Three nodes on two cores ran `peak` at 600 a second, with one region cut off for 25 s. From 7 to 22 s after the heal, 210 to 384 landed a second, and then 708. The cause was not looked for.

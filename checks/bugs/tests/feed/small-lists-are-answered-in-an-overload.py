@@ -4,8 +4,6 @@ Wrong: the conflicts, a checkout or the log of a tiny folder wait for as long as
 Right: each is answered within 10 s. CONTROL=1 makes the load light.
 """
 
-# Known issue: In an overload, even small lists of conflicts, checkouts and logs wait until it ends. [crash or hang, race]
-
 from storelab import *
 
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])

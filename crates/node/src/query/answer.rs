@@ -10,7 +10,7 @@ use ogv_view::{Located, Snapshot, Sought, Standing, View};
 use crate::query::Query;
 use crate::query::bounds::page;
 use crate::query::gather::Reach;
-use crate::scheduler::Work;
+use crate::scheduler::{Patience, Work};
 use crate::views::LiveView;
 
 /// New grants wait while a page of them is read.
@@ -161,10 +161,11 @@ impl Query {
                 Reply::Contents(self.contents(&files, snapshot).await?)
             }
             Call::Contents { files, packed: true } => {
+                let patience = Patience::brief();
                 let plain = codec::encode(&self.contents(&files, snapshot).await?);
                 let _held = live.charge(plain.len());
                 Reply::PackedContents(
-                    live.gently(move |_| Ok(zstd::bulk::compress(&plain, 1)?)).await?.into(),
+                    live.gently_within(patience, move |_| Ok(zstd::bulk::compress(&plain, 1)?)).await?.into(),
                 )
             }
             Call::Changed { since, scope, after, limit } => {

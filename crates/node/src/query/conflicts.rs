@@ -8,7 +8,7 @@ use crate::cluster::Ask;
 use crate::cluster::SLOW_HEDGE_DELAY;
 use crate::query::Query;
 use crate::query::bounds::merge;
-use crate::scheduler::{Work, Yielding};
+use crate::scheduler::{Patience, Work, Yielding};
 
 const CONFLICTS_PER_PAGE: u32 = 1000;
 /// Each view is asked for its share of a page and this many more, as conflicts' ids are spread evenly.
@@ -88,7 +88,6 @@ impl Query {
         token: &Token,
     ) -> Result<Page<ListedConflict>> {
         let live = self.views.covering(listing.shards)?;
-        let work = if listing.filter.ids.is_some() { Work::Find } else { Work::List };
         let snapshot = live.snapshot(token, true).await?;
         if listing.filter.attempts.len() <= QUICK_ATTEMPTS
             && let Some(page) =
@@ -96,13 +95,21 @@ impl Query {
         {
             return Ok(page);
         }
+        let (work, patience) = match listing.filter.ids {
+            Some(_) => (Work::Find, Patience::Endless),
+            None => (Work::List, Patience::brief()),
+        };
         let _turn = live.turn_with_room(work).await?;
         // A list of a few files looks at those by itself.
         if listing.filter.one_change().is_none() && live.shards.iter().all(|it| listing.shards.contains(it)) {
             live.materialise_by(&snapshot).await?;
         }
         self.scheduler
-            .giving_way(Yielding::Lists, live.slowly(move |view| view.conflicts(&listing, &snapshot)))
+            .giving_way(
+                Yielding::Lists,
+                patience,
+                live.slowly(move |view| view.conflicts(&listing, &snapshot)),
+            )
             .await
     }
 

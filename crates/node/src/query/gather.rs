@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::cluster::{PeerCall, Question, SLOW_HEDGE_DELAY, all_of};
 use crate::query::Query;
 use crate::query::bounds::{in_order, merge, page, up_to_answer_size};
-use crate::scheduler::Work;
+use crate::scheduler::{Patience, Work};
 
 const FILES_PER_CALL: usize = 4096;
 const CONFLICTED_FILES_PER_PAGE: u32 = 1000;
@@ -208,8 +208,8 @@ impl Query {
     pub async fn contents_here(&self, files: Vec<FileId>, token: &Token) -> Result<Vec<Content>> {
         let live = self.views.covering(files.iter().map(|&file| Shard::of_file(file)).collect())?;
         let snapshot = live.snapshot(token, true).await?;
-        let _turn = live.turn_with_room(Work::Checkout).await?;
-        live.gently(move |view| {
+        let (patience, _turn) = (Patience::brief(), live.turn_with_room(Work::Checkout).await?);
+        live.gently_within(patience, move |view| {
             up_to_answer_size(files.iter().map(|&file| view.content(file, &snapshot)), content_bytes)
         })
         .await

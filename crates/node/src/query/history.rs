@@ -40,7 +40,7 @@ impl Query {
 
     pub async fn summarise_here(&self, wanted: Vec<(OpId, Position)>) -> Result<Vec<Summary>> {
         let take = |op, bytes, position| Ok(summary(&Signed::decode_known(bytes, Some(op))?, position));
-        self.each_stored(wanted, take, summary_bytes).await
+        self.each_stored(self.picker(&wanted), wanted, take, summary_bytes).await
     }
 
     pub async fn scan(

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::mail::{Mail, Reader};
 use crate::query::Query;
 use crate::query::bounds::ANSWER_BYTES;
-use crate::scheduler::{Work, Yielding};
+use crate::scheduler::{Patience, Work, Yielding};
 use crate::views::LiveView;
 
 /// A watcher who has news of more files reads their conflicts itself, in pages. So it does if they take longer.
@@ -54,7 +54,7 @@ impl Query {
                 |it: &Notice| matches!(it.fate, Fate::Open(_)) && Some(it.edit.author) != lander;
             outlines = if notices.iter().any(may_be_wide) {
                 let _turn = timeout_at(deadline, self.scheduler.turn_if_pressed(Work::News)).await;
-                self.scheduler.giving_way(Yielding::News, outlining).await
+                self.scheduler.giving_way(Yielding::News, Patience::Endless, outlining).await
             } else {
                 outlining.await
             };

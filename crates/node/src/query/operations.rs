@@ -7,6 +7,7 @@ use bytes::Bytes;
 use ogv_core::api::Stored;
 use ogv_core::{OpId, Pack, Position, Receipt, Result, Shard, StreamId, Token, fail};
 use ogv_net::HEDGE_DELAY;
+use ogv_net::Need;
 use ogv_view::{Located, Snapshot, Standing};
 use serde::de::DeserializeOwned;
 
@@ -118,17 +119,26 @@ impl Query {
     }
 
     pub async fn fetch_here(&self, wanted: Vec<(OpId, Position)>) -> Result<Vec<Bytes>> {
+        let mut packs = self.picker(&wanted);
+        // One decision can need hundreds of old operations.
+        packs.give_way().await?;
+        let _room = self.scheduler.room_for_answer(Need::Part).await?;
         // A slice would keep its whole pack in memory.
-        self.each_stored(wanted, |_, bytes, _| Ok(Bytes::copy_from_slice(&bytes)), Bytes::len).await
+        self.each_stored(packs, wanted, |_, bytes, _| Ok(Bytes::copy_from_slice(&bytes)), Bytes::len).await
+    }
+
+    pub(super) fn picker(&self, wanted: &[(OpId, Position)]) -> Picker<'_> {
+        Picker::new(self, wanted.iter().map(|it| it.1))
     }
 
     pub(super) async fn each_stored<T: Send + 'static>(
         &self,
+        mut packs: Picker<'_>,
         wanted: Vec<(OpId, Position)>,
         take: fn(OpId, Bytes, Position) -> Result<T>,
         size: fn(&T) -> usize,
     ) -> Result<Vec<T>> {
-        let (mut answer, mut packs) = (Filling::new(size), Picker::new(self, wanted.iter().map(|it| it.1)));
+        let mut answer = Filling::new(size);
         for (op, position) in wanted {
             let found = match position.number {
                 0 => (self.genesis.id == op)

@@ -11,7 +11,7 @@ use ogv_core::{Pack, Position, Result, StreamId};
 use crate::feed::bytes_of;
 use crate::query::Query;
 use crate::query::bounds::ANSWER_BYTES;
-use crate::scheduler::{Turn, Work, Yielding, errand};
+use crate::scheduler::{Patience, Turn, Work, Yielding, errand};
 
 /// Packs are close if their numbers differ by no more than this.
 const CLOSE: u64 = 4;
@@ -36,6 +36,17 @@ impl<'a> Picker<'a> {
         Self { query, untried, kept: BTreeMap::new(), kept_bytes: 0, turn: None }
     }
 
+    /// On a pressed node, waits for a turn if it needs old packs, and then rests after each. Both can take long, so the
+    /// caller must hold no memory yet.
+    pub async fn give_way(&mut self) -> Result<()> {
+        let is_old =
+            |&(stream, number): &Key| self.query.store.in_memory(Position { stream, number }).is_none();
+        if self.untried.iter().any(is_old) {
+            self.turn = self.query.scheduler.turn_if_pressed(Work::Past).await?;
+        }
+        Ok(())
+    }
+
     /// Fails once nobody waits for the answer.
     pub async fn pack(&mut self, at: Position) -> Result<Arc<Pack>> {
         if let Some(pack) =
@@ -44,12 +55,10 @@ impl<'a> Picker<'a> {
             return Ok(pack);
         }
         errand::unless_abandoned(async {}).await?;
-        // One decision can need hundreds of old operations.
-        let scheduler = &self.query.scheduler;
         if self.turn.is_none() {
-            self.turn = scheduler.turn_if_pressed(Work::Past).await?;
+            return Box::pin(self.read(at)).await;
         }
-        Box::pin(scheduler.giving_way(Yielding::OldPacks, self.read(at))).await
+        Box::pin(self.query.scheduler.giving_way(Yielding::OldPacks, Patience::Endless, self.read(at))).await
     }
 
     async fn read(&mut self, Position { stream, number }: Position) -> Result<Arc<Pack>> {

@@ -4,9 +4,9 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, FutureExt, OptionFuture};
+use futures::future::{BoxFuture, FutureExt};
 use ogv_core::{Code, Error, NodeId, codec, error};
-use ogv_net::{Caller, Connection, Need};
+use ogv_net::{Caller, Connection};
 use tokio::time::Instant;
 
 use crate::cluster::{Loopback, PeerCall, reply};
@@ -68,12 +68,7 @@ impl Service {
                 error!(Behind, "this node has a backlog to apply"; "try again, or ask another"),
             ));
         }
-        let is_large = matches!(call, PeerCall::Fetch(_));
-        let room = OptionFuture::from(is_large.then(|| self.scheduler.room_for_answer(Need::Part)));
-        match room.await.transpose() {
-            Ok(_room) => self.scheduler.count(self.handle(from, call).await),
-            Err(error) => reply::<()>(Err(error)),
-        }
+        self.scheduler.count(self.handle(from, call).await)
     }
 
     async fn handle(&self, from: NodeId, call: PeerCall) -> Bytes {

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::scheduler::door::Door;
 pub use crate::scheduler::door::{ComeBack, Place};
 use crate::scheduler::occupancy::Occupancy;
-pub use crate::scheduler::rest::Yielding;
+pub use crate::scheduler::rest::{Patience, Yielding};
 use crate::scheduler::rest::{Rests, SharedRest};
 use crate::scheduler::shares::{Share, Shares};
 use crate::scheduler::tuning::*;

@@ -13,7 +13,9 @@ use ogv_net::pause_until;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::scheduler::tuning::{CALM_QUEUE, LONG_BACKLOG, LONGEST_REST, MOST_REST, PRESSED, TARGET};
+use crate::scheduler::tuning::{
+    BRIEF_REST, CALM_QUEUE, LONG_BACKLOG, LONGEST_REST, MOST_REST, PRESSED, TARGET,
+};
 use crate::scheduler::{Scheduler, Turn, Work};
 
 impl Scheduler {
@@ -31,7 +33,12 @@ impl Scheduler {
 
     /// The same for work that piles up in an overload, such as telling of held changes and deciding them. All of a kind
     /// shares one rest, so that it takes a small part of a pressed node, however much of it waits.
-    pub async fn giving_way<T>(&self, kind: Yielding, work: impl Future<Output = T>) -> T {
+    pub async fn giving_way<T>(
+        &self,
+        kind: Yielding,
+        patience: Patience,
+        work: impl Future<Output = T>,
+    ) -> T {
         if !self.is_pressed() {
             return work.await;
         }
@@ -40,8 +47,8 @@ impl Scheduler {
         // Most of the queue may stand at the clients.
         let backlog = self.door.delay();
         let rest = rest(account.sum(), self.door.queue_delay() + backlog);
-        pause_until(self.rests[kind as usize].book(if backlog < LONG_BACKLOG { rest } else { 2 * rest }))
-            .await;
+        let rest = if backlog < LONG_BACKLOG { rest } else { 2 * rest };
+        pause_until(self.rests[kind as usize].book(rest, patience)).await;
         done
     }
 
@@ -65,6 +72,21 @@ pub enum Yielding {
     Sweeps,
 }
 
+/// How long a piece of work gives way.
+#[derive(Clone, Copy)]
+pub enum Patience {
+    Endless,
+    Until(Instant),
+}
+
+impl Patience {
+    /// Take it before waiting for a turn. Those ahead in the queue then run out of patience first, so their rests do not
+    /// add up.
+    pub fn brief() -> Self {
+        Self::Until(Instant::now() + BRIEF_REST)
+    }
+}
+
 pub type Rests = [SharedRest; Yielding::Sweeps as usize + 1];
 
 pub struct SharedRest {
@@ -78,10 +100,16 @@ impl SharedRest {
     }
 
     /// When a piece of work may go on that would `rest` for so long on one core.
-    fn book(&self, rest: Duration) -> Instant {
+    fn book(&self, rest: Duration, patience: Patience) -> Instant {
         let (now, mut ends) = (Instant::now(), self.ends.lock());
         let begins = ends.map_or(now, |ends| ends.max(now));
-        if rest.is_zero() { now } else { *ends.insert(begins + rest / self.lanes) }
+        let end = match patience {
+            _ if rest.is_zero() => return now,
+            Patience::Endless => begins + rest / self.lanes,
+            Patience::Until(end) => end.clamp(now, begins + rest / self.lanes),
+        };
+        *ends = Some(begins.max(end));
+        end
     }
 
     fn is_recent(&self) -> bool {
@@ -105,8 +133,16 @@ fn work_rests_only_while_requests_queue_and_never_for_long() {
 #[tokio::test(start_paused = true)]
 async fn the_rests_of_all_work_that_gives_way_add_up() {
     let (ms, shared, now) = (Duration::from_millis, SharedRest::new(4), Instant::now());
-    assert_eq!([90, 0, 10].map(|rest| shared.book(ms(rest)) - now), [45, 0, 50].map(ms));
+    assert_eq!([90, 0, 10].map(|rest| shared.book(ms(rest), Patience::Endless) - now), [45, 0, 50].map(ms));
     assert!(shared.is_recent());
     tokio::time::sleep(PRESSED + ms(50)).await;
     assert!(!shared.is_recent());
+}
+
+#[tokio::test(start_paused = true)]
+async fn impatient_work_neither_waits_for_a_long_rest_nor_changes_it() {
+    let (shared, now) = (SharedRest::new(1), Instant::now());
+    let book = |patience| shared.book(5 * BRIEF_REST, patience) - now;
+    let ends = [Patience::brief(), Patience::Endless, Patience::brief(), Patience::Endless].map(book);
+    assert_eq!(ends, [1, 6, 1, 11].map(|times| times * BRIEF_REST));
 }

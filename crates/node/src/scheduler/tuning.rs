@@ -35,7 +35,9 @@ pub const MOST_REST: f64 = 9.0;
 pub const LONGEST_REST: Duration = Duration::from_secs(1);
 /// Work that gives way goes on taking turns for this long after its last rest.
 pub const PRESSED: Duration = Duration::from_secs(10);
-/// It rests twice as long while new work is put off for this long.
+/// A list of conflicts, or a step of a checkout, is held up by rests for no longer than this.
+pub const BRIEF_REST: Duration = Duration::from_secs(1);
+/// Work that gives way rests twice as long while new work is put off for this long.
 pub const LONG_BACKLOG: Duration = Duration::from_secs(1);
 
 /// How often the window is steered.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::scheduler::{Queue, Scheduler, Turn, Work, Yielding};
+use crate::scheduler::{Patience, Queue, Scheduler, Turn, Work, Yielding};
 use crate::views::lag::Lag;
 use crate::views::listeners::Listeners;
 use crate::views::waiters::Waiters;
@@ -211,10 +211,17 @@ impl LiveView {
         &self,
         read: impl FnOnce(&View) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.gently_within(Patience::Endless, read).await
+    }
+
+    pub async fn gently_within<T: Send + 'static>(
+        &self,
+        patience: Patience,
+        read: impl FnOnce(&View) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let view = self.view.clone();
-        self.watch(
-            self.scheduler.giving_way(Yielding::Sweeps, async { blocking(move || read(&view)).await }).await,
-        )
+        let work = async { blocking(move || read(&view)).await };
+        self.watch(self.scheduler.giving_way(Yielding::Sweeps, patience, work).await)
     }
 
     /// A read of many conflicts waits for its file's lane, so that one contested file cannot take the node.

@@ -31,11 +31,9 @@ impl Keys {
     /// The grant that `key` acts under.
     pub async fn authenticate(&self, live: &LiveView, key: PublicKey) -> Result<OpId> {
         let caller = || {
-            let catalog = live.view.catalog();
-            let caller = catalog.caller(key);
-            // A damaged view is rebuilt, and the caller goes elsewhere.
-            catalog.check().or_else(|damage| live.watch(Err(damage)))?;
-            caller.and_then(|grant| self.check_in_force(&catalog, grant).map(|()| grant))
+            live.ask_catalog(|catalog| {
+                catalog.caller(key).and_then(|grant| self.check_in_force(catalog, grant).map(|()| grant))
+            })
         };
         match caller() {
             Err(_) if self.own.has(key, &live.view.catalog()) => Ok(OpId::default()),

@@ -9,6 +9,7 @@ use ogv_core::api::{Health, NodeStatus, SetFacts};
 use ogv_core::branch::Act;
 use ogv_core::{Age, Body, ClaimKind, Claimant, Code, Credited, Error, Level, OpId, Position};
 use ogv_core::{PublicKey, Raise, Result, Signed, Step, Token, error, fail};
+use ogv_view::Catalog;
 
 use crate::cluster::{PeerCall, Peers};
 use crate::feed::Feeds;
@@ -61,21 +62,29 @@ impl Rights {
                 Box::pin(self.check_level_is_unknown(signed.op.level())).await?;
             }
         }
-        let catalog = live.view.catalog();
+        live.ask_catalog(|catalog| self.by_catalog(catalog, signed, is_import))
+    }
+
+    fn by_catalog(
+        &self,
+        catalog: &Catalog,
+        signed: &Signed,
+        is_import: bool,
+    ) -> Result<(PublicKey, Position)> {
         let found = if is_import {
             catalog.authorise_past(signed)?
         } else {
             catalog
                 .authorise(signed)
-                .or_else(|refusal| self.keys.check_stamp(&catalog, &signed.op).and(Err(refusal)))?
+                .or_else(|refusal| self.keys.check_stamp(catalog, &signed.op).and(Err(refusal)))?
         };
         if is_import && !matches!(signed.op.body, Body::Level(_)) {
             return catalog.features().reaches(signed.op.level()).map(|()| found);
         }
         catalog.features().admits(&signed.op)?;
         check_copies(&signed.op)?;
-        self.keys.check_in_force(&catalog, signed.op.author)?;
-        self.keys.check_change(&catalog, &signed.op)?;
+        self.keys.check_in_force(catalog, signed.op.author)?;
+        self.keys.check_change(catalog, &signed.op)?;
         Ok(found)
     }
 

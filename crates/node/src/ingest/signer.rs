@@ -91,7 +91,7 @@ impl Signer {
         let key = self.key_of(live, op.author);
         let signed =
             Operation { rests_on, ..op }.at_level(live.view.catalog().features().level()).sign(&key)?;
-        let (_, granted_at) = live.view.catalog().authorise(&signed)?;
+        let (_, granted_at) = live.ask_catalog(|it| it.authorise(&signed))?;
         Ok((signed, granted_at))
     }
 
@@ -103,7 +103,7 @@ impl Signer {
 
     /// Makes such an operation ready for the packer.
     pub async fn entrant(&self, live: &LiveView, signed: Signed, mut needs: Cut) -> Result<Entrant> {
-        let (key, granted_at) = live.view.catalog().authorise(&signed)?;
+        let (key, granted_at) = live.ask_catalog(|it| it.authorise(&signed))?;
         needs.add(granted_at);
         let (Signed { id: op, bytes, signature, .. }, seen) = (signed, live.reach(&needs).await?);
         let (is_staged, ends_pack, riders, earlier) = Default::default();

@@ -234,7 +234,7 @@ impl Service {
     }
 
     async fn set_layout(&self, live: &LiveView, caller: OpId, layout: &SignedLayout) -> Result<()> {
-        let signer = live.view.catalog().caller(layout.key);
+        let signer = live.ask_catalog(|it| it.caller(layout.key));
         let signer = self.as_rescuer(live, layout.key, signer)?;
         let is_admin = |id| live.view.catalog().author(id).is_some_and(|it| it.grant.admin);
         if !is_admin(caller) || !is_admin(signer) {

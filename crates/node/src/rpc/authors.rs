@@ -51,8 +51,7 @@ impl Service {
         let Some(live) = (!grants.is_empty()).then(|| self.views.any().ok()).flatten() else {
             return Vec::new();
         };
-        let authors = grants.into_iter().filter_map(|grant| live.view.catalog().author(grant)).collect();
-        let checked = live.view.catalog().check();
-        live.watch(checked).map_or(Vec::new(), |()| authors)
+        live.ask_catalog(|it| Ok(grants.into_iter().filter_map(|grant| it.author(grant)).collect()))
+            .unwrap_or_default()
     }
 }

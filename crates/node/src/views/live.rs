@@ -8,7 +8,7 @@ use ogv_core::api::Target;
 use ogv_core::{Code, Cut, Error, Hash, Result, ShardSet, Token, Wanted, WantedConflicts, codec, fail};
 use ogv_disk::blocking;
 use ogv_net::{Lease, Need};
-use ogv_view::{Slice, Snapshot, View};
+use ogv_view::{Catalog, Slice, Snapshot, View};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard};
 use tokio::time::{Instant, sleep, timeout};
@@ -189,6 +189,13 @@ impl LiveView {
             }
             other => other,
         }
+    }
+
+    /// What the catalog says, unless a look-up has met damage, and so found nothing.
+    pub fn ask_catalog<T>(&self, ask: impl FnOnce(&Catalog) -> Result<T>) -> Result<T> {
+        let catalog = self.view.catalog();
+        let answer = ask(&catalog);
+        catalog.check().or_else(|damage| self.watch(Err(damage))).and(answer)
     }
 
     /// Runs a long read off the threads that answer requests.

@@ -69,6 +69,12 @@ fn a_damaged_view_does_not_deny_a_grant() {
     assert_eq!(ogv_sim::run(9_190_384, Cast::Users).broken, None);
 }
 
+/// One call meets damage among a view's grants, while a write is being admitted there.
+#[test]
+fn a_damaged_view_refuses_no_write_for_good() {
+    assert_eq!(ogv_sim::run(941_031_954, Cast::Untidy).broken, None);
+}
+
 /// Round trips are long, so clients send their stale changes to one node after another, and each of those drives.
 #[test]
 fn many_drivers_of_a_stale_change_do_not_take_turns() {

@@ -487,9 +487,10 @@ impl Driver {
     async fn is_permitted(&self, token: &Token) -> Result<bool> {
         let (live, change) = (&*self.live, &self.request.change);
         let bounds = Bounds::of(&live.view.catalog(), change);
-        let mut checked = live.view.catalog().authorise(change).map(drop);
-        checked =
-            checked.and_then(|()| self.claims.keys.check_in_force(&live.view.catalog(), change.op.author));
+        let mut checked = live.ask_catalog(|catalog| {
+            catalog.authorise(change)?;
+            self.claims.keys.check_in_force(catalog, change.op.author)
+        });
         if checked.is_ok() && !bounds.are_none() {
             let context =
                 Context { live, beside: &[(change.id, change.clone())].into(), token, is_import: false };

@@ -38,6 +38,8 @@ pub struct Git {
     grafts: HashMap<ObjectId, Vec<ObjectId>>,
     /// Blobs that are known to hold no key.
     harmless: RefCell<FxHashSet<ObjectId>>,
+    /// See [`Git::imagine`].
+    imagined: RefCell<HashMap<ObjectId, Bytes>>,
 }
 
 /// A file as one commit has it.
@@ -132,6 +134,7 @@ impl Git {
             repo,
             shallow,
             harmless: RefCell::default(),
+            imagined: RefCell::default(),
         })
     }
 
@@ -253,6 +256,9 @@ impl Git {
     }
 
     pub fn blob(&self, id: ObjectId) -> Result<Bytes> {
+        if let Some(bytes) = self.imagined.borrow().get(&id) {
+            return Ok(bytes.clone());
+        }
         // The buffer is one that `gix` reuses, and may be far larger than this blob.
         let mut data = self.repo.find_blob(id).explain(unreadable(id))?.take_data();
         data.shrink_to_fit();
@@ -263,6 +269,11 @@ impl Git {
     pub(crate) fn id_of(&self, bytes: &[u8]) -> Result<ObjectId> {
         gix::objs::compute_hash(self.repo.object_hash(), gix::objs::Kind::Blob, bytes)
             .explain(|| "cannot hash a file".into())
+    }
+
+    /// Lets these bytes be read as a blob. The repository does not get them.
+    pub(crate) fn imagine(&self, bytes: Bytes) -> Result<ObjectId> {
+        self.id_of(&bytes).inspect(|&id| drop(self.imagined.borrow_mut().insert(id, bytes)))
     }
 
     /// A version's place and bytes.

@@ -16,9 +16,12 @@ pub struct TestServer {
 
 impl TestServer {
     pub async fn start() -> Result<Self> {
-        let (dir, admin) = (tempfile::tempdir()?, SecretKey::from_seed(rand::random()));
-        let hosts = Host::local(1, &Host::regions(1), None)?;
-        let (origin, name) = (Origin::New("admin".into()), hosts[0].name.clone());
+        Self::found(Origin::New("admin".into()), SecretKey::from_seed(rand::random())).await
+    }
+
+    pub async fn found(origin: Origin, admin: SecretKey) -> Result<Self> {
+        let (dir, hosts) = (tempfile::tempdir()?, Host::local(1, &Host::regions(1), None)?);
+        let name = hosts[0].name.clone();
         let founding = Founding {
             origin,
             key: admin.clone(),

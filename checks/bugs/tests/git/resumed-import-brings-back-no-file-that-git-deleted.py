@@ -1,4 +1,3 @@
-# Known issue: If an import ends while it visits a tag that has a file at the path of one that Git deleted earlier, the next run brings that old file back, with its delete held in a conflict. [wrong answer]
 """Git deletes `x`. A tagged branch later makes another `x`, which its merge leaves out. An import with `--tags` ends while
 the tree visits that tag. A backup of that moment stands in for the kill. Nobody works in ogv.
 Wrong: the next import reports a clash, and leaves the first `x` in the tree.

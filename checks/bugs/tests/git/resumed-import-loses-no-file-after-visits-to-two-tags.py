@@ -1,4 +1,3 @@
-# Known issue: If an import ends while it visits the second of two tags, and someone edits a file that this visit made, Git's own file at that path stays out of the tree, with no clash or conflict. [lost work]
 """Main renames `old` to `app`. An older branch has two tags: the first has `old`, and the second only an `app` of its own.
 An import with `--tags` ends while the tree visits the second. A backup of that moment stands in for the kill. Ada edits `app`.
 Wrong: the next import lists no clash, and main's file is in neither the tree nor a conflict.

@@ -128,13 +128,11 @@ impl Importer<'_> {
         let is_renamed = file.in_git().map(|it| &it.entry) != after.map(|it| &it.entry);
         let is_replaced =
             lines.is_none() && file.before.as_ref().map(|it| it.blob) != after.map(|it| it.blob);
-        let mut first = None;
-        for (track, is_changed) in [(TrackKind::Name, is_renamed), (TrackKind::Content, is_replaced)] {
-            if let Some(held) = held.as_ref().filter(|held| is_changed && held.has(track)) {
-                held.drop_in(draft, track);
-                first = first.into_iter().chain(held.first_commit(track)).min();
-            }
-        }
+        let is_new = file.in_git().is_none();
+        let tracks = [is_renamed.then_some(TrackKind::Name), is_replaced.then_some(TrackKind::Content)];
+        let replaced = tracks.into_iter().filter_map(|track| held.as_ref().zip(track));
+        let replaced = Vec::from_iter(replaced.filter(|(held, track)| held.has(*track)));
+        let first = replaced.iter().filter_map(|(held, track)| held.first_commit(*track)).min();
         let outcome = match self.outcome(id, after, lines.is_some())? {
             _ if repeats => Err(self.versions(id, after, lines.is_some())?),
             Err(versions) => self.despite_following(id, &versions).await?.ok_or(versions),
@@ -152,6 +150,10 @@ impl Importer<'_> {
                 (Outcome::unchanged(&self.stretch.files[&id].start.view), successor)
             }
         };
+        // Another file at its path takes back no delete.
+        if !is_new || successor.is_none() {
+            replaced.into_iter().for_each(|(held, track)| held.drop_in(draft, track));
+        }
         Ok((self.settle(draft, (id, after), outcome, lines, about).await?, successor))
     }
 

@@ -219,6 +219,7 @@ impl Exported {
         [standing, next]: [&[u8]; 2],
     ) -> Result<Snapshot> {
         let (old, exported) = (git.snapshot(self.base.as_ref())?, git.snapshot(self.version.as_ref())?);
+        let old = old.filter(|_| !self.is_left_over);
         let (Some(old), Some(imported), Some((entry, bytes))) = (old, imported, &exported) else {
             return Ok(exported);
         };

@@ -20,9 +20,11 @@ mod outbox;
 mod owners;
 mod past;
 mod regions;
+mod remains;
 mod repeats;
 mod report;
 mod resume;
+mod returns;
 mod rival;
 mod side;
 mod squashes;
@@ -38,7 +40,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use gix::ObjectId;
 use ogv_client::{Client, Listing};
-use ogv_core::{Error, Result, fail};
+use ogv_core::{Error, Result, Token, fail};
 use rustc_hash::FxHashMap;
 
 use self::blames::{Ancestry, Tracing};
@@ -111,26 +113,28 @@ pub async fn import(
     if steps.is_empty() {
         client.confirm_seen().await?;
     }
-    let record::Progress { last, unfinished } = found;
-    let heads = last.iter().chain(&unfinished).map(|record| record.summary.id).collect();
+    let record::Progress { last, unfinished } = &found;
+    let heads = last.iter().chain(unfinished).map(|record| record.summary.id).collect();
     let mut outbox = Outbox::new(client, known, heads);
     outbox.notes = client.all_notes().await?;
-    let left_over = resume::take_back(client, &mut outbox, &unfinished, &caller.grant.name).await?;
+    let left_over = resume::take_back(client, &mut outbox, &found, &caller.grant.name).await?;
     let earlier = Run::ending_with(client, git, last.as_ref())?;
     if steps.is_empty() && tags.is_empty() && earlier.is_none() && left_over.of_visits.is_empty() {
         return Ok(Imported { token: client.token(), not_tagged, ..Imported::default() });
     }
 
-    let mut importer = Importer::new(client, git, what.tip, last, outbox).await?;
+    let mut importer = Importer::new(client, git, what.tip, last.clone(), outbox).await?;
     importer.report.not_tagged = not_tagged;
+    importer.number = unfinished.iter().map(|record| record.number).fold(importer.number, u64::max);
+    if let Some(home) = last.as_ref().filter(|_| !left_over.of_visits.is_empty()) {
+        importer.end_visits(left_over.of_visits, home, &caller.grant.name).await?;
+    }
     if let Some(earlier) = earlier {
         importer.complete(earlier).await?;
     }
-    importer.number = unfinished.iter().map(|record| record.number).fold(importer.number, u64::max);
-    importer.end_visits(left_over.of_visits, &caller.grant.name).await?;
     let visits = importer.visits(&tags, &steps).await?;
     if !steps.is_empty() {
-        importer.take_over(left_over.of_sides, false).await?;
+        importer.take_over(left_over.of_sides).await?;
         importer.unmerged = Unmerged::find(git, client.signer().repository, importer.last)?;
     }
     if let Err(error) = importer.run(&steps, visits, &caller.grant.name, progress).await {
@@ -196,6 +200,16 @@ impl<'a> Importer<'a> {
             outbox,
             report: Imported::default(),
         })
+    }
+
+    /// Reads the tree again, before any commit is brought. `resumed` is the cut of the last one.
+    async fn reload(&mut self, resumed: Token) -> Result<()> {
+        self.client.everything().await?;
+        self.outbox.notes = self.client.all_notes().await?;
+        self.cut = self.client.cut().await?.0;
+        self.doubts.settled.clear();
+        self.files = Files::load(self.client, Some(resumed)).await?;
+        Ok(())
     }
 
     /// The tagged commits that have no cut unless the tree visits them. It visits none while it holds people's work.

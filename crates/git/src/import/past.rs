@@ -63,7 +63,7 @@ impl<'a> Past<'a> {
         Ok(newer.iter().map(|it| it.id).collect())
     }
 
-    async fn view_at(&self, cut: Token) -> Result<Option<FileView>> {
+    pub async fn view_at(&self, cut: Token) -> Result<Option<FileView>> {
         match remote::view(&self.client.at(cut), self.file).await {
             Err(error) if error.code == Code::NotFound => Ok(None),
             view => Ok(Some(view?).filter(|view| !view.gaps.is_empty())),
@@ -82,10 +82,14 @@ impl<'a> Past<'a> {
         {
             return Ok(None);
         }
-        let (cut, mut token) = self.client.at(remote::token_at(self.client, receipt.position)).cut().await?;
-        let earlier = |it: Position| Position { number: it.number - u64::from(it == receipt.position), ..it };
-        token.packs = cut.iter().map(earlier).filter(|it| it.number > 0).collect();
-        self.view_at(token).await
+        self.view_at(self.cut_before(receipt.position).await?).await
+    }
+
+    /// All that a pack rests on.
+    pub async fn cut_before(&self, pack: Position) -> Result<Token> {
+        let (cut, token) = self.client.at(remote::token_at(self.client, pack)).cut().await?;
+        let earlier = |it: Position| Position { number: it.number - u64::from(it == pack), ..it };
+        Ok(Token { packs: cut.iter().map(earlier).filter(|it| it.number > 0).collect(), ..token })
     }
 
     /// The file's lines as the first of these operations found them.

@@ -4,12 +4,12 @@
 use std::collections::BTreeSet;
 
 use ogv_client::Client;
-use ogv_core::api::Target;
-use ogv_core::{Body, Code, Cut, FileId, Result, Step, Wanted, WantedConflicts};
+use ogv_core::api::{OpKind, Target};
+use ogv_core::{Body, Cut, FileId, Result, Step, Wanted, WantedConflicts};
 use ogv_edit::{About, Draft, Sealed, Signer};
 
 use super::combine::{Outcome, Snapshot, combine, has_part};
-use super::past::RECENT;
+use super::past::{Past, RECENT};
 use crate::remote;
 
 /// A draft that reduction will set against the edits that Git's author had not seen. It must travel as an operation of
@@ -21,7 +21,7 @@ pub(super) async fn draft(
     export: Option<&Cut>,
     [before, after]: &[Snapshot; 2],
 ) -> Result<Draft> {
-    let history = remote::history(client, file).await?;
+    let (history, past) = (remote::history(client, file).await?, Past::new(client, file, None));
     let packs = Vec::from_iter(history.chunk_by(|a, b| a.position == b.position));
     // Git has had each of these versions, or what it brought to them.
     let imports = (0..packs.len()).filter(|&age| packs[age].iter().any(|op| op.vouched.is_some()));
@@ -34,14 +34,16 @@ pub(super) async fn draft(
         if age > RECENT && !age.is_power_of_two() && age + 1 < packs.len() && !shared.contains(&age) {
             continue;
         }
-        let view = match remote::view(&client.at(remote::token_at(client, pack[0].position)), file).await {
-            Err(error) if error.code == Code::NotFound => continue,
-            view => view?,
+        // The parts of a commit are published in a later pack.
+        let cut = match age
+            .checked_sub(1)
+            .filter(|_| pack[0].vouched.is_some() && pack[0].kind == OpKind::Staged)
+        {
+            Some(newer) => past.cut_before(packs[newer][0].position).await?,
+            None => remote::token_at(client, pack[0].position),
         };
-        // Its creation is held, or is in a claim that has yet to be published.
-        if view.gaps.is_empty() {
-            continue;
-        }
+        // Its creation may be held, or be in a claim that has yet to be published.
+        let Some(view) = past.view_at(cut).await? else { continue };
         // People who had the change and went on from it need not be asked. But a view may be older than
         // the version that Git built on, and then it is Git that goes back to it.
         let is_recent = shared.first().is_none_or(|last| age <= *last);

@@ -11,7 +11,6 @@ use ogv_core::{Code, DirectoryMove, Entry, FileId, FileView, RepoPath, Result, T
 use ogv_edit::Draft;
 
 use super::combine::{Outcome, Snapshot, combine};
-use super::files::Files;
 use super::importer::Importer;
 use super::report::Imported;
 use super::touched::path_of;
@@ -67,13 +66,10 @@ impl Run {
 impl Importer<'_> {
     /// Moves what an earlier run has left, before any commit is brought.
     pub(super) async fn complete(&mut self, earlier: Run) -> Result<()> {
-        if self.move_strays(&earlier).await? {
-            self.client.everything().await?;
-            self.outbox.notes = self.client.all_notes().await?;
-            self.cut = self.client.cut().await?.0;
-            self.files = Files::load(self.client, earlier.ended).await?;
+        match (self.move_strays(&earlier).await?, earlier.ended) {
+            (true, Some(ended)) => self.reload(ended).await,
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     pub(super) async fn move_own_strays(&mut self) -> Result<()> {

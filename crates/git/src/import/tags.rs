@@ -98,6 +98,7 @@ impl Importer<'_> {
             about.labels.extend(record::labels_of_lacked(&self.lacked_by(id, home)?));
             self.tracing = Tracing::of(self.ancestry.blames(Some(id)));
             if id == home {
+                about.labels.extend(self.since.map(record::label_since));
                 self.retract_visits(&About { message: about.message.clone(), ..part.clone() }).await?;
             }
             self.exact_commit(&commit, true, &about, &part).await?;

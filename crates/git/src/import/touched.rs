@@ -102,7 +102,7 @@ pub(super) struct Exported {
     pub commit: ObjectId,
     pub base: Option<Version>,
     pub version: Option<Version>,
-    /// It is no export, but a side commit that an interrupted import has brought, and that people have built on.
+    /// It is no export, but what an interrupted import has left in a file that people have worked on.
     pub is_left_over: bool,
     /// It was made before any commit after its base was imported, so it says nothing against those.
     pub is_older: bool,

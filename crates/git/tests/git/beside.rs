@@ -345,3 +345,24 @@ async fn keeping_gits_side_spares_a_line_that_both_sides_moved_to_one_place() {
     world.client.land(draft, "Keep Git's").await.unwrap();
     assert_eq!(world.tree().await, files);
 }
+
+#[tokio::test]
+async fn a_held_delete_outlasts_another_file_of_gits_at_its_path() {
+    let (world, mut tip) = imported(&[("f", "a b")]).await;
+    world.write("f", "a b mine").await;
+    for files in [&[][..], &[("f", "other")], &[]] {
+        tip = world.commit("ben", &[tip], &tree(files));
+    }
+    world.import(tip).await;
+    assert_eq!(world.conflicts().await, ["f: ben"]);
+}
+
+#[tokio::test]
+async fn the_delete_of_an_edited_file_is_held_if_that_came_in_parts() {
+    let (world, base) = imported(&[("f", "a")]).await;
+    let link = world.commit("ben", &[base], &tree(&[("f@", "target"), ("new", "a b")]));
+    world.import(link).await;
+    world.write("new", "a b mine").await;
+    world.import(world.commit("cy", &[link], &tree(&[("f@", "target")]))).await;
+    assert_eq!(world.conflicts().await, ["new: cy"]);
+}

@@ -3,6 +3,7 @@
 mod beside;
 mod export;
 mod history;
+mod interrupted;
 mod mirror;
 mod paths;
 mod random;

@@ -2,7 +2,7 @@
 
 use futures::TryStreamExt;
 use gix::refs::transaction::PreviousValue;
-use ogv_core::{Proposal, split_lines};
+use ogv_core::split_lines;
 use ogv_edit::Grain;
 use ogv_git::ObjectId;
 use rand::prelude::*;
@@ -10,9 +10,9 @@ use rand::prelude::*;
 use crate::world::{Tree, World, lines, tree};
 
 const SEEDS: u64 = 12;
-const PATHS: [&str; 8] = ["a", "b", "c", "a/x", "a/y", "d/e/f", "d/e", "g"];
+pub const PATHS: [&str; 8] = ["a", "b", "c", "a/x", "a/y", "d/e/f", "d/e", "g"];
 
-struct Graph {
+pub struct Graph {
     random: StdRng,
     /// Whether to change more than the lines of files.
     wild: bool,
@@ -21,14 +21,14 @@ struct Graph {
 }
 
 impl Graph {
-    fn new(world: &World, seed: u64, wild: bool) -> Self {
+    pub fn new(world: &World, seed: u64, wild: bool) -> Self {
         let files = tree(&[("a", "0.1 0.2 0.3 0.4 0.5 0.6"), ("b", "0.7 0.8 0.9 0.10")]);
         let root = (world.commit("0", &[], &files), files);
         Self { random: StdRng::seed_from_u64(seed), wild, branches: vec![root; 4], made: 0 }
     }
 
     /// Commits on and between the branches, then gives the tip of the first. Each line starts with its author.
-    fn grow(&mut self, world: &World, commits: usize) -> ObjectId {
+    pub fn grow(&mut self, world: &World, commits: usize) -> ObjectId {
         for _ in 0..commits {
             self.made += 1;
             let [own, other] = [0; 2].map(|_| self.random.gen_range(0..7usize).saturating_sub(3));
@@ -85,7 +85,7 @@ impl Graph {
     }
 }
 
-fn bare(path: &str) -> &str {
+pub fn bare(path: &str) -> &str {
     path.trim_end_matches(['*', '@'])
 }
 
@@ -162,30 +162,8 @@ async fn no_line_of_either_side_is_lost_when_people_work_between_imports() {
         for round in 0..8 {
             let tip = graph.grow(&world, 8);
             world.import(tip).await;
-
-            let mut kept = Vec::from_iter(world.tree().await.into_values());
-            for view in world.conflicted().await {
-                for contender in view.conflicts.iter().flat_map(|conflict| &conflict.contenders) {
-                    if let Proposal::Hunks(sides) = &contender.proposal {
-                        kept.extend(sides.iter().map(|side| side.lines.text.to_vec()));
-                    }
-                }
-                kept.push(world.client.bytes(&view.lines).await.unwrap().into());
-            }
-            let kept = Vec::from_iter(kept.iter().flat_map(|text| split_lines(text)));
-            for line in world
-                .git_tree(tip)
-                .values()
-                .filter(|text| !text.contains(&0))
-                .chain(&written)
-                .flat_map(|text| split_lines(text))
-            {
-                assert!(
-                    kept.contains(&line),
-                    "{} is lost, in round {round} of seed {seed}",
-                    line.escape_ascii()
-                );
-            }
+            let lost = world.lost(world.git_tree(tip).values().chain(&written)).await;
+            assert_eq!(lost, [""; 0], "in round {round} of seed {seed}");
 
             let files = world
                 .tree()

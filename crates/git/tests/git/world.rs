@@ -6,9 +6,13 @@ use futures::TryStreamExt;
 use gix::objs::tree::{Editor, EntryKind};
 use ogv_client::{Client, Home, Options};
 use ogv_core::api::Target;
-use ogv_core::{Entry, FileView, Mode, RepoPath, Result, Wanted, WantedConflicts};
+use ogv_core::{
+    Body, Entry, FileView, Mode, Pack, Proposal, RepoPath, Result, Signed, Wanted, WantedConflicts,
+    split_lines,
+};
 use ogv_edit::Draft;
 use ogv_git::{Git, Import, Imported, ObjectId};
+use ogv_server::Origin;
 use ogv_server::testing::TestServer;
 use tempfile::TempDir;
 
@@ -36,16 +40,48 @@ pub struct World {
     pub repo: gix::Repository,
     /// Its author is `admin`.
     pub client: Client,
-    _server: TestServer,
+    server: TestServer,
     _dir: TempDir,
 }
 
 impl World {
     pub async fn new() -> Self {
-        let (dir, server) = (tempfile::tempdir().unwrap(), TestServer::start().await.unwrap());
+        let dir = tempfile::tempdir().unwrap();
+        Self::of(gix::init_bare(dir.path().join("git")).unwrap(), TestServer::start().await.unwrap(), dir)
+            .await
+    }
+
+    async fn of(repo: gix::Repository, server: TestServer, dir: TempDir) -> Self {
         let home = Home(dir.path().join("home"));
         let client = home.connect(&server.url, server.admin.clone(), Options::default()).await.unwrap();
-        Self { repo: gix::init_bare(dir.path().join("git")).unwrap(), client, _server: server, _dir: dir }
+        Self { repo, client, server, _dir: dir }
+    }
+
+    /// Each moment at which an import could have been killed, as the packs that it would have left.
+    pub async fn moments(&self) -> Vec<Vec<Pack>> {
+        let packs: Vec<_> = self.client.packs(Default::default()).try_collect().await.unwrap();
+        let mut moments = Vec::new();
+        for (at, pack) in packs.iter().enumerate() {
+            let ops = Vec::from_iter(pack.ops.iter().map(|op| Signed::decode(op.clone()).unwrap().op));
+            for end in (1..=ops.len()).filter(|end| ops[end - 1].vouched.is_some()) {
+                // A node saves these together with the operation that they hold.
+                let holds = ops[end..].iter().take_while(|op| matches!(op.body, Body::Hold(_))).count();
+                moments.push_mut(packs[..=at].to_vec())[at].ops.truncate(end + holds);
+            }
+        }
+        moments
+    }
+
+    /// The same Git repository, and a server with only these packs.
+    pub async fn restored(&self, packs: Vec<Pack>) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let genesis = Signed::decode(self.client.cluster().layout().layout.genesis.clone()).unwrap();
+        let path = dir.path().join("bundle");
+        let mut bundle = ogv_bundle::Writer::create(&path, &genesis).unwrap();
+        packs.into_iter().for_each(|pack| bundle.add(pack).unwrap());
+        bundle.finish().unwrap();
+        let server = TestServer::found(Origin::Bundle(path), self.server.admin.clone()).await.unwrap();
+        Self::of(self.repo.clone(), server, dir).await
     }
 
     pub fn git(&self) -> Git {
@@ -133,6 +169,22 @@ impl World {
         let wanted = Wanted { conflicts: WantedConflicts::All, ..Wanted::default() };
         let reads = files.iter().map(|file| self.client.read(Target::File(file.view.file), wanted.clone()));
         futures::future::try_join_all(reads).await.unwrap()
+    }
+
+    /// The lines of these texts that are in neither the tree nor a conflict.
+    pub async fn lost(&self, texts: impl Iterator<Item = &Vec<u8>>) -> Vec<String> {
+        let mut kept = Vec::from_iter(self.tree().await.into_values());
+        for view in self.conflicted().await {
+            for contender in view.conflicts.iter().flat_map(|conflict| &conflict.contenders) {
+                if let Proposal::Hunks(sides) = &contender.proposal {
+                    kept.extend(sides.iter().map(|side| side.lines.text.to_vec()));
+                }
+            }
+            kept.push(self.client.bytes(&view.lines).await.unwrap().into());
+        }
+        let kept = Vec::from_iter(kept.iter().flat_map(|text| split_lines(text)));
+        let lines = texts.filter(|text| !text.contains(&0)).flat_map(|text| split_lines(text));
+        lines.filter(|line| !kept.contains(line)).map(|line| line.escape_ascii().to_string()).collect()
     }
 
     /// The path of each open conflict, and the sorted authors of its contenders.

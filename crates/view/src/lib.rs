@@ -138,6 +138,11 @@ impl View {
         self.timeline.cut()
     }
 
+    /// A pack whose time is still far ahead at `now`. All that rests on it comes later in the log than all that does not.
+    pub fn pack_ahead_of(&self, now: u64) -> Option<ogv_core::Position> {
+        self.timeline.pack_ahead_of(now)
+    }
+
     pub fn now(&self) -> Result<Snapshot> {
         Ok(self.timeline.now())
     }

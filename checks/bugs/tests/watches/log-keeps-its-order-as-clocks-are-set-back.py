@@ -3,8 +3,6 @@ Wrong: one whose pack does not yet rest on that edit is listed before earlier on
 CONTROL=1 leaves the clocks alone.
 """
 
-# Known issue: For about a second after the whole cluster's time is set back, the log can have edits of different nodes out of order. [wrong answer, race]
-
 from clocklab import *
 
 order = log_after_clocks_were_ahead(build_on_it=False)

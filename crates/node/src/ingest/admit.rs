@@ -255,6 +255,7 @@ impl Admission {
             }
         };
         needs.join(&batch.rests_on.lock());
+        batch.live.view.pack_ahead_of(self.query.clock.now()).into_iter().for_each(|pack| needs.add(pack));
         let mut seen = batch.live.reach(&needs).await?;
         if let Body::Step { claim, step: Step::Publish } = signed.op.body
             && !batch.is_import()

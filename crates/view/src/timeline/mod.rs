@@ -54,6 +54,8 @@ pub struct Head {
     /// The cut's last packs, less those that another depends on.
     token: Arc<Token>,
     tick: Tick,
+    /// The latest time of any pack, and the first pack that had it.
+    latest: (u64, Position),
 }
 
 /// Packs that are being applied, and that readers do not see yet.
@@ -62,6 +64,7 @@ pub struct Advance {
     last_packs: Cut,
     depended_on: Cut,
     tick: Tick,
+    latest: (u64, Position),
 }
 
 pub struct Timeline {
@@ -77,6 +80,7 @@ impl Timeline {
             cut: Arc::default(),
             token: Arc::new(Token { cluster, packs: Cut::default() }),
             tick: 0,
+            latest: Default::default(),
         };
         let (head, snapshots) = (RwLock::new(saved.unwrap_or_else(empty)), Cache::new(CACHED_TOKENS));
         Self { head, bases: Bases::new(storage), snapshots }
@@ -91,7 +95,7 @@ impl Timeline {
     }
 
     pub fn now(&self) -> Snapshot {
-        let Head { cut, token, tick } = self.head.read().clone();
+        let Head { cut, token, tick, .. } = self.head.read().clone();
         Snapshot { token, cut, lower: tick, upper: tick }
     }
 
@@ -175,13 +179,20 @@ impl Timeline {
         self.bases.dated(position)
     }
 
+    /// The pack with the latest time, if no sound clock has reached that at `now`.
+    pub fn pack_ahead_of(&self, now: u64) -> Option<Position> {
+        let (time, pack) = self.head.read().latest;
+        (time.saturating_sub(now) > SKEW).then_some(pack)
+    }
+
     pub fn begin(&self) -> Advance {
-        let Head { cut, token, tick } = &*self.head.read();
+        let Head { cut, token, tick, latest } = &*self.head.read();
         Advance {
             cut: Cut::clone(cut),
             last_packs: token.packs.clone(),
             depended_on: Cut::default(),
             tick: *tick,
+            latest: *latest,
         }
     }
 
@@ -201,6 +212,9 @@ impl Timeline {
         if dated.time - time > SKEW {
             dated.set_back = dated.set_back.max(time);
         }
+        if time > advance.latest.0 {
+            advance.latest = (time, position);
+        }
         advance.cut.add(position);
         advance.last_packs.add(position);
         advance.depended_on.join(rests_on);
@@ -212,10 +226,14 @@ impl Timeline {
         })
     }
 
-    pub fn publish(&self, Advance { cut, last_packs, depended_on, tick }: Advance) {
+    pub fn publish(&self, Advance { cut, last_packs, depended_on, tick, latest }: Advance) {
         let (packs, mut head) = (last_packs.beyond(&depended_on), self.head.write());
-        *head =
-            Head { cut: Arc::new(cut), token: Arc::new(Token { cluster: head.token.cluster, packs }), tick };
+        *head = Head {
+            cut: Arc::new(cut),
+            token: Arc::new(Token { cluster: head.token.cluster, packs }),
+            tick,
+            latest,
+        };
     }
 
     pub fn is_unsaved(&self) -> bool {

@@ -142,8 +142,15 @@ impl Context {
         match client.once(request, message.unwrap_or_default(), plan).await {
             Err(cause) if cause.code == Code::NotConfirmed => {
                 let ops = Vec::from_iter(kept()?.iter().map(|op| op.short())).join(", ");
-                let error = Error { message: format!("operation {ops} is kept: {}", cause.message), ..cause };
-                Err(error.with_hint("the next `ogv decide`, `undo`, `land` or `sync` sends it again").into())
+                let (fate, hint) = match kept()?.into_iter().all(|op| client.is_on_disk(op)) {
+                    true => ("is kept", "the next `ogv decide`, `undo`, `land` or `sync` sends it again"),
+                    false => (
+                        "could not be written to OGV_HOME, so nothing sends it again",
+                        "once the cluster answers, run the command again unless `ogv log` has that operation",
+                    ),
+                };
+                let error = Error { message: format!("operation {ops} {fate}: {}", cause.message), ..cause };
+                Err(error.with_hint(hint).into())
             }
             Ok(landed) if before.contains(&landed.op) => {
                 tell_of_earlier(std::slice::from_ref(&landed));

@@ -235,6 +235,11 @@ impl Client {
         self.kept(None)
     }
 
+    /// Whether an unconfirmed change outlives this process. It does not if its disk was full or read-only.
+    pub fn is_on_disk(&self, op: OpId) -> bool {
+        self.file_of(op).is_some_and(|file| file.exists())
+    }
+
     /// The change that a repeat of `request` would be answered with.
     pub(crate) fn sent_for(&self, request: &impl Serialize) -> Result<Option<Unconfirmed>> {
         let (request, overtaken) = (Some(name_of(request)), self.session.outbox.overtaken.lock().clone());

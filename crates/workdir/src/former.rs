@@ -5,7 +5,6 @@
 //! each path held when Git's `HEAD` last moved, and a file that goes back to that lands only if it is named.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::ops::Range;
 
 use ogv_core::api::Content;
@@ -16,10 +15,12 @@ use serde::{Deserialize, Serialize};
 use crate::WorkingCopy;
 use crate::changes::Change;
 use crate::index::Updates;
+use crate::own_git::{Head, OwnGit};
 use crate::sealed::{seal, unseal};
 
 const FILE: &str = "former";
 /// A file that Git has put back stays so when its `HEAD` moves on, so the record before counts too.
+/// Of older ones, those versions count that `HEAD` still has.
 const KEPT: usize = 2;
 /// How many paths a refusal names.
 const NAMED: usize = 8;
@@ -35,15 +36,7 @@ struct Former {
 impl WorkingCopy {
     /// Whether the copy is a working tree of Git's too.
     pub fn has_git(&self) -> bool {
-        self.git_head().is_some()
-    }
-
-    fn git_head(&self) -> Option<Hash> {
-        let git = self.home.root.join(".git");
-        let head = fs::read_to_string(git.join("HEAD")).ok()?;
-        let branch =
-            head.strip_prefix("ref: ").and_then(|name| fs::read_to_string(git.join(name.trim())).ok());
-        Some(Hash::of(branch.unwrap_or(head).as_bytes()))
+        OwnGit::at(&self.home.root).is_some()
     }
 
     fn former(&self) -> Result<Vec<Former>> {
@@ -58,14 +51,23 @@ impl WorkingCopy {
 
     /// Call it before the index gets what a sync has brought, or what has landed.
     pub(crate) fn note_former(&self, updates: &Updates) -> Result<()> {
-        let Some(head) = self.git_head() else { return Ok(()) };
+        let Some(commit) = OwnGit::at(&self.home.root).map(|git| git.head()) else { return Ok(()) };
+        let head = commit.as_ref().map(Head::name).unwrap_or_default();
         let (mut all, tracked) = (self.former()?, self.index.get(updates.keys().cloned())?);
+        if all.len() >= KEPT && all.last().is_some_and(|last| last.head != head) {
+            let has = commit.as_ref().and_then(Head::files);
+            let older = all.drain(..=all.len() - KEPT).flat_map(|it| it.paths);
+            let paths =
+                older.filter(|(path, was)| has.as_ref().is_some_and(|has| has(path, was.map(|it| it.1))));
+            let paths = paths.collect();
+            all.insert(0, Former { head, paths });
+        }
         let mut paths = all.pop_if(|last| last.head == head).map(|it| it.paths).unwrap_or_default();
         for path in updates.keys() {
             paths.entry(path.clone()).or_insert(tracked.get(path).map(|it| (it.mode, it.hash)));
         }
         all.push(Former { head, paths });
-        self.home.write(FILE, &seal(&&all[all.len().saturating_sub(KEPT)..]))
+        self.home.write(FILE, &seal(&all))
     }
 
     /// Refuses changes that go back, unless `scopes` name them. A directory counts if it has no other change.

@@ -26,6 +26,7 @@ mod moves;
 mod obstacles;
 mod open;
 mod overlap;
+mod own_git;
 mod pending;
 mod recall;
 mod rename;

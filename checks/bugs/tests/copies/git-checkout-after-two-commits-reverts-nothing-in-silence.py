@@ -1,0 +1,24 @@
+"""Bob's copy has a Git repository. He syncs Ada's line in `f`. Twice, he commits and lands a change to `g`.
+Then he throws a slip in `f` away with `git checkout`, and lands more work on `g`.
+Wrong: that land takes Ada's line out of the tree.
+Right: "a file that goes back to before a sync or a land is refused until you name it" (working-copies.md).
+With CONTROL=1 he commits and lands only once.
+"""
+
+from desk import *
+
+os.environ |= {"GIT_CONFIG_GLOBAL": "/dev/null", "GIT_CONFIG_NOSYSTEM": "1"}
+ada, copy = up(), ROOT / "copy"
+create(ada, {"f": "1\n", "g": "1\n"})
+new_key("bob")
+cli("clone", os.environ["OGV_URL"], copy, who="bob")
+git(copy, "init", "-q"), cli("git", "export", ".", cwd=copy), git(copy, "reset", "-q", "ogv")
+ada.land(ada.read("f").append("ada\n"), message="Fix")
+cli("sync", cwd=copy)
+for step in range(1 if CONTROL else 2):
+    put(copy / "g", f"step {step}\n"), git(copy, "commit", "-qm", "Step", "g")
+    cli("land", "-m", "Step", cwd=copy)
+put(copy / "f", "a slip\n"), git(copy, "checkout", "f")
+put(copy / "g", "done\n")
+said = run("land", "-m", "Finish g", cwd=copy)
+verdict("ada" in tree(ada)["f"], tree(ada), said)

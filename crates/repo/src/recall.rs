@@ -55,16 +55,16 @@ impl Parcel {
 
 impl Client {
     /// The held ones among the edits that a copy has landed. One that equals its rival has nothing to merge.
-    pub async fn held_edits(&self, trails: &[Trail<'_>], which: &Recall) -> Result<HeldEdits> {
-        let views = self.outlines(trails.iter().map(|trail| trail.file)).await?;
+    pub async fn held_edits(&self, landed: &HeldEdits, which: &Recall) -> Result<HeldEdits> {
+        let views = self.outlines(landed.keys().copied()).await?;
         let mut held = BTreeMap::<FileId, (BTreeSet<EditId>, BTreeSet<ConflictId>)>::new();
-        for (trail, view) in trails.iter().zip(&views) {
-            for (edit, conflict) in waiting(view).filter(|(edit, _)| trail.ahead.contains(edit)) {
+        for ((&file, own), view) in landed.iter().zip(&views) {
+            for (edit, conflict) in waiting(view).filter(|(edit, _)| own.contains(edit)) {
                 // A second copy of the call makes a held change pending again. If that lands it, it is as if it were kept.
                 let is_change =
                     matches!(conflict.kind, ConflictKind::HeldChange | ConflictKind::PendingChange);
                 if is_change || matches!(conflict.kind, ConflictKind::Contended(_)) || is_kept_out(view) {
-                    let (edits, changes) = held.entry(trail.file).or_default();
+                    let (edits, changes) = held.entry(file).or_default();
                     edits.insert(edit);
                     changes.extend(is_change.then_some(conflict.id));
                 }

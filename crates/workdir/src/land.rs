@@ -72,6 +72,7 @@ impl WorkingCopy {
             _ => self.resend(client).await?,
         };
         self.bring_along()?;
+        Box::pin(self.forget_discarded(client)).await?;
         let client = &how.branch.map_or_else(|| self.aim(client), |name| client.following(name))?;
         if let Some(name) = how.branch.filter(|_| self.switches(client)) {
             if let Some(earlier) = resent.as_ref().filter(|it| it.saved) {

@@ -11,7 +11,7 @@ use crate::loose_ends::Recalled;
 use crate::stage::Candidate;
 use crate::state::State;
 use crate::tracked::{Tracked, hash_of};
-use crate::tree::split;
+use crate::tree::{join, split};
 use crate::{Skipped, WorkingCopy};
 
 /// The files whose earlier versions are in memory at once.
@@ -25,7 +25,41 @@ impl WorkingCopy {
         let ahead =
             self.state.apart.iter().filter(|(_, apart)| !apart.ahead.is_empty() && self.branch().is_none());
         let trails = ahead.map(|(file, _)| self.state.trail(*file)).filter(|trail| trail.branch.is_none());
-        exact.held_edits(&Vec::from_iter(trails), which).await
+        let landed = trails.map(|trail| (trail.file, trail.ahead.iter().copied().collect())).collect();
+        exact.held_edits(&landed, which).await
+    }
+
+    /// Forgets each recalled change of which every file has been discarded, so that no land of another withdraws it.
+    pub(crate) async fn forget_discarded(&mut self, client: &Client) -> Result<()> {
+        let Recalled { edits, paths, .. } = &self.state.recalled;
+        if edits.len() < 2 {
+            return Ok(());
+        }
+        let (mut untracked, mut other_paths) = (BTreeSet::from_iter(edits.keys().copied()), paths.clone());
+        let mut meant = BTreeSet::new();
+        self.index.for_each(&RepoPath::default(), |directory, name, &Tracked { file, .. }| {
+            if untracked.remove(&file) {
+                let from = self.state.apart.get(&file).and_then(|apart| apart.moved_from.clone());
+                for path in from.into_iter().chain([join(directory, name)]).filter(|it| paths.contains(it)) {
+                    other_paths.remove(&path);
+                    meant.insert(file);
+                }
+            }
+        })?;
+        // Nothing says where a new file is, so it may be at any of those.
+        meant.extend(untracked.into_iter().filter(|_| !other_paths.is_empty()));
+        if meant.len() == edits.len() {
+            return Ok(());
+        }
+        let exact = client.on_main().at(client.latest().await?);
+        let held = exact.held_edits(edits, &Recall::All).await?;
+        let wanted = exact.held_edits(edits, &Recall::Of(meant)).await?;
+        let mut state = self.state.clone();
+        state.recalled.edits.retain(|file, _| wanted.contains_key(file) || !held.contains_key(file));
+        if state.recalled.edits.is_empty() {
+            state.recalled = Recalled::default();
+        }
+        self.commit(&Updates::new(), state)
     }
 
     /// Gives the records that it replaced.

@@ -121,16 +121,14 @@ impl WorkingCopy {
             if candidate.is_visited && candidate.here.is_some() {
                 return Ok(Verdict::Leave(EQUAL.into()));
             }
-            return Ok(Verdict::Record { tracked: None, moved_from: None });
+            return Ok(match candidate.elsewhere.as_ref().filter(|_| candidate.here.is_some()) {
+                Some(path) => moved_out("deleted", path),
+                None => Verdict::Record { tracked: None, moved_from: None },
+            });
         };
         if old.edited || candidate.moved_from.is_some() {
             match (&candidate.elsewhere, &to.merging) {
-                (Some(path), _) => {
-                    let reason = format!(
-                        "you changed it, and it has moved out of this clone, to {path:?}; land it first, or sync with --merge"
-                    );
-                    return Ok(Verdict::Leave(reason));
-                }
+                (Some(path), _) => return Ok(moved_out("changed", path)),
                 (None, Merging::Never) => return Ok(Verdict::Leave(GONE_THERE.into())),
                 (None, _) => candidate.trouble = Some(Trouble::GivesWay),
             }
@@ -442,4 +440,10 @@ impl Stuck {
             Self::Brought(_, sides) => [versions.base, versions.ours] = sides.clone(),
         }
     }
+}
+
+fn moved_out(deed: &str, path: &RepoPath) -> Verdict {
+    Verdict::Leave(format!(
+        "you {deed} it, and it has moved out of this clone, to {path:?}; land it first, or sync with --merge"
+    ))
 }

@@ -231,7 +231,9 @@ impl WorkingCopy {
     fn follow_changed_files(&mut self, candidates: &BTreeMap<FileId, Candidate>) -> Result<bool> {
         let mut state = self.state.clone();
         for (candidate, path) in candidates.values().filter_map(|it| Some((it, it.elsewhere.as_ref()?))) {
-            if self.old(candidate)?.is_some_and(|old| old.edited || candidate.moved_from.is_some()) {
+            if candidate.here.is_some()
+                && self.old(candidate)?.is_none_or(|old| old.edited || candidate.moved_from.is_some())
+            {
                 state.cover(path);
             }
         }

@@ -100,6 +100,9 @@ impl Agent {
         let Prepared { plan, dry_run, intended, decides } =
             unless_cancelled(call, prepare(&client, memory, request)).await?;
         if plan.is_empty() {
+            if let Some(intended) = intended {
+                unless_cancelled(call, intended.refuse_outdated(&client, &mut memory.reader)).await?;
+            }
             return Ok("Nothing was saved, as the change leaves everything as it is.".into());
         }
         if dry_run {

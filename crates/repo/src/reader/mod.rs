@@ -90,9 +90,9 @@ impl Reader {
         }
     }
 
-    /// Whether the file at this path has been read or changed since it was last forgotten.
+    /// Whether all of the file at this path has been read or written since it was last forgotten.
     pub fn knows(&self, path: &RepoPath) -> bool {
-        self.base(path, None).is_ok()
+        self.base(path, None).is_ok_and(|(base, _)| base.is_read_whole())
     }
 
     fn put(&mut self, mut versions: Versions, version: Version) {

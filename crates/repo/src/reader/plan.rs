@@ -218,6 +218,22 @@ impl Intended {
         &self.paths
     }
 
+    /// For changes that come to nothing against what was read. Their author would take the files to be so still.
+    pub async fn refuse_outdated(&self, client: &Client, reader: &mut Reader) -> Result<()> {
+        client.latest().await?;
+        for (base, text) in self.files.iter().filter_map(|it| Some((it.base.as_ref()?, &it.text))) {
+            let (path, now) =
+                (base.path(), client.read(Target::File(base.view.file), Wanted::default()).await?);
+            if !now.in_tree {
+                reader.forget(path);
+                fail!(Invalid, "nothing was saved: {path:?} has been deleted since you read it"; "write it again to make a new file");
+            } else if now.lines.text != text {
+                return base.refuse_unseen(&now.lines.text);
+            }
+        }
+        Ok(())
+    }
+
     fn create(&mut self, path: RepoPath, text: Bytes) {
         self.changes.push(Change::Create(Entry { path: path.clone(), mode: Mode::File }, text.clone()));
         self.files.push(Meant { base: None, past: None, path: Some(path), text, replaced: Vec::new() });

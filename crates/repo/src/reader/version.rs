@@ -137,6 +137,10 @@ impl Version {
         &self.view.last_entry.path
     }
 
+    pub fn is_read_whole(&self) -> bool {
+        self.unread.is_none()
+    }
+
     pub fn is_surely_known(&self) -> bool {
         self.unsure.is_none_or(|line| line > 0 && self.unread == Some(line))
     }

@@ -98,6 +98,7 @@ pub use log::Shown;
 pub use logged::{Logged, Search};
 pub use ogv_edit::{Grain, Left, Versions, Why};
 pub use ogv_transport::{Authors, CheckedOut, INCOMPLETE, Options, Stream, reply, wrong_reply};
+pub use outbox::after_landing;
 #[doc(hidden)]
 pub use plan::HeldEdits;
 pub use plan::{Parcel, Plan, Remake, Staged};

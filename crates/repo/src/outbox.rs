@@ -187,7 +187,7 @@ impl Client {
         };
         match landed.await {
             Ok(landed) => Ok(Landed { earlier, ..landed }),
-            Err(cause) => Err(after(&earlier, cause)),
+            Err(cause) => Err(after_landing(&earlier, cause)),
         }
     }
 
@@ -205,8 +205,10 @@ impl Client {
     /// Sends again each change that could not be confirmed.
     pub async fn resend(&self) -> Result<Vec<Landed>> {
         let mut landed = Vec::new();
-        while let Some((_, sent)) = self.resend_one(None).await.map_err(|cause| after(&landed, cause))? {
-            landed.push(sent.map_err(|cause| after(&landed, cause))?);
+        while let Some((_, sent)) =
+            self.resend_one(None).await.map_err(|cause| after_landing(&landed, cause))?
+        {
+            landed.push(sent.map_err(|cause| after_landing(&landed, cause))?);
         }
         Ok(landed)
     }
@@ -340,7 +342,7 @@ fn name_of(request: &impl Serialize) -> Hash {
 }
 
 /// A failure must not hide what was landed on the way to it.
-fn after(earlier: &[Landed], cause: Error) -> Error {
+pub fn after_landing(earlier: &[Landed], cause: Error) -> Error {
     let ops = Vec::from_iter(earlier.iter().filter(|it| it.saved).map(|landed| landed.op.short())).join(", ");
     match &ops[..] {
         "" => cause,

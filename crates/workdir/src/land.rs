@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::{Client, Footing, Landed, Local, Recall, Succession};
+use ogv_client::{Client, Footing, Landed, Local, Recall, Succession, after_landing};
 use ogv_core::api::Content;
 use ogv_core::{Entry, RepoPath, Result, Token, fail};
 
@@ -71,17 +71,30 @@ impl WorkingCopy {
             }
             _ => self.resend(client).await?,
         };
-        self.bring_along()?;
-        Box::pin(self.forget_discarded(client)).await?;
         let client = &how.branch.map_or_else(|| self.aim(client), |name| client.following(name))?;
+        if let Some((name, earlier)) = how.branch.filter(|_| self.switches(client)).zip(resent.as_ref()) {
+            let (op, own) = (earlier.op.short(), self.branch().unwrap_or(ogv_client::MAIN));
+            fail!(
+                Invalid, "nothing has landed on {name}: the earlier land {op} had been signed for {own}, so it is saved there";
+                "`ogv undo {op}` takes it back; land again for any other changes"
+            );
+        }
+        match Box::pin(self.land_anew(client, how, progress)).await {
+            Ok(landing) => Ok(Landing { resent, ..landing }),
+            Err(cause) => Err(after_landing(resent.as_slice(), cause)),
+        }
+    }
+
+    /// Once no earlier land is unconfirmed.
+    async fn land_anew(
+        &mut self,
+        client: &Client,
+        how: &Land<'_>,
+        progress: Progress<'_>,
+    ) -> Result<Landing> {
+        self.bring_along()?;
+        self.forget_discarded(client).await?;
         if let Some(name) = how.branch.filter(|_| self.switches(client)) {
-            if let Some(earlier) = resent.as_ref().filter(|it| it.saved) {
-                let (op, own) = (earlier.op.short(), self.branch().unwrap_or(ogv_client::MAIN));
-                fail!(
-                    Invalid, "nothing has landed on {name}: the earlier land {op} had been signed for {own}, so it is saved there";
-                    "`ogv undo {op}` takes it back; land again for any other changes"
-                );
-            }
             self.require_same_on(client, name).await?;
         } else {
             crate::switch::refuse_namesake(&self.state, client).await?;
@@ -109,7 +122,7 @@ impl WorkingCopy {
             // The land is saved, and a record too many only holds a file back.
             self.forget_lost_markers().ok();
         }
-        Ok(Landing { resent, withdrawn, ..landing })
+        Ok(Landing { withdrawn, ..landing })
     }
 
     /// Recalls `which`, or else the held edits that the changes turn out to build on.

@@ -39,6 +39,8 @@ impl Together {
             matches!(verdict, Verdict::Leave(_)) && self.files.insert(it.file)
         };
         let left = Vec::from_iter(verdicts.iter().filter(is_left).map(|(it, _)| (it.file, it.path())));
+        let gone =
+            FxHashSet::from_iter(verdicts.iter().filter(|it| it.0.entry.is_none()).map(|it| it.0.file));
         let steps =
             verdicts.iter_mut().filter(|_| !left.is_empty()).filter(|(_, verdict)| verdict.step().is_some());
         let mut steps = BTreeMap::from_iter(steps.map(|(it, verdict)| (it.file, verdict)));
@@ -46,8 +48,14 @@ impl Together {
             return Ok(false);
         }
         let count = steps.len();
-        for (file, path) in left.iter().filter(|_| exact.branch_name().is_some()).collect::<Vec<_>>() {
-            let files = exact.branch_at().await?.changed_with(*file, copy.state.seen(*file)).await?;
+        for (file, path) in &left {
+            let (seen, mut files) = (copy.state.seen(*file), Vec::new());
+            if exact.branch_name().is_some() {
+                files.extend(exact.branch_at().await?.changed_with(*file, seen).await?);
+            }
+            if let Some((name, seen)) = copy.branch().zip(seen).filter(|_| gone.contains(file)) {
+                files.extend(exact.merged_with(name, *file, seen).await?);
+            }
             for verdict in files.iter().filter_map(|file| steps.remove(file)) {
                 *verdict = Verdict::Leave(format!("it was changed together with {path:?}, which stays"));
             }

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use ogv_client::Landed;
-use ogv_core::{RepoPath, fail};
+use ogv_core::{RepoPath, error};
 use ogv_workdir::{Change, Land, Landing};
 use serde_json::json;
 
@@ -92,12 +92,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             None => "this copy is on main now".into(),
         });
     }
-    if is_refused && missed.is_empty() {
-        fail!(Invalid, "nothing has landed, as another change was landing at the same moment"; "run `ogv sync`, test, and land again");
-    }
     if is_refused {
-        let paths = named(&missed);
-        fail!(Invalid, "nothing has landed, as these have changed since your last sync: {paths}"; "run `ogv sync`, test, and land again");
+        let why = match &missed[..] {
+            [] => "another change was landing at the same moment".into(),
+            _ => format!("these have changed since your last sync: {}", named(&missed)),
+        };
+        let more = if resent.is_some() { " more" } else { "" };
+        let refusal =
+            error!(Invalid, "nothing{more} has landed, as {why}"; "run `ogv sync`, test, and land again");
+        return Err(ogv_client::after_landing(resent.as_slice(), refusal).into());
     }
     match withdrawn {
         Some(Ok(paths)) => {

@@ -196,3 +196,22 @@ impl BranchAt {
         Ok(files)
     }
 }
+
+impl Snapshot {
+    /// As [`BranchAt::changed_with`], for the merged works of a name. Main has no trace of a file that they have both
+    /// made and deleted.
+    #[doc(hidden)]
+    pub async fn merged_with(&self, name: &str, file: FileId, since: &Token) -> Result<BTreeSet<FileId>> {
+        let (merges, old) = (self.merges_of(name).await?, self.on_main().at(since.clone()));
+        let works = Vec::from_iter(merges.iter().flat_map(|it| it.merge.works.iter().copied()));
+        let missed = works.iter().zip(old.counts(&works).await?).filter(|(_, is_old)| !is_old);
+        let missed = self.on_main().by_id(missed.map(|(work, _)| *work).collect()).await?;
+        let made = BTreeMap::from_iter(merges.into_iter().flat_map(|it| it.merge.made));
+        let files_of = |work: &ogv_core::Signed| {
+            let edits = (0..).zip(work.op.body.written());
+            Vec::from_iter(edits.map(|(index, edit)| edit.file(EditId { op: work.id, index })))
+        };
+        let changed = missed.values().map(files_of).filter(|files| files.contains(&file));
+        Ok(changed.flatten().map(|file| *made.get(&file).unwrap_or(&file)).collect())
+    }
+}

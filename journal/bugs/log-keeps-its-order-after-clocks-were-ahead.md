@@ -13,6 +13,6 @@ For the first second the bug stayed. A pack that does not yet rest on the misdat
 The tester's scene went from about ten edits out of place to one. So now, while a view has a pack that is over 2 s ahead, each operation that the node admits rests on that pack.
 The first idea was to rest on everything when the node's own time goes back. But a node that sealed nothing meanwhile sees no step. A pack that is sealed before the misdated one arrives is still listed before it.
 
-**Test.** `checks/bugs/tests/watches/log-keeps-its-order-after-clocks-were-ahead.py`, and `log-keeps-its-order-as-clocks-are-set-back.py` beside it.
+**Test.** `checks/bugs/tests/watches/log-keeps-its-order-after-clocks-were-ahead.py`, and `log-keeps-its-order-as-clocks-are-set-back.py` beside it. That passed 9 runs of 9 without the fix. `log-keeps-its-order-as-a-busy-cluster-is-set-back.py` fails about half of them.
 
 **Cost.** One more byte in each key of the log's index. Views are rebuilt, and a stored log that was misordered changes its order.

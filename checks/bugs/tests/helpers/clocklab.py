@@ -40,13 +40,18 @@ def misdated(repo, offset, plan, pack_too=False):
     return op
 
 
-def log_after_clocks_were_ahead(build_on_it):
+def log_after_clocks_were_ahead(build_on_it, is_busy=False):
     """The order in which the log has 24 edits on three nodes, which follow one that was saved a day ahead."""
 
     def stamp_is_ahead():
         ada.latest()
         ada.land(ogv.create(path := f"probe{time.time()}", "text\n"), message="Probe")
         return ada.blame(path)[0].stamp / 1000 > time.time() + 3600
+
+    def is_set_back():
+        for n, agent in enumerate(agents if is_busy else ()):
+            agent.land(agent.read(f"f{n}").append("more\n"), message="Meanwhile")
+        return all("error" not in Http(c, "ada", node)("latest") for node in c.names)
 
     c = Cluster(start=False)
     set_clock("+0")
@@ -58,17 +63,15 @@ def log_after_clocks_were_ahead(build_on_it):
     set_clock("+1d")
     CONTROL or until(stamp_is_ahead, 60, 1) or unset("the nodes kept their time")
     set_clock("+0")
-    until(lambda: all("error" not in Http(c, "ada", node)("latest") for node in c.names), 60) or unset(
-        "still ahead"
-    )
+    until(is_set_back, 60, 0.01 if is_busy else 0.1) or unset("still ahead")
     for agent in agents:
         agent.latest()
         if build_on_it and not CONTROL:
             probes = [agent.read(it.path) for it in agent.ls() if it.path.startswith("probe")]
             agent.land(*(it.append("more\n") for it in probes), message="Build on it")
     for n in range(24):
-        agent = agents[(0, 0, 0, 0, 1, 2)[n % 6]]
+        agent = agents[n % 3 if is_busy else (0, 0, 0, 0, 1, 2)[n % 6]]
         agent.land(agent.read(f"f{n}").write("new\n"), message=str(n))
-        time.sleep(0.15)
+        time.sleep(0.005 if is_busy else 0.15)
     ada.latest()
     return [it.message for it in reversed(ada.log()) if it.message.isdigit()]

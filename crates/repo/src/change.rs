@@ -92,6 +92,11 @@ impl Client {
         }
         if self.branch_name().is_some() {
             plan.views.extend(files.iter().map(|(file, (view, _))| (*file, view.clone())));
+        } else if let Some((view, _)) = files.values().find(|(view, _)| plan.draft.needs_work_in(view)) {
+            fail!(
+                Invalid, "nothing has landed, as {:?} was read on a branch, and this builds on its work", view.last_entry.path;
+                "read it on main, and make the change again"
+            );
         }
         plan.draft.pass(&passed);
         if !gives_paths {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::Target;
-use ogv_core::{Cut, EditId, FileId, FileView, RepoPath, Result, Token, Wanted, fail};
+use ogv_core::{Cut, EditId, Error, FileId, FileView, RepoPath, Result, Token, Wanted, error};
 use ogv_edit::{Decision, changes_beside, first_disturbed, held_name};
 
 use crate::reading::{Reading, open};
@@ -57,12 +57,7 @@ impl Snapshot {
             let start = Token { cluster: self.token().cluster, packs };
             let then = self.at(start).read(Target::File(view.file), Wanted::default()).await?;
             if let Some(line) = first_disturbed(view, &beside, &then) {
-                fail!(
-                    Invalid,
-                    "{path:?} also differs from the tree at line {}, outside the conflict, and may undo work there",
-                    line + 1;
-                    "merge again from the file as it is, and give the token of the version that you started from"
-                );
+                return Err(may_undo_work(path, line));
             }
         }
         Ok(())
@@ -91,4 +86,11 @@ impl Snapshot {
         let cuts = read.iter().map(|edits| Cut::from_iter(edits.iter().map(|edit| places[&edit.op])));
         Ok(cuts.reduce(|all, next| all.meet(&next)).unwrap_or_default())
     }
+}
+
+pub(crate) fn may_undo_work(path: &RepoPath, line: usize) -> Error {
+    error!(
+        Invalid, "{path:?} also differs from the tree at line {}, outside the conflict, and may undo work there", line + 1;
+        "merge again from the file as it is, and give the token of the version that you started from"
+    )
 }

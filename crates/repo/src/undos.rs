@@ -101,6 +101,15 @@ impl Undos {
         named.filter(move |undo| undo.ops.contains(&op))
     }
 
+    /// Whether one has taken back any of `ops` in the file of a view, and still stands. The view has the fates of all.
+    pub fn has_undone(&self, view: &FileView, ops: &BTreeSet<OpId>) -> bool {
+        self.of(view.file).any(|undo| {
+            !undo.targets[&view.file].is_disjoint(ops)
+                && view.fates.iter().any(|(edit, fate)| undo.ops.contains(&edit.op) && *fate == Fate::Applied)
+                && !self.has_undone(view, &undo.ops)
+        })
+    }
+
     /// The operations of those that took something back in a file.
     pub fn ops_in(&self, file: FileId) -> impl Iterator<Item = OpId> {
         self.of(file).flat_map(|undo| undo.ops.iter().copied())

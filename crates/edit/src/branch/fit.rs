@@ -97,6 +97,7 @@ impl Moves<'_> {
             for &each in together {
                 let fits = !self.branch.comes_too_late(each.edit)
                     && !self.branch.is_barred(each.id.op)
+                    && !self.branch.is_overruled(each)
                     && self.apply(&mut file, each);
                 stuck.extend((!fits).then_some(each.id));
             }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use ogv_core::{EditId, FileView, Signed};
 
-use super::Laid;
 use super::state::order;
+use super::{Branch, Laid, WorkEdit};
 
 /// In milliseconds.
 const LATE: u64 = 2_000;
@@ -20,6 +20,20 @@ pub fn is_newer(work: &Signed, late: &Signed) -> bool {
     (Some(order(work).0) >= late.op.first_unseen() || work.op.stamp > late.op.stamp)
         && !work.op.body.written().is_empty()
         && !work.op.is_fellow_of(&late.op)
+}
+
+impl Branch {
+    /// Whether work that its author has not seen has settled an edit that `work` does, and not both only drop that.
+    pub fn has_rival_of(&self, work: &Signed) -> bool {
+        let own = Vec::from_iter((0..).map_while(|index| WorkEdit::of(work, index)));
+        own.iter().filter(|it| !it.edit.settles().is_empty()).any(|own| {
+            self.edits(self.on_main(own.edit.file(own.id))).any(|other| {
+                Some(order(other.work).0) >= work.op.first_unseen()
+                    && (own.changes() || other.changes())
+                    && other.edit.settles().iter().any(|it| own.edit.settles().contains(it))
+            })
+        })
+    }
 }
 
 impl Laid {

@@ -26,8 +26,10 @@ pub struct Sides {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum OnClash {
     Refuse(Grain),
-    /// The change wins there.
+    /// The change wins there, also over what only touches it.
     Ours,
+    /// The same in a list, where the entries beside it stay.
+    OursInList,
     /// The lines of both are kept, and the change's come second.
     Both,
     /// These bytes are the whole merged file. The change's name wins.
@@ -55,6 +57,10 @@ impl Branch {
         let fitted = self.edits(file).map(|it| it.id).filter(|it| !skipped.contains(it));
         let covers = Vec::from_iter(fitted.filter(|it| stuck.contains(it)));
         skipped.extend(&covers);
+        // Without its rename, the file would still follow the note of that move.
+        for mover in self.edits(file).filter(|it| it.names() && covers.contains(&it.id)).map(|it| it.work) {
+            skipped.extend(self.change_of(mover).filter(|it| it.edit.leads_to().is_some()).map(|it| it.id));
+        }
         // An undo that a merge has overtaken is to take out what it has settled.
         let others = Vec::from_iter(self.works().iter().map(|it| it.id).filter(|it| *it != edit.id.op));
         let unsettled = (edit.edit.hunks().is_empty() && !edit.names()).then(|| self.only(&others)).flatten();
@@ -209,7 +215,10 @@ impl Draft {
     ) -> Result<()> {
         let written = Vec::from_iter(stuck.iter().filter_map(|it| it.as_file()));
         let versions = || [now, sides.ours.as_ref()].into_iter().flatten().chain(&written);
-        let all @ [base, ours, _] = [sides.base.as_ref(), sides.ours.as_ref(), now];
+        // To any file but its own, a restore is as good as a create.
+        let restores = entry(sides.base.as_ref()).is_none() && entry(sides.ours.as_ref()).is_some();
+        let base = sides.base.as_ref().filter(|base| !restores || now.is_some_and(|it| it.file == base.file));
+        let all @ [base, ours, _] = [base, sides.ours.as_ref(), now];
         let Some(last) = now.or(ours).or(base).map(|view| &view.last_entry) else { return Ok(()) };
         let clash = |what: &str| -> Error { error!(Ambiguous, "{:?} cannot be merged: {what}", last.path) };
         let own_name = || if sides.changes_name() { entry(ours).cloned() } else { Some(last.clone()) };
@@ -218,7 +227,7 @@ impl Draft {
                 name.unwrap_or_else(own_name).or(Some(last.clone()))
             }
             (Some(name), _) => name,
-            (None, OnClash::Ours) => own_name(),
+            (None, OnClash::Ours | OnClash::OursInList) => own_name(),
             (None, OnClash::Both) if entry(ours).and(entry(now)).is_none() => {
                 entry(now).cloned().or_else(own_name)
             }
@@ -239,8 +248,8 @@ impl Draft {
         };
         let has_lines =
             !all.iter().flatten().any(|it| is_opaque(&it.lines) || it.last_entry.mode == Mode::Symlink);
-        let kept = |all| {
-            merged(all, &OnClash::Ours).ok_or_else(|| {
+        let kept = |all, how: &OnClash| {
+            merged(all, how).ok_or_else(|| {
                 clash("one side moves records, and it is not clear which record an edit among them is in")
                     .with_hint("give the merged file, or drop the edit")
             })
@@ -257,11 +266,16 @@ impl Draft {
                 }
             }
             OnClash::Amended(_) if !has_lines => return Err(clash("it has no lines")),
-            OnClash::Amended(bytes) => kept([lines(base), attributed(bytes, versions()), lines(ours)])?,
+            OnClash::Amended(bytes) => {
+                let uncontested = kept([base, now, ours].map(lines), &OnClash::Ours)?;
+                kept([lines(now), attributed(bytes, versions()), uncontested], &OnClash::OursInList)?
+            }
+            // A merge does not bring main the lines of a file that its branch has deleted.
+            _ if now.is_none() || restores && entry(now).is_none() => lines(ours),
             _ if are_same(base, ours) || are_same(ours, now) => lines(now),
-            _ if are_same(base, now) || now.is_none() => lines(ours),
-            OnClash::Ours if !has_lines => lines(ours),
-            OnClash::Ours => kept(all.map(lines))?,
+            _ if are_same(base, now) => lines(ours),
+            OnClash::Ours | OnClash::OursInList if !has_lines => lines(ours),
+            OnClash::Ours | OnClash::OursInList => kept(all.map(lines), on_clash)?,
             _ => Some(all)
                 .filter(|_| has_lines)
                 .and_then(|all| merged(all.map(lines), on_clash))
@@ -320,11 +334,15 @@ impl Draft {
         self.replace(now, replacements, &[]).map(|()| true)
     }
 
-    /// Deletes a file whose path another takes, and names its lines.
-    pub fn evict(&mut self, view: &FileView) -> Result<()> {
+    /// Deletes a file whose path the `spared` ones are to have, and names its lines.
+    pub fn evict(&mut self, view: &FileView, spared: &[FileView]) -> Result<()> {
         self.account_for(view, None, &[]);
         self.ousted.insert(view.file);
-        self.delete(view)
+        self.delete(view)?;
+        for edit in &mut self.file(view).edits {
+            edit.terms_mut().after.extend(spared.iter().map(|it| it.file.0));
+        }
+        Ok(())
     }
 
     /// Names the lines that go although the change did not know of them.
@@ -344,7 +362,9 @@ fn counts(lines: &[Line]) -> FxHashMap<LineId, u32> {
 
 fn merged<'a>([base, ours, theirs]: [Vec<Line<'a>>; 3], on_clash: &OnClash) -> Option<Vec<Line<'a>>> {
     let settle = |[base, ours, theirs]: [&[Line<'a>]; 3]| {
-        if ours.len() == theirs.len() && ours.iter().zip(theirs).all(|(a, b)| is_same_text(&a.text, &b.text))
+        if *on_clash != OnClash::Both
+            && ours.len() == theirs.len()
+            && ours.iter().zip(theirs).all(|(a, b)| is_same_text(&a.text, &b.text))
         {
             return Some(theirs.to_vec());
         }
@@ -366,7 +386,7 @@ fn merged<'a>([base, ours, theirs]: [Vec<Line<'a>>; 3], on_clash: &OnClash) -> O
             joined,
             |line| line,
             |line| &line.text,
-            (false, Equal::Once),
+            (*on_clash == OnClash::Ours, Equal::Once),
             settle,
         )?,
     };

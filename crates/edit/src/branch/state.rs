@@ -5,9 +5,13 @@ use std::sync::Arc;
 
 use ogv_core::api::Merged;
 use ogv_core::branch::{Anchor, Settling, incomplete};
-use ogv_core::{Edit, EditId, FileId, OpId, Piece, Signed, Source};
+use ogv_core::{Edit, EditId, FileId, OpId, Piece, Position, Receipt, Signed, Source, StreamId};
 
 use crate::predict::source_of;
+
+/// Tells a work among the sources of a view. It has no position, and no node takes it for its own.
+pub(super) const WORK_RECEIPT: Receipt =
+    Receipt { position: Position { stream: StreamId(0), number: 0 }, seal: 1 };
 
 /// A branch's state, and what its earlier merges mean for that.
 #[derive(Clone, Debug, Default)]
@@ -54,7 +58,7 @@ impl<'a> WorkEdit<'a> {
     }
 
     pub fn source(&self) -> Source {
-        source_of(self.work, self.id.index)
+        Source { receipt: WORK_RECEIPT, ..source_of(self.work, self.id.index) }
     }
 
     /// Whether it creates, moves, deletes or restores its file, or sets its mode.
@@ -158,6 +162,12 @@ impl Branch {
         &self.works
     }
 
+    /// The edits of one of its works, and of those that were signed together with that.
+    pub fn change_of<'a>(&'a self, work: &Signed) -> impl Iterator<Item = WorkEdit<'a>> {
+        let works = self.works.iter().filter(|it| it.id == work.id || it.op.is_fellow_of(&work.op));
+        works.flat_map(|work| (0..).map_while(|index| WorkEdit::of(work, index)))
+    }
+
     /// The tag that it starts from, if it is a release line.
     pub fn tag(&self) -> Option<OpId> {
         tag_of(start_of(&self.works).or(self.works.first())?)
@@ -215,6 +225,18 @@ impl Branch {
     /// Whether all of a work is stuck, however it fits.
     pub(super) fn is_barred(&self, work: OpId) -> bool {
         self.barred.contains(&work)
+    }
+
+    /// Whether it deletes its file for the sake of another, which an earlier decision has deleted for its path.
+    pub(super) fn is_overruled(&self, edit: WorkEdit) -> bool {
+        let evicts =
+            |it: WorkEdit| it.names() && it.edit.entry().is_none() && it.work.op.ousts(it.edit.file(it.id));
+        let is_evicted = |file: FileId| {
+            let earlier =
+                self.edits(self.on_main(file)).filter(|it| it.names() && order(it.work) < order(edit.work));
+            file != edit.edit.file(edit.id) && earlier.last().is_some_and(evicts)
+        };
+        evicts(edit) && edit.edit.terms().after.iter().any(|&it| is_evicted(FileId(it)))
     }
 
     /// Whether it gives up an edit that a merge has put in main already.

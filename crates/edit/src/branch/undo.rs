@@ -11,7 +11,8 @@ use crate::Draft;
 pub struct Undoing {
     /// The branch afterwards.
     pub branch: Branch,
-    /// The files in which a decision has joined one of their edits with another's, or with changes of its own.
+    /// The files in which a decision has joined one of their edits with another's, or with changes of its own, and those
+    /// that it would not change.
     pub entangled: BTreeSet<FileId>,
     /// The files that waited for their paths until one of the works ended that.
     pub reopened: BTreeSet<FileId>,

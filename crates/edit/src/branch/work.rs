@@ -6,14 +6,15 @@ use std::ops::Range;
 use ogv_core::api::Ack;
 use ogv_core::branch::{self, Act, Anchor, Row, Work, hash_of_origins, series_nonce};
 use ogv_core::{
-    Body, Credit, Cut, Edit, EditId, FileId, FileView, Hunk, Manner, OpId, Piece, Rename, Result, Span,
-    Terms, error, fail, limits,
+    Body, Credit, Cut, Edit, EditId, FileId, FileView, Hunk, Level, Manner, OpId, Piece, Rename, Result,
+    Span, Terms, error, fail, limits,
 };
 use rustc_hash::FxHashMap;
 
 use super::lay::have_same_lines;
 use super::marks::marks_of;
 use super::sheet::Sheet;
+use super::state::WORK_RECEIPT;
 use crate::draft::blob_of;
 use crate::hunks::{FileDraft, replacement, require_whole};
 use crate::line::{Line, each_line, line_ids, lines_of};
@@ -57,6 +58,23 @@ impl Draft {
         self.changed
             .get(&file)
             .is_some_and(|it| it.is_idle() && it.edits.iter().any(|edit| !edit.settles().is_empty()))
+    }
+
+    /// Whether its edits of a file need work of a branch that the view has. Main knows no such edit, even once it is merged.
+    pub fn needs_work_in(&self, view: &FileView) -> bool {
+        let works = view.sources.iter().filter(|it| it.receipt == WORK_RECEIPT);
+        let works = BTreeSet::from_iter(works.map(|it| it.edit));
+        let Some(file) = self.changed.get(&view.file).filter(|_| !works.is_empty()) else { return false };
+        let copies = |piece: &Piece| matches!(piece, Piece::Copy(it) if works.contains(&it.edit));
+        let builds_on_one = |hunk: &Hunk| {
+            hunk.spends.iter().any(|it| works.contains(&it.edit)) || hunk.lines.iter().any(copies)
+        };
+        let keeps_name = || !file.edits.is_empty() && !view.firm && self.is_claimed(Level::SUPPORTED);
+        file.edits.iter().flat_map(Edit::hunks).any(builds_on_one)
+            || file
+                .rename()
+                .is_some_and(|(it, _)| it.seen.iter().chain([&it.spends]).any(|it| works.contains(it)))
+            || works.contains(&view.source(view.named_by).edit) && keeps_name()
     }
 
     /// Gives up some edits on a branch. Whatever else the draft does to their file takes their place.
@@ -122,7 +140,7 @@ impl Draft {
         for (id, file) in self.changed.into_iter().filter(|(_, file)| !file.edits.is_empty()) {
             let (view, cut) = views(id).unzip();
             files.push(file.anchored(id, view, cut.unwrap_or(seen))?);
-            self.receipts.extend(file.receipts.into_iter().filter(|it| it.1 != Default::default()));
+            self.receipts.extend(file.receipts.into_iter().filter(|it| it.1.position.number > 0));
         }
         for mut edit in self.created {
             edit.terms_mut().manner = Manner::Plain;
@@ -321,12 +339,15 @@ impl FileDraft {
             let edit = Edit::Content { file, hunks, settles, keeps: Vec::new(), terms };
             edits.push((edit, Anchor { rows, ..anchor.clone() }));
         }
-        if let Some((Rename { entry, .. }, Terms { passes, .. })) = self.rename() {
+        if let Some((Rename { entry, .. }, Terms { passes, after, .. })) = self.rename() {
             let pins_lines = entry.is_none() || view.entry.is_none();
             let holds = pins_lines.then(|| hash_of_origins(line_ids(view, &view.lines)));
             let change =
                 Rename { spends: file, entry: entry.clone(), seen: Vec::new(), seen_short: Vec::new() };
-            let terms = Terms { passes: passes.clone(), ..terms };
+            let mut terms = Terms { passes: passes.clone(), ..terms };
+            // The files that an eviction spares.
+            let is_other = |id: &&EditId| entry.is_none() && view.sources.iter().all(|it| it.edit != **id);
+            terms.after.extend(after.iter().filter(is_other));
             let edit = Edit::Name { file, change: Some(change), settles, keeps: Vec::new(), terms };
             let place = if view.entry.is_none() { 0 } else { edits.len() };
             edits.insert(place, (edit, Anchor { was: view.entry.clone(), holds, ..anchor }));

@@ -12,8 +12,8 @@ use crate::ingest::OwnClients;
 use crate::ingest::rights::{Context, fetch};
 use crate::query::Query;
 
-/// Refuses work that would open a closed branch again, give one another base, join a namesake, or displace newer work. Work
-/// that a merge has overtaken is taken.
+/// Refuses work that would open a closed branch again, give one another base, join a namesake, displace newer work, or
+/// decide an edit twice. Work that a merge has overtaken is taken.
 pub async fn check_opening(
     query: &Query,
     feeds: &Feeds,
@@ -48,6 +48,7 @@ pub async fn check_opening(
     let key = context.live.view.catalog().author(signed.op.author).map(|it| it.grant.key);
     let is_others =
         |open: &OpenBranch| !work.edits.is_empty() && open.authors.iter().all(|it| Some(it.key) != key);
+    let settles = work.edits.iter().any(|it| !it.settles().is_empty());
     match (facts.open, facts.last_work) {
         (Some(open), _) if open.tag != work.tag => fail!(
             Invalid, "nothing is saved, as the branch {name} has been started from another base since this was made";
@@ -65,7 +66,7 @@ pub async fn check_opening(
                 "start it again with `ogv branch {name} --new`, or use another"
             )
         }
-        (Some(open), _) if !open.works.contains(&signed.id) && (is_late || is_others(&open)) => {
+        (Some(open), _) if !open.works.contains(&signed.id) && (is_late || settles || is_others(&open)) => {
             let exact = (*context.live.snapshot(&token, false).await?.token).clone();
             let main = clients.under(context.live, OpId::default()).at(exact);
             let at = main.branches_at(std::slice::from_ref(name)).await?.remove(0);
@@ -80,6 +81,12 @@ pub async fn check_opening(
             let start = start.and_then(|it| it.op.branch()).map(|it| it.number);
             if is_others(&open) && change.iter().any(|it| it.op.first_unseen() <= start) {
                 return Err(namesake(name));
+            }
+            if at.branch().has_rival_of(signed) {
+                fail!(
+                    Invalid, "nothing is saved, as someone has decided or undone the same edit of the branch {name} since this was made";
+                    "look at the branch, then try again"
+                );
             }
             if is_late {
                 Box::pin(at.refuse_displacing(&change)).await?;

@@ -186,6 +186,12 @@ impl Contest {
         last_path(&self.file, &self.stuck)
     }
 
+    /// The edit in the tree that stands for what the stuck ones have met, and the first change that it meets.
+    pub fn rival(&self) -> Option<(&Source, &Sides)> {
+        let mut all = self.stuck.iter().flat_map(|it| &it.sides);
+        all.find_map(|sides| Some((rival_of(sides, self.file.view.as_ref()?)?, sides)))
+    }
+
     /// Those in the tree come first.
     fn parties(&self) -> Vec<Party<'_>> {
         let now = self.file.view.as_ref();
@@ -205,16 +211,9 @@ impl Contest {
             };
             return self.occupants.iter().chain(now).map(party).collect();
         }
-        let rival = self.stuck.iter().find_map(|it| {
-            let sides = it.sides.as_ref()?;
+        let rival = self.rival().map(|(source, sides)| {
             let change = Some(Sides { base: sides.base.clone(), ours: now.cloned() });
-            Some(Party {
-                source: rival_of(sides, now?)?.clone(),
-                in_tree: true,
-                is_built_on: false,
-                change,
-                now,
-            })
+            Party { source: source.clone(), in_tree: true, is_built_on: false, change, now }
         });
         let held = |(it, is_built_on): (&Stuck, bool)| {
             Some(Party {

@@ -1,32 +1,19 @@
 //! Deciding a conflict on a branch. The decision is work that gives up the stuck edits, and writes what is kept of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::api::Target;
-use ogv_core::{Code, Edit, EditId, Entry, Error, FileId, FileView, RepoPath, Result, Token, fail};
-use ogv_edit::branch::{OnClash, Sides, WorkEdit};
-use ogv_edit::{Draft, Loss, Versions};
+use ogv_core::{Code, Edit, EditId, Entry, Error, FileId, FileView, Note, RepoPath, Result, fail};
+use ogv_edit::branch::{OnClash, Sides, WorkEdit, renews};
+use ogv_edit::predict::items;
+use ogv_edit::{Draft, Grain, Loss, Versions};
 
 use super::at::if_found;
 use super::conflicts::{Contest, opaque};
 use super::{BranchAt, Stuck};
 use crate::log::no_lines;
 use crate::{Choice, Client, Left, Plan, Seen, Sight, Snapshot, Tool, Wish, rewritten};
-
-impl Contest {
-    /// Whether another version of its file has the same in the contested places.
-    fn looks_alike_in(&self, other: &Option<FileView>) -> bool {
-        let shown = |view: &Option<FileView>| {
-            let sides = self.stuck.iter().flat_map(|it| &it.sides);
-            let lines = Vec::from_iter(view.iter().flat_map(|it| ogv_core::split_lines(&it.lines.text)));
-            let stretches = sides.flat_map(|it| it.stretches(view.as_ref()));
-            let texts = stretches.map(|[.., at]| lines.get(at).map(<[_]>::concat));
-            (Vec::from_iter(texts), view.as_ref().map(|it| (it.entry.clone(), it.lines.blob.clone())))
-        };
-        shown(other) == shown(&self.file.view)
-    }
-}
 
 impl Snapshot {
     /// Adds a draft that was made on these whole files of `at`. Its paths pass all the notes that stand there.
@@ -48,52 +35,6 @@ impl Snapshot {
         plan.knows_notes |= plan.draft.is_empty();
         plan.draft.join(draft)
     }
-
-    /// [`Snapshot::unchanged`], on a branch.
-    pub(crate) async fn unchanged_on_branch(
-        &self,
-        now: Seen,
-        last: Option<Seen>,
-        choice: &Choice,
-    ) -> Result<Seen> {
-        let (contest, id) = (self.contest_as_seen(&now).await?, now.conflict.short());
-        let trouble = match (last, choice) {
-            (_, Choice::Tool(_)) => return Ok(now.with_sight(Sight::File)),
-            (Some(last), _) => {
-                let then = self.at(last.token.clone()).branch_at().await?.file(contest.id).await?;
-                if then.stuck == contest.file.stuck && contest.looks_alike_in(&then.view) {
-                    return Ok(if matches!(choice, Choice::File(_) | Choice::Files(_)) { last } else { now });
-                }
-                "has changed since you saw it"
-            }
-            (None, Choice::File(_) | Choice::Files(_)) => "was not shown to you here",
-            (None, _) if contest.stuck.len() > 1 => {
-                "has more than two contenders, and was not shown to you here"
-            }
-            (None, _) => return Ok(now),
-        };
-        fail!(Invalid, "nothing was decided: conflict {id} {trouble}"; "look at it, then decide again")
-    }
-
-    /// [`Snapshot::merged_in_copy`], on a branch. A merge that lacks what others have done would take that out.
-    pub(crate) async fn merged_on_branch(
-        &self,
-        seen: &Seen,
-        paths: &BTreeSet<RepoPath>,
-        version: impl Fn(FileId) -> Option<Token>,
-    ) -> Result<Seen> {
-        let contest = self.contest_as_seen(seen).await?;
-        let text = |view: &Option<FileView>| view.as_ref().map(|it| it.lines.text.clone());
-        if let Some(cut) = version(contest.id).filter(|_| paths.contains(&contest.path()))
-            && text(&self.at(cut).branch_at().await?.file(contest.id).await?.view) != text(&contest.file.view)
-        {
-            fail!(
-                Invalid, "nothing was decided, as your copy of {:?} lacks what others have done to it", contest.path();
-                "run `ogv sync --merge`, merge it, and land"
-            );
-        }
-        Ok(seen.clone())
-    }
 }
 
 impl Client {
@@ -114,22 +55,62 @@ impl Client {
             return Err(crate::unseen::kept_side_has_changed(&contest.path()));
         }
         let choice = if keeps_the_tree { Choice::Drop } else { choice };
+        if !matches!(choice, Choice::Drop) && !contest.looks_alike_in(&now.view) {
+            fail!(Invalid, "nothing was decided: conflict {} has changed since you saw it", seen.conflict.short(); "look at it, then decide again");
+        }
+        if seen.sight < Sight::File {
+            contest.refuse_stale_merge(&choice)?;
+        }
+        let (heir, is_list) =
+            (contest.heir().await?, kept.is_some() && self.rules().await?.keeps_all(&contest.path()));
         match contest.stuck.is_empty() {
             true => decide_path(&contest, &latest, choice, &mut draft).await,
-            false => decide_stuck(&contest, choice, kept, &mut draft).await,
+            false => decide_stuck(&contest, choice, (kept, is_list), heir.as_ref(), &mut draft).await,
         }
         .map_err(|error| match (error.code, &error.hint) {
             (Code::Ambiguous, None) => error.with_hint("keep one side, or give the merged file"),
             _ => error,
         })?;
+        if seen.sight == Sight::Outline {
+            contest.refuse_unseen_lines(seen, &draft)?;
+        }
+        Box::pin(self.follow_moves(&contest, &mut draft)).await?;
         Box::pin(refuse_evicting(&latest, contest.id, &draft)).await?;
-        self.add_to_plan(plan, draft, &contest.at, contest.file.view.iter().chain(&contest.occupants))
-            .await?;
+        self.add_to_plan(
+            plan,
+            draft,
+            &contest.at,
+            contest
+                .file
+                .view
+                .iter()
+                .chain(&contest.occupants)
+                .chain(heir.iter().map(|it| &it.1))
+                .collect::<Vec<_>>(),
+        )
+        .await?;
         if plan.summary.is_empty() {
             plan.summary = format!("Decide the conflict in {}", contest.path());
         }
         plan.is_mixed = true;
         Ok(())
+    }
+
+    /// Has a path that a decision gives follow the moves that its held edit had missed, or else those since the file's delete.
+    async fn follow_moves(&self, contest: &Contest, draft: &mut Draft) -> Result<()> {
+        let Some(view) = contest.file.view.as_ref().filter(|_| !contest.stuck.is_empty()) else {
+            return Ok(());
+        };
+        let Some(path) = new_path(draft, view) else { return Ok(()) };
+        let mut held = contest.file.stuck.iter().rev().filter_map(|id| contest.at.edit(*id));
+        let naming = held.find(|it| it.edit.entry().is_some_and(|it| it.path == path));
+        let is_missed = |note: &Note| match naming {
+            Some(it) => {
+                note.stamp != it.work.op.stamp && !it.edit.terms().passes.contains(&note.file.0.short_id())
+            }
+            None => note.stamp > view.source(view.named_by).stamp,
+        };
+        self.follow_missed(draft, (view.file, &path), &self.notes_over([&path]).await?, is_missed).await
     }
 
     /// The held contender that an id or an author's name means, or `None` for one in the tree.
@@ -153,10 +134,74 @@ impl Client {
     }
 }
 
+/// The path that a draft moves or restores a file to.
+fn new_path(draft: &Draft, view: &FileView) -> Option<RepoPath> {
+    let mut own = draft.edits().filter(|it| it.file(EditId::default()) == view.file);
+    let path = &own.find_map(Edit::entry)?.path;
+    view.entry.as_ref().is_none_or(|it| it.path != *path).then(|| path.clone())
+}
+
+impl Contest {
+    /// If a stuck delete is half of a move into a protected path: that edit, and the file that the move has made.
+    async fn heir(&self) -> Result<Option<(EditId, FileView)>> {
+        for stuck in &self.stuck {
+            let deleted =
+                stuck.sides.as_ref().and_then(|it| it.ours.as_ref()).filter(|it| it.entry.is_none());
+            let Some((deleted, delete)) = deleted.zip(self.at.edit(stuck.last())) else { continue };
+            let is_heir = |it: &WorkEdit| {
+                renews(it.edit, deleted)
+                    || matches!(it.edit, Edit::Create { terms, .. } if terms.after == [self.id.0])
+            };
+            let heirs = Vec::from_iter(
+                self.at.branch().change_of(delete.work).filter(is_heir).map(|it| FileId(it.id)),
+            );
+            if let [heir] = heirs[..]
+                && let Some(view) = self.at.file(heir).await?.view.filter(|it| it.entry.is_some())
+            {
+                return Ok(Some((delete.id, view)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Finishes a move into a protected path. What the old file has had since the mover read it goes to the new one.
+fn finish_move(sides: &Sides, [now, heir]: [&FileView; 2], choice: &Choice, draft: &mut Draft) -> Result<()> {
+    let mut since = Sides { base: sides.base.clone(), ours: Some(now.clone()) };
+    for entry in since.base.iter_mut().chain(&mut since.ours).flat_map(|it| &mut it.entry) {
+        entry.path = heir.last_entry.path.clone();
+    }
+    let on_clash = match choice {
+        Choice::All => OnClash::Both,
+        Choice::Merge(grain) => OnClash::Refuse(*grain),
+        _ => OnClash::Refuse(Grain::Apart),
+    };
+    let taken = draft.take_change(&since, Some(heir), &on_clash);
+    taken.map_err(|it| it.with_hint("keep all, or drop the edit and merge the two files by hand"))?;
+    draft.delete(now)
+}
+
+/// The lines of some stuck edits that a merge of them does not have.
+fn left_out(contest: &Contest, stuck: &[Stuck], draft: &Draft) -> Vec<Loss> {
+    let credits = Vec::from_iter(draft.edits().flat_map(|it| &it.terms().credits).map(|it| it.lines));
+    let (mut known, mut counts) = (BTreeSet::from_iter(items(&credits)), BTreeMap::<EditId, u32>::new());
+    for view in stuck.iter().filter_map(|it| it.sides.as_ref()?.ours.as_ref()) {
+        for line in items(&view.lines.origins).map(|(source, number)| (view.source(source).edit, number)) {
+            if contest.file.stuck.contains(&line.0) && known.insert(line) {
+                *counts.entry(line.0).or_default() += 1;
+            }
+        }
+    }
+    let loss =
+        |(edit, lines)| Some(Loss { path: contest.path(), source: contest.at.edit(edit)?.source(), lines });
+    counts.into_iter().filter_map(loss).collect()
+}
+
 async fn decide_stuck(
     contest: &Contest,
     choice: Choice,
-    kept: Option<EditId>,
+    (kept, is_list): (Option<EditId>, bool),
+    heir: Option<&(EditId, FileView)>,
     draft: &mut Draft,
 ) -> Result<()> {
     let (all, now, path) = (&contest.stuck, contest.file.view.as_ref(), contest.path());
@@ -165,6 +210,8 @@ async fn decide_stuck(
     let is_given = matches!(choice, Choice::File(_) | Choice::Files(_));
     let (drops, settles_all) =
         (matches!(choice, Choice::Drop), is_given || matches!(choice, Choice::Drop | Choice::Keep(_)));
+    let is_merged = is_given || matches!(choice, Choice::Replace { .. } | Choice::Tool(_));
+    let mut copy = heir.map(|it| &it.1);
     match sides {
         _ if drops => {}
         _ if now.is_some_and(|it| it.entry.is_some() && !it.in_tree && !contest.file.is_pathless) => {
@@ -173,13 +220,31 @@ async fn decide_stuck(
         None if !is_given => {
             fail!(Invalid, "the version of {path:?} that the stuck edit was made on is not known"; "give the merged file, or drop the edit")
         }
+        Some(sides)
+            if !is_merged
+                && let Some((_, heir)) = heir.filter(|it| edits.contains(&it.0))
+                && let Some(now) = now.filter(|it| it.entry.is_some()) =>
+        {
+            finish_move(sides, [now, heir], &choice, draft)?;
+            copy = None;
+        }
         sides => {
             let sides = sides.clone().unwrap_or_else(|| Sides { base: now.cloned(), ours: now.cloned() });
             let stuck = Vec::from_iter(
                 contest.file.stuck.iter().filter_map(|id| contest.at.edit(*id)).filter(|_| is_given),
             );
-            draft.take_change_for(&stuck, &sides, now, &on_clash(choice, &sides, now, &path).await?)?;
+            let on_clash =
+                if is_list { OnClash::OursInList } else { on_clash(choice, &sides, now, &path).await? };
+            draft.take_change_for(&stuck, &sides, now, &on_clash)?;
         }
+    }
+    if let Some(heir) = copy {
+        let reason = format!("the held edit has moved {path:?} here, and this copy stays as it is");
+        draft.account.left.push((Left { path: heir.last_entry.path.clone(), line: None, reason }, None));
+    }
+    if is_merged {
+        let losses = left_out(contest, if is_given { all } else { &all[..1] }, draft);
+        draft.account.dropped.extend(losses);
     }
     for each in
         contest.file.stuck.iter().filter(|it| settles_all && !is_given && (drops || !edits.contains(it)))
@@ -200,7 +265,7 @@ async fn decide_path(contest: &Contest, latest: &BranchAt, choice: Choice, draft
     let (view, path) = (contest.file.view.as_ref().ok_or_else(crate::wrong_reply)?, contest.path());
     match (choice, &contest.occupants[..]) {
         (Choice::Drop, _) => drop_path(contest, latest, view, draft).await,
-        (Choice::Keep(_), [other]) => draft.evict(other),
+        (Choice::Keep(_), [other]) => draft.evict(other, std::slice::from_ref(view)),
         (choice, [other]) if other.last_entry.path == path => {
             let sides = Sides { base: None, ours: Some(view.clone()) };
             draft.take_change(&sides, Some(other), &on_clash(choice, &sides, Some(other), &path).await?)?;
@@ -243,7 +308,7 @@ async fn drop_path(contest: &Contest, latest: &BranchAt, view: &FileView, draft:
     }
     match on_main {
         Some(entry) => draft.restore(view, entry),
-        None => draft.evict(view),
+        None => draft.evict(view, &contest.occupants),
     }
 }
 

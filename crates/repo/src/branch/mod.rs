@@ -1,7 +1,7 @@
 //! Branches. One is a kind of [`Snapshot`], whose lens answers the reads of files from main's and the branch's work.
 //!
 //! `at` has a branch at one cut. `lens`, `tree`, `changed`, `search` and `log` read it, `work` lands on it, `report`
-//! describes it, and `acts`, `merge`, `queue` and `protect` see to the way from there to main. `stuck`, `conflicts` and `decide` are for
+//! describes it, and `acts`, `merge`, `queue` and `protect` see to the way from there to main. `stuck`, `conflicts`, `decide` and `unseen` are for
 //! edits that do not fit, `pick` and `undo` make a change again or take it back, and `unsynced` serves working copies.
 //! `late` refuses work that would displace newer work, `placing` finds the paths of picked files, `renewed` follows
 //! files into protected paths, `merged_log` puts merged work in the log of main, and `merged_work` finds it for notices.
@@ -29,6 +29,7 @@ mod search;
 mod stuck;
 mod tree;
 mod undo;
+mod unseen;
 mod unsynced;
 mod work;
 

@@ -12,7 +12,7 @@ use ogv_edit::{Draft, Grain, apply_signed, predict};
 use super::at::{edits_of, if_found};
 use super::decide::by_tool;
 use super::renewed::Renewals;
-use crate::{Client, Landed, Plan, Snapshot, Tool};
+use crate::{Client, Landed, Left, Plan, Snapshot, Tool};
 
 /// What an operation did to each of its files and notes.
 pub(super) type Changes = BTreeMap<FileId, Sides>;
@@ -164,6 +164,14 @@ impl Snapshot {
                 }
             }
             let mut own = Draft::new();
+            if now.is_none()
+                && sides.ours.as_ref().is_none_or(|it| it.entry.is_none())
+                && let Some(path) = paths_of(sides).next()
+            {
+                let reason =
+                    "it is to be deleted, and no such file is here; delete it if it has another path".into();
+                own.account.left.push((Left { path: path.clone(), line: None, reason }, None));
+            }
             let mut taken = own.take_change(sides, now.as_ref(), &OnClash::Refuse(grain));
             if let Some(now) = now.as_ref().filter(|_| taken.is_err())
                 && self.rules().await?.keeps_all(&now.last_entry.path)

@@ -1,10 +1,11 @@
 //! Where a pick puts a new file, if its directory has another name in the tree that takes it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use ogv_core::api::{Listed, Target};
-use ogv_core::{FileId, FileView, OpId, RepoPath, Result};
+use ogv_core::{Edit, FileId, FileView, OpId, RepoPath, Result, Signed};
 use ogv_edit::branch::{Sides, WorkEdit};
 
 use super::at::if_found;
@@ -112,13 +113,25 @@ impl Snapshot {
         Ok(None)
     }
 
-    /// Main, or a release line's tag, as the change was made on it.
+    /// The tree that a change was made on.
     async fn tree_before(&self, op: OpId) -> Result<Option<Snapshot>> {
         let (main, signed) = (self.on_main(), self.operation(op).await?);
-        Ok(match WorkEdit::of(&signed, 0) {
-            Some(edit) => self.as_left_by(&[edit]).await?.map(|it| it.base),
-            None => main.cuts_around(main.change_of(op).await?.id).await?.into_iter().next(),
-        })
+        let Some((of, edit)) = signed.op.branch().zip(WorkEdit::of(&signed, 0)) else {
+            return Ok(main.cuts_around(main.change_of(op).await?.id).await?.into_iter().next());
+        };
+        let Some(then) = self.as_left_by(&[edit]).await? else { return Ok(None) };
+        let first = self.works_of_change(&signed).await?.first().map_or(op, |it| it.id);
+        let branch =
+            main.at_packs(&main.packs_before(main.counts_from(first).await?).await?).following(&of.name)?;
+        // Its base stands in for a branch that has moved nothing, or that has no tree here.
+        let moves = |it: &Arc<Signed>| {
+            it.op.body.written().iter().any(|it| matches!(it, Edit::Name { .. }) && it.entry().is_some())
+        };
+        match branch.branch_at().await {
+            Ok(at) if at.branch().works().iter().any(moves) => Ok(Some(branch)),
+            Err(error) if error.retryable() => Err(error),
+            _ => Ok(Some(then.base)),
+        }
     }
 
     /// The directories of this tree that stand for one of `source`.

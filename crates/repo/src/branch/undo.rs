@@ -5,13 +5,17 @@ use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
 use ogv_core::api::{BranchReading, By, Filter, LogFilter, Merged, Summary, Target};
-use ogv_core::{Code, Error, FileId, FileView, Note, OpId, RepoPath, Result, Signed, Wanted, fail};
+use ogv_core::{
+    Code, Edit, EditId, Error, FileId, FileView, Note, OpId, RepoPath, Result, Signed, Wanted, fail,
+};
 use ogv_edit::branch::{Base, Branch, Laid, Sides, Undoing, WorkEdit};
-use ogv_edit::{Account, Grain, Loss};
+use ogv_edit::predict::source_of;
+use ogv_edit::{Account, Draft, Grain, Loss};
 
 use super::at::if_found;
 use super::conflicts::is_idle;
 use super::pick::{Changes, add_later, is_note, paths_of};
+use crate::log::no_lines;
 use crate::whole::Whole;
 use crate::{Client, Left, Plan, Snapshot, wrong_reply};
 
@@ -130,6 +134,106 @@ impl Snapshot {
         Ok((changes, trial.after_merge(&branch, name)))
     }
 
+    /// Leaves out the files in which `base` has taken back some operations already, or that another has deleted since. Their
+    /// reverse would take back a later change of the same lines or name. This is exact, and is `base` or is laid over that.
+    async fn leave_out_undone(
+        &self,
+        base: &Snapshot,
+        (ops, stamp): (&BTreeSet<OpId>, u64),
+        changes: &mut Changes,
+        account: &mut Account,
+    ) -> Result<()> {
+        let undos = base.undos_since(stamp).await?;
+        let read = |&file: &FileId| {
+            let fates = Vec::from_iter(BTreeSet::from_iter(undos.ops_in(file)));
+            (!fates.is_empty()).then(|| (Target::File(file), Wanted { fates, ..no_lines() }))
+        };
+        let reads = Vec::from_iter(changes.keys().filter_map(read));
+        for view in base.read_each(reads).await? {
+            if let Some(view) = if_found(view)?.filter(|view| undos.has_undone(view, ops)) {
+                changes.remove(&view.file);
+            }
+        }
+        let deleted = changes
+            .iter()
+            .filter(|it| it.1.ours.as_ref().is_some_and(|it| it.entry.is_none()) && !is_note(it.1));
+        let reads = Vec::from_iter(deleted.map(|it| (Target::File(*it.0), no_lines())));
+        for view in self.read_each(reads).await? {
+            let Some(view) = if_found(view)?.filter(|it| it.entry.is_none()) else { continue };
+            let by = view.source(view.named_by);
+            if !ops.contains(&by.edit.op) && !undos.has(by.edit.op) {
+                changes.remove(&view.file);
+                let left = Left {
+                    path: view.last_entry.path.clone(),
+                    line: None,
+                    reason: "it has been deleted again".into(),
+                };
+                account.left.push((left, Some(by.clone())));
+            }
+        }
+        Ok(())
+    }
+
+    /// Names the edits that a change of main has settled. Its reverse on a branch cannot hold them again.
+    async fn settled_by(&self, change: &Whole, changes: &Changes) -> Result<Account> {
+        let edits = change.operations.iter().flat_map(|it| it.op.edits());
+        // To drop a quiet copy decides nothing.
+        let edits = edits.filter(|it| !is_idle(it) || it.keeps().is_empty());
+        let settled =
+            edits.flat_map(|edit| edit.settles().iter().map(|id| (edit.file(EditId::default()), *id)));
+        let (settled, mut account) = (Vec::from_iter(BTreeSet::from_iter(settled)), Account::default());
+        for some in settled.chunks(64) {
+            let operations = self.by_id(some.iter().map(|it| it.1.op).collect()).await?;
+            for (file, id) in some {
+                let Some(view) = changes.get(file).and_then(|it| it.ours.as_ref()) else { continue };
+                let (path, op) = (view.last_entry.path.clone(), id.op.short());
+                let own = view.lines.origins.iter().filter(|run| view.source(run.edit).edit == *id);
+                if let lines @ 1.. = own.map(|run| run.count).sum() {
+                    account.dropped.push(Loss {
+                        path: path.clone(),
+                        source: source_of(&operations[&id.op], id.index),
+                        lines,
+                    });
+                }
+                let reason = format!(
+                    "{op} waits in no conflict, as it was decided on main; `ogv show {op}` has that work"
+                );
+                account.left.push((Left { path, line: None, reason }, None));
+            }
+        }
+        Ok(account)
+    }
+
+    /// The files of main that have lines of some works which were never merged, each with the operation that has brought them.
+    async fn picked_from(&self, works: &BTreeMap<OpId, Vec<Target>>) -> Result<Vec<(OpId, Left)>> {
+        let (mut targets, mut found) = (Vec::from_iter(works.values().flatten().cloned()), BTreeSet::new());
+        targets.sort_by_cached_key(ogv_core::codec::encode);
+        targets.dedup();
+        for some in targets.chunks(256) {
+            for view in
+                self.read_each(some.iter().map(|it| (it.clone(), Wanted::default())).collect()).await?
+            {
+                let Some(view) = if_found(view)?.filter(|it| it.in_tree) else { continue };
+                let own = view
+                    .lines
+                    .origins
+                    .iter()
+                    .filter(|run| works.contains_key(&view.source(run.edit).edit.op));
+                found.extend(own.map(|run| {
+                    (view.source(view.copyable(*run).edit).edit.op, view.last_entry.path.clone())
+                }));
+            }
+        }
+        let left = |(op, path): (OpId, RepoPath)| {
+            let reason = format!(
+                "another branch has picked that work; `ogv undo {}` takes back all of that branch",
+                op.short()
+            );
+            (op, Left { path, line: None, reason })
+        };
+        Ok(found.into_iter().map(left).collect())
+    }
+
     /// Lays a branch over this snapshot, which is exact, with some works and without them.
     async fn try_undo(&self, branch: &Branch, works: &BTreeSet<OpId>, paths: &[RepoPath]) -> Result<Trial> {
         let mut base = Base::default();
@@ -142,6 +246,16 @@ impl Snapshot {
                 views.any(|view| is_named(paths, &view.last_entry.path))
             });
             after = self.lay(&undoing.branch, &mut base).await?;
+            // Without its rename, a file would follow the note of that move.
+            let would_follow = |it: WorkEdit| {
+                let mut notes = it.anchor.was.iter().flat_map(|was| after.notes.above(&was.path));
+                works.contains(&it.id.op)
+                    && it.edit.entry().is_some()
+                    && notes.any(|note| works.contains(&note.file.0.op) && note.stamp == it.work.op.stamp)
+            };
+            let following =
+                Vec::from_iter(undoing.files().filter(|&file| branch.edits(file).any(would_follow)));
+            undoing.entangled.extend(following);
         }
         for (file, [decision, held]) in undoing.decisions(branch) {
             if Box::pin(self.has_own_changes(&decision, &held)).await? {
@@ -211,7 +325,7 @@ impl Client {
     async fn plan_reverse(
         &self,
         mut changes: Changes,
-        account: Account,
+        mut account: Account,
         paths: &[RepoPath],
         what: &str,
     ) -> Result<Plan> {
@@ -229,6 +343,8 @@ impl Client {
                 }
                 _ => error,
             })?;
+        account.left.retain(|it| is_named(paths, &it.0.path));
+        account.dropped.retain(|it| is_named(paths, &it.path));
         if plan.is_empty() {
             return Err(nothing_left());
         }
@@ -245,8 +361,32 @@ impl Client {
             }
         }
         plan.draft.account.join(account);
+        let renames = plan.draft.edits().filter(|it| matches!(it, Edit::Name { .. }));
+        let renames = renames.filter_map(|it| {
+            Some((it.file(EditId::default()), it.entry().filter(|it| !it.is_note())?.path.clone()))
+        });
+        let renames = BTreeMap::from_iter(renames);
         Box::pin(self.move_back(&mut plan.draft, &BTreeMap::new())).await?;
+        Box::pin(self.follow_later_moves(&mut plan.draft, renames)).await?;
         Ok(Plan { summary: format!("Undo {what}"), ..plan })
+    }
+
+    /// Has each file that returns to a path follow the moves since it left that.
+    async fn follow_later_moves(
+        &self,
+        draft: &mut Draft,
+        mut paths: BTreeMap<FileId, RepoPath>,
+    ) -> Result<()> {
+        let notes = self.notes_over(paths.values()).await?;
+        paths.retain(|_, path| notes.above(path).any(|it| !draft.changes(it.file)));
+        let reads = Vec::from_iter(paths.keys().map(|&file| (Target::File(file), no_lines())));
+        for (view, path) in self.read_all(reads).await?.into_iter().zip(paths.into_values()) {
+            if view.entry.as_ref().is_none_or(|it| it.path != path) {
+                let left = view.source(view.named_by).stamp;
+                self.follow_missed(draft, (view.file, &path), &notes, |note| note.stamp > left).await?;
+            }
+        }
+        Ok(())
     }
 
     /// An undo as work on the branch. If an undone move had made a directory, the files added there since go back too.
@@ -330,15 +470,27 @@ impl Client {
             .try_flatten();
         let chosen: BTreeSet<OpId> = acts.map_ok(|it| it.id).try_collect().await?;
         let (mut names, mut found) = (BTreeSet::new(), MergedWork::default());
-        let mut works = BTreeSet::new();
+        let (mut works, mut unmerged) = (BTreeSet::new(), BTreeMap::new());
         for batch in Vec::from_iter(chosen).chunks(256) {
             for work in self.by_id(batch.iter().copied().collect()).await?.into_values().filter(has_edits) {
                 names.extend(work.op.branch().map(|it| it.name.clone()));
                 works.insert(work.id);
+                let target = |edit: &Edit| match edit {
+                    Edit::Create { entry, .. } => Target::Path(entry.path.clone()),
+                    _ => Target::File(edit.file(EditId::default())),
+                };
+                let writing = work
+                    .op
+                    .body
+                    .written()
+                    .iter()
+                    .filter(|it| it.pieces().next().is_some() && it.leads_to().is_none());
+                unmerged.insert(work.id, Vec::from_iter(writing.map(target)));
             }
         }
         for name in names {
             for merged in self.merges_of(&name).await? {
+                merged.merge.works.iter().for_each(|it| _ = unmerged.remove(it));
                 let Some(part) = merged
                     .merge
                     .parts
@@ -357,6 +509,9 @@ impl Client {
                 }
             }
         }
+        let mut picked = self.picked_from(&unmerged).await?;
+        picked.retain(|(op, _)| found.parts.iter().all(|it| it.0.id != *op));
+        found.left.extend(picked);
         Ok(found)
     }
 
@@ -381,12 +536,19 @@ impl Client {
         {
             return Ok(Ok(part));
         }
-        let (changes, account) = exact.merged_changes(&merged, &works, paths).await?;
-        let is_taken = |it: &Sides| it.changes_lines() && paths_of(it).any(|path| is_named(paths, path));
-        let files = Vec::from_iter(changes.iter().filter(|it| is_taken(it.1)).map(|it| *it.0));
+        let (mut changes, mut account) = exact.merged_changes(&merged, &works, paths).await?;
+        let ops = ids.iter().chain(&merged.merge.parts).copied().collect();
+        Box::pin(exact.leave_out_undone(&exact, (&ops, work.op.stamp), &mut changes, &mut account)).await?;
+        let is_taken = |it: &Sides| paths_of(it).any(|path| is_named(paths, path));
+        let mut files = Vec::from_iter(
+            changes.iter().filter(|it| is_taken(it.1)).map(|it| (*it.0, it.1.changes_lines())),
+        );
         let mut plan = exact.plan_reverse(changes, account, paths, &id).await?;
         // So that no later undo of a removal brings the work's lines back.
-        plan.draft.targets.extend(files.into_iter().map(|file| (file, (ids.clone(), true))));
+        files.retain(|&(file, has_lines)| has_lines || plan.draft.changes(file));
+        plan.draft
+            .targets
+            .extend(files.into_iter().map(|(file, has_lines)| (file, (ids.clone(), has_lines))));
         Ok(Err(plan))
     }
 
@@ -400,13 +562,36 @@ impl Client {
                 Some(of) => main.merges_of(&of.name).await?,
                 None => Vec::new(),
             };
-            let (changes, account) = match merges.iter().find(|it| it.merge.works.contains(&op)) {
+            let (mut changes, mut account, ops) = match merges.iter().find(|it| it.merge.works.contains(&op))
+            {
                 // A release line may have it from a pick.
                 Some(merged) if at.base.counts(&[merged.change]).await?[0] => {
-                    main.merged_changes(merged, &main.works_of_change(&signed).await?, paths).await?
+                    let works = main.works_of_change(&signed).await?;
+                    let (changes, account) = main.merged_changes(merged, &works, paths).await?;
+                    (
+                        changes,
+                        account,
+                        works.iter().map(|it| it.id).chain(merged.merge.parts.clone()).collect(),
+                    )
                 }
-                _ => (exact.changes_of(op).await?, Account::default()),
+                _ => {
+                    let (mut changes, change) =
+                        (exact.changes_of(op).await?, main.change_of(op).await?.share_of(op));
+                    let account = Box::pin(main.settled_by(&change, &changes)).await?;
+                    if signed.op.work().is_some() || !at.base.counts(&[change.id]).await?[0] {
+                        // A pick has put its new files beside their neighbours.
+                        let mut new = Changes::from_iter(
+                            changes.extract_if(.., |_, it| it.base.is_none() && !is_note(it)),
+                        );
+                        Box::pin(exact.place_beside(op, &mut new)).await?;
+                        changes.append(&mut new);
+                        return exact.plan_reverse(changes, account, paths, &what).await;
+                    }
+                    (changes, account, BTreeSet::from_iter(change.operations.iter().map(|it| it.id)))
+                }
             };
+            Box::pin(exact.leave_out_undone(&at.base, (&ops, signed.op.stamp), &mut changes, &mut account))
+                .await?;
             return exact.plan_reverse(changes, account, paths, &what).await;
         };
         let works = self.works_of_change(work).await?;

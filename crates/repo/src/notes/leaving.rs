@@ -158,13 +158,24 @@ impl Client {
     /// Has a deleted file that a draft restores follow the moves since its delete, if that path is free.
     async fn follow_on_return(&self, draft: &mut Draft, view: &FileView, notes: &NoteSet) -> Result<()> {
         let (from, deleted) = (&view.last_entry.path, view.source(view.named_by).stamp);
-        let is_missed = |note: &Note| note.stamp > deleted && !draft.changes(note.file);
+        self.follow_missed(draft, (view.file, from), notes, |note| note.stamp > deleted).await
+    }
+
+    /// Has a file to which a draft gives the path `from` follow the moves that it has missed, if that path is free.
+    pub(crate) async fn follow_missed(
+        &self,
+        draft: &mut Draft,
+        (file, from): (FileId, &RepoPath),
+        notes: &NoteSet,
+        is_missed: impl Fn(&Note) -> bool,
+    ) -> Result<()> {
+        let is_missed = |note: &Note| is_missed(note) && !draft.changes(note.file);
         let Some(to) = notes.follow(from, is_missed).filter(|to| to != from) else { return Ok(()) };
         let is_own = draft.paths().chain(draft.notes()).any(|it| it.clashes_with(&to));
         let is_free =
             !is_own && self.live().occupants([to.clone()].into(), &BTreeSet::new(), 1).await?.is_empty();
         let (reason, path) = if is_free {
-            draft.redirect(view.file, &to, notes);
+            draft.redirect(file, &to, notes);
             (format!("its directory has been moved, so it is here and not at {from:?}"), to)
         } else {
             (format!("its directory has been moved, and it could not follow to {to:?}"), from.clone())

@@ -11,6 +11,7 @@
 //! | `late` | Whether work that is sent late would displace newer work |
 //! | `effect` | What a merge's edits do to each file, however they are cut into parts |
 //! | `marks` | What keeps an edit in its record when like records change places |
+//! | `moved` | The lines that one side of a three-way merge has only moved |
 //! | `net` | A laid branch as edits of main, and the check that they are just that |
 //! | `undo` | Which edits an undo of some works gives up |
 //! | `sides` | Three-way merges: deciding stuck edits, and taking a change from elsewhere |
@@ -21,6 +22,7 @@ mod fit;
 mod late;
 mod lay;
 mod marks;
+mod moved;
 mod net;
 mod sheet;
 mod sides;

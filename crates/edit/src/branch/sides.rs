@@ -1,19 +1,20 @@
 //! Three-way merges on a branch: a change from one version of a file to another is made again in the file as it is now.
 //! That decides stuck edits, picks a change from elsewhere and takes one back. Each line keeps its writer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ogv_core::{Edit, EditId, Entry, Error, FileView, Hash, Mode, Result, error, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::lay::have_same_lines;
+use super::moved::{miscounted, taken_back};
 use super::net::differences;
 use super::{Base, Branch, Needs, WorkEdit};
 use crate::line::{Line, LineId, ending, finished, ids, is_opaque, is_same_text, line_ids, lines_of};
 use crate::merge::{Equal, merge_changes, merge_identified};
 use crate::swaps::{takes_in_an_edit, with_moves_joined};
-use crate::{Change, Draft, Grain, diff, is_binary, is_blob};
+use crate::{Change, Draft, Grain, Left, diff, is_binary, is_blob};
 
 /// A change to one file, as two whole versions of it. `None` is a file that was never created.
 #[derive(Clone, Debug, Default)]
@@ -28,8 +29,10 @@ pub enum OnClash {
     Refuse(Grain),
     /// The change wins there, also over what only touches it.
     Ours,
-    /// The same in a list, where the entries beside it stay.
-    OursInList,
+    /// The change wins only in the very lines that it changes. So the entries of a list beside them stay.
+    OursNarrowly,
+    /// As `Ours` against the one change between these two versions of the file, and as `OursNarrowly` against all others.
+    OursAgainst(Box<[FileView; 2]>),
     /// The lines of both are kept, and the change's come second.
     Both,
     /// These bytes are the whole merged file. The change's name wins.
@@ -186,6 +189,13 @@ impl Sides {
         all.into_iter().filter_map(stretch).collect()
     }
 
+    /// The stretches of the file `now` in which it has had another change too.
+    pub fn contested(&self, now: &FileView) -> Vec<std::ops::Range<usize>> {
+        let [base, theirs] = [self.base.as_ref(), Some(now)].map(lines);
+        let all = self.stretches(Some(now)).into_iter();
+        all.filter(|[old, _, new]| base[old.clone()] != theirs[new.clone()]).map(|[.., new]| new).collect()
+    }
+
     /// The merged name, unless the two sides' clash. So do a delete and a change to the lines.
     fn name(&self, now: Option<&FileView>) -> Option<Option<Entry>> {
         let all = [self.base.as_ref(), self.ours.as_ref(), now].map(entry);
@@ -221,13 +231,14 @@ impl Draft {
         let all @ [base, ours, _] = [base, sides.ours.as_ref(), now];
         let Some(last) = now.or(ours).or(base).map(|view| &view.last_entry) else { return Ok(()) };
         let clash = |what: &str| -> Error { error!(Ambiguous, "{:?} cannot be merged: {what}", last.path) };
+        let wins = matches!(on_clash, OnClash::Ours | OnClash::OursNarrowly | OnClash::OursAgainst(_));
         let own_name = || if sides.changes_name() { entry(ours).cloned() } else { Some(last.clone()) };
         let name = match (sides.name(now), on_clash) {
             (name, OnClash::Given(_) | OnClash::Amended(_)) => {
                 name.unwrap_or_else(own_name).or(Some(last.clone()))
             }
             (Some(name), _) => name,
-            (None, OnClash::Ours | OnClash::OursInList) => own_name(),
+            (None, _) if wins => own_name(),
             (None, OnClash::Both) if entry(ours).and(entry(now)).is_none() => {
                 entry(now).cloned().or_else(own_name)
             }
@@ -254,6 +265,13 @@ impl Draft {
                     .with_hint("give the merged file, or drop the edit")
             })
         };
+        let in_place_of_rival = |[base, ours, theirs]: [Vec<_>; 3]| {
+            let merged = kept([base.clone(), ours.clone(), theirs.clone()], &OnClash::Ours)?;
+            match taken_back([&base, &ours, &theirs, &merged]) {
+                Some(theirs) => kept([base, ours, theirs], &OnClash::Ours),
+                None => Ok(merged),
+            }
+        };
         let merged = match on_clash {
             OnClash::Given(bytes) => {
                 match [now, ours].into_iter().flatten().find(|it| has_bytes(it, bytes)) {
@@ -268,19 +286,45 @@ impl Draft {
             OnClash::Amended(_) if !has_lines => return Err(clash("it has no lines")),
             OnClash::Amended(bytes) => {
                 let uncontested = kept([base, now, ours].map(lines), &OnClash::Ours)?;
-                kept([lines(now), attributed(bytes, versions()), uncontested], &OnClash::OursInList)?
+                kept([lines(now), attributed(bytes, versions()), uncontested], &OnClash::OursNarrowly)?
             }
             // A merge does not bring main the lines of a file that its branch has deleted.
             _ if now.is_none() || restores && entry(now).is_none() => lines(ours),
             _ if are_same(base, ours) || are_same(ours, now) => lines(now),
             _ if are_same(base, now) => lines(ours),
-            OnClash::Ours | OnClash::OursInList if !has_lines => lines(ours),
-            OnClash::Ours | OnClash::OursInList => kept(all.map(lines), on_clash)?,
+            _ if wins && !has_lines => lines(ours),
+            OnClash::Ours => in_place_of_rival(all.map(lines))?,
+            OnClash::OursNarrowly => kept(all.map(lines), on_clash)?,
+            OnClash::OursAgainst(rival) => {
+                let [before, after] = rival.each_ref().map(|it| lines(Some(it)));
+                let rebased = kept([lines(base), lines(ours), before.clone()], &OnClash::OursNarrowly)?;
+                let decided = in_place_of_rival([before, rebased, after.clone()])?;
+                let merged = kept([after, decided, lines(now)], &OnClash::OursNarrowly)?;
+                // The rival may have done the same, and a later change have replaced that.
+                let [had, wants, has] =
+                    [&lines(base), &lines(ours), &merged].map(|it| FxHashSet::from_iter(ids(it)));
+                match had.symmetric_difference(&wants).all(|id| wants.contains(id) == has.contains(id)) {
+                    true => merged,
+                    false => in_place_of_rival(all.map(lines))?,
+                }
+            }
             _ => Some(all)
                 .filter(|_| has_lines)
                 .and_then(|all| merged(all.map(lines), on_clash))
                 .ok_or_else(|| clash("the two sides change the same lines"))?,
         };
+        if wins {
+            let [base, ours, theirs] = all.map(lines);
+            for (text, counts) in BTreeMap::from_iter(miscounted([&base, &ours, &theirs, &merged])) {
+                let fate = match counts {
+                    [1, 0] => "goes with the side that had moved it",
+                    [1, 2] => "is there twice, as another has moved it",
+                    _ => continue,
+                };
+                let reason = format!("the line {:?} {fate}", String::from_utf8_lossy(text));
+                self.account.left.push((Left { path: last.path.clone(), line: None, reason }, None));
+            }
+        }
         let is_path = matches!(&merged[..], [only] if only.is_unfinished() && only.blob.is_none());
         // Whether it is a link goes with the lines that win.
         let is_link = |view: &FileView| view.last_entry.mode == Mode::Symlink;
@@ -398,7 +442,10 @@ fn merged<'a>([base, ours, theirs]: [Vec<Line<'a>>; 3], on_clash: &OnClash) -> O
             has[&id] <= had.get(&id).copied().unwrap_or(1)
         })
     });
-    if merged.len() < count && matches!(on_clash, OnClash::Refuse(_)) {
+    // Or one has moved a line that the other has removed.
+    if matches!(on_clash, OnClash::Refuse(_))
+        && (merged.len() < count || !miscounted([&base, &ours, &theirs, &merged]).is_empty())
+    {
         return None;
     }
     finish_all_but_the_last(&mut merged);

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::api::Target;
-use ogv_core::{Code, Edit, EditId, Entry, Error, FileId, FileView, Note, RepoPath, Result, fail};
-use ogv_edit::branch::{OnClash, Sides, WorkEdit, renews};
+use ogv_core::{Code, Edit, EditId, Entry, Error, FileId, FileView, Note, RepoPath, Result, Token, fail};
+use ogv_edit::branch::{Base, OnClash, Sides, WorkEdit, renews};
 use ogv_edit::predict::items;
 use ogv_edit::{Draft, Grain, Loss, Versions};
 
@@ -14,6 +14,9 @@ use super::conflicts::{Contest, opaque};
 use super::{BranchAt, Stuck};
 use crate::log::no_lines;
 use crate::{Choice, Client, Left, Plan, Seen, Sight, Snapshot, Tool, Wish, rewritten};
+
+/// A keep looks for its rival no further back than so many changes to the file. It then takes the stretch as it is shown.
+const LATER_CHANGES: usize = 64;
 
 impl Snapshot {
     /// Adds a draft that was made on these whole files of `at`. Its paths pass all the notes that stand there.
@@ -61,11 +64,17 @@ impl Client {
         if seen.sight < Sight::File {
             contest.refuse_stale_merge(&choice)?;
         }
-        let (heir, is_list) =
-            (contest.heir().await?, kept.is_some() && self.rules().await?.keeps_all(&contest.path()));
+        let keeping = match kept {
+            None => None,
+            Some(_) if self.rules().await?.keeps_all(&contest.path()) => Some(OnClash::OursNarrowly),
+            Some(kept) => {
+                Box::pin(contest.around_rival(kept)).await?.map(|it| OnClash::OursAgainst(it.into()))
+            }
+        };
+        let heir = contest.heir().await?;
         match contest.stuck.is_empty() {
             true => decide_path(&contest, &latest, choice, &mut draft).await,
-            false => decide_stuck(&contest, choice, (kept, is_list), heir.as_ref(), &mut draft).await,
+            false => decide_stuck(&contest, choice, (kept, keeping), heir.as_ref(), &mut draft).await,
         }
         .map_err(|error| match (error.code, &error.hint) {
             (Code::Ambiguous, None) => error.with_hint("keep one side, or give the merged file"),
@@ -142,6 +151,41 @@ fn new_path(draft: &Draft, view: &FileView) -> Option<RepoPath> {
 }
 
 impl Contest {
+    /// The file before the first change that met a stuck edit, and after that.
+    async fn around_rival(&self, kept: EditId) -> Result<Option<[FileView; 2]>> {
+        let sides = self
+            .stuck
+            .iter()
+            .chain(&self.beneath)
+            .find(|it| it.last() == kept)
+            .and_then(|it| it.sides.as_ref());
+        let Some((sides, now)) = sides.zip(self.file.view.as_ref()) else { return Ok(None) };
+        if !sides.changes_lines() || sides.contested(now).is_empty() {
+            return Ok(None);
+        }
+        // These may have fitted then.
+        let mut skipped = self.at.branch().given_up(self.id);
+        skipped.extend(&self.file.stuck);
+        let (mut at, mut after) = (self.at.clone(), now.clone());
+        for _ in 0..LATER_CHANGES {
+            let Some(packs) = at.before_last_change(self.id).await? else { break };
+            at = at.main().at(Token { packs, ..at.token().clone() }).branch_named(at.name()).await?;
+            let lay = |base: &Base| at.branch().lay_without(base, |it| it == self.id, &skipped);
+            let file = match at.base.supplied(lay).await?.files.remove(&self.id) {
+                Some(file) => file,
+                None => at.file(self.id).await?,
+            };
+            let Some(before) = file.view.filter(|it| opaque(Some(it)).is_none()) else { break };
+            if at.branch().tag() != self.at.branch().tag() {
+                break;
+            } else if sides.contested(&before).is_empty() {
+                return Ok(Some([before, after]));
+            }
+            after = before;
+        }
+        Ok(None)
+    }
+
     /// If a stuck delete is half of a move into a protected path: that edit, and the file that the move has made.
     async fn heir(&self) -> Result<Option<(EditId, FileView)>> {
         for stuck in &self.stuck {
@@ -200,7 +244,7 @@ fn left_out(contest: &Contest, stuck: &[Stuck], draft: &Draft) -> Vec<Loss> {
 async fn decide_stuck(
     contest: &Contest,
     choice: Choice,
-    (kept, is_list): (Option<EditId>, bool),
+    (kept, keeping): (Option<EditId>, Option<OnClash>),
     heir: Option<&(EditId, FileView)>,
     draft: &mut Draft,
 ) -> Result<()> {
@@ -233,8 +277,10 @@ async fn decide_stuck(
             let stuck = Vec::from_iter(
                 contest.file.stuck.iter().filter_map(|id| contest.at.edit(*id)).filter(|_| is_given),
             );
-            let on_clash =
-                if is_list { OnClash::OursInList } else { on_clash(choice, &sides, now, &path).await? };
+            let on_clash = match keeping {
+                Some(keeping) => keeping,
+                None => on_clash(choice, &sides, now, &path).await?,
+            };
             draft.take_change_for(&stuck, &sides, now, &on_clash)?;
         }
     }

@@ -77,7 +77,7 @@ impl AsLeft {
 
 impl BranchAt {
     /// The cut before a file last changed, on main or here.
-    async fn before_last_change(&self, file: FileId) -> Result<Option<Cut>> {
+    pub(super) async fn before_last_change(&self, file: FileId) -> Result<Option<Cut>> {
         let (main, works) = (self.main(), &self.state.works.signed);
         let on_main = main.indexed(LogFilter { file: Some(file), ..LogFilter::default() }).try_next().await;
         let on_main = if_found(on_main)?.flatten().map(|it| it.listed.position);

@@ -27,6 +27,7 @@ for path in ("undone", "dropped"):
     decide = lambda **how: {"change": [{"at": token, "decide": {"conflict": conflict.id, **how}}]}
     wishes = decide(keep="bob"), {"undo": {"op": held.op}} if path == "undone" else decide(drop=True)
     drafts = [http("drafts", {"message": "Decide", **it}, branch=name, after=token)[1] for it in wishes]
-    if all([lands(it) for it in drafts]) and "BOB" in tree(ada)[path] and not ada.conflicts(path):
+    landed = [lands(it) for it in drafts]
+    if all(landed) and "BOB" in tree(ada)[path] and not ada.conflicts(path):
         wrong.append(path)
 verdict(not wrong, wrong, tree(ada))

@@ -170,6 +170,7 @@ These replace what the pages below say on the same subjects.
 | [Planted bugs](planted-bugs.md) | Showing that each check can fail |
 | [Evidence that replicas agree](evidence-that-replicas-agree.md) | Fixes taken out, fresh histories, a rebuilt view, and each release's data |
 | [Stricter checks](stricter-checks.md) | Excuses that were wider than the manual's |
+| [Suspected losses](suspected-losses.md) | What came of each suspicion that had no script |
 | [Contradictions in the manual](contradictions-in-the-manual.md) | Which side of each was right |
 | [The load generator](load-generator.md) | A benchmark that cannot hide a stall |
 

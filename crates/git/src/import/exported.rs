@@ -3,7 +3,7 @@
 //! Their changes are in ogv already, and people may have gone on from them or taken them back. So they are not
 //! imported. Instead, what Git has done to a file is measured from the exported version.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
 use ogv_client::Client;
@@ -15,6 +15,7 @@ use super::combine::{Snapshot, is_exported_as, pick};
 use super::importer::Importer;
 use super::owners::{has_had, holder_by, last_holder, outlines};
 use super::resume;
+use super::squashes::{Squash, is_taken_back};
 use super::survival::has_work_of;
 use super::touched::{Exported, Touched, path_of};
 use crate::export::trailers::{cut_of_export, exports_in, operations_of};
@@ -73,11 +74,11 @@ impl Importer<'_> {
         &mut self,
         export: ObjectId,
         cut: Option<Token>,
-        only: Option<&BTreeSet<RepoPath>>,
+        only: Option<&Squash>,
     ) -> Result<BTreeSet<RepoPath>> {
         let base = self.last.map(|last| self.git.merge_base(last, export)).transpose()?.flatten();
         let mut changes = self.git.changes(self.git.tree(base)?, self.git.tree(Some(export))?)?.files;
-        changes.retain(|change| only.is_none_or(|paths| paths.contains(change.path())));
+        changes.retain(|change| only.is_none_or(|it| it.paths.contains(change.path())));
         let progress = match &cut {
             Some(cut) => record::progress(&self.client.at(cut.clone())).await?,
             None => record::Progress::default(),
@@ -93,6 +94,7 @@ impl Importer<'_> {
             let own = BTreeSet::from_iter(own.iter().map(Change::path));
             changes.retain(|change| own.contains(change.path()));
         }
+        self.skip_reverted((base, export), &mut changes)?;
         let changes = if cut.is_some() { changes } else { self.git.with_moves(changes)? };
         let paths = changes.iter().flat_map(|change| &change.after).map(path_of);
         let reads = paths.map(|path| (Target::Path(path), Wanted { lines: Some(0..0), ..Wanted::default() }));
@@ -149,7 +151,19 @@ impl Importer<'_> {
         }
         let all = BTreeSet::from_iter(left.iter().chain(&arrived).map(|(file, _)| *file));
         // What an import did and then took back is Git's work, which the tree still lacks.
-        let own = &all - &resume::taken_back(self.client, &progress.unfinished).await?;
+        let mut own = &all - &resume::taken_back(self.client, &progress.unfinished).await?;
+        if only.is_some_and(|it| it.is_guess) {
+            self.outbox.settle().await?;
+            let versions =
+                [&left, &arrived].map(|files| BTreeMap::from_iter(files.iter().map(|(id, it)| (*id, it))));
+            let reads = own.iter().map(|&file| (Target::File(file), Wanted::default()));
+            for view in self.client.read_all(reads.collect()).await? {
+                if is_taken_back(self.git, &view, versions.each_ref().map(|it| it.get(&view.file).copied()))?
+                {
+                    own.remove(&view.file);
+                }
+            }
+        }
         for files in [&mut left, &mut arrived] {
             files.retain(|(file, _)| own.contains(file));
         }

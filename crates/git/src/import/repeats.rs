@@ -2,6 +2,8 @@
 //!
 //! Such a commit may be the squash of an export that the Git repository no longer has. History cannot tell that from a
 //! change which Git means to make again, so it is held, and people are asked.
+//!
+//! They are asked too if it is Git that takes back what both have added, since Git may only mean its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +19,7 @@ use super::owners::last_holder;
 use super::past::{LineId, Past};
 use super::regions::{Comparison, Region, bare, is_telling};
 use super::rival;
-use super::touched::path_of;
+use super::touched::{Touched, path_of};
 use crate::source::Version;
 
 /// New files whose paths are looked up at a time.
@@ -27,7 +29,7 @@ const OPERATIONS: usize = 256;
 
 impl Importer<'_> {
     /// Whether Git adds a line to a touched file that people have written there and taken out again, or removes one that
-    /// they have taken out and put back.
+    /// they have taken out and put back, or have added themselves.
     pub(super) async fn repeats_lines(&mut self, id: FileId, texts: &Comparison<'_>) -> Result<bool> {
         let past = Past::new(self.client, id, self.exported_cut().await?);
         let view = &self.stretch.files[&id].start.view;
@@ -39,6 +41,9 @@ impl Importer<'_> {
             return Ok(false);
         }
         self.outbox.settle().await?;
+        if self.removes_peoples_line(id, texts, &past).await? {
+            return Ok(true);
+        }
 
         let lines = worked_on.iter().flat_map(|it| &texts.theirs[it.theirs.clone()]);
         let mut added = BTreeSet::from_iter(lines.filter(|line| is_telling(line)).map(|line| bare(line)));
@@ -73,7 +78,61 @@ impl Importer<'_> {
         Ok(false)
     }
 
-    /// Whether Git gives a touched file the name, the lack of one, or the binary content that people last took from it.
+    /// Whether Git removes a line that both sides have added, and that it has not had from people. If its last version is
+    /// the very file that they have, it is taken to have squashed their work.
+    async fn removes_peoples_line(
+        &self,
+        id: FileId,
+        texts: &Comparison<'_>,
+        past: &Past<'_>,
+    ) -> Result<bool> {
+        if texts.base == texts.ours {
+            return Ok(false);
+        }
+        let file = &self.stretch.files[&id];
+        let writers = Vec::from_iter(file.start.view.authors(&file.start.view.lines));
+        let [had, stays] =
+            [&texts.base, &texts.theirs].map(|it| BTreeSet::from_iter(it.iter().map(|line| bare(line))));
+        let line_at = |at: usize| (bare(texts.ours[at]), writers[at].clone());
+        let places =
+            texts.taken().into_iter().filter(|it| !texts.is_changed_here(it)).flat_map(|it| it.ours.clone());
+        let mut gone = Vec::from_iter(places.map(line_at));
+        gone.retain(|(line, writer)| is_telling(line) && !stays.contains(line) && !past.is_shared(writer));
+        if gone.is_empty() {
+            return Ok(false);
+        }
+        let moved = past.moved(gone.clone()).await?;
+        gone.retain(|(line, _)| !moved.contains(line));
+
+        // An export has all of an edit or none of it.
+        let lacked = texts.ours.iter().zip(&writers).filter(|(line, _)| !had.contains(bare(line)));
+        let partial = BTreeSet::from_iter(lacked.map(|(_, writer)| writer.edit));
+        for version in self.exported_versions(file) {
+            if gone.iter().all(|(_, writer)| partial.contains(&writer.edit)) {
+                break;
+            }
+            let bytes = self.git.blob(version.blob)?;
+            let exported = BTreeSet::from_iter(split_lines(&bytes).map(bare));
+            gone.retain(|(line, writer)| partial.contains(&writer.edit) || !exported.contains(line));
+        }
+        // A decision has its lines from Git's side.
+        for op in BTreeSet::from_iter(gone.iter().map(|(_, writer)| writer.edit.op)) {
+            if op == id.0.op || past.before(op).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// What Git may have squashed of a file, newest first.
+    fn exported_versions<'s>(&'s self, file: &'s Touched) -> impl Iterator<Item = &'s Version> {
+        let unmerged = file.before.iter().filter_map(|it| self.unmerged.versions.get(&it.entry.path));
+        let unmerged = unmerged.flatten().rev().flat_map(|(_, version)| version);
+        file.exported.iter().flat_map(|it| &it.version).chain(unmerged)
+    }
+
+    /// Whether Git gives a touched file the name, the lack of one, or the binary content that people last took from it, or
+    /// removes a file that both sides have added.
     pub(super) async fn repeats_whole(&mut self, id: FileId, after: Option<&Version>) -> Result<bool> {
         let file = &self.stretch.files[&id];
         let is_meant = |it: &Version| self.stretch.repeated.contains(&it.entry.path);
@@ -87,6 +146,15 @@ impl Importer<'_> {
         let past = Past::new(self.client, id, self.exported_cut().await?);
         let file = &self.stretch.files[&id];
         let (view, entry, before) = (&file.start.view, after.map(|it| &it.entry), file.before.as_ref());
+        // An empty file is nothing but its path.
+        if let Some(old) = before.filter(|old| view.entry.as_ref() == Some(&old.entry))
+            && entry.is_none_or(|new| new.path != old.entry.path && holds(view, b""))
+            && !file.is_diverged
+            && !past.is_shared(view.source(0))
+            && self.exported_versions(file).next().is_none()
+        {
+            return Ok(true);
+        }
         let namer = view.source(view.named_by);
         if before.map(|it| &it.entry) != entry && view.entry.as_ref() != entry && !past.is_shared(namer) {
             self.outbox.settle().await?;

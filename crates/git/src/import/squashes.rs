@@ -1,20 +1,21 @@
 //! Commits that have an export's changes without descending from it, as after `git merge --squash`.
 //!
 //! Nothing need mark such a commit. So each of its files is compared with the exports that the Git repository has, and
-//! where it has all that one of those changes, it is measured from that export, as a merge would be.
+//! where it has all that one of those changes, it is measured from that export, as a merge would be. That is a guess, unless the
+//! commit's message names the export. No guess is made that would leave out a change which people have taken back.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use gix::ObjectId;
-use ogv_core::{OpId, RepoPath, Result, split_lines};
+use ogv_core::{FileView, OpId, RepoPath, Result, split_lines};
 use ogv_edit::{Grain, diff_lines, merge};
 
-use super::blame::is_text;
-use super::combine::Snapshot;
+use super::blame::{has_text, is_text};
+use super::combine::{Snapshot, converted_like, holds};
 use super::importer::{Importer, Unmerged};
 use super::order;
-use super::regions::is_telling;
+use super::regions::{Comparison, is_telling};
 use super::touched::{Exported, path_of};
 use crate::export::trailers::cut_of_export;
 use crate::source::{Change, Commit, Git, Version};
@@ -97,6 +98,13 @@ impl Unmerged {
     }
 }
 
+/// The files of an export that a commit has.
+pub(super) struct Squash {
+    pub paths: BTreeSet<RepoPath>,
+    /// Whether the commit may only happen to make the same changes.
+    pub is_guess: bool,
+}
+
 struct Within {
     /// Among [`Unmerged::exports`].
     place: usize,
@@ -148,6 +156,24 @@ fn was_taken_before(
     Ok(false)
 }
 
+/// What `last` and its first parents after `base` have made of each path, newest first.
+fn versions_since(
+    git: &Git,
+    base: Option<ObjectId>,
+    last: ObjectId,
+) -> Result<BTreeMap<RepoPath, Vec<Option<Version>>>> {
+    let (mut versions, mut next) = (BTreeMap::<_, Vec<_>>::new(), Some(last));
+    while let Some(commit) = next.filter(|_| next != base)
+        && !base.map_or(Ok(false), |base| git.is_ancestor(commit, base))?
+    {
+        next = git.parents(commit)?.first().copied();
+        for change in git.changes(git.tree(next)?, git.tree(Some(commit))?)?.files {
+            versions.entry(change.path().clone()).or_default().push(change.after);
+        }
+    }
+    Ok(versions)
+}
+
 /// Whether the change from `first` to `last` has all of that from `first` to `middle`.
 fn is_on_the_way(first: &Snapshot, middle: &Snapshot, last: &Snapshot) -> bool {
     let (Some((entry, between)), Some((end, new))) = (middle, last) else { return middle == last };
@@ -168,7 +194,79 @@ fn is_on_the_way(first: &Snapshot, middle: &Snapshot, last: &Snapshot) -> bool {
                 && is_telling())
 }
 
+/// Whether some part of a file is again as it was before an export changed it from `old` to `new`.
+pub(super) fn is_taken_back(git: &Git, view: &FileView, [old, new]: [Option<&Version>; 2]) -> Result<bool> {
+    let (Some(old), Some(new), Some(own)) = (old, new, &view.entry) else {
+        return Ok(match (old, new) {
+            (None, Some(new)) => view
+                .entry
+                .as_ref()
+                .is_none_or(|own| own.path != new.entry.path && view.total_lines == 0 && has_text(view)),
+            _ => view.entry.is_some(),
+        });
+    };
+    if old.entry.path != new.entry.path && own.path == old.entry.path
+        || old.entry.mode != new.entry.mode && own.mode == old.entry.mode
+    {
+        return Ok(true);
+    }
+    let (base, exported) = (git.blob(old.blob)?, git.blob(new.blob)?);
+    if !has_text(view) || !is_text(&base) || !is_text(&exported) {
+        return Ok(base != exported && holds(view, &base));
+    }
+    let [base, exported] = converted_like(&view.lines.text, [&base, &exported]);
+    let texts = Comparison::new(&base, &view.lines.text, &exported);
+    Ok(texts.taken().into_iter().any(|region| !texts.is_changed_here(region)))
+}
+
 impl Importer<'_> {
+    /// Git may have picked some of an export's `changes` since `base`, and have reverted them. To bring those again is its own
+    /// doing. So such a file's change starts at the exported version that was picked.
+    pub(super) fn skip_reverted(
+        &mut self,
+        (base, export): (Option<ObjectId>, ObjectId),
+        changes: &mut Vec<Change>,
+    ) -> Result<()> {
+        let (git, Some(last)) = (self.git, self.last) else { return Ok(()) };
+        let versions = versions_since(git, base, last)?;
+        for change in changes.iter_mut() {
+            let path = change.path().clone();
+            let Some([newest, earlier @ ..]) =
+                versions.get(&path).filter(|it| it.len() > 1).map(Vec::as_slice)
+            else {
+                continue;
+            };
+            let (old, now) = (git.snapshot(change.before.as_ref())?, git.snapshot(newest.as_ref())?);
+            let older = self.unmerged.versions.get(&path).into_iter().flatten().rev().take(VERSIONS);
+            let older = older.map(|(place, version)| (self.unmerged.exports[*place].0, version.clone()));
+            'search: for (commit, version) in [(export, change.after.clone())].into_iter().chain(older) {
+                let picked = git.snapshot(version.as_ref())?;
+                if picked == old {
+                    continue;
+                }
+                let is_brought = || {
+                    Ok::<_, ogv_core::Error>(
+                        commit == export
+                            || git.is_ancestor(commit, export)? && !git.is_ancestor(commit, last)?,
+                    )
+                };
+                if is_on_the_way(&old, &picked, &now) && is_brought()? {
+                    break;
+                }
+                for gits in earlier {
+                    if is_on_the_way(&old, &picked, &git.snapshot(gits.as_ref())?) && is_brought()? {
+                        // Nothing of the export is left to build on in a file that Git has deleted.
+                        change.before = if now.is_none() { change.after.clone() } else { version };
+                        self.stretch.repeated.insert(path);
+                        break 'search;
+                    }
+                }
+            }
+        }
+        changes.retain(|change| change.before != change.after);
+        Ok(())
+    }
+
     /// Brings into the stretch the files in which a commit has an export's change. `changes` are from its first parent.
     pub(super) async fn absorb_squashed(&mut self, commit: &Commit, changes: &[Change]) -> Result<()> {
         let [parent] = commit.parents[..] else { return Ok(()) };
@@ -184,10 +282,12 @@ impl Importer<'_> {
         }
         for (place, paths) in found {
             let (export, cut) = self.unmerged.exports[place].clone();
+            let token = cut.to_string();
+            let is_guess = !commit.message.split_whitespace().any(|word| word == token);
             if let Some(cut) = self.cut_here(cut)
                 && !self.git.is_ancestor(commit.id, export)?
             {
-                let squashed = self.absorb(export, Some(cut), Some(&paths)).await?;
+                let squashed = self.absorb(export, Some(cut), Some(&Squash { paths, is_guess })).await?;
                 self.report.squashed.extend(squashed);
             }
         }

@@ -270,18 +270,36 @@ async fn an_export_descends_from_no_commit_that_the_held_edit_covers() {
     assert_eq!(world.git().parents(done.commit).unwrap(), [base]);
 }
 
-#[tokio::test]
-async fn a_squashed_export_is_not_made_again_unless_git_repeats_it() {
-    let world = World::new().await;
+/// Gives Git's last commit, and an export whose work has been taken back since.
+async fn with_an_undone_export(world: &World) -> [gix::ObjectId; 2] {
     let base = world.commit("ana", &[], &tree(&[("f", "a b c")]));
     world.import(base).await;
     world.write("f", "bad a b c").await;
     world.create("new", "bad").await;
-    export(&world, &world.client).await.unwrap();
+    let done = export(world, &world.client).await.unwrap();
     world.write("f", "a b c").await;
     world.change("new", |draft, view| draft.delete(view)).await;
+    [base, done.commit]
+}
 
-    let squash = world.commit("ben", &[base], &tree(&[("f", "bad a b c ben"), ("new", "bad")]));
+#[tokio::test]
+async fn a_commit_that_is_only_like_an_undone_export_is_held() {
+    let world = World::new().await;
+    let [base, _] = with_an_undone_export(&world).await;
+    let alike = world.commit("ben", &[base], &tree(&[("f", "bad a b c ben"), ("new", "bad")]));
+    assert_eq!(world.import(alike).await.clashes.len(), 2);
+    assert_eq!((world.tree().await, world.conflicts().await.len()), (tree(&[("f", "a b c")]), 2));
+}
+
+#[tokio::test]
+async fn a_squashed_export_is_not_made_again_unless_git_repeats_it() {
+    let world = World::new().await;
+    let [base, exported] = with_an_undone_export(&world).await;
+    let files = world.write_tree(&tree(&[("f", "bad a b c ben"), ("new", "bad")]));
+    let (ben, message) =
+        ("ben <ben@example.org> 1700000000 +0100", world.git().commit(exported).unwrap().message);
+    let squash =
+        world.raw_commit(format!("tree {files}\nparent {base}\nauthor {ben}\ncommitter {ben}\n\n{message}"));
     assert_eq!(world.import(squash).await.squashed.len(), 2);
     assert_eq!(world.tree().await, tree(&[("f", "a b c ben")]));
 
@@ -289,6 +307,25 @@ async fn a_squashed_export_is_not_made_again_unless_git_repeats_it() {
     let again = tree(&[("f", "bad a b c ben"), ("new", "bad")]);
     world.import(world.commit("cy", &[revert], &again)).await;
     assert_eq!((world.tree().await, world.conflicts().await), (again, vec![]));
+}
+
+#[tokio::test]
+async fn a_later_export_brings_back_a_pick_that_git_reverted() {
+    let (world, first) = (World::new().await, tree(&[("f", "a b c")]));
+    let base = world.commit("ana", &[], &first);
+    world.import(base).await;
+    world.write("f", "one a b c").await;
+    world.create("new", "one").await;
+    export(&world, &world.client).await.unwrap();
+    world.write("f", "one a b c two").await;
+    let later = export(&world, &world.client).await.unwrap().commit;
+
+    let pick = world.commit("ben", &[base], &tree(&[("f", "one a b c"), ("new", "one")]));
+    let (revert, all) = (world.commit("ben", &[pick], &first), world.tree().await);
+    world.import(revert).await;
+    assert_eq!(world.tree().await, tree(&[("f", "a b c two")]));
+    world.import(world.commit("ben", &[revert, later], &all)).await;
+    assert_eq!((world.tree().await, world.conflicts().await), (all, vec![]));
 }
 
 #[tokio::test]

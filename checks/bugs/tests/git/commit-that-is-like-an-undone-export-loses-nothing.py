@@ -5,14 +5,9 @@ Right: each change of Git's is in the tree or in a conflict (git.md).
 With CONTROL=1 only the state after the undo is exported.
 """
 
-from desk import *
+from imported import *
 
-os.environ |= {"GIT_CONFIG_GLOBAL": "/dev/null", "GIT_CONFIG_NOSYSTEM": "1"}
-ada = up()
-put("g/app.py", numbers(9)), put("g/old.py", "old\n")
-git("g", "init", "-qb", "main"), git("g", "add", "-A"), git("g", "commit", "-qm", "Start")
-cli("git", "import", "g")
-ada.latest()
+ada = start_from_git({"app.py": numbers(9), "old.py": "old\n"})
 tried = ada.land(ada.read("app.py").splice(0, 0, "import os\n"), ada.read("old.py").delete(), message="Try")
 CONTROL or cli("git", "export", "g")
 ada.undo(tried.op)

@@ -4,14 +4,9 @@ Right: "An export that Git applies a second time is a commit like any other" (gi
 With CONTROL=1 the second time is a cherry-pick too.
 """
 
-from desk import *
+from imported import *
 
-os.environ |= {"GIT_CONFIG_GLOBAL": "/dev/null", "GIT_CONFIG_NOSYSTEM": "1"}
-ada = up()
-put("g/f", numbers(5)), put("g/other", "1\n")
-git("g", "init", "-qb", "main"), git("g", "add", "-A"), git("g", "commit", "-qm", "Start")
-cli("git", "import", "g")
-ada.latest()
+ada = start_from_git({"f": numbers(5), "other": "1\n"})
 ada.land(ada.read("f").append("ada's line\n"), ogv.create("new", "ada's file\n"), message="Work")
 cli("git", "export", "g")
 

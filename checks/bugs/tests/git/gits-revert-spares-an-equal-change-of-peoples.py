@@ -5,14 +5,9 @@ Right: "An import never displaces people's work" (git.md). Git's own merge of th
 With CONTROL=1 his experiment adds another line and another file.
 """
 
-from desk import *
+from imported import *
 
-os.environ |= {"GIT_CONFIG_GLOBAL": "/dev/null", "GIT_CONFIG_NOSYSTEM": "1"}
-ada = up()
-put("g/app.py", numbers(9))
-git("g", "init", "-qb", "main"), git("g", "add", "-A"), git("g", "commit", "-qm", "Start")
-cli("git", "import", "g")
-ada.latest()
+ada = start_from_git({"app.py": numbers(9)})
 edit = ada.read("app.py").write("import os\n" + numbers(9) + "print(os.getcwd())\n")
 ada.land(edit, ogv.create("__init__.py", ""), message="Print the directory")
 before = tree(ada)

@@ -62,7 +62,7 @@ Three of these have been narrowed since, and a change to the benchmark put right
 |---|---|
 | The undo of a move | It may restore only an order that the line had just before the move, in the tree or in its author's read. |
 | A copy removes what its original did | Only if the decision takes that copy: it is kept, all sides are, or a text by hand has one of its lines. A drop and a replacement excuse nothing. A bot's round is still taken to keep all sides of every conflict. |
-| An idle watcher on twelve nodes | Its budget is 11.7. Six runs all measured 10.1, so the count does not vary at random. It did move from 7.1 with changes elsewhere, and may again. |
+| An idle watcher on twelve nodes | Its budget is 11.7. The count moved from 7.1 to 10.1 and 14.2 with changes elsewhere, and we raised the budget to 16.3 on the guess that this was the idle cluster's drift. A second reader asked for ten times the watchers. With those it is 10.7, so the budget is back. |
 | The benchmark took a late decision's first conflict, without asking whether its author's edit was still held | That changed a frozen load. It now takes only a conflict that holds the edit, and otherwise asks for the outcome, as it used to. |
 
 No fault was planted to show that the two narrower rules of the account catch what the wider ones passed.

@@ -144,7 +144,9 @@ fn judge(is_list: bool, steps: &Steps) -> (usize, Option<(&'static str, String)>
     let short = play(is_list, &steps.iter().filter(|it| !it.2).cloned().collect()).unwrap();
     let (count, mut short, mut story) = (long.len() + short.len(), short.iter(), String::new());
     let (mut is_inside, mut last, mut stood) = (false, None, BTreeSet::new());
+    let mut newest = None::<&Sight>;
     for ((number, act, is_detour), (seen, said, sides)) in steps.iter().zip(&long) {
+        let before = newest.replace(seen);
         let tell = |(files, held): &Sight| {
             format!(
                 "{} held {held:?}",
@@ -180,8 +182,10 @@ fn judge(is_list: bool, steps: &Steps) -> (usize, Option<(&'static str, String)>
         };
         let (turned, same) = (&orders(seen) - &orders(plain), &orders(seen) & &orders(plain));
         let leads = |a: &String, b: &String| a == b || same.contains(&[a.clone(), b.clone()]);
-        let follows =
-            |[a, b]: &[String; 2]| turned.intersection(&stood).any(|it| leads(a, &it[0]) && leads(&it[1], b));
+        let came_back =
+            |line: &String| !before.iter().flat_map(|it| it.0.values()).any(|it| it.contains(line));
+        let as_they_stood = || turned.intersection(&stood).filter(|pair| pair.iter().any(came_back));
+        let follows = |[a, b]: &[String; 2]| as_they_stood().any(|it| leads(a, &it[0]) && leads(&it[1], b));
         let is_undo = matches!(act, Act::Undo(_)) && !is_detour;
         let is_as_it_stood = is_undo && !turned.is_empty() && turned.iter().all(follows);
         let kind = match () {

@@ -26,7 +26,7 @@ type Counts = [f64; NAMES.len()];
 /// Each does everything once, and watches its own edits.
 const AGENTS: usize = 24;
 /// For each agent, to tell what a watcher adds.
-const MORE_WATCHERS: usize = 20;
+const MORE_WATCHERS: usize = 200;
 const FILES_PER_CHANGE: usize = 4;
 const ROUND: Time = 3000;
 const QUIET: Time = 30_000;
@@ -211,7 +211,7 @@ fn three_nodes_keep_to_their_budgets() {
             [2.3, 0.7, 3.4, 2870.0, 434.0, 297.0, 3.4],
             [5.8, 1.5, 6.4, 7750.0, 2130.0, 965.0, 27.6],
             [8.1, 0.5, 2.1, 11800.0, 2690.0, 1050.0, 50.0],
-            [1.1, 0.5, 1.0, 193.0, 19.4, 19.7, 0.0],
+            [1.1, 0.5, 1.0, 193.0, 12.5, 19.7, 0.0],
             [0.1, 1.3, 72.7, 3700.0, 1920.0, 1.3, 0.0],
         ],
     );
@@ -225,8 +225,7 @@ fn twelve_nodes_keep_to_their_budgets() {
             [2.3, 0.5, 114.0, 8650.0, 1190.0, 297.0, 3.4],
             [5.8, 5.8, 165.0, 23800.0, 3700.0, 966.0, 27.6],
             [8.1, 5.9, 141.0, 27700.0, 4210.0, 1060.0, 50.0],
-            // A watcher's allocations are a small difference of two large counts: 1% of the idle one is 7 for each.
-            [1.1, 0.5, 1.0, 358.0, 16.3, 19.8, 0.0],
+            [1.1, 0.5, 1.0, 293.0, 11.7, 19.8, 0.0],
             [0.1, 29.3, 856.0, 38000.0, 12600.0, 2.2, 0.0],
         ],
     );

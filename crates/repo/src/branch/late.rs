@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ogv_core::branch::incomplete;
-use ogv_core::{Result, Signed, fail};
+use ogv_core::{Edit, Result, Signed, fail};
 use ogv_edit::Sealed;
 use ogv_edit::branch::{Base, is_late, is_newer};
 
@@ -26,7 +26,15 @@ impl BranchAt {
             let mut after = before.clone();
             change.iter().for_each(|work| after.add(work.clone()));
             let mut files = BTreeSet::from_iter(change.iter().flat_map(|work| files_of(work, &after)));
-            files.retain(|&file| before.has_file(file));
+            // Lines can clash only with newer work in their own file.
+            let is_apart = |file| {
+                let mut own =
+                    after.edits(file).filter(|it| change.iter().any(|work| work.id == it.id.op)).peekable();
+                own.peek().is_some()
+                    && own.all(|it| matches!(it.edit, Edit::Content { .. }))
+                    && now.edits(file).count() == then.edits(file).count()
+            };
+            files.retain(|&file| before.has_file(file) && !is_apart(file));
             let mut base = Base::for_checking([before, &after].into_iter());
             let was = self.base.lay_some(before, &mut base, |file| files.contains(&file)).await?;
             let is = self.base.lay_some(&after, &mut base, |file| files.contains(&file)).await?;

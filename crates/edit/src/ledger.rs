@@ -75,6 +75,8 @@ pub(crate) struct Ledger<'a> {
     pub undos: BTreeSet<OpId>,
     /// The undos of decisions. What one of their hunks puts back is not in place of what it takes out.
     pub reopeners: BTreeSet<OpId>,
+    /// The undos of merged work. They void no vote of its merge, so they vote for what they bring back.
+    pub voters: BTreeSet<OpId>,
     /// For some lines that an edit has moved, the line that each was before.
     pub moved_from: FxHashMap<LineId, LineId>,
     /// For each line that is gone, the edit that took it out and the gap where it would stand.
@@ -181,6 +183,7 @@ impl<'a> Ledger<'a> {
             originals: BTreeMap::new(),
             undos: BTreeSet::new(),
             reopeners: BTreeSet::new(),
+            voters: BTreeSet::new(),
             moved_from: FxHashMap::default(),
             ghosts,
         }
@@ -298,7 +301,7 @@ impl<'a> Ledger<'a> {
                 tally.void.extend(step.hunks.iter().map(|hunk| Void { step, hunk, by: step.edit.source }));
             } else if voids.is_undo(step.id.op) {
                 // Format 1 cannot credit a line, so an undo that gives one a newline writes it anew.
-                let own = step.new_lines().filter(|id| id.0 == step.id);
+                let own = step.new_lines().filter(|id| id.0 == step.id || self.voters.contains(&step.id.op));
                 own.for_each(|&id| tally.cast(id, true, Some(step.edit.source), step.at));
                 let replacing = step.hunks.iter().filter(|_| !self.reopeners.contains(&step.id.op));
                 replacing.filter(replaces).for_each(|hunk| tally.pass_on(hunk));

@@ -44,6 +44,7 @@ impl Earlier {
             own_targets: None,
             took_lines: true,
             finisher: None,
+            is_of_work: false,
         })
     }
 }

@@ -82,6 +82,7 @@ pub(crate) fn restore(request: Request) -> Restored {
     let decisions = BTreeSet::from_iter(ledger.steps.iter().filter(|it| it.is_decision()).map(|it| it.id.op));
     let reopeners = request.earlier.iter().filter(|it| it.targets.is_subset(&decisions));
     ledger.reopeners.extend(reopeners.flat_map(|it| &it.ops));
+    ledger.voters.extend(request.earlier.iter().filter(|it| it.is_of_work).flat_map(|it| &it.ops));
     let [voids_before, voids] = ledger.voids(request.earlier, request.targets);
     let (before, after) = (ledger.count(&voids_before), ledger.count(&voids));
     let were_void = FxHashSet::from_iter(before.void.iter().map(|it| std::ptr::from_ref::<Net>(it.hunk)));

@@ -23,6 +23,8 @@ pub struct Earlier {
     pub took_lines: bool,
     /// An operation of the later undo that took its lines back for it. Only from then on has the file been without them.
     pub finisher: Option<OpId>,
+    /// Its targets are works of a merged branch, which have no edit in the file.
+    pub is_of_work: bool,
 }
 
 /// An undo that restores a file lists the targets of those that had left its lines as they were, and takes those lines

@@ -101,12 +101,14 @@ impl Undos {
         named.filter(move |undo| undo.ops.contains(&op))
     }
 
-    /// Whether one has taken back any of `ops` in the file of a view, and still stands. The view has the fates of all.
-    pub fn has_undone(&self, view: &FileView, ops: &BTreeSet<OpId>) -> bool {
+    /// Whether one that is stamped `after` a time has taken back any of `ops` in a file, and still stands. The view has the
+    /// fates of all.
+    pub fn has_undone(&self, view: &FileView, ops: &BTreeSet<OpId>, after: u64) -> bool {
         self.of(view.file).any(|undo| {
-            !undo.targets[&view.file].is_disjoint(ops)
+            undo.stamp > after
+                && !undo.targets[&view.file].is_disjoint(ops)
                 && view.fates.iter().any(|(edit, fate)| undo.ops.contains(&edit.op) && *fate == Fate::Applied)
-                && !self.has_undone(view, &undo.ops)
+                && !self.has_undone(view, &undo.ops, 0)
         })
     }
 
@@ -345,9 +347,14 @@ impl Snapshot {
                         .cloned(),
                     took_lines: undo.lined.contains_key(&view.file),
                     finisher: None,
+                    is_of_work: false,
                 })
             });
-            let earlier = earlier.collect();
+            let mut earlier = Vec::from_iter(earlier);
+            let known = BTreeSet::from_iter(view.fates.iter().map(|it| it.0.op));
+            for undo in earlier.iter_mut().filter(|it| it.took_lines && it.targets.is_disjoint(&known)) {
+                undo.is_of_work = Box::pin(self.are_work(&undo.targets)).await?;
+            }
             fuller.push((view, earlier));
         }
         let reversals =
@@ -361,6 +368,14 @@ impl Snapshot {
             }
         }
         Ok(fuller)
+    }
+
+    /// Whether an undo's targets are work of a branch. Its signer may have listed any id.
+    async fn are_work(&self, targets: &BTreeSet<OpId>) -> Result<bool> {
+        match self.by_id(targets.iter().take(1).copied().collect()).await {
+            Err(error) if error.code == Code::NotFound => Ok(false),
+            found => Ok(found?.values().any(|it| it.op.work().is_some())),
+        }
     }
 
     /// Of the undos that had no need to change one of these files, those that have applied in another.

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use ogv_core::{Edit, EditId, Entry, Error, FileView, Hash, Mode, Result, error, split_lines};
+use ogv_core::{Edit, EditId, Entry, Error, FileView, Hash, Mode, OpId, Result, error, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::lay::have_same_lines;
@@ -135,6 +135,12 @@ impl Sides {
 
     pub fn changes_name(&self) -> bool {
         entry(self.base.as_ref()) != entry(self.ours.as_ref())
+    }
+
+    /// The operations that wrote the lines which it removes.
+    pub fn writers_removed(&self) -> BTreeSet<OpId> {
+        let kept = FxHashSet::from_iter(ids(&lines(self.ours.as_ref().filter(|it| it.entry.is_some()))));
+        ids(&lines(self.base.as_ref())).filter(|id| !kept.contains(id)).map(|id| id.0.op).collect()
     }
 
     /// Whether the file has some of the lines that the change adds. A merge of the texts alone could double those.

@@ -140,18 +140,29 @@ impl Snapshot {
         &self,
         base: &Snapshot,
         (ops, stamp): (&BTreeSet<OpId>, u64),
+        paths: &[RepoPath],
         changes: &mut Changes,
         account: &mut Account,
     ) -> Result<()> {
         let undos = base.undos_since(stamp).await?;
+        let is_redo = ops.iter().any(|&op| undos.has(op));
         let read = |&file: &FileId| {
             let fates = Vec::from_iter(BTreeSet::from_iter(undos.ops_in(file)));
             (!fates.is_empty()).then(|| (Target::File(file), Wanted { fates, ..no_lines() }))
         };
         let reads = Vec::from_iter(changes.keys().filter_map(read));
         for view in base.read_each(reads).await? {
-            if let Some(view) = if_found(view)?.filter(|view| undos.has_undone(view, ops)) {
+            let Some(view) = if_found(view)? else { continue };
+            let is_undone = |writer: &OpId| !is_redo && undos.has_undone(&view, &[*writer].into(), stamp);
+            if undos.has_undone(&view, ops, 0) {
                 changes.remove(&view.file);
+            } else if paths_of(&changes[&view.file]).any(|it| is_named(paths, it))
+                && let Some(writer) = changes[&view.file].writers_removed().into_iter().find(is_undone)
+            {
+                fail!(
+                    Ambiguous, "this would bring back lines of {} in {:?}, which has been undone since", writer.short(), view.last_entry.path;
+                    "name other paths, and take the change back there by hand, from `ogv show`"
+                );
             }
         }
         let deleted = changes
@@ -538,7 +549,8 @@ impl Client {
         }
         let (mut changes, mut account) = exact.merged_changes(&merged, &works, paths).await?;
         let ops = ids.iter().chain(&merged.merge.parts).copied().collect();
-        Box::pin(exact.leave_out_undone(&exact, (&ops, work.op.stamp), &mut changes, &mut account)).await?;
+        Box::pin(exact.leave_out_undone(&exact, (&ops, work.op.stamp), paths, &mut changes, &mut account))
+            .await?;
         let is_taken = |it: &Sides| paths_of(it).any(|path| is_named(paths, path));
         let mut files = Vec::from_iter(
             changes.iter().filter(|it| is_taken(it.1)).map(|it| (*it.0, it.1.changes_lines())),
@@ -590,8 +602,14 @@ impl Client {
                     (changes, account, BTreeSet::from_iter(change.operations.iter().map(|it| it.id)))
                 }
             };
-            Box::pin(exact.leave_out_undone(&at.base, (&ops, signed.op.stamp), &mut changes, &mut account))
-                .await?;
+            Box::pin(exact.leave_out_undone(
+                &at.base,
+                (&ops, signed.op.stamp),
+                paths,
+                &mut changes,
+                &mut account,
+            ))
+            .await?;
             return exact.plan_reverse(changes, account, paths, &what).await;
         };
         let works = self.works_of_change(work).await?;

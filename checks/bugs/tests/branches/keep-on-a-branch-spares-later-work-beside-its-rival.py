@@ -4,12 +4,11 @@ Wrong: Cy's line goes, and the lines that he removed are back. No result names t
 Right: only the rival's lines go, and "lines that others have added beside them stay" (conflicts.md).
 With CONTROL=1 it all happens on main."""
 
-from desk import *
+from on_branch import *
 
 main = up()
 text = lambda words: "".join(f"{it}\n" for it in words.split())
-name = "main" if CONTROL else main.start_branch("b").name
-ada, al, bob = [it.on(name) for it in (main, agent(main, "al"), agent(main, "bob"))]
+name, ada, al, bob = three_authors(main)
 cy, wrong = agent(main, "cy").on(name), []
 for path, later in [("adds", "1 AL CY 3 4 5"), ("removes", "1 AL 5")]:
     create(main, {path: text("1 2 3 4 5")})

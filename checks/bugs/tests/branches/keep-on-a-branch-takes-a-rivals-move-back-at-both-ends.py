@@ -4,12 +4,11 @@ Wrong: the first file loses the moved line, which both sides had. The second has
 Right: "A line that was only moved is not lost", and the result names one that is doubled (conflicts.md).
 With CONTROL=1 it all happens on main."""
 
-from desk import *
+from on_branch import *
 
 main = up()
 text = lambda words: "".join(f"{it}\n" for it in words.split())
-name = "main" if CONTROL else main.start_branch("b").name
-ada, al, bob = [it.on(name) for it in (main, agent(main, "al"), agent(main, "bob"))]
+name, ada, al, bob = three_authors(main)
 wrong = []
 for path, moved in [("in", "1 2 8 3 4 5 6 7 9"), ("out", "1 5 6 7 8 9 2 3 4")]:
     create(main, {path: text("1 2 3 4 5 6 7 8 9")})

@@ -3,12 +3,11 @@ Wrong: the file has only Al's, and the result does not say so.
 Right: "If two contenders each wrote an equal line, those are two lines, and both stay" (conflicts.md).
 With CONTROL=1 it all happens on main."""
 
-from desk import *
+from on_branch import *
 
 main = up()
 create(main, {"f": "1\n2\n3\n"})
-name = "main" if CONTROL else main.start_branch("b").name
-ada, al, bob = [it.on(name) for it in (main, agent(main, "al"), agent(main, "bob"))]
+name, ada, al, bob = three_authors(main)
 for who, edit in [(al, al.read("f").replace("3\n", "+1\n3\n")), (bob, bob.read("f").replace("3\n", "+1\n3\n"))]:
     who.latest()
     who.land(edit, message="Edit")

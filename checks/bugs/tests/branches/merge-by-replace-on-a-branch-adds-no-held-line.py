@@ -3,12 +3,11 @@ Wrong: the file has her merge, and Bob's line as well.
 Right: that "records your merge of the contested lines", and keeps only what held edits do elsewhere (python.md).
 With CONTROL=1 it all happens on main."""
 
-from desk import *
+from on_branch import *
 
 main = up()
 create(main, {"f": "1\nc = open()\n3\n"})
-name = "main" if CONTROL else main.start_branch("b").name
-ada, al, bob = [it.on(name) for it in (main, agent(main, "al"), agent(main, "bob"))]
+name, ada, al, bob = three_authors(main)
 for who, edit in [(al, al.read("f").replace("c =", "db =")), (bob, bob.read("f").replace("3\n", "c.charge()\n3\n"))]:
     who.latest()
     who.land(edit, message="Edit")

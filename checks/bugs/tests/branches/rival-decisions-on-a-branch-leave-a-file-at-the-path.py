@@ -4,11 +4,10 @@ Wrong: both land, neither is held, and both files are deleted, with no conflict.
 Right: one wins, and the other is held or refused (conflicts.md, "When two decisions disagree").
 With CONTROL=1 it all happens on main."""
 
-from desk import *
+from on_branch import *
 
 main, http = up(), Http()
-name = "main" if CONTROL else main.start_branch("b").name
-ada, al, bob = [it.on(name) for it in (main, agent(main, "al"), agent(main, "bob"))]
+name, ada, al, bob = three_authors(main)
 for who, change in [(who, who.sign(ogv.create("f", text), message="Add")) for who, text in [(al, "a\n"), (bob, "b\n")]]:
     who.send(change)
 token = main.latest()

@@ -3,17 +3,10 @@ Wrong: the decision is saved, and says that it removed a line of Al's, which it 
 Right: "If its lines have changed since, nothing is saved and `landed.saved` is false" (python.md).
 With CONTROL=1 it all happens on main."""
 
-from desk import *
+from on_branch import *
 
 main = up()
-create(main, {"f": "1\n2\n3\n"})
-name = "main" if CONTROL else main.start_branch("b").name
-ada, al, bob = [it.on(name) for it in (main, agent(main, "al"), agent(main, "bob"))]
-for who, edit in [(al, al.read("f").replace("2", "AL")), (bob, bob.read("f").replace("2", "BOB"))]:
-    who.latest()
-    who.land(edit, message="Edit")
-ada.latest()
-[conflict] = ada.conflicts()
+name, ada, al, conflict = clash(main)
 al.latest()
 al.land(al.read("f").replace("AL", "AL2"), message="Rewrite")
 ada.latest()

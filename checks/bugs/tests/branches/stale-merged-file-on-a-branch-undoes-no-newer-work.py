@@ -4,17 +4,10 @@ Wrong: that takes main's change back on the branch, and so in the merge. No resu
 Right: it is refused, as the file "could undo newer work outside the conflict" (commands.md), or that work stays.
 With CONTROL=1 it all happens on main."""
 
-from desk import *
+from on_branch import *
 
 main = up()
-create(main, {"f": "1\n2\n3\n4\n5\n6\nhole\n7\n8\n"})
-name = "main" if CONTROL else main.start_branch("b").name
-ada, al, bob = [it.on(name) for it in (main, agent(main, "al"), agent(main, "bob"))]
-for who, edit in [(al, al.read("f").replace("2", "AL")), (bob, bob.read("f").replace("2", "BOB"))]:
-    who.latest()
-    who.land(edit, message="Edit")
-ada.latest()
-[conflict] = ada.conflicts()
+name, ada, al, conflict = clash(main, "1\n2\n3\n4\n5\n6\nhole\n7\n8\n")
 put("merged", ada.read("f").text.replace("AL\n", "AL\nBOB\n"))
 cy = agent(main, "cy")
 cy.land(cy.read("f").write("1\n2\n3\n4\n5\n6\n7\n8\nfix\n"), message="Fix")

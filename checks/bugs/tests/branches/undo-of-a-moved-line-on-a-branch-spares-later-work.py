@@ -3,12 +3,11 @@ Wrong: the removed line is back, and the other is there twice. No result says so
 Right: "that one is left so" (conflicts.md), or the undo is refused, as "its lines have been changed since" (branches.md).
 With CONTROL=1 it all happens on main."""
 
-from desk import *
+from on_branch import *
 
 main = up()
 text = lambda words: "".join(f"{it}\n" for it in words.split())
-name = "main" if CONTROL else main.start_branch("b").name
-ada, al, bob = [it.on(name) for it in (main, agent(main, "al"), agent(main, "bob"))]
+name, ada, al, bob = three_authors(main)
 wrong = []
 for path, later in [("removes", "1 3 4 5 6 7 8 9"), ("moves", "1 3 4 5 2 6 7 8 9")]:
     create(main, {path: text("1 2 3 4 5 6 7 8 9")})

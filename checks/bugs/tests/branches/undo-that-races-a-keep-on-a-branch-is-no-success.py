@@ -4,12 +4,11 @@ Wrong: all four land and none is held, but Bob's line is in both files, with no 
 Right: the loser waits in a conflict, is held or is refused (conflicts.md, "When two decisions disagree").
 With CONTROL=1 it all happens on main."""
 
-from desk import *
+from on_branch import *
 
 main, http = up(), Http()
 create(main, {"undone": "1\n2\n3\n", "dropped": "1\n2\n3\n"})
-name = "main" if CONTROL else main.start_branch("b").name
-ada, al, bob = [it.on(name) for it in (main, agent(main, "al"), agent(main, "bob"))]
+name, ada, al, bob = three_authors(main)
 
 
 def lands(draft):

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ogv_core::api::{Aim, Call, Pace, Query, Reply, Request, Response, Target};
+use ogv_core::api::{Aim, Call, Pace, Query, Reply, Request, Response, Saved, Target, no_home};
 use ogv_core::{Code, Error, NodeId, RepoPath, Result, Shard};
 use ogv_net::HEDGE_DELAY;
 
@@ -66,6 +66,10 @@ impl Service {
         }
         match &mut answer {
             Ok(Response { reply: Reply::Welcome(welcome), .. }) => welcome.node = self.peers.me,
+            // That says that nothing is saved, but this node or another may have passed a copy to the home.
+            Ok(Response { reply: Reply::Save(all), .. }) if all.contains(&Ok(Saved::NoHome)) => {
+                return Err(no_home());
+            }
             Err(error) if error.code == Code::Unavailable => *error = own,
             _ => {}
         }

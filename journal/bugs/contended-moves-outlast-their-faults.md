@@ -13,4 +13,14 @@ By reading, there was one loop. A witness tries an old attempt again, up to thre
 
 **That was not enough, and the bug is open.** In one run of the tester's load, with the `quick` profile on four cores, writes fell from about 60 a second to 3, and were still there 25 s after the last fault. No move landed after the first 40 s. We took no profile of that run.
 
-**Test.** None yet.
+**Smaller loads have not shown the collapse.** Both had twelve nodes, four movers that resend, and no fault. Each figure is of one run.
+
+| Load | Result |
+|---|---|
+| Four cores, 60 files that grew to about 200, and twelve other writers | Moves fell from 18 to about 2 in five seconds, over about 110 moves. Other writes kept their pace. |
+| Two cores, 300 or 1,000 files, a timeout of 1 s | Moves went on landing every few seconds. Most lists of the directory timed out. |
+
+So a move costs more with each earlier move of its files. At the end of the first run, trials for peers took a quarter of the nodes' processor time, in 378 calls for a handful of moves.
+A driver tries its whole claim again every 100 ms while it defers, and every 500 ms while it waits. To try only what has changed would cut that, and was not attempted.
+
+**Test.** None, as no short load has shown it.

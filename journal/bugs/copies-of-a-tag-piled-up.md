@@ -10,4 +10,6 @@ Area: The feed and the layout
 
 **Test.** `tags_wait_only_for_rivals_for_their_names` among the simulator's stories, and the seed in `crates/sim/tests`.
 
+Six more seeds whose work did not end pass now, but were not traced to tags.
+
 **Cost.** None.

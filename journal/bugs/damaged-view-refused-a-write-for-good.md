@@ -11,6 +11,6 @@ My first guess was a read of a file that passed by `LiveView::watch`. A backtrac
 
 **Fix.** `LiveView::ask_catalog` does for admission, drivers, the node's own signing and changes of layout what authentication did.
 
-**Test.** `a_damaged_view_refuses_no_write_for_good`, in `crates/sim/tests`. That seed failed before the fix, and passed with it. A later change of a protocol can make it play another story.
+**Test.** `a_damaged_view_refuses_no_write_for_good`, in `crates/sim/tests`. That seed failed before the fix, and passed with it. A later change of a protocol can make it play another story. `a_write_is_not_refused_for_good_by_a_view_that_cannot_read_its_grant` sets the scene itself.
 
 **Cost.** None.

@@ -235,3 +235,56 @@ fn tags_wait_only_for_rivals_for_their_names() {
     assert!(saved.chunks(2).all(|rivals| rivals[0].is_ok() != rivals[1].is_ok()), "{saved:?}");
     assert!(world.now - began < 2000);
 }
+
+#[test]
+fn a_write_is_not_refused_for_good_by_a_view_that_cannot_read_its_grant() {
+    let (mut world, clients) = cluster(3, 3, Placement::Global, |_| {});
+    let (admin, key) = (clients[0].on_node(NodeId(0)), ogv_core::SecretKey::from_seed([7; 32]));
+    let (name, kind) = ("bot".into(), ogv_core::Kind::Agent);
+    let grant = ogv_core::Grant { key: key.public(), name, kind, admin: false, vouch: false };
+    let granter = admin.clone();
+    let bot = world.wait(0, async move {
+        granter.grant(grant).await?;
+        Ok(granter.cluster().client(key).await?)
+    });
+    // After a commit and a restart, it has only the admin's grant in memory.
+    world.run_for(11_000);
+    world.kill(NodeId(0)).and_then(|()| world.start(NodeId(0))).and_then(|()| world.converge()).unwrap();
+    world.latest(&admin);
+    let disk: &dyn ogv_disk::Disk = &world.machine(NodeId(0)).disk;
+    let table = format!("views/{}/table", disk.list("views").unwrap()[0]);
+    for name in disk.list(&table).unwrap() {
+        let file = disk.open(&format!("{table}/{name}")).unwrap();
+        file.free(0, file.size().unwrap());
+    }
+
+    let write = bot.signer().sign(ogv_core::Body::Edits(Vec::new()), &bot.about("")).unwrap().submission();
+    let outcome = world.wait(0, async move { Ok(admin.submit(vec![write]).await) });
+    assert!(outcome.is_ok(), "{outcome:?}");
+}
+
+#[test]
+fn a_change_that_was_passed_to_several_nodes_is_not_refused_on_the_word_of_one() {
+    let (mut world, clients) = cluster(6, 3, Placement::Regional, |_| {});
+    for (home, other) in [0, 1, 3].into_iter().flat_map(|home| [(home, 2), (home, 5)]) {
+        world.separate(NodeId(home), NodeId(other));
+    }
+    world.kill(NodeId(4)).unwrap();
+    world.machine(NodeId(4)).disk = MemoryDisk::new(0);
+    world.start(NodeId(4)).unwrap();
+    world.separate(NodeId(4), NodeId(1));
+    world.run_for(6000);
+    // Node 4 has no view, so it passes the change on. It hears only the nodes that are cut off from the home.
+    let client = clients[1].on_node(NodeId(4)).with_timeout(Duration::from_secs(3));
+    let asker = client.clone();
+    world.wait(1, async move { Ok(asker.welcome().await?) });
+    [0, 1, 3].into_iter().for_each(|node| world.block(NodeId(node), NodeId(4)));
+    let mut draft = creating("a");
+    draft.create(Entry { path: "b".into(), mode: Mode::File }, "text\n").unwrap();
+    let told = world.wait(1, async move { Ok(client.send(&client.seal(draft, "")?).await.map(drop)) });
+
+    world.run_for(3000);
+    let reader = clients[0].clone();
+    world.wait(0, async move { Ok(reader.read_path("b").await?) });
+    assert_eq!(told.unwrap_err().code, ogv_core::Code::NotConfirmed);
+}

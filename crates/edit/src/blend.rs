@@ -171,7 +171,7 @@ impl<'a> Blend<'a> {
         theirs.sort_by_key(|side| side.at.start);
         let kept = FxHashSet::from_iter(versions.iter().flat_map(|it| ids(&it.lines)));
         let going = &FxHashSet::from_iter(versions.iter().flat_map(|it| ids(&it.base))) - &kept;
-        let restored = self.only_restored(rivals);
+        let (restored, put_back) = (self.only_restored(rivals), self.put_back(rivals));
         let overlaps = |a: &Version, b: &Version| b.at.start < a.at.end || a.at == b.at;
         for group in versions.chunk_by(overlaps) {
             let (first, end) = (&group[0], group.iter().map(|version| version.at.end).max().unwrap_or(0));
@@ -179,7 +179,7 @@ impl<'a> Blend<'a> {
             let within = theirs[theirs.partition_point(|it| it.at.start < at.start)..].iter().copied();
             let within =
                 within.take_while(|it| it.at.start <= first.at.end).filter(|it| it.at.end <= first.at.end);
-            let mut lines = self.in_place_of(first, &Vec::from_iter(within), &restored)?;
+            let mut lines = self.in_place_of(first, &Vec::from_iter(within), &restored, &put_back)?;
             lines.extend_from_slice(self.rewrite.now(&(first.at.end..end))?);
             // A decision or an undo may have put one of its lines somewhere else by now, or one that it removes.
             lines.retain(|line| line.id().is_none_or(|id| !going.contains(&id) && self.present.insert(id)));
@@ -209,13 +209,35 @@ impl<'a> Blend<'a> {
         removed
     }
 
+    /// The lines that an undo among `rivals` has put back, after each removal by the others. If one is gone now, that is
+    /// no rival's doing.
+    fn put_back(&self, rivals: &[&Contender]) -> FxHashSet<LineId> {
+        let (mut returns, mut removals) = <(FxHashMap<_, Vec<_>>, FxHashMap<_, Vec<_>>)>::default();
+        let stamp = |rival: &Contender| self.view.source(rival.source).stamp;
+        for undo in rivals.iter().filter(|it| it.settles.is_empty()) {
+            copied_lines(self.view, undo).for_each(|id| returns.entry(id).or_default().push(stamp(undo)));
+        }
+        for rival in rivals.iter().filter(|_| !returns.is_empty()) {
+            for [_, gone] in sides(rival).iter().map(|side| Version::of(self.view, side).difference()) {
+                gone.into_iter().for_each(|id| removals.entry(id).or_default().push(stamp(rival)));
+            }
+        }
+        removals.retain(|id, out| {
+            returns
+                .get(id)
+                .is_some_and(|back| back.len() >= out.len() && back.iter().max() >= out.iter().max())
+        });
+        removals.into_keys().collect()
+    }
+
     /// The lines of `version`, with what others than its `rivals` have done beside the contest. The `restored` lines are
-    /// no rival's work.
+    /// no rival's work, and nor is the absence of those that were `put_back`.
     fn in_place_of(
         &self,
         version: &Version<'a>,
         rivals: &[&'a Side],
         restored: &FxHashSet<LineId>,
+        put_back: &FxHashSet<LineId>,
     ) -> Result<Vec<Line<'a>>> {
         let (Version { at, base, lines, .. }, now) = (version, self.rewrite.now(&version.at)?);
         if rivals.is_empty()
@@ -243,7 +265,8 @@ impl<'a> Blend<'a> {
             let shows = |id| if is_bare_removal { removed.contains(&id) } else { !had.contains(&id) };
             let is_overruled = ids(there).all(|id| !added.contains(&id))
                 && ids(there).any(|id| old.contains(&id) && shows(id));
-            if !is_overruled && added.is_disjoint(&old) && !rival.is_taken_back(ids(there)) {
+            let is_taken_back = rival.is_taken_back(ids(there).chain(&removed & put_back));
+            if !is_overruled && added.is_disjoint(&old) && !is_taken_back {
                 going.extend(&added - &own);
                 returning.extend(removed);
                 live.push(rival);

@@ -94,7 +94,7 @@ pub use lost_undo::{held_again, may_be_lost_undos};
 pub use markers::{has_markers, merge_with_markers};
 pub use merge::{Grain, merge};
 pub use move_signs::{Arrivals, Exchange, Sign};
-pub use moved_lines::{later_writers, texts_taken_over};
+pub use moved_lines::{later_movers, later_writers, texts_taken_over};
 pub use moves::{Sketch, likeliest_sources, pair_moves};
 pub use notes::note_in;
 pub use parts::UNDO_LABEL;

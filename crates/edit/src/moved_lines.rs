@@ -11,7 +11,7 @@ use ogv_core::{Conflict, Contender, EditId, FileView, Result, fail, split_lines}
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::changed_texts::signs_of;
-use crate::contest::sides;
+use crate::contest::{in_tree, sides};
 use crate::line::{Line, ids_within, lines_of};
 use crate::line_set::LineSet;
 use crate::move_signs::{Sign, is_worded};
@@ -32,6 +32,20 @@ pub fn later_writers(view: &FileView, conflict: &Conflict) -> BTreeSet<EditId> {
     let place = |line: u32| line.saturating_sub(view.first_line);
     let lines = stretches.into_iter().flat_map(|(start, end)| ids_within(view, place(start)..place(end)));
     lines.filter(|id| !shown.contains(id)).map(|id| id.0).collect()
+}
+
+/// Those who may have moved a line on from where a rival had moved it. A decision needs them in [`Draft::moved`] too.
+pub fn later_movers(view: &FileView, conflict: &Conflict) -> BTreeSet<EditId> {
+    let movers = Vec::from_iter(in_tree(conflict).filter(|each| each.settles.is_empty()));
+    let [base, side] = shown(view, &movers);
+    let (base, own) = (ByText::of(&base), ByText::of(&side));
+    let has_left = |line: &&Line| is_worded(&line.text) && base.like(line).any(|old| !own.has_this(old));
+    let moved = FxHashSet::from_iter(side.iter().filter(has_left).map(text));
+    let file = if moved.is_empty() { Vec::new() } else { lines_of(view, &view.lines) };
+    let all = ByText::of(&file);
+    let others =
+        file.iter().filter(|it| moved.contains(text(it)) && !own.has_this(it) && all.like(it).count() == 1);
+    others.filter_map(|line| Some(line.id()?.0)).filter(|writer| *writer != view.file.0).collect()
 }
 
 /// The texts in the stretches of the held sides, before the contest. Keeping those sides decides what becomes of them.
@@ -101,6 +115,19 @@ fn lost_and_doubled(rewrite: &Rewrite, matters: impl Fn(&Line) -> bool) -> [Vec<
         let found = counts.values().filter(|(change, places)| change.signum() == wanted && places.len() == 1);
         Vec::from_iter(BTreeSet::from_iter(found.map(|(_, places)| places[0])))
     })
+}
+
+/// Where a rewrite first puts in each text that counts and `matters`, of which it adds lines by several writers.
+fn put_in_twice(rewrite: &Rewrite, matters: impl Fn(&Line) -> bool) -> Vec<usize> {
+    let (balance, mut first, mut found) = (balance_by_text(rewrite), FxHashMap::default(), Vec::new());
+    for (at, new) in rewrite.changes() {
+        for line in new.iter().filter(|it| balance[text(it)] > 1 && is_worded(&it.text) && matters(it)) {
+            let writer = line.id().map(|id| id.0);
+            let (place, other) = *first.entry(text(line)).or_insert((at.start, writer));
+            found.extend((other != writer).then_some((place - rewrite.view.first_line) as usize));
+        }
+    }
+    found
 }
 
 /// How many more lines of each text a rewrite leaves.
@@ -211,9 +238,19 @@ impl Draft {
         let is_back = |line: &Line| {
             is_rivals(line) && was_elsewhere(line) && is_moved(line) && base.has(line) && side.has(line)
         };
+        // The rival's copy has gone for a third author's, and the kept side has the line only as it found it.
+        let is_moved_on = |line: &Line| {
+            let by_its_writer = line.id().and_then(|id| self.moved.get(&id.0)?.get(text(line)));
+            by_its_writer > Some(&Sign::Swapped)
+                && !their_side.has_this(line)
+                && signs.get(text(line)) > Some(&Sign::Swapped)
+        };
+        let moved_on = Vec::from_iter(doubled.iter().copied().filter(|&at| is_moved_on(standing.at(at))));
+        let moved_on = with_neighbours(standing, moved_on, is_moved_on);
+        let moved_on = Vec::from_iter(moved_on.into_iter().map(|at| (at, standing.at(at).clone())));
         doubled.retain(|&at| is_back(standing.at(at)));
 
-        let (staying, going) =
+        let (mut staying, going) =
             (with_neighbours(standing, lost, is_moved), with_neighbours(standing, doubled, is_back));
         let [swapped, traded] = [Sign::Swapped, Sign::Traded].map(|wanted| {
             let going = rewrite.balance().filter(|it| it.1 < 0 && !base.has(it.0) && sign(it.0) == wanted);
@@ -222,6 +259,14 @@ impl Draft {
         staying.iter().for_each(|&at| rewrite.spare(at));
         going.into_iter().for_each(|at| rewrite.take_out(at));
         let returns = |line: &Line| base.has_this(line) && their_base.has_this(line);
+        for block in moved_on.chunk_by(|a, b| a.0 + 1 == b.0) {
+            let is_it = |lines: &[Line]| {
+                lines.iter().zip(block).all(|(it, (_, moved))| returns(it) && text(it) == text(moved))
+            };
+            if rewrite.leave_out(block.len(), is_it) {
+                staying.extend(block.iter().map(|(at, _)| at));
+            }
+        }
         let half = half_a_swap(rewrite, &swapped, |new| new.iter().any(returns));
         if let Some(at) = half.or_else(|| half_a_swap(rewrite, &traded, |_| true)) {
             fail!(
@@ -240,7 +285,9 @@ impl Draft {
         // Equal lines that two authors have each written are two lines.
         let own = FxHashSet::from_iter(edits.iter().map(|it| view.source(it.source).edit));
         let is_older = |line: &Line| line.id().is_some_and(|id| !own.contains(&id.0));
-        let [_, doubled] = lost_and_doubled(rewrite, |line| base.has(line) || side.like(line).any(is_older));
+        let matters = |line: &Line| base.has(line) || side.like(line).any(is_older);
+        let [_, doubled] = lost_and_doubled(rewrite, matters);
+        let doubled = BTreeSet::from_iter(doubled.into_iter().chain(put_in_twice(rewrite, matters)));
         self.remark(view, doubled, |lines| {
             format!("{lines} had been moved there, and is now in the file twice")
         });

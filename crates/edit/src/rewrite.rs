@@ -8,11 +8,14 @@ use rustc_hash::FxHashSet;
 use crate::diff::diff;
 use crate::hunks::{FileDraft, replacement, require_lines};
 use crate::line::{Line, LineId, ending, finished, ids};
+use crate::move_signs::is_worded;
 use crate::replacement::Replacement;
 use crate::standing::Standing;
 
 /// One edit has at most so many hunks that only spend a gap. Past that, it writes the lines between them again.
 const EMPTY_HUNKS: usize = 1024;
+/// How many of the lines below a spared one can show its place among new lines.
+const BLOCK: usize = 16;
 
 pub(crate) struct Rewrite<'a> {
     pub view: &'a FileView,
@@ -111,13 +114,19 @@ impl<'a> Rewrite<'a> {
     }
 
     /// Leaves a line where it stands, if it would take that out for good. `index` is its place in `standing`.
+    /// The new lines go above it, but for those from where they repeat what its writer has put below it.
     pub fn spare(&mut self, index: usize) {
         let (line, id) = (self.view.first_line + index as u32, self.standing.at(index).id());
         if self.changes.iter().flat_map(|(_, new)| new).all(|it| it.id() != id)
-            && let Some((at, _)) = self.changes.iter_mut().find(|(at, _)| at.contains(&line))
+            && let Some((at, new)) = self.changes.iter_mut().find(|(at, _)| at.contains(&line))
         {
             let rest = line + 1..std::mem::replace(&mut at.end, line);
-            self.changes.push((rest, Vec::new()));
+            let below = self.standing.within(index + 1..index + 1 + rest.len()).iter();
+            let block = below.take_while(|it| it.id().map(|it| it.0) == id.map(|it| it.0));
+            let mut block = block.take(BLOCK).filter(|it| is_worded(&it.text));
+            let repeat = block.find_map(|next| new.iter().position(|it| it.bare() == next.bare()));
+            let lower = new.split_off(repeat.unwrap_or(new.len()));
+            self.changes.push((rest, lower));
             self.changes.retain(|(at, new)| !at.is_empty() || !new.is_empty());
         }
     }
@@ -129,6 +138,15 @@ impl<'a> Rewrite<'a> {
         if !self.changes.iter().any(|(at, _)| at.contains(&line)) {
             self.put(line..line + 1, Vec::new());
         }
+    }
+
+    /// Does not put in the first `count` lines in a row that `are_unwanted`, and says whether it had such lines.
+    pub fn leave_out(&mut self, count: usize, are_unwanted: impl Fn(&[Line]) -> bool) -> bool {
+        let found = self.changes.iter_mut().find_map(|(_, new)| {
+            new.windows(count).position(&are_unwanted).map(|at| drop(new.drain(at..at + count)))
+        });
+        self.changes.retain(|(at, new)| !at.is_empty() || !new.is_empty());
+        found.is_some()
     }
 
     /// The lines that it puts in.

@@ -343,6 +343,11 @@ impl Draft {
         let (targets, copiers) = (&(&undo.targets | &postponed), &undo.copiers);
         let request =
             Request { view, trace, targets, earlier, copiers, originals: &undo.originals, operations };
+        let waiting = undo.of_the_creation().filter(|it| entry.is_some() && !it.targets.is_subset(targets));
+        let waiting = waiting
+            .filter(|it| restore(request).rewrite.placed().iter().any(|id| it.targets.contains(&id.0.op)));
+        postponed.extend(waiting.iter().flat_map(|it| &it.targets));
+        let targets = &(targets | &postponed);
         let Restored {
             mut rewrite,
             mut left,
@@ -351,7 +356,7 @@ impl Draft {
             brings_back: restores,
             turns_a_vote,
             beside_spared: mut exposed,
-        } = restore(request);
+        } = restore(Request { targets, ..request });
         let lost = trace.edits.iter().filter(|edit| !edit.settles.is_empty() && undo.is_undone(edit.source));
         for by in lost.filter_map(|edit| edit.taken_by).filter(|&by| !undo.is_undone(by)) {
             let reason = "what its decision chose and dropped stays so, as that was decided again".into();
@@ -370,7 +375,7 @@ impl Draft {
         let mut creations = original.map(|it| it.lines.edit).into_iter().chain([view.file.0]);
         let is_uncreated = creations.any(|it| postponed.contains(&it.op)) && !undo.is_undone(0) && is_emptied;
         left.extend(
-            is_uncreated
+            (is_uncreated && waiting.is_none())
                 .then(|| (undo.left(None, "the file stays deleted, as its creation is undone".into()), None)),
         );
         let is_theirs = is_uncreated
@@ -592,6 +597,17 @@ impl<'a> Undo<'a> {
         let is_since = |undo: &&Earlier| undo.ops.contains(&delete.edit.op) || undo.stamp > delete.stamp;
         let undos = self.earlier.iter().filter(|undo| !undo.took_lines && self.stands(undo)).filter(is_since);
         undos.flat_map(|undo| &undo.targets).copied().collect()
+    }
+
+    /// The standing undo that left the lines in the file as it took back its creation, if the file has none of them now.
+    /// A keep has then restored the file for other lines alone.
+    fn of_the_creation(&self) -> Option<&'a Earlier> {
+        self.earlier.iter().find(|undo| {
+            undo.targets.contains(&self.view.file.0.op)
+                && !undo.took_lines
+                && self.stands(undo)
+                && self.view.authors(&self.view.lines).all(|it| !undo.targets.contains(&it.edit.op))
+        })
     }
 
     fn stands(&self, undo: &Earlier) -> bool {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::Target;
 use ogv_core::{Edit, EditId, Result, Wanted, split_lines};
-use ogv_edit::{Arrivals, Decision, Exchange, MovedLines, Sign, later_writers, texts_taken_over};
+use ogv_edit::{
+    Arrivals, Decision, Exchange, MovedLines, Sign, later_movers, later_writers, texts_taken_over,
+};
 
 use crate::Snapshot;
 use crate::decide::contenders;
@@ -19,8 +21,9 @@ impl Snapshot {
         if !contenders(reading).any(|(source, it)| !it.in_tree && *decision == Decision::Keep(source.edit)) {
             return Ok(moved);
         }
-        let later =
-            BTreeSet::from_iter(reading.case().files().flat_map(|(view, it)| later_writers(view, it)));
+        let later = BTreeSet::from_iter(
+            reading.case().files().flat_map(|(view, it)| &later_writers(view, it) | &later_movers(view, it)),
+        );
         let rivals = contenders(reading).filter(|(_, it)| it.in_tree && it.claimed);
         let writers = &later | &rivals.map(|(source, _)| source.edit).collect();
         let (operations, mut tracer) =

@@ -2,8 +2,6 @@
 Wrong: the line is in the file twice. The result says so, but concepts.md promises that a decision "never doubles a line".
 Right: it is there once, or the decision is refused. CONTROL=1: C moves nothing."""
 
-# Known issue: Keeping a side leaves a line twice, if its rival moved that line and a third author has moved it again. The result says so. [broken promise]
-
 from story import *
 
 A, B, C = start("ABC")

@@ -2,8 +2,6 @@
 D rewrites the entry, and B is kept again.
 Wrong: the entry has its old text. Right: it has D's. CONTROL=1: the entry is not undone."""
 
-# Known issue: A keep can take back the rewrite of a list entry among its lines, if that entry had been undone and redone. [wrong answer]
-
 from story import *
 
 A, B, C, D = start("ABCD")

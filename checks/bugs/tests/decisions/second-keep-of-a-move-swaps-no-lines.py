@@ -2,8 +2,6 @@
 Wrong: `5` stands above `4`, as it does on no side. The result calls `4` moved.
 Right: "the kept side takes its rival's place" (conflicts.md). CONTROL=1: D is kept in place of B."""
 
-# Known issue: Keeping one move of a block after another was kept can swap two lines that nobody moved, if the first keep put one of them back. [wrong answer]
-
 from story import *
 
 A, B, C, D = start("ABCD")

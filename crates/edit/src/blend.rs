@@ -215,7 +215,9 @@ impl<'a> Blend<'a> {
         let (mut returns, mut removals) = <(FxHashMap<_, Vec<_>>, FxHashMap<_, Vec<_>>)>::default();
         let stamp = |rival: &Contender| self.view.source(rival.source).stamp;
         for undo in rivals.iter().filter(|it| it.settles.is_empty()) {
-            copied_lines(self.view, undo).for_each(|id| returns.entry(id).or_default().push(stamp(undo)));
+            let own = lines_by(self.view, undo).filter_map(|line| line.id());
+            let copies = own.filter(|id| id.0 != self.view.source(undo.source).edit);
+            copies.for_each(|id| returns.entry(id).or_default().push(stamp(undo)));
         }
         for rival in rivals.iter().filter(|_| !returns.is_empty()) {
             for [_, gone] in sides(rival).iter().map(|side| Version::of(self.view, side).difference()) {

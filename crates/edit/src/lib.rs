@@ -29,6 +29,7 @@ mod heir;
 mod hunks;
 mod joined_trace;
 mod kept_side;
+mod late_entries;
 mod ledger;
 mod line;
 mod line_set;

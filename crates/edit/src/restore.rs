@@ -127,7 +127,7 @@ pub(crate) fn restore(request: Request) -> Restored {
     work.coming = &work.coming - &typed_back.keys().copied().collect();
     work.name_shared_lines(&typed_back);
     work.keep_binaries_whole();
-    work.move_back(&fresh, &places);
+    work.move_back(&fresh, &places, &after);
 
     let is_back = FxHashSet::from_iter(
         work.coming.iter().chain(typed_back.keys()).filter_map(|&at| work.ghosts[at].0.id()),
@@ -305,7 +305,7 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
     }
 
     /// Gives the standing lines that these hunks moved, or brought back elsewhere, their earlier places and endings.
-    fn move_back(&mut self, fresh: &[Void], places: &FxHashMap<LineId, usize>) {
+    fn move_back(&mut self, fresh: &[Void], places: &FxHashMap<LineId, usize>, tally: &Tally) {
         let last_line = self.stays.iter().rposition(|&stays| stays);
         let lines =
             fresh.iter().flat_map(|it| it.hunk.new.iter().chain(it.hunk.kept.iter().map(|(id, _)| id)));
@@ -314,7 +314,12 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
             let (line, gone) = &self.ghosts[place];
             // It would only be given its newline again.
             let is_futile = gone.at as usize == at && line.is_unfinished() && last_line != Some(at);
-            if self.stays[at] && !is_futile {
+            // A decision that stays has since put it back elsewhere. Its old place was only that of its old ending.
+            let is_placed_anew = line.is_unfinished()
+                && self.is_decided(id, tally)
+                && self.entered.get(id) > self.moments.get(&gone.by)
+                && last_line != Some(at);
+            if self.stays[at] && !is_futile && !is_placed_anew {
                 self.stays[at] = false;
                 self.coming.insert(place);
             }

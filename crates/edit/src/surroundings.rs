@@ -15,6 +15,8 @@ pub(crate) struct Surroundings {
     pub above: Vec<Source>,
     /// The edit only adds lines of text.
     pub only_inserts: bool,
+    /// Some of its hunks are at neither end of the file.
+    pub is_between_lines: bool,
     /// To add them, its last hunk gives the file's last line a newline.
     pub ends_last_line: bool,
     /// The file was text, and the edit makes it binary or a blob.
@@ -53,6 +55,7 @@ impl Surroundings {
             only_inserts: was_text
                 && replacements.iter().all(|it| inserts(it) || ends_last_line(it))
                 && pieces().all(is_text),
+            is_between_lines: replacements.iter().any(|it| 0 < it.at.start && it.at.end < view.total_lines),
             ends_last_line: replacements.last().is_some_and(ends_last_line),
             ends_text: was_text
                 && is_whole

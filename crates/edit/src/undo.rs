@@ -373,9 +373,12 @@ impl Draft {
         // A file goes with its creator's lines, and so does one that a decision made of them.
         let original = undo.edit(view.file.0).and_then(Edit::held_again).filter(|_| was_empty(view));
         let mut creations = original.map(|it| it.lines.edit).into_iter().chain([view.file.0]);
-        let is_uncreated = creations.any(|it| postponed.contains(&it.op)) && !undo.is_undone(0) && is_emptied;
+        let is_uncreated = creations.any(|it| postponed.contains(&it.op))
+            && !undo.is_undone(0)
+            && is_emptied
+            && waiting.is_none();
         left.extend(
-            (is_uncreated && waiting.is_none())
+            is_uncreated
                 .then(|| (undo.left(None, "the file stays deleted, as its creation is undone".into()), None)),
         );
         let is_theirs = is_uncreated

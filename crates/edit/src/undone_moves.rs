@@ -21,7 +21,7 @@ fn candidates(view: &FileView) -> Vec<[Vec<Runs<'_>>; 2]> {
     // A decision looks after the moved lines itself.
     let deciding =
         BTreeSet::from_iter(trace.edits.iter().filter(|it| !it.settles.is_empty()).map(|it| it.source));
-    let gone = trace.gone.iter().filter(|it| !it.is_replaced && !deciding.contains(&it.by));
+    let gone = trace.gone.iter().filter(|it| !deciding.contains(&it.by));
     let gone = LineSet::of(view, gone.map(|it| &it.lines));
     let size = |runs: &Runs| runs.iter().map(|run| run.count).sum::<u32>();
     let ends = trace.edits.iter().filter(|it| it.hunks.len() > 1 && it.settles.is_empty()).map(|edit| {

@@ -90,14 +90,16 @@ impl Client {
                 vacated.extend(matches!(wish, Wish::Move(_) | Wish::Delete).then_some(view.file));
             }
         }
-        if self.branch_name().is_some() {
-            plan.views.extend(files.iter().map(|(file, (view, _))| (*file, view.clone())));
-        } else if let Some((view, _)) = files.values().find(|(view, _)| plan.draft.needs_work_in(view)) {
+        if self.branch_name().is_none()
+            && let Some((view, _)) = files.values().find(|(view, _)| plan.draft.needs_work_in(view))
+        {
             fail!(
                 Invalid, "nothing has landed, as {:?} was read on a branch, and this builds on its work", view.last_entry.path;
                 "read it on main, and make the change again"
             );
         }
+        let views = files.iter().filter(|it| self.branch_name().is_some() || plan.draft.only_inserts(*it.0));
+        plan.views.extend(views.map(|(file, (view, _))| (*file, view.clone())));
         plan.draft.pass(&passed);
         if !gives_paths {
             return self.know_rules(&plan).await.map(|()| plan);

@@ -80,6 +80,7 @@ impl Client {
         loop {
             self.know_rules(&plan).await?;
             self.enter_lists(&mut plan)?;
+            self.place_entries(&mut plan).await?;
             let (if_stale, kept) = self.provide_for_staleness(&plan, tries);
             self.spare_occupants(&mut plan).await?;
             let (grant, unsigned) = (self.signer().author, plan.clone());

@@ -68,6 +68,21 @@ impl Snapshot {
         rules.map_or(Ok(()), |rules| plan.draft.enter_lists(|path| rules.keeps_all(path)))
     }
 
+    /// Reads each list in which a plan has an entry between two lines, and has that follow them. If the lists are out
+    /// of reach, the entries land as they were made.
+    pub(crate) async fn place_entries(&self, plan: &mut Plan) -> Result<()> {
+        let lists = Vec::from_iter(plan.views.values().filter(|it| plan.draft.enters_between_lines(it.file)));
+        if lists.is_empty() {
+            return Ok(());
+        }
+        let reads = lists.iter().map(|it| (Target::File(it.file), Wanted::default())).collect();
+        match Box::pin(self.live().read_all(reads)).await {
+            Err(error) if error.retryable() || matches!(error.code, Code::NotFound | Code::TooLarge) => {}
+            now => lists.iter().zip(now?).for_each(|(then, now)| plan.draft.follow_neighbours(then, &now)),
+        }
+        Ok(())
+    }
+
     /// Whether the plan has an insertion of which a rule that this session has not read yet would make an entry.
     pub(crate) fn may_miss_a_rule(&self, plan: &Plan) -> bool {
         plan.follows_rules() && !unlisted(plan).is_empty()

@@ -40,8 +40,9 @@ pub struct Plan {
     /// On a branch: the cut at which each file was read, which only this tells if another client has read it.
     #[doc(hidden)]
     pub read_at: BTreeMap<FileId, Token>,
-    /// On a branch: the views that its changes came with, and where it goes.
+    /// The views that its insertions came with. On a branch, those of all its changes.
     pub(crate) views: BTreeMap<FileId, Arc<FileView>>,
+    /// On a branch: where it goes.
     pub(crate) onto: Option<Box<ogv_edit::branch::Onto>>,
     /// Its edits pass all the notes that they are to.
     pub(crate) knows_notes: bool,

@@ -2,8 +2,6 @@
 Some of the pairs are signed in the same millisecond. After the heal, each author adds an entry above that line.
 Wrong: an entry lands below the line. Right: all stay above. CONTROL=1: the lists have their final newlines."""
 
-# Known issue: If a list has no final newline and two regions append in the same millisecond, a late entry just above its last line can land below it. [wrong answer, race]
-
 from clusterlab import *
 
 confine()

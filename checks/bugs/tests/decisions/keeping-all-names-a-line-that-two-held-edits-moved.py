@@ -1,0 +1,12 @@
+"""A removes a line. B and C have each moved it, so both are held. All is kept.
+Wrong: the line is there twice, and the result is silent. Right: it names the line. CONTROL=1: A has moved it too."""
+
+from story import *
+
+A, B, C = start("ABC")
+[f] = files(f="1 2 3 moved 4 5 6 7 8")
+A.put(f, "1 2 3 4 5 6 moved 7 8" if CONTROL else "1 2 3 4 5 6 7 8")
+B.put(f, "moved 1 2 3 4 5 6 7 8")
+C.put(f, "1 2 3 4 5 6 7 8 moved")
+left = A.run("decide", only_conflict().id, "--all", "--at", admin().latest()).get("left")
+verdict(text("f").count("moved") == 1 or "twice" in str(left), left)

@@ -43,6 +43,8 @@ pub(crate) struct Blend<'a> {
     rivals_gaps: Vec<Range<u32>>,
     /// The runs of gaps that may be entries': the last of each is above a line of its maker's, and not below.
     entries_gaps: OnceCell<Vec<Range<u32>>>,
+    /// The entries that stand among the lines which a kept edit removes.
+    unseen_entries: FxHashSet<LineId>,
 }
 
 impl<'a> Blend<'a> {
@@ -63,6 +65,7 @@ impl<'a> Blend<'a> {
             copied,
             rivals_gaps,
             entries_gaps: OnceCell::new(),
+            unseen_entries: FxHashSet::default(),
             settled: edits.map(|each| view.source(each.source).edit).collect(),
         }
     }
@@ -79,6 +82,9 @@ impl<'a> Blend<'a> {
     ) -> Result<()> {
         let mut versions = open_versions(self.view, taken, carried)?;
         draft.use_twins(&mut versions, &self.rewrite.standing, |_| true);
+        if let [only] = carried {
+            self.unseen_entries.extend(sides(only).iter().flat_map(|side| entries_within(self.view, side)));
+        }
         let is_lost_decision = carried.iter().any(|each| is_decision(self.view, each));
         let mut contending = rivals.to_vec();
         contending.retain(|rival| is_lost_decision || !self.only_guards(rival, &versions, rivals));
@@ -171,7 +177,7 @@ impl<'a> Blend<'a> {
         theirs.sort_by_key(|side| side.at.start);
         let kept = FxHashSet::from_iter(versions.iter().flat_map(|it| ids(&it.lines)));
         let going = &FxHashSet::from_iter(versions.iter().flat_map(|it| ids(&it.base))) - &kept;
-        let (restored, put_back) = (self.only_restored(rivals), self.put_back(rivals));
+        let restored = self.only_restored(rivals);
         let overlaps = |a: &Version, b: &Version| b.at.start < a.at.end || a.at == b.at;
         for group in versions.chunk_by(overlaps) {
             let (first, end) = (&group[0], group.iter().map(|version| version.at.end).max().unwrap_or(0));
@@ -179,7 +185,7 @@ impl<'a> Blend<'a> {
             let within = theirs[theirs.partition_point(|it| it.at.start < at.start)..].iter().copied();
             let within =
                 within.take_while(|it| it.at.start <= first.at.end).filter(|it| it.at.end <= first.at.end);
-            let mut lines = self.in_place_of(first, &Vec::from_iter(within), &restored, &put_back)?;
+            let mut lines = self.in_place_of(first, &Vec::from_iter(within), &restored)?;
             lines.extend_from_slice(self.rewrite.now(&(first.at.end..end))?);
             // A decision or an undo may have put one of its lines somewhere else by now, or one that it removes.
             lines.retain(|line| line.id().is_none_or(|id| !going.contains(&id) && self.present.insert(id)));
@@ -209,37 +215,13 @@ impl<'a> Blend<'a> {
         removed
     }
 
-    /// The lines that an undo among `rivals` has put back, after each removal by the others. If one is gone now, that is
-    /// no rival's doing.
-    fn put_back(&self, rivals: &[&Contender]) -> FxHashSet<LineId> {
-        let (mut returns, mut removals) = <(FxHashMap<_, Vec<_>>, FxHashMap<_, Vec<_>>)>::default();
-        let stamp = |rival: &Contender| self.view.source(rival.source).stamp;
-        for undo in rivals.iter().filter(|it| it.settles.is_empty()) {
-            let own = lines_by(self.view, undo).filter_map(|line| line.id());
-            let copies = own.filter(|id| id.0 != self.view.source(undo.source).edit);
-            copies.for_each(|id| returns.entry(id).or_default().push(stamp(undo)));
-        }
-        for rival in rivals.iter().filter(|_| !returns.is_empty()) {
-            for [_, gone] in sides(rival).iter().map(|side| Version::of(self.view, side).difference()) {
-                gone.into_iter().for_each(|id| removals.entry(id).or_default().push(stamp(rival)));
-            }
-        }
-        removals.retain(|id, out| {
-            returns
-                .get(id)
-                .is_some_and(|back| back.len() >= out.len() && back.iter().max() >= out.iter().max())
-        });
-        removals.into_keys().collect()
-    }
-
     /// The lines of `version`, with what others than its `rivals` have done beside the contest. The `restored` lines are
-    /// no rival's work, and nor is the absence of those that were `put_back`.
+    /// no rival's work.
     fn in_place_of(
         &self,
         version: &Version<'a>,
         rivals: &[&'a Side],
         restored: &FxHashSet<LineId>,
-        put_back: &FxHashSet<LineId>,
     ) -> Result<Vec<Line<'a>>> {
         let (Version { at, base, lines, .. }, now) = (version, self.rewrite.now(&version.at)?);
         if rivals.is_empty()
@@ -267,7 +249,8 @@ impl<'a> Blend<'a> {
             let shows = |id| if is_bare_removal { removed.contains(&id) } else { !had.contains(&id) };
             let is_overruled = ids(there).all(|id| !added.contains(&id))
                 && ids(there).any(|id| old.contains(&id) && shows(id));
-            let is_taken_back = rival.is_taken_back(ids(there).chain(&removed & put_back));
+            // What becomes of an entry that the kept side never saw is no part of the contest.
+            let is_taken_back = rival.is_taken_back(ids(there).chain(&removed & &self.unseen_entries));
             if !is_overruled && added.is_disjoint(&old) && !is_taken_back {
                 going.extend(&added - &own);
                 returning.extend(removed);
@@ -552,6 +535,16 @@ fn open_versions<'a>(
             || !side.own.is_empty()
             || within.take_while(|it| it.at.start <= side.at.end).any(|it| it.at.end <= side.at.end)
     })
+}
+
+/// The lines that a side has between two which its only hunk removes. Only an entry can stand there.
+fn entries_within(view: &FileView, side: &Side) -> Vec<LineId> {
+    let Version { base, lines, .. } = Version::of(view, side);
+    let untouched = &id_set(&lines) - &id_set(&own_lines(view, side));
+    let mut within = Vec::from_iter(ids(&base).skip_while(|id| untouched.contains(id)));
+    while within.pop_if(|id| untouched.contains(id)).is_some() {}
+    within.retain(|id| side.own.len() == 1 && untouched.contains(id));
+    within
 }
 
 fn clash(cause: &str) -> Error {

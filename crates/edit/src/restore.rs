@@ -317,7 +317,7 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
             // A decision that stays has since put it back elsewhere. Its old place was only that of its old ending.
             let is_placed_anew = line.is_unfinished()
                 && self.is_decided(id, tally)
-                && self.entered.get(id) > self.moments.get(&gone.by)
+                && tally.votes.get(id).map(|it| &it.at) > self.moments.get(&gone.by)
                 && last_line != Some(at);
             if self.stays[at] && !is_futile && !is_placed_anew {
                 self.stays[at] = false;

@@ -23,14 +23,18 @@ Area: Undo
 
 **What is not a bug.** If two lines stood together during the detour, a later undo keeps that order, as the manual promises. The test called that a difference. It now allows just that order, and what follows from it.
 
+**Two that were mended later.**
+
+- The redone undo of an entry counted as a rival, so a keep put the entry's old text back. The first try looked for the redo among the rivals, and it is not one. Now the removal of an entry that stands within the kept edit's hunk is no part of the contest.
+- The undo of a new file leaves its lines in the deleted file. If a kept rewrite restored that, the rewrite's undo brought them back. It now takes them back on the first undo's behalf, so they return if that is redone.
+  The first try also deleted the empty file, and the redo then found nothing to do. So the file stays.
+
 **Still open.**
 
-- The redone undo of an entry still counts as a rival, so a keep can put the entry's old text back. No side shows that the undo was taken back.
-- The undo of a new file leaves its lines in the deleted file. If a kept rewrite restores that, the rewrite's undo brings them back. To leave them out would lose them if the first undo is redone, so that was not tried.
 - If the rival stood intact, a line that was added within its block passes for the decider's own removal, and an undo leaves it out: `undo-of-a-kept-edit-restores-a-line-within-its-rivals.py`. No fix has been tried.
 - A keep that is shown an undone decision as its rival can replace lines that it spares without the detour. The manual allows that, but the test reports it if a line differs that is on none of the differing sides, as with seeds 220005383 and 340009349.
 
 **Test.** `the_histories_that_have_differed_agree` and `the_ended_stories_of_lists_pass` in `crates/client/tests/lines`, and the scripts `second-keep-spares-what-stands-beside-the-first.py`, `redo-of-a-kept-link-is-a-link.py` and `undo-of-a-kept-edit-is-the-same-after-a-detour.py`.
-Expected to fail: `keep-spares-the-rewrite-of-a-redone-entry.py`, `undone-files-lines-stay-out-when-a-kept-rewrite-is-undone.py` and `second-keep-is-the-same-after-an-undone-decision.py`.
+For the later two, `keep-spares-the-rewrite-of-a-redone-entry.py` and `undone-files-lines-stay-out-when-a-kept-rewrite-is-undone.py`. Expected to fail: `second-keep-is-the-same-after-an-undone-decision.py`.
 
 **Cost.** An undo traces one more edit for each that a traced decision took. The budgets are unchanged.

@@ -1,0 +1,15 @@
+# The undo of an append moves a line that a decision put back
+
+Area: Undo
+
+**Found by** the account of lines, with `OGV_SEED=160022 OGV_CASES=400`: "an undo swapped two lines".
+
+**Cause.** To append to a file with no final newline is to write its last line again. The undo gave that line its old ending, and with it its old place, though a decision had since put it back elsewhere.
+
+**Fix.** Such a line stays where the decision put it.
+
+**Still open.** The same seed fails for crossed lists. A redo that is made beyond a partition displaces an equal one, and its line then stands below an entry that was added under the first. That order is a rule of reduction.
+
+**Test.** `checks/bugs/tests/undo/undo-of-an-append-moves-no-line-that-a-decision-put-back.py`.
+
+**Cost.** None was measured.

@@ -6,7 +6,7 @@ Area: Undo
 
 **Cause.** To append to a file with no final newline is to write its last line again. The undo gave that line its old ending, and with it its old place, though a decision had since put it back elsewhere.
 
-**Fix.** Such a line stays where the decision put it.
+**Fix.** Such a line stays where the decision put it. The first try asked that the gone line lack its newline, and did not mend the seed. So it holds for any line that the undone edit only wrote again.
 
 **Still open.** The same seed fails for crossed lists. A redo that is made beyond a partition displaces an equal one, and its line then stands below an entry that was added under the first. That order is a rule of reduction.
 

@@ -309,13 +309,14 @@ impl<'a, 'l, 'g> Restoring<'a, 'l, 'g> {
         let last_line = self.stays.iter().rposition(|&stays| stays);
         let lines =
             fresh.iter().flat_map(|it| it.hunk.new.iter().chain(it.hunk.kept.iter().map(|(id, _)| id)));
+        let kept = FxHashSet::from_iter(fresh.iter().flat_map(|it| &it.hunk.kept).map(|(id, _)| id));
         for id in lines {
             let Some((&at, &place)) = self.ledger.standing.get(id).zip(places.get(id)) else { continue };
             let (line, gone) = &self.ghosts[place];
             // It would only be given its newline again.
             let is_futile = gone.at as usize == at && line.is_unfinished() && last_line != Some(at);
-            // A decision that stays has since put it back elsewhere. Its old place was only that of its old ending.
-            let is_placed_anew = line.is_unfinished()
+            // A decision that stays has since put it back elsewhere.
+            let is_placed_anew = kept.contains(id)
                 && self.is_decided(id, tally)
                 && tally.votes.get(id).map(|it| &it.at) > self.moments.get(&gone.by)
                 && last_line != Some(at);

@@ -37,13 +37,14 @@ impl Client {
             Ok(Body::Tag(Tag { name: name.into(), cut, frontier }))
         };
         let request = ("tag", name, self.branch_name(), self.is_exact().then(|| self.token()));
-        // One that never arrived names less than there is by now.
-        if let Some(op) = self.sent_for(&request)?.filter(|_| !self.is_exact()).map(|it| it.parcel.op())
+        // One that never arrived names less than there is by now. But one that may yet be saved must get no rival.
+        if let Some(sent) = self.last_sent_for(&request)?.filter(|_| !self.is_exact())
             && self.tags_named(Some(name.into())).await?.is_empty()
             && self.is_complete()
             && !self.names_the_present(&request).await?
+            && Box::pin(self.was_saved(&sent)).await == Ok(false)
         {
-            self.give_up(op);
+            self.give_up(sent.id);
         }
         let signed = self.write_once(&request, body).await?;
         let Body::Tag(tag) = signed.op.body else { return Err(wrong_reply()) };

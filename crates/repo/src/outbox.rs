@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use ogv_core::api::{Saving, Submission};
-use ogv_core::{Code, Error, Hash, OpId, Result, Signed, codec, error, fail};
+use ogv_core::{Body, Code, Error, Hash, OpId, Result, Signed, codec, error, fail};
 use ogv_edit::Sealed;
 use serde::Serialize;
 
@@ -223,13 +223,25 @@ impl Client {
             fail!(Unavailable, "this change was not sent, as an earlier one is still being sent again");
         };
         let Some(change) = self.kept(request)?.into_iter().next() else { return Ok(None) };
-        let sent = Box::pin(self.send_kept(change.clone())).await;
+        let op = change.parcel.op();
+        let sent = if change.request != request && Box::pin(self.is_a_saved_rule(&change)).await {
+            self.give_up(op);
+            Ok(Landed { op, token: self.token(), saved: true, read_back: true, ..Landed::default() })
+        } else {
+            Box::pin(self.send_kept(change.clone())).await
+        };
         if sent.is_ok() && change.request.is_some() && change.request != request {
             let mut overtaken = self.session.outbox.overtaken.lock();
             overtaken.push_back(change.clone());
             (overtaken.len() > OVERTAKEN).then(|| overtaken.pop_front());
         }
         Ok(Some((change, sent)))
+    }
+
+    /// A rule is not confirmed while a seat is down. That concerns only the call that made it, and keeps back no other.
+    async fn is_a_saved_rule(&self, Unconfirmed { parcel, .. }: &Unconfirmed) -> bool {
+        parcel.sealed.operations().all(|it| matches!(it.op.body, Body::Protect(_)))
+            && self.live().on_main().operation(parcel.op()).await.is_ok()
     }
 
     /// The changes that the next landing sends again first.

@@ -28,7 +28,8 @@ c.signal(signal.SIGKILL, "east-1")
 CONTROL or stall.kill()
 c.kill("east-1")
 
-cli("protect", "LOG", "--url", c.url("west-1"))
+protect = spawn(OGV, "protect", "LOG", "--url", c.url("west-1"))  # It is confirmed only once east is back.
+until(lambda: ada.latest() and ada.rules(), 60) or unset("the rule was not saved")
 refusal = west("operations", post).get("error") or unset("west took the edit")
 refusal["retryable"] and verdict(True, f"Bob was told {refusal['code']}")
 bob = c.client("bob", "west-1")

@@ -88,7 +88,7 @@ pub enum PeerCall {
     },
     /// Answered once its disk has these packs.
     Synced(Cut),
-    /// Whether its view has applied these packs, after a short wait for them.
+    /// Whether its view has applied these packs, and the edits that it had checked before have ended, after a short wait.
     Applies(Cut),
     /// How long each other seat of this group has not called it, unless the group is closed. It fails if its own packs are
     /// not being saved. From now on it seals no copy of these operations that has been checked already.

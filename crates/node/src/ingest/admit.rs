@@ -66,6 +66,7 @@ impl Admission {
             repository: signer.repository,
             receipts: query.receipts,
             tagging: Default::default(),
+            under_way: Default::default(),
             extending: Mutex::default(),
             checker: Checker { signer, query: query.clone(), feeds: feeds.clone(), claims: claims.clone() },
             claims,
@@ -76,6 +77,11 @@ impl Admission {
             scheduler,
             vitals,
         }
+    }
+
+    /// Whether the rules in `packs` bind every edit that this node has yet to seal or hand over.
+    pub async fn is_bound_by(&self, live: &LiveView, packs: &Cut) -> bool {
+        live.reach(packs).await.is_ok() && self.under_way.have_ended().await
     }
 
     async fn bind(&self, live: &LiveView, saved: &Body, at: ogv_core::Position) -> Result<()> {
@@ -122,6 +128,8 @@ impl Admission {
         if let Some(response) = self.pass_on(live, sender, saving, &decoded, token).await? {
             return Ok(response);
         }
+        let lands_at_once = |it: &Arc<Signed>| matches!(it.op.body, Body::Edits(_) | Body::Publish(_));
+        let under_way = decoded.iter().flatten().any(lands_at_once).then(|| self.under_way.begin());
         let batch = Batch::new(live, (sender, caller.is_ok()), saving, &decoded, token);
         let unsaved = |outcomes| Ok(Response { token: token.clone(), reply: Reply::Save(outcomes) });
         let extending = match saving.terms.as_deref() {
@@ -160,6 +168,7 @@ impl Admission {
             entering.map(async |(place, it)| self.enter(&batch, it?, pack_ends.contains(&place)).await),
         )
         .await;
+        drop(under_way);
         if outcomes.iter().any(is_refused) {
             Box::pin(self.acknowledge_saved(&batch, &decoded, &mut outcomes)).await;
         }

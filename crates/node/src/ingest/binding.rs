@@ -1,16 +1,20 @@
 //! Holds back the acknowledgement of a rule, a close or a rejection until nothing can get past it.
 
+use std::sync::{Arc, Weak};
+
 use futures::future::join_all;
 use ogv_core::api::BranchReading;
 use ogv_core::periods::FRESH;
-use ogv_core::{Cut, Result, fail};
+use ogv_core::{Cut, Error, NodeId, Result, error, fail};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{PeerCall, Peers};
 use crate::feed::{Feeds, Wait};
+use crate::ingest::earlier::stalled_seats;
 use crate::ingest::paths::Bounds;
 use crate::ingest::rights::{Context, fetch};
-use crate::ingest::tuning::{BINDING_WAIT, MERGING_PAUSE};
+use crate::ingest::tuning::{BINDING_WAIT, FIRST_PAUSE, MERGING_PAUSE};
 use crate::query::Query;
 use crate::views::LiveView;
 
@@ -61,7 +65,8 @@ pub async fn await_changes(query: &Query, feeds: &Feeds, live: &LiveView) -> Res
     Ok(())
 }
 
-/// Each node that answers must have applied `packs`. Those that do not must be too few to save a write by themselves.
+/// Each node that answers must have applied `packs`, and no seat may have a write from before that is not saved yet.
+/// One that is silent may have sealed one, which nobody can take back.
 pub async fn await_binding(peers: &Peers, packs: Cut) -> Result<()> {
     let (topology, call) = (peers.topology(), PeerCall::Applies(packs));
     let (layout, members) = (topology.layout(), Vec::from_iter(topology.layout().members()));
@@ -71,22 +76,68 @@ pub async fn await_binding(peers: &Peers, packs: Cut) -> Result<()> {
     if answers.iter().any(Result::is_err) {
         sleep_until(began + FRESH).await;
     }
-    let mut silent = vec![0; layout.groups.len()];
     for (id, answer) in members.into_iter().zip(answers) {
-        let is_bound = match (answer, layout.seat_of(id).filter(|_| layout.takes_writes(id))) {
-            (Ok(has_applied), _) => has_applied,
-            (Err(_), None) => true,
-            (Err(_), Some(group)) => {
-                silent[group] += 1;
-                silent[group] < layout.groups[group].majority()
-            }
-        };
-        if !is_bound {
-            fail!(
-                NotConfirmed, "the rule is saved, but node {} may not have it yet, and may still take writes to its paths", layout.node(id).name;
-                "make it again once that node is in reach"
-            );
+        if !answer.unwrap_or(!layout.takes_writes(id)) {
+            return Err(unbound(peers, id));
         }
     }
-    Ok(())
+    stalled_seats(peers, &[]).await.first().map_or(Ok(()), |&(seat, _)| Err(unbound(peers, seat)))
+}
+
+fn unbound(peers: &Peers, node: NodeId) -> Error {
+    error!(
+        NotConfirmed,
+        "the rule is saved, but until node {} has caught up or is replaced, a write that it has taken may still land without it",
+        peers.topology().layout().node(node).name;
+        "make it again then"
+    )
+}
+
+/// The calls with edits that this node may have checked and not yet sealed. Those that begin now share the last.
+#[derive(Default)]
+pub struct UnderWay(Mutex<Vec<Arc<()>>>);
+
+impl UnderWay {
+    /// The call is under way until this is dropped.
+    pub fn begin(&self) -> Arc<()> {
+        let mut all = self.0.lock();
+        if all.is_empty() {
+            all.push(Arc::default());
+        }
+        all[all.len() - 1].clone()
+    }
+
+    /// Whether those that have begun so far end within a short wait.
+    pub async fn have_ended(&self) -> bool {
+        let (began, earlier) = (Instant::now(), self.set_apart());
+        while earlier.iter().any(|it| it.strong_count() > 1) {
+            if began.elapsed() >= BINDING_WAIT / 2 {
+                return false;
+            }
+            sleep(FIRST_PAUSE).await;
+        }
+        true
+    }
+
+    fn set_apart(&self) -> Vec<Weak<()>> {
+        let mut all = self.0.lock();
+        all.retain(|it| Arc::strong_count(it) > 1);
+        let earlier = all.iter().map(Arc::downgrade).collect();
+        all.push(Arc::default());
+        earlier
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_waits_only_for_the_calls_that_began_before_it() {
+    let calls = UnderWay::default();
+    let earlier = calls.begin();
+    assert!(!calls.have_ended().await);
+    let (have_ended, _later) = tokio::join!(calls.have_ended(), async {
+        sleep(MERGING_PAUSE).await;
+        let later = calls.begin();
+        drop(earlier);
+        later
+    });
+    assert!(have_ended && !calls.have_ended().await);
 }

@@ -121,7 +121,7 @@ impl Service {
             PeerCall::Refusing(ops) => reply(Ok(self.peers.intents.note_refusals(ops))),
             PeerCall::Synced(packs) => reply(self.store.synced(&packs).await),
             PeerCall::Applies(packs) => {
-                reply(async { Ok(self.views.any()?.reach(&packs).await.is_ok()) }.await)
+                reply(async { Ok(self.admission.is_bound_by(&*self.views.any()?, &packs).await) }.await)
             }
             PeerCall::Silences(group, _) if self.store.is_closed(group) => reply(Ok(None::<()>)),
             PeerCall::Silences(_, refused) => {

@@ -36,6 +36,7 @@ pub struct Admission {
     pub(super) receipts: ReceiptKey,
     pub(super) claims: Arc<Claims>,
     pub(super) tagging: super::tagging::Tagging,
+    pub(super) under_way: crate::ingest::binding::UnderWay,
     /// Held from the check of a series until the view has it.
     pub(super) extending: Mutex<()>,
     pub(super) vitals: Arc<Vitals>,

@@ -6,8 +6,8 @@ Area: Clients
 
 **Cause.** A write is compared with its read, and an empty change never reached a node.
 
-**Fix.** A call that comes to nothing looks at its files, and is refused if one has been changed or deleted since.
+**Fix.** A call looks at each file whose change comes to nothing, and is refused if that has been changed or deleted since. My first version looked only if the whole call did.
 
-**Test.** `checks/bugs/tests/clients/mcp-write-that-differs-from-the-tree-is-not-called-idle.py`.
+**Test.** `checks/bugs/tests/clients/mcp-write-that-differs-from-the-tree-is-not-called-idle.py` and `mcp-land-of-two-writes-leaves-none-out.py`.
 
-**Cost.** A read of each file, in such a call.
+**Cost.** Two calls for each such file.

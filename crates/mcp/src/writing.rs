@@ -99,10 +99,10 @@ impl Agent {
         let client = self.signing(client, memory, model);
         let Prepared { plan, dry_run, intended, decides } =
             unless_cancelled(call, prepare(&client, memory, request)).await?;
+        if let Some(intended) = &intended {
+            unless_cancelled(call, intended.refuse_outdated(&client, &mut memory.reader)).await?;
+        }
         if plan.is_empty() {
-            if let Some(intended) = intended {
-                unless_cancelled(call, intended.refuse_outdated(&client, &mut memory.reader)).await?;
-            }
             return Ok("Nothing was saved, as the change leaves everything as it is.".into());
         }
         if dry_run {
@@ -149,7 +149,7 @@ impl Memory {
     pub fn cancel(&mut self, call: &RequestId) {
         self.switched.iter_mut().for_each(|(switch, is_untold)| *is_untold |= switch == call);
         if let Some(sent) = self.sent.take(|it| it.call == *call && it.news != News::Unconfirmed) {
-            sent.paths.iter().for_each(|path| self.reader.forget(path));
+            sent.paths.iter().for_each(|path| self.reader.doubt(path));
             self.sent.add(Sent { news: News::Lost, ..sent });
         }
     }

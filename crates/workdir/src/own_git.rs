@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use gix::bstr::ByteSlice;
 use ogv_core::{Hash, RepoPath};
 
 pub struct OwnGit {
@@ -42,12 +43,15 @@ impl Head {
     }
 
     /// Tells whether the commit has content with some hash at a path, or with `None`, that it has nothing there.
+    /// A checkout may turn its line endings into CRLF.
     pub fn files(&self) -> Option<impl Fn(&RepoPath, Option<Hash>) -> bool> {
         let tree = self.repo.find_commit(self.commit).ok()?.tree().ok()?;
         let entries = tree.traverse().breadthfirst.files().ok()?.into_iter();
         let ids = BTreeMap::from_iter(entries.map(|it| (Vec::from(it.filepath), it.oid)));
         Some(move |path: &RepoPath, hash: Option<Hash>| match (ids.get(path.as_bytes()), hash) {
-            (Some(&id), Some(hash)) => self.repo.find_blob(id).is_ok_and(|it| Hash::of(&it.data) == hash),
+            (Some(&id), Some(hash)) => self.repo.find_blob(id).is_ok_and(|it| {
+                Hash::of(&it.data) == hash || Hash::of(&it.data.replace("\n", "\r\n")) == hash
+            }),
             (id, hash) => id.is_none() && hash.is_none(),
         })
     }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_client::{Client, HeldEdits, Recall, Withdrawal};
-use ogv_core::{Code, Entry, Error, FileId, RepoPath, Result, fail};
+use ogv_core::api::Target;
+use ogv_core::{Code, Entry, Error, FileId, RepoPath, Result, Wanted, fail};
 
 use crate::changes::Change;
 use crate::index::Updates;
@@ -31,9 +32,18 @@ impl WorkingCopy {
 
     /// Forgets each recalled change of which every file has been discarded, so that no land of another withdraws it.
     pub(crate) async fn forget_discarded(&mut self, client: &Client) -> Result<()> {
-        let Recalled { edits, paths, .. } = &self.state.recalled;
+        let Recalled { edits, paths, yielded } = &self.state.recalled;
         if edits.len() < 2 {
             return Ok(());
+        }
+        let (mut paths, tracked) = (paths.clone(), self.index.get(yielded.keys().cloned())?);
+        for (path, aside) in yielded {
+            if let Some(aside) = aside
+                && !self.tree.has(aside)?
+                && self.tree.hash(path)?.map(|it| it.1) == tracked.get(path).map(|it| it.hash)
+            {
+                paths.remove(path);
+            }
         }
         let (mut untracked, mut other_paths) = (BTreeSet::from_iter(edits.keys().copied()), paths.clone());
         let mut meant = BTreeSet::new();
@@ -46,7 +56,18 @@ impl WorkingCopy {
                 }
             }
         })?;
-        // Nothing says where a new file is, so it may be at any of those.
+        if untracked.len() > other_paths.len() {
+            let wanted = Wanted { lines: Some(0..0), ..Wanted::default() };
+            let reads = untracked.iter().map(|&file| (Target::File(file), wanted.clone())).collect();
+            for view in client.on_main().read_each(reads).await? {
+                let view = view?;
+                if paths.contains(&view.last_entry.path) {
+                    other_paths.remove(&view.last_entry.path);
+                    meant.insert(view.file);
+                }
+            }
+        }
+        // A new file may have followed its directory to any of those.
         meant.extend(untracked.into_iter().filter(|_| !other_paths.is_empty()));
         if meant.len() == edits.len() {
             return Ok(());

@@ -42,6 +42,8 @@ struct Versions {
     all: Vec<Version>,
     /// Whether a change that names no version may use the last.
     has_default: bool,
+    /// After a change whose answer was lost, the first line that has not been shown since.
+    doubted: Option<usize>,
 }
 
 impl Reader {
@@ -53,13 +55,15 @@ impl Reader {
             let was_forgotten = self.paths.get(&path) == Some(&view.file);
             Versions {
                 all: Vec::from_iter(was_forgotten.then(|| Version::unknown(&view))),
-                has_default: false,
+                ..Versions::default()
             }
         });
         let before = match versions.all.iter().position(|it| Some(&*it.name) == version) {
             Some(place) => Some(versions.all.remove(place)),
             None => versions.all.last().filter(|_| versions.has_default).map(Version::fork),
         };
+        let doubted = versions.doubted.map(|first| if lines.contains(&first) { lines.end } else { first });
+        versions.doubted = doubted.filter(|&first| first < view.total_lines as usize);
         let now = Version::shown(before, view, lines);
         let name = now.name.clone();
         self.put(versions, now);
@@ -85,14 +89,24 @@ impl Reader {
         for file in Vec::from_iter(self.files.keys().copied()) {
             if let Some(versions) = self.files.get_mut(&file) {
                 *versions =
-                    Versions { all: versions.all.iter().map(Version::past).collect(), has_default: false };
+                    Versions { all: versions.all.iter().map(Version::past).collect(), ..Versions::default() };
             }
         }
     }
 
     /// Whether all of the file at this path has been read or written since it was last forgotten.
     pub fn knows(&self, path: &RepoPath) -> bool {
-        self.base(path, None).is_ok_and(|(base, _)| base.is_read_whole())
+        let versions = self.paths.get(path).and_then(|file| self.files.get(file));
+        versions.is_some_and(|it| it.doubted.is_none())
+            && self.base(path, None).is_ok_and(|(base, _)| base.is_read_whole())
+    }
+
+    /// As [`Reader::forget`], after a change whose answer was lost. Its version has that change, though its holder has not seen it.
+    pub fn doubt(&mut self, path: &RepoPath) {
+        self.forget(path);
+        if let Some(versions) = self.paths.get(path).and_then(|file| self.files.get_mut(file)) {
+            versions.doubted = Some(0);
+        }
     }
 
     fn put(&mut self, mut versions: Versions, version: Version) {

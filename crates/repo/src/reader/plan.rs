@@ -220,8 +220,10 @@ impl Intended {
 
     /// For changes that come to nothing against what was read. Their author would take the files to be so still.
     pub async fn refuse_outdated(&self, client: &Client, reader: &mut Reader) -> Result<()> {
-        client.latest().await?;
-        for (base, text) in self.files.iter().filter_map(|it| Some((it.base.as_ref()?, &it.text))) {
+        for Meant { base, path, text, .. } in &self.files {
+            let is_idle = |it: &&Version| it.known == text && path.as_ref() == Some(it.path());
+            let Some(base) = base.as_ref().filter(is_idle) else { continue };
+            client.latest().await?;
             let (path, now) =
                 (base.path(), client.read(Target::File(base.view.file), Wanted::default()).await?);
             if !now.in_tree {

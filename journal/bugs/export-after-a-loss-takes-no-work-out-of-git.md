@@ -13,4 +13,4 @@ If not, the export is refused, and an import takes that commit as Git's own.
 
 **Test.** `checks/bugs/tests/backups/export-after-a-loss-takes-no-work-out-of-git.py`, and `mirror-after-a-loss-takes-no-work-out-of-git.py` beside it.
 
-**Cost.** The first export or import after a loss or a bundle reads the files of those commits. Exports that an import had passed over before the loss are not asked about, since no import would bring them again. That is still open, as `export-after-a-loss-keeps-work-that-git-has-merged.py`.
+**Cost.** The first export or import after a loss or a bundle reads the files of those commits. Exports that an import had passed over before the loss have [a check of their own](export-after-a-loss-keeps-work-that-git-has-merged.md).

@@ -1,7 +1,6 @@
 """Ada's file is exported. Git commits on top of that, and its commit is imported. Ada's pack is then damaged, and its loss is accepted.
-Wrong: the next export deletes her file from Git's branch. Right: it stays there. `CONTROL=1` leaves the import out."""
-
-# Known issue: After `accept-loss`, an export deletes the lost work from Git's branch if a later commit of Git's had been imported. Git's history still has it. [wrong answer]
+Wrong: the next export deletes her file from Git's branch. Right: it stays there, and the export goes on once it is landed again.
+`CONTROL=1` leaves the import out."""
 
 from rescue import *
 
@@ -13,4 +12,10 @@ put(ROOT / "g/other", "gil\n"), git("g", "add", "-A"), git("g", "commit", "-qm",
 CONTROL or cli("git", "import", "g")
 lose(log)
 answer = run("git", "export", "g")
-verdict("x" in git("g", "ls-tree", "--name-only", "ogv").split(), answer)
+has_it = lambda: "x" in git("g", "ls-tree", "--name-only", "ogv").split()
+has_it() or verdict(False, answer)
+if CONTROL:
+    cli("git", "import", "g")
+else:
+    who("ada").land(ogv.create("x", (ROOT / "g/x").read_text()), message="Again")
+verdict(not run("git", "export", "g")[0] and has_it(), answer)

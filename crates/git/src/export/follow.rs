@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
+use gix::ObjectId;
 use ogv_client::{Authors, CheckedOut, Client};
 use ogv_core::api::{Changed, Content, OpKind, Summary, Target};
 use ogv_core::{Code, FileId, Result, Token, Wanted, split_lines};
@@ -35,6 +36,8 @@ pub struct Mirror<'a> {
     to: Export<'a>,
     /// As of the last round.
     imports: Option<Imports>,
+    /// A tip whose cut the cluster lacks, though it has all its work.
+    survivor: Option<ObjectId>,
     was_rushed: bool,
     has_tags: bool,
 }
@@ -50,7 +53,7 @@ struct Group<'s> {
 
 impl<'a> Mirror<'a> {
     pub fn new(to: Export<'a>) -> Self {
-        Self { to, imports: None, was_rushed: false, has_tags: true }
+        Self { to, imports: None, survivor: None, was_rushed: false, has_tags: true }
     }
 
     /// The least time from the start of the last round to that of the next.
@@ -91,8 +94,9 @@ impl<'a> Mirror<'a> {
         }
         let exact = &exact.at(token);
         let mut writer = Writer::begin(exact, branch, self.to.message).await?;
-        if writer.cut.is_none() {
+        if writer.cut.is_none() && self.survivor != branch.tip {
             Imports::refuse_if_lost(exact, branch).await?;
+            self.survivor = branch.tip;
         }
         let empty = Token { cluster: exact.token().cluster, ..Token::default() };
         writer.cut = writer.cut.take().or(branch.tip.is_none().then_some(empty));

@@ -11,9 +11,12 @@ use ogv_core::{OpId, RepoPath, Result, fail};
 
 use super::branch::Branch;
 use super::trailers::{cut_of_export, exported_cut};
-use crate::import::survival::has_work_of;
+use crate::import::survival::{has_work_of, lost_in};
 use crate::source::Git;
 use crate::{held, record};
+
+/// How many paths an error lists.
+const NAMED: usize = 100;
 
 /// What imports have brought, of the commits that one Git repository has.
 #[derive(Default)]
@@ -72,17 +75,29 @@ impl Imports {
         let (present, imported) = (live.cut().await?.0, Self::find(&live, git).await?.last);
         let shared =
             imported.zip(branch.tip).map(|(last, tip)| git.merge_base(last, tip)).transpose()?.flatten();
+        if next.as_ref().is_some_and(|(_, cut)| present.covers(&cut.packs)) {
+            return Ok(());
+        }
+        let name = branch.name();
         while let Some((commit, _)) =
             next.filter(|(it, cut)| Some(it.id) != shared && !present.covers(&cut.packs))
         {
             if !has_work_of(&live, git, &commit).await? {
-                let name = branch.name();
                 fail!(
                     Invalid, "the branch {name:?} has exported work that this cluster lacks, as after a restore";
                     "bring it back with `ogv git import --rev {name}`, or export to another `--branch`"
                 );
             }
             next = export(commit.parents.first().copied())?;
+        }
+        let Some(imported) = imported else { return Ok(()) };
+        let lost = lost_in(&live, git, imported).await?;
+        if !lost.is_empty() {
+            let (some, count) = (Vec::from_iter(lost.iter().take(NAMED)), lost.len());
+            fail!(
+                Invalid, "Git has merged exported work that this cluster has lost, in {some:?} ({count} in all)";
+                "land that work again from Git's commit {imported}, or export to a new `--branch` to go on without it"
+            );
         }
         Ok(())
     }

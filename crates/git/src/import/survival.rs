@@ -5,15 +5,16 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
+use gix::ObjectId;
 use ogv_client::Client;
 use ogv_core::api::Target;
-use ogv_core::{Code, FileView, Result, Wanted};
+use ogv_core::{Code, FileView, RepoPath, Result, Wanted};
 
 use super::blame::{has_text, is_text};
 use super::combine::{converted_like, is_exported_as};
 use super::owners::last_holder;
 use super::regions::Comparison;
-use crate::export::trailers::{last_operation_of, operations_of};
+use crate::export::trailers::{exports_in, last_operation_of, operations_of};
 use crate::source::{Change, Commit, Git};
 use crate::{lfs, remote};
 
@@ -21,27 +22,61 @@ const FILES_AT_ONCE: usize = 64;
 
 /// Whether the cluster has what an export adds to its parents.
 pub(crate) async fn has_work_of(client: &Client, git: &Git, export: &Commit) -> Result<bool> {
-    let found = try_join_all(operations_of(export).into_iter().map(|op| remote::has(client, op))).await?;
-    if found.is_empty() || found.contains(&false) {
+    if !has_operations_of(client, export).await? {
         return Ok(false);
     }
-    // The export of a whole cut names only the last of its operations, so its files must speak for the others.
-    let Some(last) = last_operation_of(export) else { return Ok(true) };
+    Ok(last_operation_of(export).is_none() || unseen(client, git, export, true).await?.is_empty())
+}
+
+/// The paths at which the commit `imported` has work of its exports that the cluster has lost. No import brings that again.
+pub(crate) async fn lost_in(client: &Client, git: &Git, imported: ObjectId) -> Result<BTreeSet<RepoPath>> {
+    let (present, tree, mut lost) = (client.cut().await?.0, git.tree(Some(imported))?, BTreeSet::new());
+    for (export, cut) in exports_in(git, client.signer().repository, imported)? {
+        if present.covers(&cut.packs) {
+            continue;
+        }
+        let export = git.commit(export)?;
+        let has_operations = has_operations_of(client, &export).await?;
+        if has_operations && last_operation_of(&export).is_none() {
+            continue;
+        }
+        for change in unseen(client, git, &export, has_operations).await? {
+            let kept = Change { after: git.find(tree, change.path())?, before: change.before };
+            if kept.before != kept.after {
+                lost.extend(lacked(client, git, &[kept]).await?.iter().map(|it| it.path().clone()));
+            }
+        }
+    }
+    Ok(lost)
+}
+
+async fn has_operations_of(client: &Client, export: &Commit) -> Result<bool> {
+    let found = try_join_all(operations_of(export).into_iter().map(|op| remote::has(client, op))).await?;
+    Ok(!found.is_empty() && !found.contains(&false))
+}
+
+/// An export's changes that the tree shows neither now nor at its last operation. The export of a whole cut names only that
+/// one, so its files must speak for the others.
+async fn unseen(client: &Client, git: &Git, export: &Commit, has_operations: bool) -> Result<Vec<Change>> {
     let mut missing = git.changes(git.tree(export.parents.first().copied())?, export.tree)?.files;
     for &imported in export.parents.iter().skip(1) {
         let own = git.changes(git.tree(Some(imported))?, export.tree)?.files;
         let own = BTreeSet::from_iter(own.iter().map(Change::path));
         missing.retain(|change| own.contains(change.path()));
     }
-    let then = client.at(client.at_named(&last.to_string()).await?.token());
+    let then = match last_operation_of(export).filter(|_| has_operations) {
+        Some(last) => client.at(client.at_named(&last.to_string()).await?.token()),
+        None => client.clone(),
+    };
+    let mut unseen = Vec::new();
     for some in missing.chunks(FILES_AT_ONCE) {
         for change in lacked(client, git, &lacked(&then, git, some).await?).await? {
             if !shows_elsewhere(&then, git, &change).await? && !shows_elsewhere(client, git, &change).await? {
-                return Ok(false);
+                unseen.push(change);
             }
         }
     }
-    Ok(true)
+    Ok(unseen)
 }
 
 /// Those of the changes that the client's tree does not show.

@@ -61,6 +61,8 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A copy's equal edit is not counted once](equal-edit-of-a-copy-is-not-counted-once.md)
 - [First and third lands that are kept double no line](first-and-third-lands-that-are-kept-double-no-line.md)
 - [Git neither adds nor cleans `.ogv`](git-add-works-under-a-list-of-allowed-files.md)
+- [After two commits, a land took what Git had put back](git-checkout-after-two-commits-reverts-nothing-in-silence.md)
+- [A Git repository whose `.git` is a file went unseen](git-checkout-in-a-linked-worktree-reverts-nothing-in-silence.md)
 - [`git stash --all` leaves `.ogv` out](git-stash-of-all-files-leaves-the-copys-data-out.md)
 - [Git takes a copy's data under an allow list](git-stash-under-an-allow-list-leaves-the-copys-data-out.md)
 - [Going back past your own land](going-back-past-your-own-land.md)
@@ -80,6 +82,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A land on a branch that was called unsaved applied twice](land-on-a-branch-that-is-called-unsaved-lands-once.md)
 - [A land passes a pipe in a file's place](land-passes-a-pipe-in-a-files-place.md)
 - [A land takes markers from a renamed file](land-takes-no-markers-from-a-renamed-file.md)
+- [A land withdrew a held change whose merge was given up](land-withdraws-no-other-held-change.md)
 - [Large text in a land of each file](large-text-in-a-land-of-each-file.md)
 - [A line that was removed in a merge stays out after a decision](line-removed-in-a-merge-stays-out-after-a-decision.md)
 - [Markers of a second merge](markers-of-a-second-merge.md)
@@ -100,12 +103,15 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Recalled edits follow a rename](recalled-edits-follow-a-rename.md)
 - [A refused land moved its copy to another branch](refused-land-leaves-the-copy-on-its-branch.md)
 - [A refused land stopped its working copy while a far region was down](refused-land-stops-no-copy-while-a-far-region-is-down.md)
+- [A refused land hid the earlier one that it had sent](refused-land-tells-of-the-earlier-one-that-it-sent.md)
 - [Rules outside a partial clone](rules-outside-a-partial-clone.md)
 - [Setting aside a file with a long name](setting-aside-a-long-name.md)
 - [Credentials with spaces around the sign](settings-with-spaces.md)
 - [A switch leaves a branch that reuses a moved directory's name](switch-leaves-a-branch-that-reuses-a-moved-directorys-name.md)
 - [A switch loses nothing that a sync would keep](switch-there-and-back-keeps-a-new-file.md)
+- [A sync brought half of a merged branch's change](sync-brings-no-half-of-a-merged-branchs-change.md)
 - [A sync counts no equal edit once](sync-counts-no-equal-edit-once.md)
+- [A sync forgot the delete of a file that had moved out](sync-forgets-no-delete-of-a-file-that-moved-out.md)
 - [A sync keeps a file's access list](sync-keeps-a-files-acl.md)
 - [A sync takes a new file along with its directory](sync-takes-a-new-file-along-with-its-directory.md)
 - [The token of the files](the-token-of-the-files.md)
@@ -143,6 +149,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An interrupted merge and a path that is used again](an-interrupted-merge-and-a-reused-path.md)
 - [An interrupted merge under people's work](an-interrupted-merge-under-peoples-work.md)
 - [Git's revert spares what others wrote inside its block](bot-spares-lines-inside-a-block-that-git-reverts.md)
+- [A commit that is like an undone export](commit-that-is-like-an-undone-export-loses-nothing.md)
 - [A deepened clone imports no commit twice](deepened-clone-imports-no-commit-twice.md)
 - [After a rewrite, one author does not hear of a clash with Git](each-author-hears-of-a-clash-with-git-after-a-rewrite.md)
 - [Each author hears of a clash with Git](each-author-hears-of-a-clash-with-git.md)
@@ -155,12 +162,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An export after a mirror names the file that it lacks](export-after-a-mirror-names-the-file-that-it-lacks.md)
 - [An export after a restore takes no work out of Git](export-after-a-restore-takes-no-work-out-of-git.md)
 - [An export can be read by its packs' names](export-can-be-read-by-its-packs-names.md)
+- [An export to a clone that is behind](export-descends-from-the-imports-that-a-clone-has.md)
 - [A Git mirror kept the bytes of a replica that an upgrade had mended](export-has-the-tree-that-an-upgrade-mended.md)
 - [An export ignores an `eol` that Git ignores](export-ignores-an-eol-that-git-ignores.md)
 - [An export leaves Git's tag of a tree alone](export-leaves-gits-tag-of-a-tree-alone.md)
 - [An export obeys a shared repository](export-obeys-a-shared-repository.md)
 - [An export of an older tag undoes no imported commit](export-of-an-older-tag-undoes-no-imported-commit.md)
 - [An export passes an empty directory of references](export-passes-an-empty-directory-of-references.md)
+- [A merge of an export after a reverted pick](export-that-is-merged-after-a-reverted-pick-comes-in.md)
 - [An exported tag does not hide the mirror's branch](exported-tag-does-not-shadow-the-mirrors-branch.md)
 - [No tag is exported with an outdated file](exported-tag-has-the-file-that-its-mirror-left-out.md)
 - [Exports after `bundle import`](exports-after-a-bundle.md)
@@ -172,6 +181,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Git's clash shows although it also changes Git's own new lines](gits-clash-shows-beside-its-own-lines.md)
 - [Git's delete of a file that an export converted](gits-delete-of-a-converted-file.md)
 - [Git's delete of a held line is not passed over](gits-delete-of-a-held-line.md)
+- [Git's delete of an edited file is passed over](gits-delete-of-an-edited-file-is-held.md)
 - [Git's dropped file is not its rival](gits-dropped-file-is-not-its-rival.md)
 - [Git's edit of a file with mixed endings is no clash](gits-edit-of-a-file-with-mixed-endings-is-no-clash.md)
 - [Git's edit of a new file that was kept](gits-edit-of-a-kept-new-file.md)
@@ -183,6 +193,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Git's new file follows a directory that people have moved](gits-new-file-follows-a-move.md)
 - [Git's removal of a line that people have moved is held](gits-removal-of-a-moved-line.md)
 - [Git's revert leaves an exported LFS file its contents](gits-revert-leaves-an-exported-lfs-file-its-contents.md)
+- [Git's revert of a change that people made too](gits-revert-spares-an-equal-change-of-peoples.md)
 - [An import from Git lands no key file](import-lands-no-key-file.md)
 - [An import repeats no line that lacked its newline](import-repeats-no-unfinished-line.md)
 - [An import that a rule stopped loses no commit](import-that-a-rule-stopped-loses-no-commit.md)
@@ -317,6 +328,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keeping all doubles a line that both sides moved](keeping-all-doubles-no-line-that-both-moved.md)
 - [Keeping all doubles no line that was landed again](keeping-all-doubles-no-line-that-was-landed-again.md)
 - [Keeping all evicts no file for a directory](keeping-all-evicts-no-file-for-a-directory.md)
+- [Keeping all doubles a moved line in silence](keeping-all-names-a-line-that-two-held-edits-moved.md)
 - [Keeping all of rival decisions removes nothing](keeping-all-of-rival-decisions-removes-nothing.md)
 - [Keeping an edit leaves a rival fork out](keeping-leaves-a-rival-fork-out.md)
 - [Keeping spares a line that all sides have](keeping-spares-a-line-that-all-sides-have.md)
@@ -436,6 +448,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Redone keep leaves its edit in no conflict](redone-keep-leaves-its-edit-in-no-conflict.md)
 - [Redone move into an old directory name lands](redone-move-into-an-old-directory-name-lands.md)
 - [A refused undo opens no conflict](refused-undo-opens-no-conflict.md)
+- [A repeated undo fails after another command](repeated-undo-after-another-command.md)
 - [A repeated undo since an age undoes itself](repeated-undo-since-an-age-does-not-undo-itself.md)
 - [A repeated undo skips work of a busy agent](repeated-undo-since-skips-no-work-of-a-busy-agent.md)
 - [A restored file has the edits that stand](restored-file-has-the-edits-that-stand.md)
@@ -471,6 +484,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [The undo of an edit that was kept in a joined file leaves its removal](undo-of-a-joined-files-kept-edit-restores-its-removal.md)
 - [The undo of a kept edit leaves out a line within its rival's block](undo-of-a-kept-edit-restores-a-line-within-its-rivals.md)
 - [Undoing a line does not delete its file](undo-of-a-line-leaves-an-empty-file.md)
+- [The undo of a misdated move leaves a newer file behind](undo-of-a-misdated-move-once-its-date-has-passed.md)
 - [The undo of a move takes a new file back after a clock's step](undo-of-a-move-after-a-clocks-step.md)
 - [Undo of a move leaves no file behind unnoticed](undo-of-a-move-leaves-no-file-behind-unnoticed.md)
 - [The undo of a move takes along a file that raced it](undo-of-a-move-spares-a-file-that-raced-it.md)
@@ -481,6 +495,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Undoing a restore spares others' lines, whatever the clocks say](undo-of-a-restore-spares-others-lines.md)
 - [The undo of a restore splits changes that land at that moment](undo-of-a-restore-splits-changes.md)
 - [Undoing a side that was kept at the second try restores its rival](undo-of-a-side-kept-at-second-try-restores-its-rival.md)
+- [The undo of an append moves a line that a decision put back](undo-of-an-append-moves-no-line-that-a-decision-put-back.md)
 - [The undo of an undo is exact](undo-of-an-undo-is-exact.md)
 - [Undoing an undo restores a link](undo-of-undo-restores-a-link.md)
 - [An undo sees what left no mark at its lines](undo-sees-the-latest-edits.md)
@@ -554,6 +569,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [MCP notes a cancellation before the next call](mcp-notes-cancellations-in-order.md)
 - [Pages of conflicts skip none that are open](mcp-pages-of-conflicts.md)
 - [Pages of paths go on after any name](mcp-pages-of-paths.md)
+- [After a search, the repeat of a cancelled edit applied twice](mcp-repeat-after-a-search-applies-once.md)
 - [A single MCP edit splits a character of Shift-JIS](mcp-single-edit-splits-no-character-of-shift-jis.md)
 - [MCP tells a new call from the repeat of a cancelled one](mcp-tells-a-new-call-from-a-repeat.md)
 - [MCP's answers leave out no news, and name what is wrong](mcp-wait-tells-all-its-news.md)
@@ -565,12 +581,14 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An MCP write undoes an unseen final newline](mcp-write-spares-an-unseen-final-newline.md)
 - [An MCP write removes an unseen line of a file with no final newline](mcp-write-spares-an-unseen-line-without-a-final-newline.md)
 - [An MCP write replaces another file at its path](mcp-write-spares-another-file-at-its-path.md)
+- [A write of a deleted file was said to leave everything as it is](mcp-write-that-differs-from-the-tree-is-not-called-idle.md)
 - [MCP conversations do not erase each other's writes](mcp-writes-do-not-erase-each-other.md)
 - [`/v1/outcome` answers at the cut that it is given](outcome-at-a-cut.md)
 - [A refused land with `each_file` saves nothing](refused-each-file-land-saves-nothing.md)
 - [A removal that is merged at a moved place is not called dropped](removal-merged-at-a-moved-place-is-not-called-dropped.md)
 - [A repeat fails after a fault that follows the acknowledgement](repeat-succeeds-after-a-fault-that-follows-the-acknowledgement.md)
 - [A repeat is told from a new request with the same words](repeated-protect-applies-once.md)
+- [A repeated tag met its own first try](repeated-tag-met-its-own-first-try.md)
 - [Replacing everywhere lists only the places that it missed](replace-everywhere-lists-only-misses.md)
 - [A resent decision that is stale saves nothing](resent-decision-that-is-stale-saves-nothing.md)
 - [`resolve --once` finishes behind a closed pipe](resolve-finishes-behind-a-closed-pipe.md)
@@ -579,6 +597,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Every interface refuses the secrets that a working copy does](secrets-in-every-interface.md)
 - [A small change is made again as often as a large one](small-change-is-remade-24-times.md)
 - [An argument that cannot be honoured is refused](undo-of-no-paths-takes-back-nothing.md)
+- [An undo that a full disk lost was called kept](undo-that-a-full-disk-lost-is-not-called-kept.md)
 - [A look at one directory shows no move of another](unrelated-look-leaves-no-new-file-behind.md)
 - [A wait keeps to its timeouts](wait-keeps-to-its-timeout.md)
 - [A watch by a file's id tells of a rival for its path](watch-by-a-files-id-tells-of-a-rival-for-its-path.md)
@@ -671,6 +690,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A renewed person keeps MCP and her agents](renewed-person-keeps-mcp-and-agents.md)
 - [An expired key hides a land that was saved](resent-land-is-confirmed-after-its-key-expires.md)
 - [A node that restarts beside a dead one keeps the cluster's time](restart-beside-a-dead-node-keeps-the-clusters-time.md)
+- [Revoking a name in a partition leaves its newer key](revoke-by-name-in-a-cut-is-no-success.md)
 - [Revoking a sponsor's agents in a cut is no success](revoke-sponsor-in-a-cut-is-no-success.md)
 - [A sponsor is a person](revoke-sponsor-stops-an-agents-workers.md)
 - [Revoking a sponsor's agents passes over expired ones](revoking-a-sponsors-agents-passes-over-expired-ones.md)
@@ -705,6 +725,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A damaged pack does not stop the start](damaged-pack-does-not-stop-the-start.md)
 - [The directory works after snapshots](directory-works-after-snapshots.md)
 - [An empty disk starts after accepted damage](empty-disk-starts-after-accepted-damage.md)
+- [An export after a loss keeps work that Git has merged](export-after-a-loss-keeps-work-that-git-has-merged.md)
 - [An export after a loss takes no work out of Git](export-after-a-loss-takes-no-work-out-of-git.md)
 - [An export at a leaf spares the backup](export-at-a-leaf-spares-the-backup.md)
 - [An export follows a link](export-follows-a-link.md)
@@ -803,9 +824,11 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A retired group needs its majority again](changes-land-after-a-retirement-that-a-seat-missed.md)
 - [Changes land while a retired group has no majority](changes-land-while-a-retired-group-has-no-majority.md)
 - [Copies of a change took turns at random](copies-of-a-change-took-turns-at-random.md)
+- [Copies of a tag piled up for good](copies-of-a-tag-piled-up.md)
 - [A copy that starts in a partition draws level with its stand-ins](copy-that-starts-in-a-cut-draws-level.md)
 - [Copying back fits in memory](copying-back-fits-in-memory.md)
 - [A cut-off region writes with a stranded pack](cut-off-region-writes-with-a-stranded-pack.md)
+- [A damaged view refused a write for good](damaged-view-refused-a-write-for-good.md)
 - [Edits go on while a node's own group is down](edits-go-on-while-the-own-group-is-down.md)
 - [An empty copy lets seats on old disks call their answers complete](empty-copy-assures-no-seats-on-old-disks.md)
 - [The first of two regions serves with a stranded pack](first-of-two-regions-serves-with-a-stranded-pack.md)
@@ -830,6 +853,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A rebalance opens no group of one seat](rebalance-opens-no-group-of-one-seat.md)
 - [A refused write was sealed just afterwards, or saved by a retired group](refused-work-is-sealed-by-no-other-node.md)
 - [A region catches up on a slow link](region-catches-up-on-a-slow-link.md)
+- [A repair whose sync had failed counted as done](repair-whose-sync-failed-counted-as-done.md)
 - [A repeated Git import waits for the second region](repeated-git-import-waits-for-the-second-region.md)
 - [A retired hub knows saved parents](retired-hub-knows-saved-parents.md)
 - [A running client tags while its region is down](running-client-tags-while-its-region-is-down.md)
@@ -837,7 +861,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Seats on old disks claim no complete answer](seats-on-old-disks-claim-no-complete-answer.md)
 - [Shards outlive their replica group](shards-are-served-with-a-node-down-in-each-region.md)
 - [Shards move when all their nodes are down](shards-move-when-all-their-nodes-are-down.md)
-- [Small lists wait out an overload](small-lists-are-answered-in-an-overload.md)
+- [Small lists waited out an overload](small-lists-are-answered-in-an-overload.md)
 - [The smaller of two regions can be replaced](smaller-of-two-regions-can-be-replaced.md)
 - [A stand-in serves in a cut](stand-in-serves-in-a-cut.md)
 - [A level that a client was told of is admitted](told-level-is-admitted.md)
@@ -908,6 +932,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A failed condition is told without a hang](failed-condition-is-told-at-once.md)
 - [A failed condition leaves no conflict](failed-condition-leaves-no-conflict.md)
 - [The first edit to land stays after a split network](first-to-land-stays-after-a-split.md)
+- [A forwarded change was refused, and saved](forwarded-change-was-refused-and-saved.md)
 - [An edit that is passed on is not sealed after a freeze](handed-edit-is-not-sealed-after-a-freeze.md)
 - [A heal holds changes for their list entries](heal-holds-changes-for-their-list-entries.md)
 - [A heal is not taken for a stall](heal-is-not-taken-for-a-stall.md)
@@ -1005,6 +1030,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A confirmed rule binds every region](confirmed-rule-binds-a-cut-off-region.md)
 - [A confirmed rule stops a change that is under way](confirmed-rule-stops-a-change-that-is-under-way.md)
 - [A confirmed rule stops a merge that is under way](confirmed-rule-stops-a-merge-that-is-under-way.md)
+- [A confirmed rule stops a stalled edit](confirmed-rule-stops-a-stalled-edit.md)
 - [A cut-off region opens a closed branch again](cut-off-region-opens-no-closed-branch.md)
 - [A keep on a branch did not name the file that it deleted](decision-on-a-branch-names-the-file-that-it-deletes.md)
 - [A delete that is built on a signed edit lands](delete-built-on-a-signed-edit-lands.md)
@@ -1022,20 +1048,28 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A conflict in a file that a branch lacks could not be decided](edit-after-a-close-leaves-no-undecidable-conflict.md)
 - [An edit is kept against a link or a delete on a branch](edit-is-kept-against-a-link-or-a-delete-on-a-branch.md)
 - [Main lost an edit of a file that was read on its branch](edit-of-a-file-read-on-its-branch-is-not-lost-on-main.md)
+- [An edit that was read on a branch is malformed on main](edit-read-on-a-merged-branch-can-be-kept-on-main.md)
 - [An edit stays in its record when a branch meets a swap](edit-stays-in-its-record-when-a-branch-meets-a-swap.md)
 - [An edit that raced a merge followed a move that it knew of](edit-that-races-a-merge-keeps-its-path.md)
 - [A failed merge tool emptied a file on a branch](failed-merge-tool-empties-no-file-on-a-branch.md)
 - [A failed test stops a merge that is under way](failed-test-stops-a-merge-that-is-under-way.md)
 - [A failure stops any branch of a batch that is being sent](failure-stops-any-branch-of-a-batch-that-is-being-sent.md)
 - [A far node heeds a close and a rival](far-node-heeds-a-close-and-a-rival.md)
+- [A file that is restored on a branch stays in a moved directory](file-restored-on-a-branch-follows-its-directory.md)
 - [The highest number stops no branch](highest-number-stops-no-branch.md)
 - [An HTTP change on a branch refuses the token of its last write](http-change-on-a-branch-takes-the-token-of-its-last-write.md)
 - [A change that was read on main overwrites a branch's lines](http-change-that-was-read-on-main-spares-a-branchs-lines.md)
 - [A close over HTTP that loses to a merge fails](http-close-that-loses-to-a-merge-fails.md)
 - [A splice that was read on main replaces a like line of a branch](http-splice-that-was-read-on-main-spares-a-like-line-of-a-branch.md)
+- [Keeping a directory's move on a branch drops it](keep-of-a-directorys-move-on-a-branch-moves-its-files.md)
 - [A keep of a swap spares an edit between its records](keep-of-a-swap-spares-an-edit-between-its-records.md)
+- [A keep on a branch removes a third author's line unseen](keep-on-a-branch-removes-no-line-that-was-not-shown.md)
 - [A keep on a branch deletes a file that its conflict did not name](keep-on-a-branch-removes-only-what-was-shown.md)
 - [A keep on a branch ignored a later undo](keep-on-a-branch-repeats-no-undone-removal.md)
+- [A keep on a branch takes back work beside its rival](keep-on-a-branch-spares-later-work-beside-its-rival.md)
+- [A keep on a branch loses a moved line](keep-on-a-branch-takes-a-rivals-move-back-at-both-ends.md)
+- [A keep on a branch leaves its rival's lines](keep-on-a-branch-takes-out-a-rival-beside-it.md)
+- [Keeping all on a branch keeps one of two equal lines](keeping-all-on-a-branch-keeps-two-equal-lines.md)
 - [A late land opened a closed branch again](land-on-a-closed-branch-is-refused.md)
 - [A large insertion of a merge names the entry above it](large-insertion-of-a-merge-names-the-entry-above.md)
 - [Undo and pick took only part of a large land on a branch](large-land-on-a-branch-is-one-change.md)
@@ -1043,10 +1077,12 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A large late change over HTTP displaces newer work](large-late-change-over-http-displaces-nothing.md)
 - [Large text from a branch has lines](large-text-from-a-branch-has-lines.md)
 - [A late drop is refused though it displaces nothing](late-drop-that-displaces-nothing-is-taken.md)
+- [A late edit of many large files was refused](late-edit-of-many-large-files-lands.md)
 - [A late edit that is only held itself is saved](late-edit-that-is-only-held-itself-is-saved.md)
 - [A late file follows a branch's moves, whatever the clocks say](late-file-follows-a-branchs-moves.md)
 - [A late file on a branch evicts no directory](late-file-on-a-branch-evicts-no-directory.md)
 - [A late file that a move leads displaces nothing](late-file-that-a-move-leads-displaces-nothing.md)
+- [The late rest of a large change displaces newer work](late-rest-of-a-large-change-displaces-nothing.md)
 - [A late undo of a delete evicts no newer file](late-undo-of-a-delete-evicts-no-newer-file.md)
 - [A late undo on a branch takes no newer work](late-undo-on-a-branch-takes-no-newer-work.md)
 - [Late work with a long row ends no node](late-work-with-a-long-row-ends-no-node.md)
@@ -1057,6 +1093,8 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An MCP write that meets a delete can be kept](mcp-write-that-meets-a-delete-can-be-kept.md)
 - [No edit follows a merge's new file into a protected path](merge-brings-no-edit-into-its-new-file.md)
 - [A merge brings no entry that its review did not show](merge-brings-no-entry-that-its-review-did-not-show.md)
+- [A merge by hand on a branch names no dropped lines](merge-by-hand-on-a-branch-names-the-lines-that-it-drops.md)
+- [A merge by `replace` on a branch also adds the held line](merge-by-replace-on-a-branch-adds-no-held-line.md)
 - [A merge cannot reorder a protected file](merge-gives-the-order-of-lines-that-the-gate-checked.md)
 - [A merge in doubt is called closed](merge-in-doubt-is-not-called-closed.md)
 - [A merge publishes all the edits that the gate checked](merge-lists-every-edit-that-the-gate-checked.md)
@@ -1066,14 +1104,19 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A merge's plain insertion stays below an entry](merges-plain-insertion-stays-below-an-entry.md)
 - [A move after a merge met a false rival](move-after-a-merge-meets-no-false-rival.md)
 - [A move beside a protected path can be merged](move-beside-a-protected-path-can-be-merged.md)
+- [A move into a protected path loses main's edit](move-into-a-protected-path-takes-mains-edit-along.md)
 - [A new file follows main's move and then its branch's](new-file-follows-mains-move-and-then-its-branchs.md)
 - [Nobody approves her own restored file](nobody-approves-her-own-restored-file.md)
 - [A pass counts only for the protected files that it saw](pass-counts-only-for-the-protected-files-that-it-saw.md)
 - [A pass from before a rule counts only for what it saw](pass-from-before-a-rule-counts-only-for-what-it-saw.md)
 - [A pass outlives a change in a directory that came back](pass-outlives-a-change-in-a-directory-that-came-back.md)
 - [A pick follows a move into a protected path backwards](pick-follows-a-move-into-a-protected-path.md)
+- [A pick loses track of an empty file in a protected path](pick-follows-an-empty-file-into-a-protected-path.md)
 - [A pick moves a file within its directory's old place](pick-moves-a-file-within-its-directorys-old-place.md)
+- [A pick passes over a delete in silence](pick-of-a-delete-leaves-no-half-in-silence.md)
 - [A pick of a delete removes its own file, and no other](pick-of-a-delete-removes-no-other-file.md)
+- [The pick of a restore makes an empty file](pick-of-a-restored-file-brings-its-lines.md)
+- [A pick places a work's files by main's directories](pick-of-a-work-places-files-by-its-own-branch.md)
 - [A pick puts a new file in its directory's old place](pick-puts-a-new-file-in-its-directorys-old-place.md)
 - [A pick takes an entry of a list](pick-takes-an-entry-of-a-list.md)
 - [A pick writes into another empty file](pick-writes-into-no-other-empty-file.md)
@@ -1097,17 +1140,21 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A repeated approval fails after its merge](repeated-approval-succeeds-after-its-merge.md)
 - [A repeated approval with no state fails after its merge](repeated-approval-with-no-state-succeeds-after-its-merge.md)
 - [A repeated `protect` doubles a rule that it parts](repeated-protect-doubles-no-rule-that-it-parts.md)
+- [A repeated undo takes back another's removal](repeated-undo-of-merged-work-spares-a-later-removal.md)
 - [A rejection that is sent again keeps its answer](resent-rejection-keeps-its-answer.md)
 - [A review file by file approves no unseen change](review-by-files-approves-no-unseen-change.md)
 - [A reviewer with a new key lifts their rejection](reviewer-with-a-new-key-lifts-their-rejection.md)
+- [Two decisions over a path delete both files](rival-decisions-on-a-branch-leave-a-file-at-the-path.md)
 - [Root's test finds its build daemon](roots-test-finds-its-build-daemon.md)
 - [Root's test may listen on a low port](roots-test-may-listen-on-a-low-port.md)
 - [A rule that is called saved binds its own side](rule-that-is-called-saved-binds-its-own-side.md)
 - [A second rejection lifts no rejection](second-rejection-lifts-no-rejection.md)
 - [A second signed change joins a stranger's branch](second-signed-change-joins-no-strangers-branch.md)
 - [A stale change to two files cannot be kept on a branch](stale-change-to-two-files-can-be-kept.md)
+- [A stale decision on a branch is saved](stale-decision-on-a-branch-saves-nothing.md)
 - [A stale edit displaced later ones on a branch](stale-edit-displaces-nothing-on-a-branch.md)
 - [A stale edit through a new client can be kept](stale-edit-through-a-new-client-can-be-kept.md)
+- [A stale merged file undoes newer work on a branch](stale-merged-file-on-a-branch-undoes-no-newer-work.md)
 - [Stalled work displaces newer work on a branch](stalled-work-displaces-nothing-on-a-branch.md)
 - [Stalled work leaves a release line its tag](stalled-work-leaves-a-release-line-its-tag.md)
 - [A submit succeeded although only a part of its state was merged](submit-that-loses-to-a-smaller-merge-is-no-success.md)
@@ -1116,15 +1163,25 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A test runs on all acknowledged work](tests-run-on-all-acknowledged-work.md)
 - [The token of a branch's tag reads that branch](token-of-a-branchs-tag-reads-that-branch.md)
 - [Two regions' starts swap no base in silence](two-regions-starts-swap-no-base-in-silence.md)
+- [An undo by author misses picked work](undo-by-author-lists-work-that-a-pick-has-merged.md)
 - [An undo by label spares a branch that its run only submitted](undo-by-label-spares-a-branch-that-it-only-submitted.md)
 - [An undo left a file that had been moved into a protected path](undo-follows-a-move-into-a-protected-path.md)
 - [The undo of a branch's own move leaves an added file behind](undo-of-a-branchs-own-move-takes-an-added-file-back.md)
+- [A decision over a path cannot be undone on a branch](undo-of-a-drop-opens-the-conflict-over-a-path.md)
 - [Undoing a merged decision took the kept lines out in silence](undo-of-a-merged-decision-loses-no-line-in-silence.md)
+- [The undo of a merged delete restores an empty file](undo-of-a-merged-delete-restores-the-whole-file.md)
 - [The undo of a move revives no directory that main has moved](undo-of-a-move-revives-no-directory-that-main-moved.md)
+- [Undoing a line's move on a branch brings back a removed line](undo-of-a-moved-line-on-a-branch-spares-later-work.md)
 - [The undo of a new file on a branch was called held](undo-of-a-new-file-on-a-branch-is-not-called-held.md)
+- [The undo of a picked change leaves its new file](undo-of-a-picked-change-deletes-its-new-file.md)
 - [An added file can be undone after the undo of its directory's move](undo-of-an-added-file-follows-the-undo-of-its-move.md)
+- [Undoing main's decision on a branch names nobody](undo-of-mains-decision-on-a-branch-loses-no-line-in-silence.md)
+- [Undoing a directory's move for one file does nothing](undo-of-one-file-of-a-move-on-a-branch-moves-it-back.md)
+- [An undo on a branch brings back an undone line](undo-on-a-branch-brings-back-no-undone-line.md)
 - [An undo on a branch spares a decider's own lines](undo-on-a-branch-spares-a-deciders-own-lines.md)
 - [An undo of work on a branch knows what was decided there](undo-on-a-branch-takes-back-a-kept-edit-too.md)
+- [An undo leaves out a line that the undo of merged work had restored](undo-restores-a-line-after-a-merged-work-is-redone.md)
+- [A drop that races a keep is called landed](undo-that-races-a-keep-on-a-branch-is-no-success.md)
 - [An undone file can be brought back over HTTP](undone-file-can-be-redone-over-http.md)
 - [An undone move of main leads no file astray](undone-move-of-main-leads-no-file-astray.md)
 - [Work that is sent late displaces nothing](work-that-is-sent-late-displaces-nothing.md)

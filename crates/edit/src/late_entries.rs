@@ -42,11 +42,16 @@ impl Draft {
             let Some(change) = below.first().filter(|it| it.before.start <= at) else {
                 return Some(above.last().map_or(at, |it| it.after.end + at - it.before.end));
             };
-            let (offset, is_line_for_line) =
-                (at - change.before.start, change.before.len() == change.after.len());
-            let place = change.after.start + offset;
-            let is_put_back = new.get(place)?.0 != now.source(live[place].0).edit;
-            (is_put_back && (offset == 0 || is_line_for_line)).then_some(place)
+            // The writer of a new line, or of an unseen entry, has made the gap above it.
+            let is_put_back = |&place: &usize| new[place].0 != now.source(live[place].0).edit;
+            let back = Vec::from_iter(change.after.clone().filter(is_put_back));
+            let place = *back.get(at - change.before.start)?;
+            if at > change.before.start {
+                return (back.len() == change.before.len()).then_some(place);
+            }
+            // It is above all these lines anyway, unless they came back in one hunk with the line above it.
+            let (maker, number) = live[change.after.start.checked_sub(1)?];
+            (live[place] == (maker, number + 1)).then_some(place)
         };
         for number in 0..file.edits[index].hunks().len() {
             let at = places.get(&named(&file.edits[index].hunks()[number].spends)).copied();

@@ -8,7 +8,7 @@ Area: Undo
 
 **Fix.** Such a line stays where the decision put it. The first try asked that the gone line lack its newline, and did not mend the seed. So it holds for any line that the undone edit only wrote again.
 
-**Still open.** The same seed fails for crossed lists. A redo that is made beyond a partition displaces an equal one, and its line then stands below an entry that was added under the first. That order is a rule of reduction.
+**Still open.** The same seed [fails for crossed lists](raced-redo-passes-no-entry.md).
 
 **Test.** `checks/bugs/tests/undo/undo-of-an-append-moves-no-line-that-a-decision-put-back.py`.
 

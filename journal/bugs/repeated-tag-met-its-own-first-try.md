@@ -10,4 +10,4 @@ Area: Clients
 
 **Test.** `checks/bugs/tests/clients/repeated-tag-succeeds-beside-slow-disks.py`.
 
-**Cost.** Such a repeat makes one more call. While a seat that may have the first try is down, that call takes the whole timeout, and the tag then names the cut of the first try.
+**Cost.** Such a repeat makes one more call. While a seat that may have the first try is down, the repeat [exits with 75](repeated-tag-named-an-old-cut.md).

@@ -42,7 +42,7 @@ impl Client {
             && self.tags_named(Some(name.into())).await?.is_empty()
             && self.is_complete()
             && !self.names_the_present(&request).await?
-            && Box::pin(self.was_saved(&sent)).await == Ok(false)
+            && !Box::pin(self.was_saved(&sent)).await?
         {
             self.give_up(sent.id);
         }

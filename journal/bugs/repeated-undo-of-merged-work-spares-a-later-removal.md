@@ -8,7 +8,7 @@ Area: Branches and review
 
 **Fix.** It leaves out each file in which an undo of main that still stands lists the target. The undo of a merged work now lists the files that it renames too. A file that another change has deleted stays so, and is named under `left`.
 
-**Still open** for lines, if the first undo was made on a branch, since work lists no targets (`repeated-undo-on-a-branch-spares-a-later-removal.py`).
+Work lists no targets, so an undo that was made on the branch is known by its lines: an edit that stands there has brought back one that the change removes (`repeated-undo-on-a-branch-spares-a-later-removal.py`).
 
 **Test.** `checks/bugs/tests/branches/repeated-undo-of-merged-work-spares-a-later-removal.py`.
 

@@ -6,8 +6,8 @@ Area: Branches and review
 
 **Cause.** Only a keep of the tree's side compared the contested lines with those that were listed.
 
-**Fix.** Every decision but a drop does.
+**Fix.** Every decision but a drop does. At first that was an error. Now the result is not `saved`, as on main, also if another has closed the conflict first.
 
-**Test.** `checks/bugs/tests/branches/stale-decision-on-a-branch-saves-nothing.py`.
+**Test.** `checks/bugs/tests/branches/stale-decision-on-a-branch-saves-nothing.py` and `decision-that-comes-too-late-on-a-branch-is-not-saved.py`.
 
-**Cost.** It is an error, where main gives a result that is not `saved`.
+**Cost.** A decision that was signed in time and is sent in a call of its own still gets the node's error.

@@ -6,7 +6,7 @@ Area: Branches and review
 
 **Cause.** A deleted file keeps its lines, so its restore seemed to change none, and the lines were taken from main. A merge does not bring main the lines of a file that it deletes.
 
-**Fix.** A change that restores a file which is not in the tree gives it its own lines.
+**Fix.** The reverse starts from the lines that main had at the merge. Giving every restore its own lines [was wrong](pick-of-a-restore-keeps-the-release-lines-own-text.md).
 
 **Test.** `checks/bugs/tests/branches/undo-of-a-merged-delete-restores-the-whole-file.py`.
 

@@ -47,6 +47,10 @@ pub struct Plan {
     /// Its edits pass all the notes that they are to.
     pub(crate) knows_notes: bool,
     pub(crate) decides: Vec<Deciding>,
+    /// On a branch: what its decisions close.
+    pub(crate) covers: Vec<crate::branch::Covered>,
+    /// On a branch: its result, if one of its decisions has come too late. None of it is saved then.
+    pub(crate) too_late: Option<Box<crate::Landed>>,
     /// It has something besides one decision, and so cannot be made again.
     pub(crate) is_mixed: bool,
     /// A bot's decisions. If they are stale nothing is saved, and the bot looks again.
@@ -82,9 +86,9 @@ impl Plan {
         Self { is_routine: true, ..draft.into() }
     }
 
-    /// Whether landing it would change nothing.
+    /// Whether landing it would change nothing, and has no result to give.
     pub fn is_empty(&self) -> bool {
-        self.draft.is_empty() && self.staged.is_empty()
+        self.draft.is_empty() && self.staged.is_empty() && self.too_late.is_none()
     }
 
     /// A change to one file goes alone in any case. So it has no need to give up its claim, which keeps its name and

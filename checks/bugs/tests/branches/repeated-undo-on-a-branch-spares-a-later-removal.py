@@ -1,8 +1,6 @@
 """Al removes a line on main. On a branch, Ada undoes that, and Bob removes the line himself. She repeats her undo.
 Wrong: the line is back. Right: nothing is left to undo. With CONTROL=1 it all happens on main."""
 
-# Known issue: If a change of main was undone on a branch, repeating that undo brings back a line that someone else has removed since. Undo that undo. [wrong answer]
-
 from desk import *
 
 main = up()

@@ -137,10 +137,27 @@ impl Sides {
         entry(self.base.as_ref()) != entry(self.ours.as_ref())
     }
 
+    fn removed(&self) -> FxHashSet<LineId> {
+        let kept = FxHashSet::from_iter(ids(&lines(self.ours.as_ref().filter(|it| it.entry.is_some()))));
+        ids(&lines(self.base.as_ref())).filter(|id| !kept.contains(id)).collect()
+    }
+
     /// The operations that wrote the lines which it removes.
     pub fn writers_removed(&self) -> BTreeSet<OpId> {
-        let kept = FxHashSet::from_iter(ids(&lines(self.ours.as_ref().filter(|it| it.entry.is_some()))));
-        ids(&lines(self.base.as_ref())).filter(|id| !kept.contains(id)).map(|id| id.0.op).collect()
+        self.removed().into_iter().map(|id| id.0.op).collect()
+    }
+
+    /// Whether the file has the name that the change gives it, or lacks a line that the change removes, whoever did that.
+    pub fn shows_in(&self, now: &FileView) -> bool {
+        self.changes_name() && entry(self.ours.as_ref()) == now.entry.as_ref()
+            || !self.removed().is_subset(&ids(&lines(Some(now))).collect())
+    }
+
+    /// Whether one of these edits brings back a line that the change removes.
+    pub fn is_reversed_by<'a>(&self, edits: impl Iterator<Item = WorkEdit<'a>>) -> bool {
+        let (removed, mut credits) = (self.removed(), edits.flat_map(|it| &it.edit.terms().credits));
+        credits
+            .any(|it| (0..it.lines.count).any(|at| removed.contains(&(it.lines.edit, it.lines.start + at))))
     }
 
     /// Whether the file has some of the lines that the change adds. A merge of the texts alone could double those.
@@ -294,8 +311,7 @@ impl Draft {
                 let uncontested = kept([base, now, ours].map(lines), &OnClash::Ours)?;
                 kept([lines(now), attributed(bytes, versions()), uncontested], &OnClash::OursNarrowly)?
             }
-            // A merge does not bring main the lines of a file that its branch has deleted.
-            _ if now.is_none() || restores && entry(now).is_none() => lines(ours),
+            _ if now.is_none() => lines(ours),
             _ if are_same(base, ours) || are_same(ours, now) => lines(now),
             _ if are_same(base, now) => lines(ours),
             _ if wins && !has_lines => lines(ours),

@@ -228,7 +228,7 @@ impl Branch {
     }
 
     /// Whether it deletes its file for the sake of another, which an earlier decision has deleted for its path.
-    pub(super) fn is_overruled(&self, edit: WorkEdit) -> bool {
+    pub fn is_overruled(&self, edit: WorkEdit) -> bool {
         let evicts =
             |it: WorkEdit| it.names() && it.edit.entry().is_none() && it.work.op.ousts(it.edit.file(it.id));
         let is_evicted = |file: FileId| {

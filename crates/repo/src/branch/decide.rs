@@ -11,7 +11,7 @@ use ogv_edit::{Draft, Grain, Loss, Versions};
 
 use super::at::if_found;
 use super::conflicts::{Contest, opaque};
-use super::{BranchAt, Stuck};
+use super::{BranchAt, Covered, Stuck};
 use crate::log::no_lines;
 use crate::{Choice, Client, Left, Plan, Seen, Sight, Snapshot, Tool, Wish, rewritten};
 
@@ -46,8 +46,10 @@ impl Client {
         let (contest, mut draft) = (self.contest_as_seen(seen).await?, Draft::new());
         let latest = self.live().branch_at().await?;
         let now = latest.file(contest.id).await?;
-        if now.is_clean() || !contest.file.stuck.iter().all(|edit| now.stuck.contains(edit)) {
-            fail!(NotFound, "nothing was decided, as conflict {} is no longer as you saw it", seen.conflict.short(); "it may be decided already");
+        let covered = Covered::from(&contest);
+        if !covered.waits_in(&now) {
+            plan.too_late = Some(Box::pin(self.undecided(&latest, &covered)).await?.into());
+            return Ok(());
         }
         let kept = match &choice {
             Choice::Keep(name) => self.held_named(&contest, name).await?,
@@ -59,8 +61,10 @@ impl Client {
         }
         let choice = if keeps_the_tree { Choice::Drop } else { choice };
         if !matches!(choice, Choice::Drop) && !contest.looks_alike_in(&now.view) {
-            fail!(Invalid, "nothing was decided: conflict {} has changed since you saw it", seen.conflict.short(); "look at it, then decide again");
+            plan.too_late = Some(Box::pin(self.undecided(&latest, &covered)).await?.into());
+            return Ok(());
         }
+        plan.covers.push(covered);
         if seen.sight < Sight::File {
             contest.refuse_stale_merge(&choice)?;
         }
@@ -186,6 +190,17 @@ impl Contest {
         Ok(None)
     }
 
+    /// If one of these edits has lost to another decision about its path: the edit that has deleted the file which it spares.
+    async fn overruling(&self, edits: &[EditId]) -> Result<Option<EditId>> {
+        let lost =
+            edits.iter().filter_map(|it| self.at.edit(*it)).filter(|it| self.at.branch().is_overruled(*it));
+        let named =
+            lost.flat_map(|it| &it.edit.terms().after).map(|it| self.at.branch().on_main(FileId(*it)));
+        let spared = Vec::from_iter(named.filter(|&it| it != self.id && self.at.branch().has_file(it)));
+        let mut views = self.at.files(&spared).await?.into_iter().filter_map(|it| it.view);
+        Ok(views.find(|it| it.entry.is_none()).map(|it| it.source(it.named_by).edit))
+    }
+
     /// If a stuck delete is half of a move into a protected path: that edit, and the file that the move has made.
     async fn heir(&self) -> Result<Option<(EditId, FileView)>> {
         for stuck in &self.stuck {
@@ -261,6 +276,10 @@ async fn decide_stuck(
         _ if now.is_some_and(|it| it.entry.is_some() && !it.in_tree && !contest.file.is_pathless) => {
             fail!(Invalid, "{path:?} waits for its path on main"; "decide that conflict first, with `--branch main`")
         }
+        _ if !is_merged && let Some(winner) = contest.overruling(edits).await? => fail!(
+            Invalid, "this would delete {path:?} for the sake of a file that another decision has deleted";
+            "drop the held decision, or let it stand with `ogv undo {}`", winner.op.short()
+        ),
         None if !is_given => {
             fail!(Invalid, "the version of {path:?} that the stuck edit was made on is not known"; "give the merged file, or drop the edit")
         }

@@ -32,7 +32,7 @@ impl BranchAt {
                     after.edits(file).filter(|it| change.iter().any(|work| work.id == it.id.op)).peekable();
                 own.peek().is_some()
                     && own.all(|it| matches!(it.edit, Edit::Content { .. }))
-                    && now.edits(file).count() == then.edits(file).count()
+                    && now.edits(file).map(|it| it.id).eq(then.edits(file).map(|it| it.id))
             };
             files.retain(|&file| before.has_file(file) && !is_apart(file));
             let mut base = Base::for_checking([before, &after].into_iter());

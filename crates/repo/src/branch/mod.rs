@@ -27,6 +27,7 @@ mod renewed;
 mod report;
 mod search;
 mod stuck;
+mod too_late;
 mod tree;
 mod undo;
 mod unseen;
@@ -44,6 +45,7 @@ pub use protect::ProtectionRule;
 pub use queue::{Queue, QueueRound, TreeToTest};
 pub use report::{BranchFile, BranchReport, BranchStatus, BranchSummary, Lack, TestRun, Verdict};
 pub use stuck::Stuck;
+pub(crate) use too_late::Covered;
 
 use self::lens::refuse_on_branch;
 use crate::{Client, Snapshot};

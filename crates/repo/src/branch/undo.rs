@@ -19,6 +19,8 @@ use crate::log::no_lines;
 use crate::whole::Whole;
 use crate::{Client, Left, Plan, Snapshot, wrong_reply};
 
+const DONE_AGAIN: &str = "it was undone, and a later change has done the same again";
+
 impl Whole {
     /// If this is a merge and `op` is a part of it, only that branch's parts.
     pub(crate) fn share_of(mut self, op: OpId) -> Self {
@@ -123,7 +125,7 @@ impl Snapshot {
         let then = self.as_left(name, &cut, merged.merge.works.iter().copied().collect(), &[]).await?;
         let branch = then.branch.only(&merged.merge.works).ok_or_else(wrong_reply)?;
         let trial = then.base.try_undo(&branch, &works.iter().map(|it| it.id).collect(), paths).await?;
-        let changes = match trial.obstacle(&branch) {
+        let mut changes: Changes = match trial.obstacle(&branch) {
             None => {
                 let made = self.files_made_by(name).await?;
                 trial.changes().map(|(file, sides)| (*made.get(&file).unwrap_or(&file), sides)).collect()
@@ -131,10 +133,35 @@ impl Snapshot {
             Some(_) if stand_as_made(&branch, works) => self.changes_of(work.id).await?,
             Some(path) => return Err(built_upon(&work.id.short(), &path)),
         };
+        // A merge does not bring main the lines of a file that its branch has deleted.
+        for (&file, sides) in &mut changes {
+            if let Some(deleted) = sides.ours.as_mut().filter(|it| it.entry.is_none())
+                && let Some(on_main) = trial.base.file(file)
+                && trial.before.view(file).is_some_and(|it| it.entry.is_none())
+            {
+                *deleted = FileView { entry: None, in_tree: false, ..on_main.clone() };
+            }
+        }
         Ok((changes, trial.after_merge(&branch, name)))
     }
 
-    /// Leaves out the files in which `base` has taken back some operations already, or that another has deleted since. Their
+    /// The files in which this branch, if it is one, has brought back lines that their changes remove.
+    async fn reversed_here(&self, changes: &Changes) -> Result<BTreeSet<FileId>> {
+        let mut files = BTreeSet::new();
+        if self.branch_name().is_some() {
+            let at = self.branch_at().await?;
+            for (&file, sides) in
+                changes.iter().filter(|it| at.branch().has_file(*it.0) && it.1.changes_lines())
+            {
+                let stuck = at.file(file).await?.stuck;
+                let applied = at.branch().edits(file).filter(|it| !stuck.contains(&it.id));
+                files.extend(sides.is_reversed_by(applied).then_some(file));
+            }
+        }
+        Ok(files)
+    }
+
+    /// Leaves out the files in which some operations are taken back already, or that another has deleted since. Their
     /// reverse would take back a later change of the same lines or name. This is exact, and is `base` or is laid over that.
     async fn leave_out_undone(
         &self,
@@ -151,11 +178,12 @@ impl Snapshot {
             (!fates.is_empty()).then(|| (Target::File(file), Wanted { fates, ..no_lines() }))
         };
         let reads = Vec::from_iter(changes.keys().filter_map(read));
+        let mut undone = Box::pin(self.reversed_here(changes)).await?;
         for view in base.read_each(reads).await? {
             let Some(view) = if_found(view)? else { continue };
             let is_undone = |writer: &OpId| !is_redo && undos.has_undone(&view, &[*writer].into(), stamp);
             if undos.has_undone(&view, ops, 0) {
-                changes.remove(&view.file);
+                undone.insert(view.file);
             } else if paths_of(&changes[&view.file]).any(|it| is_named(paths, it))
                 && let Some(writer) = changes[&view.file].writers_removed().into_iter().find(is_undone)
             {
@@ -164,6 +192,19 @@ impl Snapshot {
                     "name other paths, and take the change back there by hand, from `ogv show`"
                 );
             }
+        }
+        let reads = Vec::from_iter(undone.iter().map(|&file| (Target::File(file), Wanted::default())));
+        for (file, now) in undone.into_iter().zip(self.read_each(reads).await?) {
+            let (sides, now) = (&changes[&file], if_found(now)?);
+            // Work lists no targets, so only the lines show a redo that was made on a branch.
+            if now.as_ref().is_some_and(|it| it.entry.is_some() && sides.is_partly_in(Some(it))) {
+                continue;
+            }
+            if let Some(now) = now.filter(|it| !is_note(sides) && sides.shows_in(it)) {
+                let reason = DONE_AGAIN.into();
+                account.left.push((Left { path: now.last_entry.path, line: None, reason }, None));
+            }
+            changes.remove(&file);
         }
         let deleted = changes
             .iter()
@@ -357,7 +398,12 @@ impl Client {
         account.left.retain(|it| is_named(paths, &it.0.path));
         account.dropped.retain(|it| is_named(paths, &it.path));
         if plan.is_empty() {
-            return Err(nothing_left());
+            return Err(match account.left.iter().find(|it| it.0.reason == DONE_AGAIN) {
+                Some((Left { path, .. }, _)) => ogv_core::error!(
+                    Invalid, "nothing is left to undo in {path:?}: {DONE_AGAIN}"; "undo that change, which the file's log shows"
+                ),
+                None => nothing_left(),
+            });
         }
         for file in Vec::from_iter(
             notes.iter().filter(|it| it.1.ours.iter().any(|it| it.entry.is_some())).map(|it| *it.0),

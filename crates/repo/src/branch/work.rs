@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::api::{Response, Saving, Target};
-use ogv_core::{Cut, Edit, EditId, FileId, FileView, OpId, Result, Signed, Wanted, fail};
+use ogv_core::{Code, Cut, Edit, EditId, FileId, FileView, OpId, Result, Signed, Wanted, fail};
 use ogv_edit::branch::{Onto, conflict_id};
 use ogv_edit::{About, Draft, Sealed, Why, predict};
 
@@ -150,6 +150,9 @@ impl Client {
     /// [`Client::sign`], on a branch.
     pub(crate) fn sign_work(&self, mut plan: Plan, message: &str) -> Result<Parcel> {
         self.refuse_what_only_main_has(&plan)?;
+        if plan.too_late.is_some() {
+            fail!(Invalid, "nothing was decided: the conflict has changed since you saw it"; "look at it, then decide again");
+        }
         let Some(onto) = plan.onto.as_ref().filter(|onto| Some(onto.name.as_str()) == self.branch_name())
         else {
             fail!(Invalid, "the plan is not anchored where it is signed"; "call `anchor` on the same branch first");
@@ -187,6 +190,9 @@ impl Client {
         message: &str,
         request: Option<ogv_core::Hash>,
     ) -> Result<Landed> {
+        if let Some(unsaved) = plan.too_late {
+            return Ok(*unsaved);
+        }
         if plan.remake.is_some() {
             self.bring_up_to_date(&mut plan).await?;
             if plan.is_empty() {
@@ -200,6 +206,13 @@ impl Client {
             match self.send_first(Unconfirmed { parcel: parcel.clone(), request }).await {
                 Err(refusal)
                     if self.is_renewed(grant, &refusal).await && self.is_nowhere(&parcel.sealed).await => {}
+                Err(refusal)
+                    if refusal.code == Code::Invalid
+                        && !plan.covers.is_empty()
+                        && self.is_nowhere(&parcel.sealed).await =>
+                {
+                    return Box::pin(self.overtaken(&plan.covers)).await.ok().flatten().ok_or(refusal);
+                }
                 landed => return landed,
             }
         }
@@ -230,6 +243,9 @@ impl Client {
     /// [`Client::foresee`], on a branch.
     pub(crate) async fn foresee_work(&self, mut plan: Plan) -> Result<(Landed, Option<Plan>)> {
         self.refuse_what_only_main_has(&plan)?;
+        if let Some(unsaved) = plan.too_late {
+            return Ok((*unsaved, None));
+        }
         let views = self.bring_up_to_date(&mut plan).await?;
         let changed = views.into_iter().map(|view| {
             // If it gives up the file's name, it was made on the file as that leaves it.

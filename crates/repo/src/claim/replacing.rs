@@ -43,7 +43,14 @@ impl Client {
             Edit::Content { hunks, .. } => hunks.is_empty(),
             Edit::Name { change, .. } => change.is_none(),
         };
-        Ok(!self.by_id(settlers).await?.values().flat_map(|it| it.op.edits()).all(is_drop))
+        for settler in self.by_id(settlers).await?.into_values() {
+            let only_drops = settler.op.edits().iter().all(is_drop);
+            // A withdrawal also deletes each new file that waited for its path.
+            if !only_drops && self.head_with(settler).await?.op.message != WITHDRAWAL {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether a new file that waited for its path has got one, or has been deleted by a decision. That may have put

@@ -12,4 +12,4 @@ A file that is already invalid in its own encoding has only that check.
 
 **Test.** `checks/bugs/tests/clients/mcp-single-edit-splits-no-character-of-shift-jis.py`, and `an_edit_is_refused_only_if_it_may_split_a_character`.
 
-**Cost.** A file in Latin-1 in which a letter follows every accent is valid GBK too, so an edit of such a letter is refused. Writing the whole file works. `mcp-edits-a-word-after-an-umlaut-in-latin-1.py` shows that. Passing a byte between two ASCII letters would split a katakana that follows a word.
+**Cost.** It [refused some edits of Latin-1](mcp-edits-a-word-after-an-umlaut-in-latin-1.md).

@@ -1,4 +1,3 @@
-# Known issue: In a Latin-1 file whose accents are all followed by letters, an MCP edit that starts just after one is refused as if the file were GBK, with the advice to make it UTF-8. [broken promise]
 """A file is in Latin-1, and has a typing error just after an umlaut. The model edits around the byte that it cannot see.
 Wrong: that is refused, and the only way that the answer offers changes the file's encoding.
 Right: it lands, and the byte is kept (mcp.md). With CONTROL=1 another word ends in an accent, so the file cannot be GBK.

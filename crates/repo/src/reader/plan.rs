@@ -228,7 +228,7 @@ impl Intended {
                 (base.path(), client.read(Target::File(base.view.file), Wanted::default()).await?);
             if !now.in_tree {
                 reader.forget(path);
-                fail!(Invalid, "nothing was saved: {path:?} has been deleted since you read it"; "write it again to make a new file");
+                fail!(Invalid, "nothing was saved: {path:?} has been deleted since you read it"; "write it again, without `version`, to make a new file");
             } else if now.lines.text != text {
                 return base.refuse_unseen(&now.lines.text);
             }

@@ -8,7 +8,7 @@ Area: Working copies
 
 **Fix.** An older version stays on record while `HEAD` has it, and so does a path's absence. Keeping all for ever would refuse the delete of any file that a sync had once brought. A version that Git stores in other bytes, as with LFS, is still forgotten. A second tester showed the same for CRLF, which is now tried too.
 
-**Still open.** That tester also put back a version from Git's index, and one from another branch. Neither is on record. No fix was tried, for lack of time: the record would have to keep what the index and every local branch have. The scripts are `git-checkout-from-the-index-reverts-nothing-in-silence.py` and `git-switch-back-reverts-nothing-in-silence.py`.
+That tester also put back a version from Git's index, and one from another branch. [A record by blob](git-switch-back-reverts-nothing-in-silence.md) then replaced this fix.
 
 **Test.** `checks/bugs/tests/copies/git-checkout-after-two-commits-reverts-nothing-in-silence.py` and `git-checkout-of-crlf-after-two-commits-reverts-nothing-in-silence.py`.
 

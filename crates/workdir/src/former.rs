@@ -2,35 +2,67 @@
 //!
 //! A Git repository at the top of a working copy does not follow its syncs and lands. So `git checkout`, `stash` or
 //! `clean` takes out all that has come since, and that looks like the user's own edit. In such a copy, this records what
-//! each path held when Git's `HEAD` last moved, and a file that goes back to that lands only if it is named.
+//! each of Git's blobs stood for when its path moved on, and a file that goes back to that lands only if it is named.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use gix::ObjectId;
 use ogv_core::api::Content;
 use ogv_core::{Hash, Mode, RepoPath, Result, fail};
 use ogv_edit::diff_lines;
-use serde::{Deserialize, Serialize};
 
 use crate::WorkingCopy;
 use crate::changes::Change;
 use crate::index::Updates;
-use crate::own_git::{Head, OwnGit};
+use crate::own_git::{GitContents, OwnGit};
 use crate::sealed::{seal, unseal};
 
 const FILE: &str = "former";
-/// A file that Git has put back stays so when its `HEAD` moves on, so the record before counts too.
-/// Of older ones, those versions count that `HEAD` still has.
-const KEPT: usize = 2;
+/// A file that Git has put back may have been edited and committed since. This many commits are searched for its origin.
+const DEPTH: usize = 64;
 /// How many paths a refusal names.
 const NAMED: usize = 8;
 
-#[derive(Serialize, Deserialize)]
-struct Former {
-    /// Stands for Git's `HEAD`.
-    head: Hash,
-    /// For each path that has changed under that, what it held before, if anything.
-    paths: BTreeMap<RepoPath, Option<(Mode, Hash)>>,
+/// What a path holds, if anything.
+type Version = Option<(Mode, Hash)>;
+/// The versions that each path has left behind, each with the [`source`] from which Git could put it back.
+type Former = BTreeMap<RepoPath, Vec<(Hash, Version)>>;
+/// The same on disk, where the source comes first.
+type Stored = Vec<(Hash, Vec<(RepoPath, Version)>)>;
+
+/// Stands for a path's blob, for a commit that lacks the path, or with `None` for a repository without commits.
+fn source(object: Option<ObjectId>) -> Hash {
+    Hash::of(object.as_ref().map_or(&[], |it| it.as_bytes()))
+}
+
+/// The source of a version that only Git had. It may have work that is yet to land, so an edit of it is no step back.
+fn only_in_git() -> Hash {
+    Hash::default()
+}
+
+/// The former versions that a path's file may have been made from. It is `tracked` here.
+fn origins(git: &GitContents, former: &Former, path: &RepoPath, tracked: Hash) -> Vec<Version> {
+    let Some(had) = former.get(path) else { return Vec::new() };
+    let of = |object| {
+        let source = source(Some(object));
+        had.iter().filter(move |it| it.0 == source).map(|it| it.1)
+    };
+    let is_current = |blob: &ObjectId| git.hashes(*blob).contains(&tracked);
+    let mut found = Vec::from_iter(git.staged(path).into_iter().filter(|it| !is_current(it)).flat_map(of));
+    let mut was_committed = false;
+    let is_known = git.commits.iter().any(|&commit| {
+        let blob = git.committed(commit, path);
+        was_committed |= blob.is_some();
+        blob.as_ref().is_some_and(is_current) || {
+            let versions = Vec::from_iter(of(blob.unwrap_or(commit)));
+            found.extend(&versions);
+            !versions.is_empty()
+        }
+    });
+    found.extend(had.iter().filter(|it| !is_known && it.0 != only_in_git()).map(|it| it.1));
+    found.retain(|it| it.is_some() || !was_committed);
+    found
 }
 
 impl WorkingCopy {
@@ -39,44 +71,62 @@ impl WorkingCopy {
         OwnGit::at(&self.home.root).is_some()
     }
 
-    fn former(&self) -> Result<Vec<Former>> {
+    fn former(&self) -> Result<Former> {
         let stored = if self.has_git() { self.home.read(FILE)? } else { None };
-        Ok(stored.as_deref().map(unseal).transpose()?.unwrap_or_default())
+        let stored: Stored = stored.as_deref().map(unseal).transpose()?.unwrap_or_default();
+        let mut former = Former::new();
+        for (source, paths) in stored {
+            for (path, version) in paths {
+                former.entry(path).or_default().push((source, version));
+            }
+        }
+        Ok(former)
     }
 
     /// The contents that the records need.
     pub(crate) fn former_hashes(&self) -> Result<Vec<Hash>> {
-        Ok(self.former()?.iter().flat_map(|it| it.paths.values().flatten()).map(|it| it.1).collect())
+        Ok(self.former()?.values().flatten().filter_map(|it| Some(it.1?.1)).collect())
     }
 
     /// Call it before the index gets what a sync has brought, or what has landed.
     pub(crate) fn note_former(&self, updates: &Updates) -> Result<()> {
-        let Some(commit) = OwnGit::at(&self.home.root).map(|git| git.head()) else { return Ok(()) };
-        let head = commit.as_ref().map(Head::name).unwrap_or_default();
-        let (mut all, tracked) = (self.former()?, self.index.get(updates.keys().cloned())?);
-        if all.len() >= KEPT && all.last().is_some_and(|last| last.head != head) {
-            let has = commit.as_ref().and_then(Head::files);
-            let older = all.drain(..=all.len() - KEPT).flat_map(|it| it.paths);
-            let paths =
-                older.filter(|(path, was)| has.as_ref().is_some_and(|has| has(path, was.map(|it| it.1))));
-            let paths = paths.collect();
-            all.insert(0, Former { head, paths });
+        let Some(git) = OwnGit::at(&self.home.root).map(|git| git.contents(1)) else { return Ok(()) };
+        let (mut former, tracked) = (self.former()?, self.index.get(updates.keys().cloned())?);
+        let head = git.commits.first().copied();
+        for (path, now) in updates {
+            let [was, now] = [tracked.get(path), now.as_ref()].map(|it| it.map(|it| (it.mode, it.hash)));
+            if was == now {
+                continue;
+            }
+            let had = former.entry(path.clone()).or_default();
+            let committed = head.and_then(|head| git.committed(head, path));
+            let staged = git.staged(path).filter(|it| Some(*it) != committed);
+            for blob in [committed].into_iter().chain(staged.map(Some)) {
+                let (source, hashes) =
+                    (source(blob.or(head)), blob.map(|it| git.hashes(it)).unwrap_or_default());
+                let is_blob = |version: Version| version.map_or(blob.is_none(), |it| hashes.contains(&it.1));
+                // A filter or a local edit may have made the blob differ from the first version that it outlives.
+                let stands_for_it = is_blob(was) || had.iter().all(|it| it.0 != source);
+                let mut new = Vec::from_iter(stands_for_it.then_some((source, was)));
+                if let Some((mode, _)) = was.filter(|_| !is_blob(was) && !is_blob(now)) {
+                    new.extend(hashes.iter().map(|&hash| (only_in_git(), Some((mode, hash)))));
+                }
+                new.dedup();
+                new.retain(|it| !had.contains(it));
+                had.extend(new);
+            }
         }
-        let mut paths = all.pop_if(|last| last.head == head).map(|it| it.paths).unwrap_or_default();
-        for path in updates.keys() {
-            paths.entry(path.clone()).or_insert(tracked.get(path).map(|it| (it.mode, it.hash)));
-        }
-        all.push(Former { head, paths });
-        self.home.write(FILE, &seal(&all))
+        let each =
+            former.iter().flat_map(|(path, had)| had.iter().map(|it| (it.0, vec![(path.clone(), it.1)])));
+        self.home.write(FILE, &seal(&Stored::from_iter(each)))
     }
 
     /// Refuses changes that go back, unless `scopes` name them. A directory counts if it has no other change.
     pub(crate) fn refuse_going_back(&self, changes: &[Change], scopes: &[RepoPath]) -> Result<()> {
-        let (all, mut back, mut others) = (self.former()?, Vec::new(), Vec::new());
-        for change in changes.iter().filter(|_| !all.is_empty()) {
-            let goes_back =
-                all.iter().try_fold(false, |any, it| Result::<_>::Ok(any || self.goes_back(change, it)?))?;
-            if goes_back { &mut back } else { &mut others }.push(change);
+        let Some(git) = OwnGit::at(&self.home.root).map(|git| git.contents(DEPTH)) else { return Ok(()) };
+        let (former, mut back, mut others) = (self.former()?, Vec::new(), Vec::new());
+        for change in changes {
+            if self.goes_back(change, &git, &former)? { &mut back } else { &mut others }.push(change);
         }
         let is_within = |change: &Change, scope| change.entries().any(|it| it.path.is_within(scope));
         for scope in scopes.iter().filter(|scope| !scope.0.is_empty()) {
@@ -97,24 +147,31 @@ impl WorkingCopy {
         )
     }
 
-    fn goes_back(&self, change: &Change, former: &Former) -> Result<bool> {
-        let was_free = change.was.as_ref().is_none_or(|was| former.paths.get(&was.entry.path) == Some(&None));
+    fn goes_back(&self, change: &Change, git: &GitContents, former: &Former) -> Result<bool> {
+        let was = change.was.as_ref();
+        let origins = was.map_or(vec![None], |was| origins(git, former, &was.entry.path, was.tracked.hash));
+        let was_free = origins.contains(&None);
         let Some(now) = &change.now else { return Ok(was_free) };
-        let Some(&Some((mode, hash))) = former.paths.get(&now.entry.path) else { return Ok(false) };
-        let Some(was) = change.was.as_ref().filter(|was| was.entry.path == now.entry.path) else {
-            return Ok(was_free && self.tree.hash(&now.entry.path)?.is_some_and(|it| it.1 == hash));
+        let Some(had) = former.get(&now.entry.path) else { return Ok(false) };
+        let mut had = had.iter().filter_map(|it| it.1);
+        let Some(was) = was.filter(|was| was.entry.path == now.entry.path) else {
+            return Ok(
+                was_free && self.tree.hash(&now.entry.path)?.is_some_and(|now| had.any(|it| it.1 == now.1))
+            );
         };
-        if (now.entry.mode, now.hash) == (mode, Some(hash)) {
+        if had.any(|(mode, hash)| (now.entry.mode, now.hash) == (mode, Some(hash))) {
             return Ok(true);
         }
         // It may have been edited since it was put back.
-        let kept = self.bases.find([hash, was.tracked.hash]);
-        Ok(match (kept.get(&hash), kept.get(&was.tracked.hash), self.text(now)?) {
-            (Some(Content::Text(former)), Some(Content::Text(base)), Some(text)) => {
-                is_made_from(former, base, &text)
-            }
-            _ => false,
-        })
+        let origins = Vec::from_iter(origins.iter().flatten().map(|it| it.1));
+        if origins.is_empty() {
+            return Ok(false);
+        }
+        let kept = self.bases.find(origins.into_iter().chain([was.tracked.hash]));
+        let (Some(Content::Text(base)), Some(text)) = (kept.get(&was.tracked.hash), self.text(now)?) else {
+            return Ok(false);
+        };
+        Ok(kept.values().any(|it| matches!(it, Content::Text(former) if is_made_from(former, base, &text))))
     }
 }
 

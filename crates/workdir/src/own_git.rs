@@ -1,10 +1,13 @@
 //! The Git repository that a working copy may have at its top.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use gix::ObjectId;
 use gix::bstr::ByteSlice;
 use ogv_core::{Hash, RepoPath};
+
+/// The bytes of trees that are kept between the look-ups of paths.
+const CACHE: usize = 16 << 20;
 
 pub struct OwnGit {
     /// `.git`, or where that points if it is a file, as in a linked worktree.
@@ -24,35 +27,42 @@ impl OwnGit {
         self.directory.join(named.and_then(Result::ok).unwrap_or_default())
     }
 
-    /// `None` if it has no commit, or cannot be read.
-    pub fn head(&self) -> Option<Head> {
-        let repo = gix::open_opts(&self.directory, gix::open::Options::isolated()).ok()?;
-        let commit = repo.head_id().ok()?.detach();
-        Some(Head { repo, commit })
+    /// Its index, and at most `depth` commits. What cannot be read counts as empty.
+    pub fn contents(&self, depth: usize) -> GitContents {
+        let Ok(mut repo) = gix::open_opts(&self.directory, gix::open::Options::isolated()) else {
+            return GitContents::default();
+        };
+        repo.object_cache_size(CACHE);
+        let line = std::iter::successors(repo.head_commit().ok(), |it| {
+            repo.find_commit(it.parent_ids().next()?).ok()
+        });
+        let commits = line.take(depth).map(|it| it.id).collect();
+        GitContents { index: repo.open_index().ok(), commits, repo: Some(repo) }
     }
 }
 
-pub struct Head {
-    repo: gix::Repository,
-    commit: gix::ObjectId,
+#[derive(Default)]
+pub struct GitContents {
+    repo: Option<gix::Repository>,
+    index: Option<gix::index::File>,
+    /// `HEAD`, its first parent, and so on.
+    pub commits: Vec<ObjectId>,
 }
 
-impl Head {
-    pub fn name(&self) -> Hash {
-        Hash::of(self.commit.as_bytes())
+impl GitContents {
+    pub fn staged(&self, path: &RepoPath) -> Option<ObjectId> {
+        Some(self.index.as_ref()?.entry_by_path(path.as_bytes().as_bstr())?.id)
     }
 
-    /// Tells whether the commit has content with some hash at a path, or with `None`, that it has nothing there.
-    /// A checkout may turn its line endings into CRLF.
-    pub fn files(&self) -> Option<impl Fn(&RepoPath, Option<Hash>) -> bool> {
-        let tree = self.repo.find_commit(self.commit).ok()?.tree().ok()?;
-        let entries = tree.traverse().breadthfirst.files().ok()?.into_iter();
-        let ids = BTreeMap::from_iter(entries.map(|it| (Vec::from(it.filepath), it.oid)));
-        Some(move |path: &RepoPath, hash: Option<Hash>| match (ids.get(path.as_bytes()), hash) {
-            (Some(&id), Some(hash)) => self.repo.find_blob(id).is_ok_and(|it| {
-                Hash::of(&it.data) == hash || Hash::of(&it.data.replace("\n", "\r\n")) == hash
-            }),
-            (id, hash) => id.is_none() && hash.is_none(),
-        })
+    pub fn committed(&self, commit: ObjectId, path: &RepoPath) -> Option<ObjectId> {
+        let tree = self.repo.as_ref()?.find_commit(commit).ok()?.tree().ok()?;
+        let entry = tree.lookup_entry(path.as_bytes().split_str("/")).ok()??;
+        (!entry.mode().is_tree()).then(|| entry.object_id())
+    }
+
+    /// Of a blob as it is stored, and as a checkout with CRLF writes it.
+    pub fn hashes(&self, blob: ObjectId) -> Vec<Hash> {
+        let Some(blob) = self.repo.as_ref().and_then(|it| it.find_blob(blob).ok()) else { return Vec::new() };
+        vec![Hash::of(&blob.data), Hash::of(&blob.data.replace("\n", "\r\n"))]
     }
 }

@@ -1,4 +1,3 @@
-# Known issue: If `git add` ran between two syncs, `git checkout PATH` takes the second out, and the next land is not refused. [lost work]
 """Bob's copy has a Git repository. He syncs, runs `git add -A`, syncs Ada's line, and throws a slip away with `git checkout`.
 Wrong: his next land, of other work, takes Ada's line out of the tree.
 Right: "a file that goes back to before a sync or a land is refused until you name it" (working-copies.md).

@@ -1,4 +1,3 @@
-# Known issue: After two commits on a Git branch, `git switch` to the old one takes earlier syncs out, and the next land is not refused. [lost work]
 """Bob's copy has a Git repository. He syncs Ada's line. On a Git branch he commits and lands twice, and then switches back.
 Wrong: his next land, of other work, takes Ada's line out of the tree.
 Right: "a file that goes back to before a sync or a land is refused until you name it" (working-copies.md).

@@ -6,8 +6,10 @@ Area: Branches and review
 
 **Cause.** Since `f6268b47`, a keep also takes out a rival that only touches it. In the last merge of `OnClash::OursAgainst`, the two hunks are one change, and a later insertion inside it loses.
 
-**Fix.** None yet. That merge should keep what the other side has only inserted.
+**Fix.** If the keep takes out more than it overlaps, that merge keeps both sides of a stretch in which later work has only added lines.
+
+**Also reported**, with no script: where two authors rewrite adjacent lines, a keep on main removes a line that a third has put between them.
 
 **Test.** `checks/bugs/tests/branches/keep-on-a-branch-spares-a-line-between-sides-that-touch.py`.
 
-**Cost.** None.
+**Cost.** The added lines come before the kept ones.

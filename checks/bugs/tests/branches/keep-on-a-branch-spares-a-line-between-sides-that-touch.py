@@ -4,8 +4,6 @@ Wrong: Cy's lines go with Al's. Those that he has only moved are then nowhere in
 Right: "lines that others have added beside them stay", and so does one that a third author has moved (conflicts.md).
 With CONTROL=1 it all happens on main."""
 
-# Known issue: On a branch, a keep removes what a third author has added or moved between two sides that only touch. Its result counts those lines. [lost work]
-
 from desk import *
 
 main = up()

@@ -31,7 +31,9 @@ pub enum OnClash {
     Ours,
     /// The change wins only in the very lines that it changes. So the entries of a list beside them stay.
     OursNarrowly,
-    /// As `Ours` against the one change between these two versions of the file, and as `OursNarrowly` against all others.
+    /// The same, and lines that were only added among those stay too.
+    OursAround,
+    /// As `Ours` against the one change between these two versions of the file, and narrowly against all others.
     OursAgainst(Box<[FileView; 2]>),
     /// The lines of both are kept, and the change's come second.
     Both,
@@ -254,7 +256,10 @@ impl Draft {
         let all @ [base, ours, _] = [base, sides.ours.as_ref(), now];
         let Some(last) = now.or(ours).or(base).map(|view| &view.last_entry) else { return Ok(()) };
         let clash = |what: &str| -> Error { error!(Ambiguous, "{:?} cannot be merged: {what}", last.path) };
-        let wins = matches!(on_clash, OnClash::Ours | OnClash::OursNarrowly | OnClash::OursAgainst(_));
+        let wins = matches!(
+            on_clash,
+            OnClash::Ours | OnClash::OursNarrowly | OnClash::OursAround | OnClash::OursAgainst(_)
+        );
         let own_name = || if sides.changes_name() { entry(ours).cloned() } else { Some(last.clone()) };
         let name = match (sides.name(now), on_clash) {
             (name, OnClash::Given(_) | OnClash::Amended(_)) => {
@@ -320,8 +325,11 @@ impl Draft {
             OnClash::OursAgainst(rival) => {
                 let [before, after] = rival.each_ref().map(|it| lines(Some(it)));
                 let rebased = kept([lines(base), lines(ours), before.clone()], &OnClash::OursNarrowly)?;
-                let decided = in_place_of_rival([before, rebased, after.clone()])?;
-                let merged = kept([after, decided, lines(now)], &OnClash::OursNarrowly)?;
+                let rivals = [before, rebased, after.clone()];
+                let decided = in_place_of_rival(rivals.clone())?;
+                let overlap = merged(rivals, &OnClash::OursNarrowly).is_none_or(|it| it == decided);
+                let later = if overlap { OnClash::OursNarrowly } else { OnClash::OursAround };
+                let merged = kept([after, decided, lines(now)], &later)?;
                 // The rival may have done the same, and a later change have replaced that.
                 let [had, wants, has] =
                     [&lines(base), &lines(ours), &merged].map(|it| FxHashSet::from_iter(ids(it)));
@@ -437,7 +445,9 @@ fn merged<'a>([base, ours, theirs]: [Vec<Line<'a>>; 3], on_clash: &OnClash) -> O
         let [old, mine, yours] = [base, ours, theirs].map(|lines| FxHashSet::from_iter(ids(lines)));
         let is_removed = |id: LineId| old.contains(&id) && !(mine.contains(&id) && yours.contains(&id));
         let both = theirs.iter().chain(ours).filter(|line| !line.id().is_some_and(is_removed));
-        Some(if *on_clash == OnClash::Both { both.cloned().collect() } else { ours.to_vec() })
+        let keeps_both =
+            *on_clash == OnClash::Both || *on_clash == OnClash::OursAround && old.is_subset(&yours);
+        Some(if keeps_both { both.cloned().collect() } else { ours.to_vec() })
     };
     let changes = [&ours, &theirs].map(|side| diff(base.iter(), side.iter()));
     let texts = [&base, &ours, &theirs].map(|lines| Vec::from_iter(lines.iter().map(|line| &line.text[..])));

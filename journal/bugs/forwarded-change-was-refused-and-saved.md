@@ -13,4 +13,14 @@ We found this by reading, and reproduced it in the simulator. The tester's recor
 
 **Cost.** In a cut-off region, a change that meets a node which is starting or behind is not confirmed until the heal, where it used to be refused.
 
-**What is left.** By reading, a client also takes "too far behind" to mean that nothing is saved. A forwarding node can give that answer though another node died with a copy in hand.
+## The same with "too far behind"
+
+**Found by** reading that fix, and then shown in the simulator. A client takes this answer to mean that its copy is not saved. A forwarding node gave it although another had the copy, and only the answer was lost.
+If a later copy found no home, the change was refused, though it had landed.
+
+**Fix.** The node gives that answer only if each node that it sent a copy to gave it too. A call that got no connection has sent nothing.
+To doubt every forward would be simpler, but a node that is behind and cut off would again keep a change from [being refused](change-with-no-home-is-refused-whoever-is-asked.md).
+
+**Test.** `a_node_that_is_behind_calls_no_change_unsaved_that_it_has_passed_on`.
+
+**Cost.** A change that such a node passes on just as a cut begins is not confirmed until the heal.

@@ -288,3 +288,28 @@ fn a_change_that_was_passed_to_several_nodes_is_not_refused_on_the_word_of_one()
     world.wait(0, async move { Ok(reader.read_path("b").await?) });
     assert_eq!(told.unwrap_err().code, ogv_core::Code::NotConfirmed);
 }
+
+#[test]
+fn a_node_that_is_behind_calls_no_change_unsaved_that_it_has_passed_on() {
+    let (mut world, clients) = cluster(9, 3, Placement::Regional, |_| {});
+    world.cut_off("r1");
+    world.run_for(6000);
+    let client = clients[2].on_node(NodeId(2)).with_timeout(Duration::from_secs(20));
+    client.observe(&world.create(1, &clients[1].on_node(NodeId(1)), "far")).unwrap();
+    let mut draft = creating("a");
+    draft.create(Entry { path: "b".into(), mode: Mode::File }, "text\n").unwrap();
+    let sending = world.spawn(2, async move { Ok(client.send(&client.seal(draft, "")?).await.map(drop)) });
+    world.run_for(600);
+    // A neighbour of node 2 catches up and takes the change to the home, but its answer is lost.
+    world.network.blocked.clear();
+    (0..9).filter(|&node| node != 2).for_each(|node| world.block(NodeId(node), NodeId(2)));
+    world.run_for(4000);
+    let reader = clients[0].on_node(NodeId(0));
+    world.wait(0, async move { Ok(reader.read_path("b").await?) });
+    // By the time that node 2 catches up, the home is out of reach.
+    world.cut_off("r0");
+    world.run_for(7000);
+    world.network.blocked.clear();
+    world.cut_off("r0");
+    assert_eq!(world.finish("the change", sending).unwrap().unwrap_err().code, ogv_core::Code::NotConfirmed);
+}

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
-use ogv_core::{NodeId, Result, codec, fail};
+use ogv_core::{Error, NodeId, Result, codec, fail};
 use ogv_net::{HEDGE_DELAY, Link, Network, OVERLOAD_PATIENCE, Rpc, hedged_by};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
@@ -159,6 +159,12 @@ impl Peers {
         route
     }
 
+    fn link(&self, to: NodeId, lane: Lane) -> Link {
+        let connect = || Link::new(self.network.clone(), &self.topology().layout().node(to).address);
+        let (now, mut links) = (Instant::now(), self.links.lock());
+        links.entry((to, lane)).and_modify(|it| it.1 = now).or_insert_with(|| (connect(), now)).0.clone()
+    }
+
     fn link_to(&self, node: NodeId) -> Option<Link> {
         self.links.lock().get(&(node, Lane::Usual)).map(|(link, _)| link.clone())
     }
@@ -239,15 +245,7 @@ impl Peers {
         lane: Lane,
         call: &PeerCall,
     ) -> impl Future<Output = Result<Bytes>> + use<> {
-        let connect = || Link::new(self.network.clone(), &self.topology().layout().node(to).address);
-        let now = Instant::now();
-        let (link, _) = self
-            .links
-            .lock()
-            .entry((to, lane))
-            .and_modify(|it| it.1 = now)
-            .or_insert_with(|| (connect(), now))
-            .clone();
+        let link = self.link(to, lane);
         let message = codec::encode(&(self.me, to, call));
         self.sent_bytes.add(message.len());
         let is_long_read = call.is_long_read();
@@ -344,5 +342,20 @@ impl Peers {
             (self.call_timed(to, delay, call), self.overdue(to, delay))
         })
         .await
+    }
+
+    /// The same, among other nodes. `note` gets the error of each call that was sent, and so may have been acted on.
+    pub async fn call_any_noting<T: DeserializeOwned>(
+        &self,
+        route: &[NodeId],
+        delay: Duration,
+        call: &PeerCall,
+        note: impl Fn(&Error),
+    ) -> Result<T> {
+        let ask = async |to| {
+            self.link(to, Lane::Usual).rpc().await?;
+            self.call_timed(to, delay, call).await.inspect_err(&note)
+        };
+        hedged_by(self.in_order_to_ask(route), |to| (ask(to), self.overdue(to, delay))).await
     }
 }

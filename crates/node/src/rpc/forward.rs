@@ -1,10 +1,12 @@
 //! Passes on a call that this node cannot answer.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use ogv_core::api::{Aim, Call, Pace, Query, Reply, Request, Response, Saved, Target, no_home};
-use ogv_core::{Code, Error, NodeId, RepoPath, Result, Shard};
+use ogv_core::api::{
+    Aim, Call, Pace, Query, Reply, Request, Response, Saved, Target, no_home, too_far_behind,
+};
+use ogv_core::{Code, Error, NodeId, RepoPath, Result, Shard, fail};
 use ogv_net::HEDGE_DELAY;
 
 use crate::cluster::{PeerCall, SLOW_HEDGE_DELAY};
@@ -59,8 +61,9 @@ impl Service {
         let delay = if is_quick { HEDGE_DELAY } else { SLOW_HEDGE_DELAY };
         self.vitals.forwards.add(1);
         tracing::debug!(cause = own.message, "passing a call on");
-        let mut answer: Result<Response> =
-            self.peers.call_any(&route, delay, &PeerCall::Answer { key, request, hops: onward }).await;
+        let (call, may_be_saved) = (PeerCall::Answer { key, request, hops: onward }, AtomicBool::new(false));
+        let note = |error: &Error| _ = may_be_saved.fetch_or(*error != too_far_behind(), Relaxed);
+        let mut answer: Result<Response> = self.peers.call_any_noting(&route, delay, &call, note).await;
         if is_detour && answer.as_ref().is_err_and(|error| error.code == Code::Unavailable) {
             self.failed_detours.fetch_max(turn + 1, Relaxed);
         }
@@ -72,6 +75,9 @@ impl Service {
             }
             Err(error) if error.code == Code::Unavailable => *error = own,
             _ => {}
+        }
+        if may_be_saved.into_inner() && answer.as_ref().is_err_and(|error| *error == too_far_behind()) {
+            fail!(Behind, "a node lacks what the token of the write names, and another may have taken it"; "send it again");
         }
         answer
     }

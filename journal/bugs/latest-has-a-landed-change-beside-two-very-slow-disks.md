@@ -9,6 +9,6 @@ Area: Whole changes
 **Fix.** The answer of a seat that has stalled in publishing counts only together with every other seat's, as a recovering seat's does. If one is out of reach, or gives no word for 1.2 s, a majority counts again, and is doubtful.
 The doubt now belongs to the answers that made the proof, and no longer to each link's last report. `latest` takes it at the same moment as its cut.
 
-**Cost.** During such a stall, `latest` waits for the farthest seat.
+**Cost.** During such a stall, `latest` waits for the farthest seat. It can also be incomplete though every node is up: a tester counted 19 of 781 answers, and none before the fix.
 
 **Test.** `checks/bugs/tests/whole/latest-has-a-landed-change-beside-two-very-slow-disks.py`, and `a_seat_that_has_stalled_in_publishing_is_sure_only_with_every_seats_answer` in the store.

@@ -242,7 +242,7 @@ impl View {
             return Ok(page);
         }
         let Some(author) = listing.filter.author else { return self.conflicts_by_grant(listing, snapshot) };
-        let (grants, mut items, mut ends) = (self.catalog().of_same_key(author), Vec::new(), Vec::new());
+        let (grants, mut items, mut ends) = (self.catalog().of_same_key(author)?, Vec::new(), Vec::new());
         for grant in grants {
             let filter = ConflictFilter { author: Some(grant), ..listing.filter.clone() };
             let page = self.conflicts_by_grant(&Listing { filter, ..listing.clone() }, snapshot)?;
@@ -275,8 +275,12 @@ impl View {
     }
 
     /// The grants whose edits a subject means. A scope names none.
-    fn grants_of(&self, subject: &Subject) -> Vec<OpId> {
-        if let Subject::Author(author) = subject { self.catalog().of_same_key(*author) } else { Vec::new() }
+    fn grants_of(&self, subject: &Subject) -> Result<Vec<OpId>> {
+        if let Subject::Author(author) = subject {
+            self.catalog().of_same_key(*author)
+        } else {
+            Ok(Vec::new())
+        }
     }
 
     fn conflicts_by_grant(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<ListedConflict>> {
@@ -304,7 +308,7 @@ impl View {
         after: Option<FileId>,
         cuts: [&Snapshot; 2],
     ) -> Result<Vec<FileId>> {
-        let files = self.conflicts.files_with_news(subject, &self.grants_of(subject), shards, cuts)?;
+        let files = self.conflicts.files_with_news(subject, &self.grants_of(subject)?, shards, cuts)?;
         Ok(self.files.by_id(files, after).into_iter().map(|(file, _)| file).collect())
     }
 
@@ -312,7 +316,7 @@ impl View {
     pub fn happened(&self, subject: &Subject, file: FileId, cuts: [&Snapshot; 2]) -> Result<Vec<Notice>> {
         self.conflicts.happened(
             subject,
-            &self.grants_of(subject),
+            &self.grants_of(subject)?,
             self.find_served(&Target::File(file), cuts[1])?,
             cuts,
         )

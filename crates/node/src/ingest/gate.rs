@@ -208,7 +208,8 @@ impl Passage<'_> {
                 what: test.clone(),
             })
         };
-        Ok(self.operations(&self.merging.tests).await?.into_values().filter_map(said).collect())
+        let tests = self.operations(&self.merging.tests).await?.into_values().filter_map(said).collect();
+        self.live.ask_catalog(|_| Ok(tests))
     }
 
     /// The tests of a rule that have passed on just these states, with its paths as they are. The merge's condition

@@ -99,7 +99,7 @@ fn passing(
         || !filter.stamps.as_ref().is_none_or(|stamps| stamps.contains(&op.stamp))
         || !filter.labels.iter().all(|(key, value)| op.labels.get(key) == Some(value))
     {
-        return Ok(None);
+        return view.catalog().check().map(|()| None);
     }
     let mut summary = summary(&signed, position);
     if filter.skips_paths && filter.scope.is_none() {

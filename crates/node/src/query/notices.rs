@@ -78,7 +78,7 @@ impl Query {
             Subject::Author(grant) => {
                 let key = || live.view.catalog().key_of(*grant);
                 timeout(GRANT_WAIT, live.until(|_| key().is_some())).await.ok();
-                let Some(key) = key() else {
+                let Some(key) = live.ask_catalog(|it| Ok(it.key_of(*grant)))? else {
                     fail!(Behind, "this node knows no grant {grant}"; "try again");
                 };
                 let reader = if *wants_outlines { Reader::Changes(key) } else { Reader::Key(key) };

@@ -184,8 +184,9 @@ impl Catalog {
     }
 
     /// This grant and the others of its key. A key that is renewed keeps its edits.
-    pub fn of_same_key(&self, id: OpId) -> Vec<OpId> {
-        self.grants.get(id).map_or_else(|| vec![id], |granted| self.of_key(granted.grant.key))
+    pub fn of_same_key(&self, id: OpId) -> Result<Vec<OpId>> {
+        let grants = self.grants.get(id).map_or_else(|| vec![id], |granted| self.of_key(granted.grant.key));
+        self.check().map(|()| grants)
     }
 
     pub fn key_of(&self, id: OpId) -> Option<PublicKey> {

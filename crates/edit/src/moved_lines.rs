@@ -239,10 +239,12 @@ impl Draft {
             is_rivals(line) && was_elsewhere(line) && is_moved(line) && base.has(line) && side.has(line)
         };
         // The rival's copy has gone for a third author's, and the kept side has the line only as it found it.
+        // Of several equal lines, nothing shows which one was moved.
         let is_moved_on = |line: &Line| {
             let by_its_writer = line.id().and_then(|id| self.moved.get(&id.0)?.get(text(line)));
             by_its_writer > Some(&Sign::Swapped)
                 && !their_side.has_this(line)
+                && their_base.like(line).count() == 1
                 && signs.get(text(line)) > Some(&Sign::Swapped)
         };
         let moved_on = Vec::from_iter(doubled.iter().copied().filter(|&at| is_moved_on(standing.at(at))));

@@ -170,12 +170,7 @@ impl Snapshot {
             return Ok(false);
         }
         // The lines that it was to remove or replace may have been moved there.
-        let asked = self.spent_lines(Vec::from_iter(edit.hunks())).await?;
-        if asked.as_ref().is_some_and(BTreeMap::is_empty) {
-            // It only inserts, and the lines on both sides of it may have been moved there.
-            let asked = self.neighbours(Vec::from_iter(edit.hunks())).await?;
-            return Ok(!asked.is_disjoint(&self.neighbours(merged).await?));
-        }
+        let asked = self.spent_lines(Vec::from_iter(edit.hunks())).await?.filter(|it| !it.is_empty());
         let both = asked.zip(self.spent_lines(merged).await?);
         Ok(both.is_some_and(|(asked, gone)| asked.iter().all(|(line, count)| gone.get(line) >= Some(count))))
     }

@@ -2,6 +2,8 @@
 Wrong: B's `wait` says that the edit was dropped. Right: it was merged. It is dropped if C adds a line somewhere else.
 CONTROL=1: C keeps B's words."""
 
+# Known issue: If a merge by hand puts a held insertion in other words where its block has moved, its author is told that it was dropped. [wrong answer]
+
 from story import *
 
 A, B, C = start("ABC")

@@ -1,6 +1,6 @@
 # What the fixes of 0.5 cost
 
-**In [the latest measurement](#the-third-measurement), the client takes about half as much processor time again as in 0.4.0, and the nodes 12 to 22% more.** `peak` at 6,000 holds.
+**In [the latest measurement](#the-fourth-measurement), the client takes about 40% more processor time than in 0.4.0, and the nodes about 9% more.** `peak` at 6,000 holds.
 The first two found over twice the client's time, a quarter to a half more on the nodes, and a p99 of `peak` past its limit. We did not profile it, or measure which commits made either difference.
 
 ## The first measurement
@@ -103,6 +103,37 @@ By the medians, the client takes 45% more cores in `peak` and 50% more in `fleet
 Both loads were under the limit of 500 ms in all three runs, so `peak` at 6,000 holds again in these runs of 12 seconds.
 
 The cost is less than in the second measurement, where the client took 2.3 and 2.5 times the cores, and the nodes 39% and 42% more time. The builds after did not take turns with each other, but the build before gave about the same figures both times. We did not measure which commit lowered the cost, or the highest rates that hold.
+
+## The fourth measurement
+
+The command, the kind of machine and the build before are the same. After is `ad48d326d5bab3fd6308bab3ea2f4f2d11fb4957`, whose `crates/bench` is still unchanged. Again they took turns, three times each with no warmup. No answer was wrong, and no operation failed or was missed.
+
+| Load | Pair | Build | Landed a second | p50, ms | p99, ms | Nodes' µs an operation | Client's cores | Nodes' MiB | Disk an operation, bytes | Missed |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `peak` at 6,000 | 1 | Before | 5,927 | 87 | 249 | 964 | 2.48 | 2,194 | 1,463 | 0 |
+| | | After | 5,928 | 97 | 260 | 1,028 | 3.55 | 2,313 | 1,419 | 0 |
+| | 2 | Before | 5,930 | 84 | 246 | 847 | 2.29 | 2,218 | 1,447 | 0 |
+| | | After | 5,915 | 96 | 256 | 1,016 | 3.46 | 2,552 | 1,379 | 0 |
+| | 3 | Before | 5,928 | 86 | 248 | 933 | 2.50 | 2,203 | 1,297 | 0 |
+| | | After | 5,922 | 94 | 257 | 988 | 3.38 | 2,296 | 1,419 | 0 |
+| `fleet` at 3,000 | 1 | Before | 2,982 | 76 | 236 | 1,502 | 2.03 | 1,799 | 1,612 | 0 |
+| | | After | 2,982 | 80 | 241 | 1,690 | 2.92 | 1,869 | 1,576 | 0 |
+| | 2 | Before | 2,980 | 78 | 239 | 1,633 | 2.20 | 1,827 | 1,672 | 0 |
+| | | After | 2,982 | 81 | 243 | 1,779 | 3.04 | 1,897 | 1,674 | 0 |
+| | 3 | Before | 2,981 | 77 | 238 | 1,628 | 2.16 | 1,823 | 1,586 | 0 |
+| | | After | 2,979 | 81 | 243 | 1,805 | 3.06 | 1,839 | 1,628 | 0 |
+
+All three pairs were calm: the host kept the cores waiting under 0.2 s in every run.
+
+| Build | Elapsed, s | Processor, s | Cores kept waiting by the host, s |
+|---|---|---|---|
+| Before | 52.8; 52.8; 53.6 | 300; 295; 310 | 0.12; 0.15; 0.18 |
+| After | 53.9; 53.3; 54.0 | 334; 339; 345 | 0.14; 0.15; 0.13 |
+
+By the medians, the client takes 40% more cores in `peak` and 41% more in `fleet`. The nodes take 9% more time an operation in both, and 5% and 3% more memory. In each of these, and in p50 and p99, every run after was worse than every run before. The nodes' 9% is rough: in `peak` it is 83 µs, and the runs before differ by up to 117. In the worst pair of `peak`, the client took 51% more cores, and the nodes 20% more time and 15% more memory.
+Both loads were under the limit of 500 ms in all three runs, so `peak` at 6,000 still holds in these runs of 12 seconds.
+
+The ratios of processor time are lower than in the third measurement, where the client took 45% and 50% more cores, and the nodes 12% and 22% more time. That does not show a gain. The builds after did not take turns with each other, and the build before took 4 to 6% more in those four figures this time. The medians after are 1% (client) and 3% (nodes) higher than last time in `peak`, and 2% and 5% lower in `fleet`. We did not measure the highest rates that hold.
 
 ## A lead
 

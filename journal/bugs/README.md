@@ -65,6 +65,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A Git repository whose `.git` is a file went unseen](git-checkout-in-a-linked-worktree-reverts-nothing-in-silence.md)
 - [`git stash --all` leaves `.ogv` out](git-stash-of-all-files-leaves-the-copys-data-out.md)
 - [Git takes a copy's data under an allow list](git-stash-under-an-allow-list-leaves-the-copys-data-out.md)
+- [A land took what Git had put back from its index or from another branch](git-switch-back-reverts-nothing-in-silence.md)
 - [Going back past your own land](going-back-past-your-own-land.md)
 - [Half of a held change](half-of-a-held-change.md)
 - [Held work stays while its `.yours` does](held-work-stays-while-its-yours-does.md)
@@ -77,6 +78,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A land after taking the other side withdraws the held change](land-after-taking-theirs-withdraws-the-held-change.md)
 - [A land beside a saving tool deletes nothing](land-beside-a-saving-tool-deletes-nothing.md)
 - [A land during a slow save deletes the file](land-during-a-slow-save-deletes-nothing.md)
+- [A land took its own withdrawal for somebody's decision](land-of-two-merges-tells-of-no-decision.md)
 - [A land on a branch calls no own change another's](land-on-a-branch-calls-no-own-change-anothers.md)
 - [A land on a branch tells of a kept land on main](land-on-a-branch-tells-of-a-kept-land-on-main.md)
 - [A land on a branch that was called unsaved applied twice](land-on-a-branch-that-is-called-unsaved-lands-once.md)
@@ -301,6 +303,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A new record in a deleted one's place](edit-follows-no-new-record-in-its-place.md)
 - [An edit of a list's entry is not taken for a new entry](edited-list-entry-is-not-doubled.md)
 - [Edits on a dropped change are all listed](edits-on-a-dropped-change-are-all-listed.md)
+- [Entries above a removed line stand out of order](entries-above-a-removed-line-keep-their-order.md)
 - [Entries at the top of a list with a byte-order mark land](entries-at-the-top-of-a-list-with-a-bom-land.md)
 - [Entries beside an edited heading read alike everywhere](entries-beside-an-edited-heading-read-alike-everywhere.md)
 - [An entry that is signed after its rule was read lands](entry-signed-after-its-rule-was-read-lands.md)
@@ -317,6 +320,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Keep in a list brings back no undone entry](keep-in-a-list-brings-back-no-undone-entry.md)
 - [A keep loses no line that was moved from another file](keep-loses-no-line-moved-from-another-file.md)
 - [A keep loses no line that changed places with another](keep-loses-no-line-that-changed-places-with-another.md)
+- [A keep loses a line that equals one that was moved on](keep-loses-no-line-that-equals-one-moved-on.md)
 - [A keep loses no moved line whose text the file has twice](keep-loses-no-moved-line-that-the-file-has-twice.md)
 - [Keep removes a rivals line that another file happened to lose](keep-removes-a-rivals-line-that-another-file-happened-to-lose.md)
 - [A keep that was seen between an undo's steps loses nothing](keep-seen-between-an-undos-steps-loses-nothing.md)
@@ -441,6 +445,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An older client's undo of something else is no redo](older-clients-undo-is-no-redo.md)
 - [An undo keeps the order of lines where the final newline is missing](order-holds-with-no-final-newline.md)
 - [An undo by path follows a file that has moved since](path-undo-follows-a-moved-file.md)
+- [A redo that races another passes a list's entry](raced-redo-passes-no-entry.md)
 - [Rarer differences after a detour](rarer-differences-after-a-detour.md)
 - [A redo loses a line that only stood beside a removed one](redo-loses-no-line-that-only-stood-beside-a-removed-one.md)
 - [A redo of a kept change returns only a part](redo-of-a-kept-change-returns-only-a-part.md)
@@ -467,6 +472,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A taken path does not stop the undo of a file's lines](taken-old-path-does-not-stop-lines.md)
 - [Two large changes are held again as two](two-large-changes-are-held-again-as-two.md)
 - [Text that was typed back is not doubled](typed-back-lines-are-not-doubled.md)
+- [An undo brings back an undone line that was moved](undo-brings-back-no-undone-line-that-was-moved.md)
 - [An undo brings back the file that a kept one replaced](undo-brings-back-the-file-that-a-kept-one-replaced.md)
 - [Undo by author leaves no half of a change](undo-by-author-leaves-no-half-of-a-change.md)
 - [An undo counts in the files that it left alone](undo-counts-in-files-that-it-left-alone.md)
@@ -553,6 +559,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [HTTP takes a file's id for any path](http-takes-a-files-id-for-any-path.md)
 - [An undo of no paths takes nothing back by HTTP](http-undo-of-no-paths-takes-nothing-back.md)
 - [A land of a shared client is saved once](land-of-a-shared-client-is-saved-once.md)
+- [A left-out line is called merged beside equal neighbours](left-out-line-is-called-dropped-beside-equal-neighbours.md)
 - [MCP does not book a change to another conversation's version](mcp-books-a-change-to-its-own-reader.md)
 - [MCP calls that are sent together keep their order](mcp-calls-sent-together-keep-their-order.md)
 - [Cancelled and unconfirmed MCP calls are heeded on a branch](mcp-cancelled-branch-call-does-nothing.md)
@@ -563,6 +570,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An MCP delete after a switch does not take its version](mcp-delete-after-a-switch-takes-its-version.md)
 - [An MCP edit on a branch cannot be retried](mcp-edit-on-a-branch-can-be-retried.md)
 - [An MCP edit splits a character of Shift-JIS](mcp-edit-splits-no-character-of-shift-jis.md)
+- [MCP took Latin-1 for GBK, and refused an edit after an umlaut](mcp-edits-a-word-after-an-umlaut-in-latin-1.md)
 - [MCP does not edit another record after an unseen swap](mcp-edits-the-record-that-was-shown.md)
 - [MCP keeps a deletion at the edge of a page](mcp-keeps-a-deletion-at-a-pages-edge.md)
 - [MCP keeps encodings in decisions and renames](mcp-keeps-encodings.md)
@@ -577,6 +585,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An MCP write after a switch removes an unseen line](mcp-write-after-a-switch-spares-an-unseen-line.md)
 - [An MCP write after a followed move replaces another file](mcp-write-after-an-edit-that-followed-a-move-spares-another-file.md)
 - [An MCP `write` after a move of its directory makes a new file](mcp-write-after-moving-a-directory.md)
+- [MCP advised a write that it refused again](mcp-write-again-puts-a-deleted-file-back.md)
 - [An MCP `write` does not follow a move unasked](mcp-write-at-a-path-that-a-file-has-left.md)
 - [An MCP write undoes an unseen final newline](mcp-write-spares-an-unseen-final-newline.md)
 - [An MCP write removes an unseen line of a file with no final newline](mcp-write-spares-an-unseen-line-without-a-final-newline.md)
@@ -589,6 +598,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A repeat fails after a fault that follows the acknowledgement](repeat-succeeds-after-a-fault-that-follows-the-acknowledgement.md)
 - [A repeat is told from a new request with the same words](repeated-protect-applies-once.md)
 - [A repeated tag met its own first try](repeated-tag-met-its-own-first-try.md)
+- [A repeated tag named an old cut](repeated-tag-named-an-old-cut.md)
 - [Replacing everywhere lists only the places that it missed](replace-everywhere-lists-only-misses.md)
 - [A resent decision that is stale saves nothing](resent-decision-that-is-stale-saves-nothing.md)
 - [`resolve --once` finishes behind a closed pipe](resolve-finishes-behind-a-closed-pipe.md)
@@ -828,6 +838,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A copy that starts in a partition draws level with its stand-ins](copy-that-starts-in-a-cut-draws-level.md)
 - [Copying back fits in memory](copying-back-fits-in-memory.md)
 - [A cut-off region writes with a stranded pack](cut-off-region-writes-with-a-stranded-pack.md)
+- [A damaged view hid conflicts from `--mine`](damaged-view-hid-conflicts-of-mine.md)
 - [A damaged view refused a write for good](damaged-view-refused-a-write-for-good.md)
 - [Edits go on while a node's own group is down](edits-go-on-while-the-own-group-is-down.md)
 - [An empty copy lets seats on old disks call their answers complete](empty-copy-assures-no-seats-on-old-disks.md)
@@ -957,6 +968,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A late edit gives way while a region is down](late-edit-gives-way-while-a-region-is-down.md)
 - [An edit that is saved late gives way](late-edit-gives-way.md)
 - [A late edit of a list gives way](late-edit-of-a-list-gives-way.md)
+- [A late edit stays if its hold stalls](late-edit-stays-if-its-hold-stalls.md)
 - [Late file follows two moves whatever the clocks say](late-file-follows-two-moves-whatever-the-clocks-say.md)
 - [A late hold spares a landed edit](late-hold-spares-a-landed-edit.md)
 - [A late void spares a landed change](late-void-spares-a-landed-change.md)
@@ -1026,6 +1038,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A branch could not use a moved directory's name again](branch-uses-a-moved-directorys-name-again.md)
 - [A change that is built on a held one can be kept](change-built-on-a-held-one-can-be-kept.md)
 - [A drop on a branch leaves half of a change](change-on-a-branch-lands-whole.md)
+- [An undo passes over a change that a branch has redone](change-that-a-branch-has-redone-can-be-undone-again.md)
 - [A close that is repeated after an outage fails](close-that-is-repeated-after-an-outage-succeeds.md)
 - [A confirmed rule binds every region](confirmed-rule-binds-a-cut-off-region.md)
 - [A confirmed rule stops a change that is under way](confirmed-rule-stops-a-change-that-is-under-way.md)
@@ -1063,9 +1076,11 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A splice that was read on main replaces a like line of a branch](http-splice-that-was-read-on-main-spares-a-like-line-of-a-branch.md)
 - [Keeping a directory's move on a branch drops it](keep-of-a-directorys-move-on-a-branch-moves-its-files.md)
 - [A keep of a swap spares an edit between its records](keep-of-a-swap-spares-an-edit-between-its-records.md)
+- [Keeping a decision that has lost deletes both files of a path](keep-of-an-overruled-decision-on-a-branch-leaves-its-file.md)
 - [A keep on a branch removes a third author's line unseen](keep-on-a-branch-removes-no-line-that-was-not-shown.md)
 - [A keep on a branch deletes a file that its conflict did not name](keep-on-a-branch-removes-only-what-was-shown.md)
 - [A keep on a branch ignored a later undo](keep-on-a-branch-repeats-no-undone-removal.md)
+- [A keep removes lines between two sides that touch](keep-on-a-branch-spares-a-line-between-sides-that-touch.md)
 - [A keep on a branch takes back work beside its rival](keep-on-a-branch-spares-later-work-beside-its-rival.md)
 - [A keep on a branch loses a moved line](keep-on-a-branch-takes-a-rivals-move-back-at-both-ends.md)
 - [A keep on a branch leaves its rival's lines](keep-on-a-branch-takes-out-a-rival-beside-it.md)
@@ -1078,6 +1093,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Large text from a branch has lines](large-text-from-a-branch-has-lines.md)
 - [A late drop is refused though it displaces nothing](late-drop-that-displaces-nothing-is-taken.md)
 - [A late edit of many large files was refused](late-edit-of-many-large-files-lands.md)
+- [A late edit displaces a decision on a branch](late-edit-on-a-branch-displaces-no-decision.md)
 - [A late edit that is only held itself is saved](late-edit-that-is-only-held-itself-is-saved.md)
 - [A late file follows a branch's moves, whatever the clocks say](late-file-follows-a-branchs-moves.md)
 - [A late file on a branch evicts no directory](late-file-on-a-branch-evicts-no-directory.md)
@@ -1115,6 +1131,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A pick moves a file within its directory's old place](pick-moves-a-file-within-its-directorys-old-place.md)
 - [A pick passes over a delete in silence](pick-of-a-delete-leaves-no-half-in-silence.md)
 - [A pick of a delete removes its own file, and no other](pick-of-a-delete-removes-no-other-file.md)
+- [The pick of a restore brings all of main's text](pick-of-a-restore-keeps-the-release-lines-own-text.md)
 - [The pick of a restore makes an empty file](pick-of-a-restored-file-brings-its-lines.md)
 - [A pick places a work's files by main's directories](pick-of-a-work-places-files-by-its-own-branch.md)
 - [A pick puts a new file in its directory's old place](pick-puts-a-new-file-in-its-directorys-old-place.md)

@@ -1201,6 +1201,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A drop that races a keep is called landed](undo-that-races-a-keep-on-a-branch-is-no-success.md)
 - [An undone file can be brought back over HTTP](undone-file-can-be-redone-over-http.md)
 - [An undone move of main leads no file astray](undone-move-of-main-leads-no-file-astray.md)
+- [What the fixes of decisions on branches left](what-the-fixes-of-branches-left.md)
 - [Work that is sent late displaces nothing](work-that-is-sent-late-displaces-nothing.md)
 
 ### Watches and history

@@ -161,6 +161,7 @@ impl Importer<'_> {
                 if is_taken_back(self.git, &view, versions.each_ref().map(|it| it.get(&view.file).copied()))?
                 {
                     own.remove(&view.file);
+                    self.stretch.taken_back.insert(view.file);
                 }
             }
         }

@@ -41,7 +41,10 @@ impl Importer<'_> {
             return Ok(false);
         }
         self.outbox.settle().await?;
-        if self.removes_peoples_line(id, texts, &past).await? {
+        // The export shows this even of lines that are not known by their text.
+        let is_undone =
+            self.stretch.taken_back.contains(&id) && worked_on.iter().any(|it| !texts.is_changed_here(it));
+        if is_undone || self.removes_peoples_line(id, texts, &past).await? {
             return Ok(true);
         }
 

@@ -19,6 +19,8 @@ pub(super) struct Stretch {
     pub versions: BTreeMap<RepoPath, Version>,
     /// The paths at which Git has made an export's change a second time, and so has meant it.
     pub repeated: BTreeSet<RepoPath>,
+    /// The files in which Git may have squashed an export's change that people have taken back.
+    pub taken_back: BTreeSet<FileId>,
     /// What the open draft gives each file that it creates.
     pub creating: BTreeMap<RepoPath, Drafted>,
 }

@@ -3,18 +3,21 @@
 //! A bundle may have brought all of it. But a loss, or a restore from an older backup, can leave any part.
 
 use std::collections::BTreeSet;
+use std::slice::from_ref;
 
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 use gix::ObjectId;
 use ogv_client::Client;
-use ogv_core::api::Target;
-use ogv_core::{Code, FileView, RepoPath, Result, Wanted};
+use ogv_core::api::{Filter, Target};
+use ogv_core::{Code, FileView, RepoPath, Result, Token, Wanted};
 
 use super::blame::{has_text, is_text};
 use super::combine::{converted_like, is_exported_as};
 use super::owners::last_holder;
 use super::regions::Comparison;
 use crate::export::trailers::{exports_in, last_operation_of, operations_of};
+use crate::record::Record;
 use crate::source::{Change, Commit, Git};
 use crate::{lfs, remote};
 
@@ -42,12 +45,36 @@ pub(crate) async fn lost_in(client: &Client, git: &Git, imported: ObjectId) -> R
         }
         for change in unseen(client, git, &export, has_operations).await? {
             let kept = Change { after: git.find(tree, change.path())?, before: change.before };
-            if kept.before != kept.after {
-                lost.extend(lacked(client, git, &[kept]).await?.iter().map(|it| it.path().clone()));
+            if kept.before != kept.after
+                && !lacked(client, git, from_ref(&kept)).await?.is_empty()
+                && !was_recovered(client, git, (&export, &cut), &kept).await?
+            {
+                lost.insert(kept.path().clone());
             }
         }
     }
     Ok(lost)
+}
+
+/// Whether a lost change of an export has come again, by an import or by hand. People may have gone on from it since.
+async fn was_recovered(
+    client: &Client,
+    git: &Git,
+    (export, cut): (&Commit, &Token),
+    change: &Change,
+) -> Result<bool> {
+    let written = u64::try_from(export.committer.seconds).unwrap_or(0).saturating_mul(1000);
+    let mut log = client.log(Filter { scope: Some(change.path().clone()), ..Filter::default() });
+    while let Some(op) = log.try_next().await? {
+        let is_later = op.stamp >= written && !cut.packs.contains(op.position);
+        let then = client.at(remote::token_at(client, op.position));
+        if Record::of(op).is_some_and(|it| it.commit == export.id)
+            || is_later && lacked(&then, git, from_ref(change)).await?.is_empty()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 async fn has_operations_of(client: &Client, export: &Commit) -> Result<bool> {

@@ -237,6 +237,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [Git's revert of a kept block is held](revert-of-a-kept-block-is-held.md)
 - [A running mirror undoes no commit that is held again](running-mirror-undoes-no-commit-that-is-held-again.md)
 - [A shallow clone takes no imported line's author](shallow-clone-takes-no-imported-lines-author.md)
+- [A squash brings back no undone line that the file has elsewhere](squash-brings-back-no-undone-line-that-the-file-has-elsewhere.md)
 - [A squash without its branch brings back no undone LFS file](squash-without-its-branch-brings-back-no-undone-lfs-file.md)
 - [Submodules without the last import](submodules-without-the-last-import.md)
 - [`text=auto` in an export](text-auto.md)
@@ -739,6 +740,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [An export after a loss takes no work out of Git](export-after-a-loss-takes-no-work-out-of-git.md)
 - [An export at a leaf spares the backup](export-at-a-leaf-spares-the-backup.md)
 - [An export follows a link](export-follows-a-link.md)
+- [An export goes on after recovered work is edited](export-goes-on-after-recovered-work-is-edited.md)
 - [An export replaces no other file](export-replaces-no-other-file.md)
 - [A lost pack stops exports](export-with-lost-packs-spares-the-backup.md)
 - [A file that 0.3 held for a move follows when it is kept](file-that-0.3-held-for-a-move-follows-when-kept.md)

@@ -52,7 +52,7 @@ These replace what the pages below say on the same subjects.
 | [The promises at level 5](promises-at-level-5.md) | Every run of the check of promises |
 | [The main job on real input](real-input.md) | The main job on a public repository, under faults |
 | [The long runs of 0.4](long-runs-of-0.4.md) | What 3.7 million steps of the account and 14,000 seeds of the simulator found |
-| [The long runs of 0.5](long-runs-of-0.5.md) | What 14,000 seeds of the simulator found, and the last records of clients |
+| [The long runs of 0.5](long-runs-of-0.5.md) | What 14,000 seeds of the simulator found |
 | [A cheaper client](a-cheaper-client.md) | What the client and the generator cost, and `log --grep` |
 | [A mirror that keeps up](a-mirror-that-keeps-up.md) | One commit for a rush, packs, and tags |
 | [Reading a long history](reading-a-long-history.md) | `log`, `git at`, `sync` and `clone` beside Git, on 70,000 commits |

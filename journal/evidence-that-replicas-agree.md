@@ -58,6 +58,8 @@ That line was a new file's, in a change that was kept. The keep's undo was held,
 Another merged the undo's contested file by hand, which takes its other files as they are. Its side showed the removal, and its result named the line's author.
 So two decisions that showed the line chose against it, as the manual allows. The account excuses neither, and was left as it is, since an excuse there [once hid real losses](real-input.md#what-went-wrong).
 
+Seed 8101 on `54e37366`, and seed 8102 on `8c3ffb39`, then passed both verifications and the account, with each placement.
+
 ## Stored data
 
 ```sh

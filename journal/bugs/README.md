@@ -613,6 +613,7 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 - [A wait keeps to its timeouts](wait-keeps-to-its-timeout.md)
 - [A watch by a file's id tells of a rival for its path](watch-by-a-files-id-tells-of-a-rival-for-its-path.md)
 - [The web page names what its decision left](web-page-names-a-line-that-its-decision-leaves-twice.md)
+- [What the last record showed](what-the-last-record-showed.md)
 
 ### Crashes and limits
 

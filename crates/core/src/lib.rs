@@ -57,3 +57,9 @@ pub use salt::Seed;
 pub use signed::*;
 pub use state::*;
 pub use trace::*;
+
+/// Makes an `async fn` return a boxed future, so that its body is compiled once.
+///
+/// A plain `async fn` is compiled again in every crate that awaits it. So put this on each one that is
+/// public, unless it is generic or only passes the call on. It costs one allocation a call.
+pub use async_recursion::async_recursion as boxed;
